@@ -29,6 +29,15 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 21m
         exp_samples: []
+  - name: a node that prunes and finds no keeper
+    interval: 1m
+    input_series:
+      - {series: 'keyturn_epochs_without_keeper{job="keyturn"}', values: 1+0x19}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="KeyturnHistoryHasNoKeeper"}', value: 1}
   - name: three of four vote
     interval: 5s
     input_series:

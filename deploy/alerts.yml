@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks history that it should keep"
           description: "`history_gaps` in /v1/status has the heights. Unless they are shrinking, add a node that holds them to `peers`, before every node has pruned them."
+      - alert: KeyturnHistoryHasNoKeeper
+        expr: keyturn_epochs_without_keeper > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not prune, since no peer says that it keeps that history"
+          description: Its disk fills. Give it an `archive`, or add to `peers` an upgraded node that keeps all bodies and signatures or has an archive.
       - alert: KeyturnBusy
         expr: rate(keyturn_http_responses_total{status="429"}[2m]) > 0
         for: 5m
@@ -171,7 +178,7 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations:
-          summary: "The archive of {{ $labels.instance }} lacks history that the node no longer has"
+          summary: "The archive of {{ $labels.instance }} lacks history that the node cannot supply"
           description: "`keyturn status` names the heights. Add a node or an archive that has them to `mend_from` in config.toml, and restart."
 
   - name: keyturn-migration

@@ -45,7 +45,7 @@ impl Archive {
     /// Opens an archive to write to, which may be new, and [claims](Self::claim) it.
     pub fn create(location: &Location, genesis: &Genesis) -> io::Result<Self> {
         location.prepare()?;
-        let archive = Self::open(location, genesis)?;
+        let archive = Self::new(Bucket::open(location, Default::default())?.for_repairs(), genesis);
         archive.claim(genesis).map(|()| archive)
     }
 

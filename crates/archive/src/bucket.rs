@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tracing::subscriber::{NoSubscriber, with_default};
 
+use crate::claim::{GENESIS, ID};
 use crate::{Location, Variables};
 
 /// The most that one request reads, so that a thin link finishes it within the client's timeout.
@@ -35,6 +36,20 @@ pub fn is_loss(error: &io::Error) -> bool {
 
 pub(crate) fn damaged(name: &str, cause: impl Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("{name}: {cause}"))
+}
+
+/// An object that the store fails to give, again and again, while it gives others. That is how a
+/// store with checksums of its own tells of rot, and a disk of a bad sector.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Unreadable(String);
+
+pub(crate) fn unreadable(cause: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, Unreadable(cause))
+}
+
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|inner| inner.is::<Unreadable>())
 }
 
 pub(crate) fn absent(name: &str) -> io::Error {
@@ -64,6 +79,7 @@ pub struct Traffic {
 pub struct Bucket {
     shared: Arc<Shared>,
     pace: Option<Arc<Pace>>,
+    repairs: bool,
 }
 
 #[derive(Debug)]
@@ -102,13 +118,36 @@ impl Bucket {
         let mut runtime = Builder::new_multi_thread();
         let runtime = Some(runtime.worker_threads(2).thread_name("bucket").enable_all().build()?);
         let shared = Shared { location: location.clone(), store, secrets, traffic, runtime };
-        Ok(Self { shared: Arc::new(shared), pace: None })
+        Ok(Self { shared: Arc::new(shared), pace: None, repairs: false })
     }
 
     /// A handle whose clones together stay under this rate, once they are `burst` ahead of it.
     pub fn paced(&self, bytes_a_second: u64, burst: Duration) -> Self {
         let pace = Pace { bytes_a_second, burst, through_at: Mutex::new(Instant::now()) };
         Self { pace: Some(Arc::new(pace)), ..self.clone() }
+    }
+
+    /// A handle for a writer. It takes an unreadable object for a lost one, and mends flaws unasked.
+    pub fn for_repairs(&self) -> Self {
+        Self { repairs: true, ..self.clone() }
+    }
+
+    pub(crate) fn repairs(&self) -> bool {
+        self.repairs
+    }
+
+    /// Runs `read`, and for a writer tells an [`Unreadable`] object from a store that fails.
+    fn read_one<T>(&self, read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let may_be_rot = |result: &io::Result<T>| {
+            let has_failed = self.repairs && result.as_ref().is_err_and(|error| !is_loss(error));
+            has_failed && [GENESIS, ID].iter().any(|other| self.block_on(self.fetch(other)).is_ok())
+        };
+        let first = read();
+        if !may_be_rot(&first) {
+            return first;
+        }
+        let second = read();
+        if may_be_rot(&second) { second.map_err(|it| unreadable(it.to_string())) } else { second }
     }
 
     pub fn location(&self) -> &Location {
@@ -183,7 +222,7 @@ impl Bucket {
 
     /// The object's size, and all of its bytes unless it is too long for one request.
     pub(crate) fn open_object(&self, name: &str) -> io::Result<(u64, Bytes)> {
-        let (size, bytes) = self.block_on(self.fetch(name))?;
+        let (size, bytes) = self.read_one(|| self.block_on(self.fetch(name)))?;
         self.count(&self.shared.traffic.read_bytes, bytes.len());
         Ok((size, bytes))
     }
@@ -197,7 +236,11 @@ impl Bucket {
     }
 
     pub(crate) fn get(&self, name: &str) -> io::Result<Bytes> {
-        self.get_each(&[name.to_owned()]).remove(0)
+        self.read_one(|| self.get_each(&[name.to_owned()]).remove(0))
+    }
+
+    pub(crate) fn read_range_of(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.read_one(|| self.read_ranges(&[(name.to_owned(), range.clone())]).remove(0))
     }
 
     pub(crate) fn size(&self, name: &str) -> io::Result<Option<u64>> {
@@ -239,21 +282,28 @@ impl Bucket {
         }
     }
 
-    /// Writes over an object that is known to be wrong. The rest of it may be the last copy of
-    /// something, so it is first copied to `damaged/`.
+    /// Writes over an object that is known to be wrong, and that holds nothing intact which is not
+    /// also elsewhere. If it can be read, it is first copied to a new name in `damaged/`.
     pub(crate) fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         tracing::warn!(name, "replacing a damaged object of the archive");
-        let (from, to) = (name.into(), format!("damaged/{name}").into());
-        if_present(self.block_on(self.request(name, self.shared.store.copy(&from, &to))))?;
+        let (from, to) =
+            (name.into(), format!("damaged/{name}.{:016x}", rand::random::<u64>()).into());
+        let copied = self.block_on(self.request(name, self.shared.store.copy(&from, &to)));
+        if let Err(error) = if_present(copied)
+            && !self.open_object(name).is_err_and(|it| is_unreadable(&it))
+        {
+            return Err(error);
+        }
         self.put(name, bytes, PutMode::Overwrite)
     }
 
     /// Sees to it that the object reads back as `bytes`, which every honest writer agrees on.
     pub(crate) fn ensure(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        match if_present(self.open_object(name))? {
-            Some((_, found)) if found == bytes => return Ok(()),
-            Some(_) => self.replace(name, bytes.clone())?,
-            None => self.create(name, bytes.clone())?,
+        match if_present(self.open_object(name)) {
+            Ok(Some((_, found))) if found == bytes => return Ok(()),
+            Ok(None) => self.create(name, bytes.clone())?,
+            Err(error) if !is_unreadable(&error) => return Err(error),
+            _ => self.replace(name, bytes.clone())?,
         }
         if self.get(name)? == bytes { Ok(()) } else { Err(damaged(name, "it reads back changed")) }
     }

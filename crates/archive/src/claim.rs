@@ -3,16 +3,28 @@
 
 use std::io;
 
+use bytes::Bytes;
 use keyturn_chain::{Format, Genesis};
 use keyturn_crypto::Hash;
 
 use crate::bucket::{damaged, if_present, is_loss};
+use crate::index::Span;
 use crate::{Archive, Kind};
 
-const GENESIS: &str = "genesis.json";
+pub(crate) const GENESIS: &str = "genesis.json";
+/// Earlier releases take a place with an unknown name for no archive, unless that starts with a dot.
+pub(crate) const ID: &str = ".id";
+const ID_TAG: [u8; 4] = *b"arid";
 /// What an archive has at its top beside a folder for each [`Kind`], and what a file system puts there.
 const OTHER_NAMES: [&str; 4] = [GENESIS, "index", "damaged", "lost+found"];
 const OF_ANOTHER_NETWORK: &str = "the archive is of another network";
+
+/// Random bytes that the first node gives an archive, which tell it from others of its network.
+pub type ArchiveId = Hash;
+
+fn genesis_file(genesis: &Genesis) -> io::Result<Bytes> {
+    Ok([serde_json::to_vec_pretty(genesis)?, b"\n".to_vec()].concat().into())
+}
 
 fn refuse(cause: impl Into<String>) -> io::Result<()> {
     Err(io::Error::new(io::ErrorKind::InvalidInput, cause.into()))
@@ -28,12 +40,45 @@ impl Archive {
         }
         if claimed.is_none() {
             self.require_own_objects()?;
-            let mut text = serde_json::to_vec_pretty(genesis)?;
-            text.push(b'\n');
-            self.bucket().create(GENESIS, text.into())?;
+            self.bucket().create(GENESIS, genesis_file(genesis)?)?;
             claimed = self.claimed_network()?;
         }
         if claimed == Some(self.network()) { Ok(()) } else { refuse(OF_ANOTHER_NETWORK) }
+    }
+
+    /// Writes the genesis file over a damaged one, for a caller that knows whose archive this is.
+    pub fn mend_genesis(&self, genesis: &Genesis) -> io::Result<()> {
+        self.bucket().ensure(GENESIS, genesis_file(genesis)?)
+    }
+
+    /// Its id, unless it has none that is intact.
+    pub fn id(&self) -> io::Result<Option<ArchiveId>> {
+        match self.bucket().get(ID).and_then(|bytes| self.unwrap(ID_TAG, ID, &bytes)) {
+            Err(error) if is_loss(&error) => Ok(None),
+            id => id.map(Some),
+        }
+    }
+
+    /// Gives it `id` unless it has one, and returns the one that it then has.
+    pub fn name(&self, id: ArchiveId) -> io::Result<ArchiveId> {
+        let bytes = self.wrap(ID_TAG, &id)?;
+        self.bucket().create(ID, bytes.clone())?;
+        self.id()?.map_or_else(|| self.bucket().ensure(ID, bytes).map(|()| id), Ok)
+    }
+
+    /// Whether a node has indexed `epoch` here.
+    pub fn has_index_of(&self, epoch: u64) -> io::Result<bool> {
+        Ok(self.bucket().size(&Span::epoch(epoch).root_name())?.is_some())
+    }
+
+    /// Whether any of the objects is here that complete `epoch`.
+    pub fn has_trace_of(&self, epoch: u64) -> io::Result<bool> {
+        let (headers, bodies) =
+            (self.series(Kind::Headers, epoch), self.series(Kind::Bodies, epoch));
+        let has = |name: String| io::Result::Ok(self.bucket().size(&name)?.is_some());
+        Ok(has(headers.name(headers.first_key()))?
+            || has(bodies.table_name())?
+            || self.has_index_of(epoch)?)
     }
 
     /// An archive in use may have its owner's notes beside it. A node's home has a genesis file too,
@@ -58,7 +103,7 @@ impl Archive {
     fn require_own_objects(&self) -> io::Result<()> {
         for kind in Kind::ALL {
             let Some(&number) = self.numbers(kind)?.first() else { continue };
-            match self.series(kind, number).items::<()>() {
+            match self.series(kind, number).items::<()>().and_then(|mut it| it.next_payload()) {
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                     return refuse(format!("{OF_ANOTHER_NETWORK}: {error}"));
                 }

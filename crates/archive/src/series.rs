@@ -1,20 +1,20 @@
 //! A series: the frames of one kind and one epoch, or of one snapshot, in one or more parts.
 //!
 //! The first part is `KIND/NUMBER.KIND`, and one that starts at a later key is `KIND/NUMBER/KEY.KIND`.
-//! At each key, a part that starts there takes over. So a new part can extend a series, fill a hole
-//! or stand in for a damaged frame, and no object has to change.
+//! At each key, a part that starts there takes over, and where that ends an earlier one goes on. So
+//! a new part can extend a series, fill a hole or stand in for a damaged frame, and hides nothing.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::marker::PhantomData;
-use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::{Bytes, BytesMut};
-use keyturn_store::{Head, Preamble};
+use bytes::Bytes;
+use keyturn_store::Preamble;
 
 use crate::Archive;
-use crate::bucket::{READ_BYTES, absent, cut_short, damaged, if_present};
+use crate::bucket::{absent, damaged};
+use crate::cursor::Cursor;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Kind {
@@ -85,6 +85,18 @@ impl Series {
         }
     }
 
+    /// The key after the last that it can have.
+    pub(crate) fn end_key(&self) -> u64 {
+        let last = || self.archive.epochs().last(self.number).0;
+        match self.kind {
+            Kind::Snapshots => u64::MAX,
+            Kind::Handovers => self.first_key() + 1,
+            // The last block's is with the headers.
+            Kind::Certificates => last(),
+            Kind::Headers | Kind::Bodies | Kind::Unsigned => last().saturating_add(1),
+        }
+    }
+
     pub(crate) fn folder(&self) -> String {
         format!("{}/{:012}", self.kind.name(), self.number)
     }
@@ -108,132 +120,26 @@ impl Series {
         Ok(objects.filter_map(|(name, size)| Some((self.kind.number_in(&name)?, size))).collect())
     }
 
-    pub(crate) fn cursor(&self) -> io::Result<Cursor> {
-        let mut starts = self.later_parts()?;
-        starts.insert(self.first_key(), 0);
-        Ok(Cursor { series: self.clone(), starts, part: None, next: self.first_key() })
-    }
-
     /// Its values in order. It fails if there is no first part.
     pub fn items<T>(&self) -> io::Result<Items<T>> {
         self.items_from(self.first_key())
     }
 
-    /// Its values from that of `key` on. It reads no part before the one that has that.
+    /// Its values from that of `key` on. It reads no earlier part unless one lacks a key.
     pub fn items_from<T>(&self, key: u64) -> io::Result<Items<T>> {
-        let mut cursor = self.cursor()?;
-        let start = cursor.starts.range(..=key).next_back().map_or(key, |(&start, _)| start);
-        cursor.restart_at(start);
-        cursor.enter_part()?;
-        if cursor.part.is_none() {
-            return Err(absent(&self.name(start)));
+        let mut cursor = Cursor::new(self)?;
+        match cursor.enter(key)? {
+            true => Ok(Items { cursor: Some(cursor), next: key, item: PhantomData }),
+            false => Err(absent(&self.name(self.first_key()))),
         }
-        while cursor.next < key && cursor.read()?.is_some() {}
-        Ok(Items { cursor: Some(cursor), item: PhantomData })
     }
 
     /// Checks the checksums of all that it has, if anything.
     pub fn check(&self) -> io::Result<()> {
-        let mut cursor = self.cursor()?;
-        while cursor.read()?.is_some() {}
+        let cursor = Some(Cursor::new(self)?);
+        let mut items = Items::<()> { cursor, next: self.first_key(), item: PhantomData };
+        while items.next_payload()?.is_some() {}
         Ok(())
-    }
-}
-
-/// Reads the frames of a series in order.
-#[derive(Debug)]
-pub(crate) struct Cursor {
-    series: Series,
-    /// The keys at which a part starts, as far as is known.
-    pub starts: BTreeMap<u64, u64>,
-    part: Option<Part>,
-    pub next: u64,
-}
-
-#[derive(Debug)]
-struct Part {
-    start: u64,
-    size: u64,
-    offset: u64,
-    /// The bytes from `offset` on that have been fetched.
-    ahead: Bytes,
-}
-
-impl Cursor {
-    /// The name of the object that is being read.
-    pub fn name(&self) -> String {
-        self.series.name(self.part.as_ref().map_or(self.next, |part| part.start))
-    }
-
-    /// Leaves its part, and goes on with one that starts at `key`, if any.
-    pub fn restart_at(&mut self, key: u64) {
-        (self.part, self.next) = (None, key);
-    }
-
-    fn enter_part(&mut self) -> io::Result<()> {
-        let start = self.next;
-        if !self.starts.contains_key(&start)
-            || self.part.as_ref().is_some_and(|it| it.start == start)
-        {
-            return Ok(());
-        }
-        let name = self.series.name(start);
-        let Some((size, ahead)) = if_present(self.series.archive.bucket().open_object(&name))?
-        else {
-            self.starts.remove(&start);
-            return Ok(());
-        };
-        self.part = Some(Part { start, size, offset: 0, ahead });
-        let preamble = self.take(Preamble::BYTES)?;
-        match self.series.preamble().starts(Path::new(&name), &preamble)? {
-            true => Ok(()),
-            false => Err(damaged(&name, "the checksum fails from byte 0 on")),
-        }
-    }
-
-    /// The next bytes of the part. So no length can claim more than the object has.
-    fn take(&mut self, len: usize) -> io::Result<Bytes> {
-        let part = self.part.as_mut().expect("a part is open");
-        if len as u64 > part.size - part.offset {
-            return Err(cut_short(&self.series.name(part.start)));
-        }
-        if part.ahead.len() < len {
-            let mut ahead = BytesMut::from(&part.ahead[..]);
-            while ahead.len() < len {
-                let from = part.offset + ahead.len() as u64;
-                let wanted = (self.series.name(part.start), from..part.size.min(from + READ_BYTES));
-                ahead.extend_from_slice(
-                    &self.series.archive.bucket().read_ranges(&[wanted]).remove(0)?,
-                );
-            }
-            part.ahead = ahead.freeze();
-        }
-        part.offset += len as u64;
-        Ok(part.ahead.split_to(len))
-    }
-
-    /// The frame of the next key, or `None` if no part has it.
-    pub fn read(&mut self) -> io::Result<Option<(Place, Bytes)>> {
-        self.enter_part()?;
-        let Some(&Part { start, offset, .. }) = self.part.as_ref().filter(|it| it.offset < it.size)
-        else {
-            return Ok(None);
-        };
-        let (name, kind) = (self.name(), self.series.kind);
-        let broken = || damaged(&name, format_args!("the checksum fails from byte {offset} on"));
-        let head = self.take(Head::BYTES)?;
-        let head = self.series.preamble().framing().head(&head).ok_or_else(broken)?;
-        let payload = self.take(head.len as usize)?;
-        if !head.matches(&payload) {
-            return Err(broken());
-        }
-        // A frame of headers has the key of its last.
-        if head.key != self.next && (kind != Kind::Headers || head.key < self.next) {
-            return Err(damaged(&name, format_args!("it holds {}, not {}", head.key, self.next)));
-        }
-        self.next = head.key.saturating_add(1);
-        let place = Place { kind, part: start, offset: offset + Head::BYTES as u64, len: head.len };
-        Ok(Some((place, payload)))
     }
 }
 
@@ -241,18 +147,28 @@ impl Cursor {
 #[derive(Debug)]
 pub struct Items<T> {
     cursor: Option<Cursor>,
+    next: u64,
     item: PhantomData<fn() -> T>,
+}
+
+impl<T> Items<T> {
+    pub(crate) fn next_payload(&mut self) -> io::Result<Option<Bytes>> {
+        let Some(mut cursor) = self.cursor.take() else { return Ok(None) };
+        let Some(frame) = cursor.find(self.next, &mut |_, _| Ok(()))? else { return Ok(None) };
+        frame.flaw.map_or(Ok(()), Err)?;
+        (self.cursor, self.next) = (Some(cursor), frame.next);
+        Ok(Some(frame.payload))
+    }
 }
 
 impl<T: BorshDeserialize> Iterator for Items<T> {
     type Item = io::Result<T>;
 
     fn next(&mut self) -> Option<io::Result<T>> {
-        let mut cursor = self.cursor.take()?;
-        let item = cursor.read().transpose()?.and_then(|(_, payload)| {
-            borsh::from_slice(&payload).map_err(|error| damaged(&cursor.name(), error))
-        });
-        self.cursor = item.is_ok().then_some(cursor);
-        Some(item)
+        Some(self.next_payload().transpose()?.and_then(|payload| {
+            borsh::from_slice(&payload).map_err(|error| {
+                damaged(&self.cursor.take().expect("it has just read").name(), error)
+            })
+        }))
     }
 }

@@ -23,13 +23,29 @@ const MAX_BODY_BYTES: u32 = 256 << 20;
 const FETCH_BYTES: u64 = 16 << 20;
 
 impl Series {
-    fn table_name(&self) -> String {
+    pub(crate) fn table_name(&self) -> String {
         format!("{}/table", self.folder())
     }
 
     /// Records the places that a [fill](Self::fill) of the whole epoch found.
     pub fn put_table(&self, places: &[Place]) -> io::Result<()> {
         self.archive.bucket().ensure(&self.table_name(), self.archive.wrap(TAG, &places)?)
+    }
+
+    /// The same of an epoch that may have holes. Those keep their places in any table that there is,
+    /// so that it still leads to all the rest after a repair has moved some.
+    pub fn note_places(&self, places: &[Option<Place>]) -> io::Result<()> {
+        if let Some(whole) = places.iter().copied().collect::<Option<Vec<_>>>() {
+            return self.put_table(&whole);
+        }
+        match self.table() {
+            Ok(old) if old.len() == places.len() => {
+                let each = old.into_iter().zip(places).map(|(old, new)| new.unwrap_or(old));
+                self.put_table(&Vec::from_iter(each))
+            }
+            Err(error) if !is_loss(&error) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     fn table(&self) -> io::Result<Vec<Place>> {

@@ -1,12 +1,14 @@
 //! Copies a node's history into an archive. It verifies no signature: an audit of the archive does.
 
+use std::cell::Cell;
 use std::io;
 use std::iter::Sum;
 use std::ops::RangeInclusive;
 
 use borsh::BorshSerialize;
-use keyturn_archive::{Archive, Kind, Series};
-use keyturn_chain::{Body, Handover, Height, Witnesses};
+use keyturn_archive::{Archive, Kind, Place, Series, is_loss};
+use keyturn_chain::{Body, Handover, Height, Witnesses, decode};
+use keyturn_ledger::Manifest;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::Serialize;
 
@@ -29,7 +31,15 @@ pub struct Exported {
     pub headers: u64,
     /// Blocks that have their own certificate. A seal is its block's own.
     pub certificates: u64,
+    /// With their signatures.
     pub bodies: u64,
+    /// Bodies that it has only without their signatures.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub unsigned_bodies: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 impl Sum for Exported {
@@ -38,6 +48,7 @@ impl Sum for Exported {
             headers: sum.headers + next.headers,
             certificates: sum.certificates + next.certificates,
             bodies: sum.bodies + next.bodies,
+            unsigned_bodies: sum.unsigned_bodies + next.unsigned_bodies,
         })
     }
 }
@@ -52,7 +63,7 @@ pub fn export(
 ) -> io::Result<Exported> {
     let (epochs, end) = (archive.epochs(), node.head().min(*selection.heights.end()));
     let (first, last) = (epochs.of(*selection.heights.start()), epochs.of(end));
-    if selection.bodies && first == 0 && archive.numbers(Kind::Snapshots)?.first() != Some(&0) {
+    if selection.bodies && first == 0 && !has_snapshot(archive, Height::GENESIS)? {
         let parts = node.snapshot(Height::GENESIS).map(|part| part.map_err(io::Error::other));
         archive.put_snapshot(Height::GENESIS, parts)?;
     }
@@ -70,6 +81,23 @@ pub fn export(
         Ok(exported)
     };
     (first..=last).step_by(WINDOW_EPOCHS as usize).map(export_window).sum()
+}
+
+/// Whether the archive has each part of the snapshot at `height`, under true checksums.
+pub fn has_snapshot(archive: &Archive, height: Height) -> io::Result<bool> {
+    match archive.series(Kind::Snapshots, height.0).items().and_then(is_whole_snapshot) {
+        Err(error) if is_loss(&error) => Ok(false),
+        is_whole => is_whole,
+    }
+}
+
+/// Whether there are as many `parts` as the first of them says.
+pub fn is_whole_snapshot<E>(
+    mut parts: impl Iterator<Item = Result<Vec<u8>, E>>,
+) -> Result<bool, E> {
+    let manifest = parts.next().transpose()?.and_then(|first| decode::<Manifest>(&first).ok());
+    let chunks = parts.try_fold(0, |count, part| part.map(|_| count + 1))?;
+    Ok(manifest.is_some_and(|manifest| manifest.chunks() == chunks))
 }
 
 /// Copies the handovers to the committees that start in the epochs `wanted`. Five years of them take
@@ -119,46 +147,81 @@ fn export_epoch(
     let (first, last, has_ended) = (epochs.first_header(epoch), end.back(1), epochs.is_start(end));
     // The last block's certificate is with the headers.
     let series = archive.series(Kind::Certificates, epoch);
-    let certificates = copy(&series, first..=last.back(1), has_ended, |heights| {
-        selection.certificates.then(|| node.certificates(heights))
-    })?;
-    let bodies = copy(&archive.series(Kind::Bodies, epoch), first..=last, has_ended, |heights| {
-        selection.bodies.then(|| with_signatures(node.bodies(heights)))
-    })?;
-    Ok(Exported { headers: end.since(first), certificates: certificates + 1, bodies })
+    let certificates = if has_ended && series.looks_whole()? {
+        last.since(first)
+    } else {
+        let fetch = |heights| selection.certificates.then(|| node.certificates(heights));
+        let places = copy(&series, first..=last.back(1), |_| true, fetch, |_| true)?;
+        has_ended.then(|| series.note_places(&places)).transpose()?;
+        places.iter().flatten().count() as u64
+    };
+    let (headers, series) = (end.since(first), archive.series(Kind::Bodies, epoch));
+    let (bodies, unsigned_bodies) = if has_ended && series.looks_whole()? {
+        (headers, 0)
+    } else {
+        let places = copy_bodies(selection.bodies.then_some(node), archive, first..=last)?;
+        has_ended.then(|| series.note_places(&places)).transpose()?;
+        let count = |kind| places.iter().flatten().filter(|it| it.kind == kind).count() as u64;
+        (count(Kind::Bodies), count(Kind::Unsigned))
+    };
+    Ok(Exported { headers, certificates: certificates + 1, bodies, unsigned_bodies })
 }
 
-/// Ends before a body whose signatures the node has dropped, since that copy would keep out the
-/// whole one of another node.
-fn with_signatures(bodies: Stream<'_, Body>) -> Stream<'_, Body> {
-    let is_stripped = |body: &Body| matches!(body.witnesses, Witnesses::Pruned(_));
-    Box::new(bodies.take_while(move |body| !body.as_ref().is_ok_and(is_stripped)))
+/// Bodies whose signatures the node has dropped go apart, where they keep out no whole copy.
+fn copy_bodies(
+    node: Option<&NodeSource>,
+    archive: &Archive,
+    heights: RangeInclusive<Height>,
+) -> io::Result<Vec<Option<Place>>> {
+    let (first, is_signed) =
+        (*heights.start(), |body: &Body| !matches!(body.witnesses, Witnesses::Pruned(_)));
+    let series = |kind| archive.series(kind, archive.epochs().of(first));
+    // Most epochs are of one kind throughout, so this does not fetch on past an unsigned body.
+    let while_signed = |heights| -> Option<Stream<'_, Body>> {
+        Some(Box::new(
+            node?.bodies(heights).take_while(move |it| it.as_ref().map_or(true, is_signed)),
+        ))
+    };
+    let mut places =
+        copy(&series(Kind::Bodies), heights.clone(), |_| true, while_signed, |_| true)?;
+    let has_more_signed = Cell::new(false);
+    for kind in [Kind::Unsigned, Kind::Bodies] {
+        if places.contains(&None) && (kind == Kind::Unsigned || has_more_signed.get()) {
+            let is_wanted = |height: Height| places[height.since(first) as usize].is_none();
+            let fits = |body: &Body| {
+                has_more_signed.set(has_more_signed.get() || is_signed(body));
+                is_signed(body) == (kind == Kind::Bodies)
+            };
+            let fetch = |heights| Some(node?.bodies(heights));
+            let found = copy(&series(kind), heights.clone(), is_wanted, fetch, fits)?;
+            places.iter_mut().zip(found).for_each(|(old, new)| *old = old.or(new));
+        }
+    }
+    Ok(places)
 }
 
-/// Adds what a series lacks of `heights` until the node lacks one too, and counts what it then has.
+/// Adds each value of `heights` that a series lacks, if it is wanted and `fits`, until the node lacks
+/// one too. Returns the places of all that the series then has.
 fn copy<'a, T: BorshSerialize>(
     series: &Series,
     heights: RangeInclusive<Height>,
-    has_ended: bool,
+    is_wanted: impl Fn(Height) -> bool,
     fetch: impl Fn(RangeInclusive<Height>) -> Option<Stream<'a, T>>,
-) -> io::Result<u64> {
+    fits: impl Fn(&T) -> bool,
+) -> io::Result<Vec<Option<Place>>> {
     let (first, last) = heights.into_inner();
-    if has_ended && series.looks_whole()? {
-        return Ok(last.next().since(first));
-    }
-    let (mut stream, mut next, mut has_failed) = (None, None, false);
+    let (mut stream, mut next, mut has_failed) = (None, 0, false);
     let supply = |height: u64| {
-        if next.replace(height + 1) != Some(height) && !has_failed {
+        // A part that has just ended at a height asks for it once more.
+        if has_failed || height + 1 == next || !is_wanted(Height(height)) {
+            return Ok(None);
+        }
+        if std::mem::replace(&mut next, height + 1) != height {
             stream = fetch(Height(height)..=last);
         }
-        let value = stream.as_mut().filter(|_| !has_failed).and_then(Iterator::next);
+        let value = stream.as_mut().and_then(Iterator::next);
         has_failed = value.is_none();
-        value.transpose().map_err(io::Error::other)
+        Ok(value.transpose().map_err(io::Error::other)?.filter(&fits))
     };
-    let places = series.fill(first.0..last.next().0, supply, |_, _| Ok(()))?.places;
-    let held = Vec::from_iter(places.iter().flatten().copied());
-    if has_ended && held.len() == places.len() {
-        series.put_table(&held)?;
-    }
-    Ok(held.len() as u64)
+    Ok(series.fill(first.0..last.next().0, supply, |_, _| Ok(()))?.places)
 }

@@ -39,6 +39,11 @@ pub trait Source: Sync {
     /// `heights` are of one epoch.
     fn bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body>;
 
+    /// The same, where bodies without their signatures will do.
+    fn unsigned_bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body> {
+        self.bodies(heights)
+    }
+
     /// The length of each body of each of `epochs`, where it can tell without reading them.
     fn body_lengths(&self, epochs: &[u64]) -> Result<Vec<Option<Vec<u32>>>, Fault> {
         Ok(vec![None; epochs.len()])
@@ -127,6 +132,11 @@ impl Source for ArchiveSource {
     fn bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body> {
         let epoch = self.archive.epochs().of(*heights.start());
         self.stream(self.archive.series(Kind::Bodies, epoch).items_from(heights.start().0))
+    }
+
+    fn unsigned_bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body> {
+        let epoch = self.archive.epochs().of(*heights.start());
+        self.stream(self.archive.series(Kind::Unsigned, epoch).items_from(heights.start().0))
     }
 
     fn body_lengths(&self, epochs: &[u64]) -> Result<Vec<Option<Vec<u32>>>, Fault> {

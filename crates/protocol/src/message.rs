@@ -185,6 +185,12 @@ impl Message {
         !matches!(message, Feed(_) | Relayed(_) | Vouch(_) | Consensus::Want(Want::Drafted(_)))
     }
 
+    /// The same for the links of dialect 3. An answer goes only to a peer that knew the request.
+    pub fn is_understood_by_release_3(&self) -> bool {
+        use sync::Ask::{AnyBodies, Stock};
+        !matches!(self, Self::Request(sync::Request { ask: Stock | AnyBodies { .. }, .. }))
+    }
+
     /// Whether it is large and can wait, so that a link lets votes overtake it.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Response(_) | Self::Consensus(Consensus::Certificate(_)))

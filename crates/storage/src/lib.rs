@@ -8,6 +8,7 @@ mod gap;
 mod memory;
 mod proofs;
 mod record;
+mod stock;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -23,8 +24,9 @@ use keyturn_chain::{
 use keyturn_crypto::Hash;
 pub use keyturn_ledger::{Outliner, Part, PartFile};
 pub use memory::{MemoryChain, Pool, Traffic};
-pub use proofs::{Proofs, receipt_at};
+pub use proofs::{KeptBlocks, Missing, Proofs, receipt_at};
 pub use record::{Log, Record, Recovered};
+pub use stock::{Stock, within, without};
 
 /// How much of the chain a store holds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -132,9 +134,12 @@ pub trait ChainReader {
     /// then no longer held.
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>>;
 
-    /// The height from which on the store has not pruned the witnesses of its bodies.
-    fn signatures_from(&self) -> Height {
-        Height::GENESIS
+    /// All the bodies that are held.
+    fn stock(&self) -> Stock;
+
+    /// The bodies that the node never prunes, or has in its archive.
+    fn kept_for_good(&self) -> Stock {
+        Stock::default()
     }
 
     /// The heights of the finished snapshots, rising. Genesis accounts are the one at height 0.
@@ -153,7 +158,8 @@ pub trait ChainWriter: ChainReader {
 
     fn append_headers(&mut self, append: Append<'_>) -> io::Result<()>;
 
-    /// Adds the body of a held header, in any order of heights. A repeat is harmless.
+    /// Adds the body of a held header, in any order of heights. A repeat is harmless, and one with
+    /// its signatures takes the place of one without.
     fn put_body(&mut self, height: Height, body: &Body) -> io::Result<()>;
 
     /// Tells of a body that is being voted on. The store may write it meanwhile, so that little is
@@ -164,6 +170,14 @@ pub trait ChainWriter: ChainReader {
 
     /// Adds the own certificate of a held header, in any order of heights. A repeat is harmless.
     fn put_certificate(&mut self, certificate: &Certificate) -> io::Result<()>;
+
+    /// Whether bodies are due to be pruned once a peer says that it keeps them.
+    fn awaits_keeper(&self) -> bool {
+        false
+    }
+
+    /// Tells what a peer has just said that it [keeps for good](ChainReader::kept_for_good).
+    fn note_kept_by_peer(&mut self, _kept: &Stock) {}
 
     /// Moves the tip to the end of `gap`, durably. All writes so far are synced.
     fn skip(&mut self, gap: Gap) -> io::Result<()>;

@@ -9,8 +9,26 @@ use keyturn_chain::{
     HeaderRun, Height, History, Receipt, decode,
 };
 use keyturn_crypto::Hash;
+use rangemap::RangeSet;
 
-use crate::{ChainReader, damaged};
+use crate::{ChainReader, Stock, damaged, without};
+
+/// Of how many recent blocks a node keeps the bodies and their signatures. `None` is all.
+#[derive(Debug, Clone, Copy)]
+pub struct KeptBlocks {
+    pub bodies: Option<u64>,
+    pub signatures: Option<u64>,
+    /// The network's window of transfers.
+    pub window: u64,
+}
+
+/// Heights that a store should hold.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Missing {
+    pub bodies: RangeSet<u64>,
+    /// Of bodies that it holds without them.
+    pub signatures: RangeSet<u64>,
+}
 
 /// Builds proofs from what a store holds. `None` means "not held".
 pub trait Proofs: ChainReader {
@@ -21,6 +39,43 @@ pub trait Proofs: ChainReader {
     /// The height from which on every header is held.
     fn headers_from(&self) -> Height {
         self.epochs().first_header(self.gap().map_or(0, |gap| gap.epochs.end))
+    }
+
+    /// The height from which on no body lacks its signatures.
+    fn signatures_from(&self) -> Height {
+        let Stock { bodies, signed } = self.stock();
+        Height(without(bodies, signed.iter()).last().map_or(0, |run| run.end))
+    }
+
+    /// The height of the oldest snapshot, but for the genesis accounts.
+    fn oldest_snapshot(&self) -> Option<Height> {
+        self.snapshots().into_iter().find(|&height| height > Height::GENESIS)
+    }
+
+    /// The first height that a retention of so many `blocks` keeps, once the chain has reached
+    /// `last`. It keeps whole epochs, the window of transfers, and all that follows a snapshot.
+    ///
+    /// Pruning, fetching and the report of gaps all go by this.
+    fn first_kept(&self, blocks: Option<u64>, window_blocks: u64, last: Height) -> Height {
+        let Some(blocks) = blocks else { return Height(1) };
+        let recent = last.back(blocks.max(window_blocks));
+        let first = recent.min(self.oldest_snapshot().unwrap_or(recent));
+        self.epochs().first_header(self.epochs().of(first))
+    }
+
+    /// What the store lacks of the bodies, and of the signatures, that such a retention keeps.
+    fn missing(&self, blocks: KeptBlocks, last: Height) -> Missing {
+        let first = |kept| self.first_kept(kept, blocks.window, last).max(self.headers_from()).0;
+        let lacking = |held: &RangeSet<u64>, first: u64| match first <= last.0 {
+            true => held.gaps(&(first..last.next().0)).collect(),
+            false => RangeSet::new(),
+        };
+        let (stock, first_body) = (self.stock(), first(blocks.bodies));
+        let unsigned = lacking(&stock.signed, first(blocks.signatures).max(first_body));
+        Missing {
+            bodies: lacking(&stock.bodies, first_body),
+            signatures: &unsigned & &stock.bodies,
+        }
     }
 
     /// Every handover from the one to committee `first` on, or none if that is not held.

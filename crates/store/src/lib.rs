@@ -20,10 +20,11 @@ mod snapshots;
 mod staging;
 mod uncached;
 
-pub use chain::{ChainStore, Released, Retention};
+pub use chain::{ChainStore, Custodian, Prunable, Retention};
 pub use frame::{Framing, Head, Preamble};
 pub use label::{Coverage, Label};
 pub use probe::DiskProbe;
 pub use record::{Found, Keeper, SigningRecord};
 pub use room::DiskRoom;
+pub use small_files::ValueFile;
 pub use snapshots::{link_genesis_accounts, write_genesis_accounts};

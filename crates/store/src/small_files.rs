@@ -13,7 +13,7 @@ use crate::frame::{Head, Preamble, damaged, is_damage};
 
 /// One value, which is replaced whole.
 #[derive(Debug)]
-pub(crate) struct ValueFile<T> {
+pub struct ValueFile<T> {
     path: PathBuf,
     preamble: Preamble,
     value: PhantomData<fn(T) -> T>,

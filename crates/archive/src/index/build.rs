@@ -146,7 +146,7 @@ impl Archive {
             }
             range.end += u64::from(next.len);
         }
-        let mut bytes = self.bucket().read_ranges(&[(name, range)]).remove(0)?;
+        let mut bytes = self.bucket().read_range_of(&name, range)?;
         for (page, fetched) in pages.iter_mut().rev() {
             if bytes.is_empty() {
                 break;

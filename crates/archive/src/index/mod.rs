@@ -125,7 +125,7 @@ impl Span {
         format!("index/{}/{:012}/{part:06}.pages", self.tier, self.number)
     }
 
-    fn root_name(self) -> String {
+    pub(crate) fn root_name(self) -> String {
         format!("index/{}/{:012}.root", self.tier, self.number)
     }
 }

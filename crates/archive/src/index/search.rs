@@ -32,7 +32,7 @@ pub trait Trusted {
     /// The root that it has worked out from verified bodies.
     fn root(&self, span: Span) -> Option<Root>;
 
-    /// Hears that the index under such a root is lost or damaged.
+    /// Hears that the index under such a root is lost or damaged, or could not be read.
     fn report(&self, span: Span, error: &io::Error);
 }
 
@@ -245,7 +245,7 @@ impl Search<'_> {
         let mut entries = match found {
             Ok(entries) => entries,
             Err(error) => {
-                if is_proved && is_loss(&error) {
+                if is_proved {
                     self.trusted.report(span, &error);
                 }
                 if span.tier == 0 || !is_loss(&error) {

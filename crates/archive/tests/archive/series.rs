@@ -59,7 +59,8 @@ fn a_flipped_byte_anywhere_is_reported_and_mended_once() {
         scratch.flip(FIRST, at);
         assert_eq!(read(&scratch.archive).unwrap_err().kind(), ErrorKind::InvalidData);
         assert!(fill(&scratch.archive, 0..0, 3).damage.is_some());
-        assert!(fill(&scratch.archive, 10..20, 3).damage.is_some());
+        // A preamble needs no other copy, so the first walk has mended that.
+        assert_eq!(fill(&scratch.archive, 10..20, 3).damage.is_some(), at >= 50);
         assert!(fill(&scratch.archive, 0..0, 3).damage.is_none());
         assert_eq!(read(&scratch.archive).unwrap(), whole(3), "byte {at}");
     }
@@ -72,7 +73,8 @@ fn a_false_part_with_true_checksums_is_replaced_and_kept_aside() {
     let false_part = fs::read(scratch.path(FIRST)).unwrap();
     assert!(fill(&scratch.archive, 10..20, 3).places.iter().all(Option::is_some));
     assert_eq!(read(&scratch.archive).unwrap(), whole(3));
-    assert_eq!(fs::read(scratch.path(&format!("damaged/{FIRST}"))).unwrap(), false_part);
+    let aside = fs::read_dir(scratch.path("damaged/bodies")).unwrap();
+    assert_eq!(Vec::from_iter(aside.map(|it| fs::read(it.unwrap().path()).unwrap())), [false_part]);
 }
 
 #[test]
@@ -145,4 +147,74 @@ fn an_archive_of_another_network_is_refused() {
     let (scratch, other) = (Scratch::new(), Genesis { time_ms: 1, ..genesis() });
     let refusal = Archive::create(scratch.archive.bucket().location(), &other).unwrap_err();
     assert!(refusal.to_string().contains("another network"));
+}
+
+fn held(filled: Filled) -> Vec<u64> {
+    (10..).zip(filled.places).filter_map(|(key, place)| place.and(Some(key))).collect()
+}
+
+#[test]
+fn a_flipped_byte_hides_no_other_frame_and_a_short_repair_keeps_them_all() {
+    const FRAME: usize = 20 + 4 + 3;
+    for at in 50..50 + 3 * FRAME {
+        let (scratch, victim) = (Scratch::new(), 10 + ((at - 50) / FRAME) as u64);
+        fill(&scratch.archive, 10..20, 3);
+        scratch.flip(FIRST, at);
+        let others = Vec::from_iter((10..20).filter(|&key| key != victim));
+        assert_eq!(held(fill(&scratch.archive, 0..0, 3)), others, "byte {at}");
+        fill(&scratch.archive, 10..14, 3);
+        assert_eq!(read(&scratch.archive).unwrap(), whole(3), "byte {at}");
+    }
+}
+
+#[test]
+fn a_writer_that_saw_the_damage_before_another_mended_it_undoes_nothing() {
+    let scratch = Scratch::new();
+    fill(&scratch.archive, 10..20, 3);
+    scratch.flip(FIRST, 72);
+    let supply = |key| {
+        if key == 10 {
+            fill(&scratch.archive, 10..20, 3);
+        }
+        Ok((key < 12).then(|| value(key, 3)))
+    };
+    scratch.archive.series(Kind::Bodies, 1).fill(10..20, supply, |_, _| Ok(())).unwrap();
+    assert_eq!(read(&scratch.archive).unwrap(), whole(3));
+}
+
+#[test]
+fn a_table_still_leads_to_the_intact_bodies_after_a_repair_that_leaves_a_hole() {
+    let (scratch, keys) = (Scratch::new(), [10, 11, 19]);
+    let series = scratch.archive.series(Kind::Bodies, 1);
+    series.note_places(&fill(&scratch.archive, 10..20, 3).places).unwrap();
+    [72, 72 + 5 * 27].into_iter().for_each(|at| scratch.flip(FIRST, at));
+    series.note_places(&fill(&scratch.archive, 10..11, 3).places).unwrap();
+    let bodies = Tables::new(scratch.archive.clone()).bodies(&keys.map(|it| (Height(it), None)));
+    assert!(bodies.into_iter().map(Result::unwrap).eq(keys.map(|it| encode(&value(it, 3)))));
+}
+
+#[test]
+fn bytes_after_the_last_frame_are_reported_and_mended_with_no_other_copy() {
+    for last_part in [FIRST, "bodies/000000000001/000000000019.bodies"] {
+        let scratch = Scratch::new();
+        fill(&scratch.archive, 10..if last_part == FIRST { 20 } else { 19 }, 3);
+        fill(&scratch.archive, 10..20, 3);
+        let path = scratch.path(last_part);
+        fs::write(&path, [fs::read(&path).unwrap(), vec![0; 99]].concat()).unwrap();
+        assert_eq!(read(&scratch.archive).unwrap_err().kind(), ErrorKind::InvalidData);
+        assert!(fill(&scratch.archive, 0..0, 3).damage.is_some());
+        assert_eq!(read(&scratch.archive).unwrap(), whole(3));
+    }
+}
+
+#[test]
+fn an_unreadable_object_is_replaced_only_once_all_that_it_may_hold_is_elsewhere() {
+    let scratch = Scratch::new();
+    fs::create_dir(scratch.path("bodies")).unwrap();
+    // Each read of a link to itself fails, as that of a bad sector does.
+    std::os::unix::fs::symlink(scratch.path(FIRST), scratch.path(FIRST)).unwrap();
+    assert_eq!(held(fill(&scratch.archive, 10..13, 3)), [11, 12]);
+    assert!(scratch.path(FIRST).is_symlink());
+    fill(&scratch.archive, 10..20, 3);
+    assert_eq!(read(&scratch.archive).unwrap(), whole(3));
 }

@@ -153,10 +153,18 @@ impl ExportArgs {
         let selection =
             Selection { heights, certificates: !self.no_certificates, bodies: !self.no_bodies };
         let exported = keyturn_audit::export(&node, &archive, &selection, &progress)?;
-        let Exported { headers, certificates, bodies } = exported;
+        let Exported { headers, certificates, bodies, unsigned_bodies } = exported;
+        let lacking = headers - bodies - unsigned_bodies;
+        if selection.bodies && lacking > 0 {
+            progress(format!("warning: the node lacks {lacking} bodies; export another too"));
+        }
+        let unsigned = match unsigned_bodies {
+            0 => String::new(),
+            count => format!(", and {count} more without their signatures"),
+        };
         let text = format!(
             "Of the chosen epochs, {} now holds {headers} headers, {certificates} certificates and \
-             {bodies} bodies.",
+             {bodies} bodies{unsigned}.",
             self.archive
         );
         Ok(Report::new(&exported, text))

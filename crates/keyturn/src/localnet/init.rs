@@ -200,13 +200,19 @@ fn draft_genesis(init: &Init, seats: &[Seat], secrets: &[SecretKey]) -> Result<G
 
 fn config(init: &Init, index: usize, seat: &Seat) -> Config {
     let Init { keep_certificates, body_blocks, signature_blocks, .. } = *init;
+    let discard_last_copy = init.archive.is_none() && body_blocks.or(signature_blocks).is_some();
     let usual = Config::default();
     Config {
         validator: Some(ValidatorId(index as u32)),
         p2p: seat.p2p,
         api: seat.api,
         workers: init.workers.unwrap_or(NonZeroUsize::MIN),
-        retention: Retention { keep_certificates, body_blocks, signature_blocks },
+        retention: Retention {
+            keep_certificates,
+            body_blocks,
+            signature_blocks,
+            discard_last_copy,
+        },
         ..usual
     }
 }

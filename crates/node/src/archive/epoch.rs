@@ -1,12 +1,12 @@
 //! Sees to it that the archive has one epoch: whatever it lacks is uploaded, and all is read back
 //! and checked against this node's headers.
 
-use std::io::{self, Write};
+use std::io;
 use std::path::PathBuf;
 
-use borsh::BorshSerialize;
 use keyturn_archive::index::{EpochKeys, Root};
-use keyturn_archive::{Archive, Kind, Place, is_loss};
+use keyturn_archive::{Archive, Encoded, Kind, Place, is_loss};
+use keyturn_audit::{has_snapshot, is_whole_snapshot};
 use keyturn_chain::{
     Body, Genesis, Handover, HeaderRun, Height, Schedule, Witnesses, decode, encode,
 };
@@ -27,23 +27,16 @@ pub struct Copier {
     pub scratch: PathBuf,
 }
 
-/// Every body that the node holds of the epoch has been read back.
 #[derive(Default)]
 pub struct Copied {
     /// If the epoch is whole, and its index was asked for.
     pub root: Option<Root>,
-    /// The first body that the archive lacks, and that neither the node nor a mirror supplied.
+    /// The first body that the archive still lacks, or has in a poorer copy than this node.
     pub lacks: Option<Height>,
+    /// The first body that it has only without its signatures.
+    pub unsigned: Option<Height>,
+    pub lacks_certificates: bool,
     pub damage: Option<io::Error>,
-}
-
-/// A value that is encoded already.
-struct Encoded(Vec<u8>);
-
-impl BorshSerialize for Encoded {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&self.0)
-    }
 }
 
 fn wrong(what: &str) -> io::Error {
@@ -58,18 +51,19 @@ impl Copier {
         let heights = epochs.first_header(epoch).0..epochs.start(epoch + 1).0;
         let mut keys = indexes.then(|| EpochKeys::new(&self.archive, epoch, &self.scratch));
         let mut places: Vec<Option<Place>> = vec![None; run.headers.len()];
+        let mut is_indexed = vec![false; places.len()];
         let mirrors = Mirrors::new(&self.mirrors, &self.genesis);
+        let at = |height: u64| (height - heights.start) as usize;
         for kind in [Kind::Bodies, Kind::Unsigned] {
-            let at = |height: u64| (height - heights.start) as usize;
-            let mut from_mirrors = mirrors.supply(epochs.last(epoch), |height, body| {
+            let mut from_mirrors = mirrors.supply((kind, epochs.last(epoch)), |height, body| {
                 matches!(body.witnesses, Witnesses::Pruned(_)) == (kind == Kind::Unsigned)
                     && body.contents().hash() == run.headers[at(height.0)].contents
             });
             let supply = |height| match places[at(height)] {
                 Some(_) => Ok(None),
-                None => Ok(self
-                    .own_body(Height(height), kind)?
-                    .or_else(|| from_mirrors(Height(height)).map(|body| Encoded(encode(&body))))),
+                None => Ok(self.own_body(Height(height), kind)?.or_else(|| {
+                    from_mirrors(Height(height)).map(|body| Encoded(encode(&body).into()))
+                })),
             };
             let check = |height, bytes: &[u8]| {
                 let body = verified_body(Height(height), &run.headers[at(height)].contents, bytes)?;
@@ -77,25 +71,29 @@ impl Copier {
                 if kind == Kind::Bodies && matches!(body.witnesses, Witnesses::Pruned(_)) {
                     return Err(wrong("body, which lacks its signatures"));
                 }
-                let keys = keys.as_mut().filter(|_| places[at(height)].is_none());
-                keys.map_or(Ok(()), |keys| {
+                let is_new = !std::mem::replace(&mut is_indexed[at(height)], true);
+                keys.as_mut().filter(|_| is_new).map_or(Ok(()), |keys| {
                     keys.add(Height(height), &body).map_err(io::Error::other)
                 })
             };
             let filled = self.archive.series(kind, epoch).fill(heights.clone(), supply, check)?;
             places.iter_mut().zip(filled.places).for_each(|(old, new)| *old = old.or(new));
             copied.damage = copied.damage.or(filled.damage);
-            copied.lacks = heights.clone().find(|&height| places[at(height)].is_none()).map(Height);
-            if copied.lacks.is_none() {
-                let places = Vec::from_iter(places.into_iter().flatten());
-                self.archive.series(Kind::Bodies, epoch).put_table(&places)?;
+            if !places.contains(&None) {
                 copied.root = keys.map(EpochKeys::put_index).transpose()?;
                 break;
             }
         }
-        if self.keeps_certificates {
-            self.copy_certificates(epoch)?;
+        self.archive.series(Kind::Bodies, epoch).note_places(&places)?;
+        for (height, place) in heights.clone().map(Height).zip(&places) {
+            let is_unsigned = place.is_some_and(|place| place.kind == Kind::Unsigned);
+            if place.is_none() || (is_unsigned && self.own_body(height, Kind::Bodies)?.is_some()) {
+                copied.lacks.get_or_insert(height);
+            } else if is_unsigned {
+                copied.unsigned.get_or_insert(height);
+            }
         }
+        copied.lacks_certificates = self.keeps_certificates && !self.copy_certificates(epoch)?;
         // They go last, so an audit that finds an epoch's headers also finds the rest.
         copied.damage = self.copy_headers(&run)?.or(copied.damage);
         Ok(copied)
@@ -108,18 +106,18 @@ impl Copier {
             bytes => bytes?,
         };
         let fits = |bytes: &Vec<u8>| Body::is_pruned_encoding(bytes) == (kind == Kind::Unsigned);
-        Ok(bytes.filter(fits).map(Encoded))
+        Ok(bytes.filter(fits).map(|bytes| Encoded(bytes.into())))
     }
 
-    /// The node never prunes these, so their checksums are all that it checks.
-    fn copy_certificates(&self, epoch: u64) -> io::Result<()> {
+    /// The node never prunes these, so their checksums are all that it checks. Says whether the
+    /// archive has them all.
+    fn copy_certificates(&self, epoch: u64) -> io::Result<bool> {
         let (epochs, series) =
             (self.store.epochs(), self.archive.series(Kind::Certificates, epoch));
         let heights = epochs.first_header(epoch).0..epochs.last(epoch).0;
         let filled =
             series.fill(heights, |at| self.store.certificate(Height(at)), |_, _| Ok(()))?;
-        let places: Option<Vec<_>> = filled.places.into_iter().collect();
-        places.map_or(Ok(()), |places| series.put_table(&places))
+        series.note_places(&filled.places).map(|()| !filled.places.contains(&None))
     }
 
     /// Another node's seal has other signers, and stays if it is valid. Returns any damage found.
@@ -153,6 +151,30 @@ impl Copier {
             }
             result => result.map(|()| None),
         }
+    }
+
+    /// Checks and mends the archive's snapshots of `epoch`. Returns one that no copy could mend.
+    pub fn check_snapshots(&self, epoch: u64) -> io::Result<Option<Height>> {
+        let (mirrors, mut damaged) = (Mirrors::new(&self.mirrors, &self.genesis), None);
+        let heights = self.archive.numbers(Kind::Snapshots)?.into_iter().map(Height);
+        for height in heights.filter(|&height| self.store.epochs().of(height) == epoch) {
+            if has_snapshot(&self.archive, height)? {
+                continue;
+            }
+            let mut copies = mirrors.sources().filter(|source| {
+                source.snapshots().is_ok_and(|held| held.contains(&height))
+                    && is_whole_snapshot(source.snapshot(height)).unwrap_or(false)
+            });
+            if self.store.snapshots().contains(&height) {
+                self.copy_snapshot(height)?;
+            } else if let Some(copy) = copies.next() {
+                let parts = copy.snapshot(height).map(|part| part.map_err(io::Error::other));
+                self.archive.put_snapshot(height, parts)?;
+            } else {
+                damaged.get_or_insert(height);
+            }
+        }
+        Ok(damaged)
     }
 
     /// All nodes have the same bytes for one height. It fails if the node prunes it meanwhile.

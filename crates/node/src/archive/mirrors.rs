@@ -3,10 +3,10 @@
 use std::cell::OnceCell;
 use std::path::Path;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, io};
 
-use keyturn_archive::Location;
+use keyturn_archive::{Kind, Location};
 use keyturn_audit::{ArchiveSource, NodeSource, Source, Stream};
 use keyturn_chain::{Body, Genesis, Height};
 
@@ -76,7 +76,7 @@ impl<'a> Mirrors<'a> {
         Self { genesis, each: mirrors.iter().map(|mirror| (mirror, OnceCell::new())).collect() }
     }
 
-    fn sources(&self) -> impl Iterator<Item = &dyn Source> {
+    pub fn sources(&self) -> impl Iterator<Item = &dyn Source> {
         self.each.iter().enumerate().filter_map(|(index, (mirror, source))| {
             let warn =
                 |error: &_| tracing::warn!(index, %error, "cannot open an entry of mend_from");
@@ -84,26 +84,32 @@ impl<'a> Mirrors<'a> {
         })
     }
 
-    /// Gives a body that `is_right` for each of rising heights up to `last`, from whichever mirror
-    /// has one. It ends at the first that none has, since each such try may take a timeout.
+    /// Gives a body of this `kind` that `is_right` for each of rising heights up to `last`, from
+    /// whichever mirror has one. It ends once those that none has have used up its patience.
     pub fn supply(
         &self,
-        last: Height,
+        (kind, last): (Kind, Height),
         is_right: impl Fn(Height, &Body) -> bool,
     ) -> impl FnMut(Height) -> Option<Body> {
-        let (mut open, mut has_ended) = (None::<(Height, Stream<'_, Body>)>, false);
+        let (mut open, mut wasted) = (None::<(Height, Stream<'_, Body>)>, Duration::ZERO);
         move |height| {
-            if has_ended {
+            if wasted >= PATIENCE {
                 return None;
             }
+            let began = Instant::now();
             let going_on = open.take().filter(|(next, _)| *next == height).map(|(_, it)| it);
-            let anew = self.sources().map(|source| source.bodies(height..=last));
+            let anew = self.sources().map(|source| match kind {
+                Kind::Unsigned => source.unsigned_bodies(height..=last),
+                _ => source.bodies(height..=last),
+            });
             let found = going_on.into_iter().chain(anew).find_map(|mut bodies| {
                 let body = bodies.next()?.ok().filter(|body| is_right(height, body))?;
                 open = Some((height.next(), bodies));
                 Some(body)
             });
-            has_ended = found.is_none();
+            if found.is_none() {
+                wasted += began.elapsed();
+            }
             found
         }
     }

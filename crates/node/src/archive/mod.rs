@@ -4,9 +4,12 @@
 //! verified bodies, and lets bodies be pruned only just after it has read them back.
 
 mod epoch;
+mod identity;
+mod lacks;
 mod mirrors;
 mod restore;
 mod roots;
+mod tasks;
 mod uploader;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,16 +17,18 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use keyturn_archive::index::{Finder, Root, Span, Trusted};
-use keyturn_archive::{Tables, Traffic};
+use keyturn_archive::{Tables, Traffic, is_loss};
 use keyturn_chain::{Body, Epochs, Height, decode};
 use keyturn_crypto::Hash;
-use keyturn_storage::{ChainReader, Proofs, damaged};
+use keyturn_storage::{ChainReader, Proofs, damaged, within};
 use keyturn_store::ChainStore;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
+use self::lacks::Lack;
 pub use self::mirrors::Mirror;
 pub use self::restore::{Restored, restore};
+pub use self::roots::FILE as ROOTS_FILE;
 pub use self::uploader::upload;
 
 /// What the uploader shares with the API.
@@ -40,16 +45,34 @@ struct Known {
     roots: BTreeMap<Span, Root>,
     /// The epochs that have a root, and were whole when they were last read.
     whole: RangeSet<u64>,
-    /// What the archive lacks and this node cannot supply, with the cause.
-    lacking: BTreeMap<Span, String>,
+    /// The epochs that are whole, or whose lack is known.
+    tried: RangeSet<u64>,
+    /// What the archive lacks and this node could not supply.
+    lacking: BTreeMap<Span, Lack>,
+    /// Whether the operator lets the last copy of signatures go, so that their lack is no gap.
+    forgoes_signatures: bool,
     /// What a look-up has found damaged, until the uploader gets to it.
     suspects: BTreeSet<Span>,
-    /// Why the uploader's last step failed.
+    /// What a look-up could not read. It is suspect if the rest of the store can be read.
+    unread: BTreeSet<Span>,
+    /// Why the uploader's last step failed, or an earlier one that has yet to succeed.
     failure: Option<String>,
     /// A look-up could not reach the archive, so the uploader tries at once.
     is_in_doubt: bool,
     /// How often damage was found, mended or not.
     damage_found: u64,
+}
+
+impl Known {
+    /// What the operator has to see to, with the cause.
+    fn gaps(&self) -> impl DoubleEndedIterator<Item = (Span, &str)> {
+        let each = self.lacking.iter();
+        each.filter_map(|(&span, lack)| Some((span, lack.cause(self.forgoes_signatures)?)))
+    }
+
+    fn lacks_bodies(&self, span: Span) -> bool {
+        self.lacking.get(&span).is_some_and(|lack| lack.bodies.is_some())
+    }
 }
 
 /// The archive's part of the status and the metrics.
@@ -73,16 +96,19 @@ impl ArchiveState {
 
     pub fn health(&self, epochs: Epochs) -> ArchiveHealth {
         let known = self.known.lock();
-        let lacks = known.lacking.first_key_value().map(|(span, cause)| {
-            let (count, epoch) = (known.lacking.len(), span.epochs().start);
+        let count = known.gaps().count();
+        let lacks = known.gaps().next().map(|(span, cause)| {
+            let epoch = span.epochs().start;
             let (first, last) = (epochs.first_header(epoch), epochs.last(span.epochs().end - 1));
             format!("the archive has {count} gaps, the first in heights {first} to {last}: {cause}")
         });
+        // Below it, each epoch is either safe or shown as a gap.
+        let safe = within(&known.whole, known.tried.get(&0).cloned().unwrap_or_default());
         ArchiveHealth {
-            archived: known.whole.last().map_or(Height::GENESIS, |run| epochs.last(run.end - 1)),
+            archived: safe.last().map_or(Height::GENESIS, |run| epochs.last(run.end - 1)),
             trouble: known.failure.clone().or(lacks),
             is_failing: known.failure.is_some(),
-            lacking: known.lacking.len() as u64,
+            lacking: count as u64,
             damage_found: known.damage_found,
         }
     }
@@ -102,10 +128,12 @@ impl Trusted for ArchiveState {
     fn report(&self, span: Span, error: &io::Error) {
         let mut known = self.known.lock();
         // Clients can ask for a lost block again and again, and each check reads a whole epoch.
-        if known.roots.contains_key(&span)
-            && !known.lacking.contains_key(&span)
-            && known.suspects.insert(span)
-        {
+        if !known.roots.contains_key(&span) || known.lacks_bodies(span) {
+            return;
+        }
+        if !is_loss(error) {
+            known.unread.insert(span);
+        } else if known.suspects.insert(span) {
             known.damage_found += 1;
             tracing::warn!(%error, "a look-up found the archive damaged");
         }

@@ -42,6 +42,8 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
         "{} holds a chain already; only a new or wiped node can be restored",
         home.data_dir().display()
     );
+    // Its first start would take the bodies of a short chain for a sign that it has kept all.
+    home.require_retention(&store, &config)?;
     restore_headers(&archive, &genesis, &mut store, progress)?;
     let height = store.extent().headers;
     ensure!(height > Height::GENESIS, "the archive has no whole epoch");

@@ -62,9 +62,13 @@ pub struct Retention {
     /// Keep only this many of the newest bodies. Without it, all are kept.
     pub body_blocks: Option<u64>,
     /// Keep the transfers' signatures of only this many of the newest bodies. That saves 95% of the
-    /// disk where lattice accounts sign singly. It is off because an audit at depth `transfers` and
-    /// peers that fetch old bodies need them: set it where another node keeps them (journal/bulks.md).
+    /// disk where lattice accounts sign singly. It is off because an audit at depth `transfers`
+    /// needs them: set it where another node keeps them (journal/bulks.md).
     pub signature_blocks: Option<u64>,
+    /// With no archive, prune also what no peer says that it keeps for good. It is off because that
+    /// history is then lost to everyone: set it on test networks (journal/bug-last-copy-pruned.md).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub discard_last_copy: bool,
 }
 
 impl Default for Config {

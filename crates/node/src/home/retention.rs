@@ -1,34 +1,42 @@
 //! Holds `config.toml` to the retention that the home has had, so that no slip deletes history.
 
-use keyturn_store::ChainStore;
+use keyturn_store::{ChainStore, Custodian};
 
-use super::{Home, Retention};
+use super::{Config, Home, Retention};
+use crate::archive;
 
-impl From<Retention> for keyturn_store::Retention {
-    fn from(Retention { keep_certificates, body_blocks, signature_blocks }: Retention) -> Self {
-        Self { keep_certificates, body_blocks, signature_blocks }
+impl Config {
+    /// What the store is to keep.
+    pub(crate) fn store_retention(&self) -> keyturn_store::Retention {
+        let Retention { keep_certificates, body_blocks, signature_blocks, discard_last_copy } =
+            self.retention;
+        let keeper = match self.archive {
+            Some(_) => Custodian::Archive,
+            None if discard_last_copy => Custodian::Nobody,
+            None => Custodian::Peer,
+        };
+        keyturn_store::Retention { keep_certificates, body_blocks, signature_blocks, keeper }
     }
 }
 
 impl Home {
     /// Lets the node's next start delete what `config.toml` no longer keeps. Returns those settings.
     pub fn accept_retention(&self) -> anyhow::Result<Retention> {
-        let (retention, network) = (self.config()?.retention, self.genesis()?.hash());
-        keyturn_store::Retention::from(retention).record(&self.data_dir(), network)?;
-        Ok(retention)
+        let config = self.config()?;
+        config.store_retention().record(&self.data_dir(), self.genesis()?.hash())?;
+        Ok(config.retention)
     }
 
-    pub(crate) fn require_retention(
-        &self,
-        store: &ChainStore,
-        new: Retention,
-    ) -> anyhow::Result<()> {
+    pub(crate) fn require_retention(&self, store: &ChainStore, new: &Config) -> anyhow::Result<()> {
+        // With no archive, earlier releases asked nobody.
+        let had_archive = self.data_dir().join(archive::ROOTS_FILE).exists();
+        let likely_keeper = if had_archive { Custodian::Archive } else { Custodian::Nobody };
         let command =
             format!("run `keyturn node --accept-retention --home {}`", self.dir().display());
-        match store.adopt_retention(new.into()) {
+        match store.adopt_retention(new.store_retention(), likely_keeper) {
             Ok(Ok(())) => Ok(()),
             Ok(Err(setting)) => anyhow::bail!(
-                "by retention.{setting} in {}, this node would delete history that it has kept so \
+                "by `{setting}` in {}, this node would delete history that it has kept so \
                  far. Put the setting back. Or, to delete that history, {command}",
                 self.config_path().display()
             ),

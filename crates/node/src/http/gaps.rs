@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use keyturn_api::{HistoryGap, HistoryKind};
 use keyturn_chain::Height;
 use keyturn_storage::{ChainReader, Proofs};
+use rangemap::RangeSet;
 
 use super::App;
 
@@ -17,13 +18,27 @@ impl App {
         });
         let certificate = store.certificate_gap().filter(|_| retention.keep_certificates);
         let has_accounts = store.snapshots().contains(&Height::GENESIS);
+        let kept = self.handle.config.store_retention().blocks(self.handle.genesis.window_blocks);
+        let missing = store.missing(kept, height);
+        let newest = |heights: &RangeSet<u64>| {
+            Some(Height(heights.last()?.start)..=Height(heights.last()?.end - 1))
+        };
+        // Clients of earlier releases refuse a status with a kind that they do not know.
+        let unsigned = newest(&missing.signatures).map(|heights| {
+            let gap = self.gap(HistoryKind::Bodies, heights);
+            HistoryGap {
+                remedy: format!("These bodies lack their signatures. {}", gap.remedy),
+                ..gap
+            }
+        });
         let gaps = [
             (HistoryKind::Headers, headers),
-            (HistoryKind::Bodies, store.missing_bodies(retention.into(), height)),
+            (HistoryKind::Bodies, newest(&missing.bodies)),
             (HistoryKind::Certificates, certificate.map(|top| top..=top)),
             (HistoryKind::GenesisAccounts, (!has_accounts).then_some(Height(0)..=Height(0))),
         ];
-        gaps.into_iter().filter_map(|(kind, heights)| Some(self.gap(kind, heights?))).collect()
+        let gaps = gaps.into_iter().filter_map(|(kind, heights)| Some(self.gap(kind, heights?)));
+        gaps.chain(unsigned).collect()
     }
 
     fn gap(&self, kind: HistoryKind, heights: RangeInclusive<Height>) -> HistoryGap {

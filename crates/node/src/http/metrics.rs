@@ -180,6 +180,8 @@ impl Scrape {
         );
         let help = "The kinds of history that it should keep, and that have a gap";
         self.gauge("history_gaps", help, status.history_gaps.len() as u64);
+        let help = "Epochs that it would prune if a peer said that it keeps them for good";
+        self.gauge("epochs_without_keeper", help, app.handle.store.epochs_without_keeper());
         let room = app.handle.store.disk_room();
         if let Some(room) = room {
             self.gauge("disk_free_bytes", "The free room where its data is", room.free_bytes);

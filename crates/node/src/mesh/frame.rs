@@ -115,8 +115,11 @@ impl Encoded {
             }
             _ => Precedence::InTurn,
         };
-        let dialect =
-            if message.is_understood_by_release_2() { Dialect::Second } else { Dialect::Third };
+        let dialect = match message {
+            _ if !message.is_understood_by_release_3() => Dialect::Fourth,
+            _ if !message.is_understood_by_release_2() => Dialect::Third,
+            _ => Dialect::Second,
+        };
         let is_request = matches!(
             message,
             Message::Request(_)

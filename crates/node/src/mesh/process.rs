@@ -16,14 +16,15 @@ pub enum Dialect {
     /// That of release 0.2.
     Second,
     Third,
+    Fourth,
 }
 
 impl Dialect {
     pub const OLDEST: Self = Self::Second;
-    pub const NEWEST: Self = Self::Third;
+    pub const NEWEST: Self = Self::Fourth;
     /// The newest comes first, since the acceptor takes the first of its own that the dialer offers.
-    pub(super) const NAMES: [(Self, &[u8]); 2] =
-        [(Self::Third, b"keyturn/3"), (Self::Second, b"keyturn/2")];
+    pub(super) const NAMES: [(Self, &[u8]); 3] =
+        [(Self::Fourth, b"keyturn/4"), (Self::Third, b"keyturn/3"), (Self::Second, b"keyturn/2")];
 }
 
 /// Names one run of one process.

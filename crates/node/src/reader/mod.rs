@@ -260,18 +260,20 @@ impl Reader {
         // Pruning and backfill both move this bound, so it must hold before and after.
         let held_from = move |store: &ChainStore| store.extent().earliest_body(tip);
         let find = move |store: &_| Ok((held_from(store), find(store)?, held_from(store)));
-        let unseen = match self.slowly(find).await? {
-            (_, Some(place), _) => return Ok(place),
-            (before, None, after) if before.max(after) <= earliest => return Err(absent()),
-            (before, None, after) => earliest..=before.max(after).back(1).min(*heights.end()),
-        };
-        let found = self.or_from_archive(Err(lacks("body", earliest)), move |past| {
+        let (before, on_disk, after) = self.slowly(find).await?;
+        // The disk may hold an old epoch below a gap, and the gap a newer transfer that matches.
+        let lowest = on_disk.map_or(earliest, |(height, _)| height.next());
+        let unseen = lowest..=before.max(after).back(1).min(*heights.end());
+        if unseen.is_empty() || (on_disk.is_some() && key.1) {
+            return on_disk.ok_or_else(absent);
+        }
+        let found = self.or_from_archive(Err(lacks("body", lowest)), move |past| {
             let found = past.find(key, unseen, matches)?;
             found
                 .map(|(height, position, body)| Ok((past.load(height, body)?, position)))
                 .transpose()
         });
-        let (loaded, position) = found.await?.ok_or_else(absent)?;
+        let Some((loaded, position)) = found.await? else { return on_disk.ok_or_else(absent) };
         let height = loaded.block.header.height;
         self.shared.loaded.lock().push(loaded);
         Ok((height, position))

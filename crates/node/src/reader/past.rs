@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use std::{io, iter, thread};
 
 use bytes::Bytes;
+use keyturn_archive::Tables;
 use keyturn_archive::index::{Direction, Excerpt, Finder, Key, Search, Span, Trusted};
-use keyturn_archive::{Tables, is_loss};
 use keyturn_chain::{AccountId, Body, Entry, Height, Order};
 use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
@@ -72,11 +72,9 @@ impl<'a> Past<'a> {
     }
 
     fn blame(&self, height: Height, error: &io::Error) {
-        if is_loss(error) {
-            let epoch = self.store.epochs().of(height);
-            self.tables.forget(epoch);
-            self.state.report(Span::epoch(epoch), error);
-        }
+        let epoch = self.store.epochs().of(height);
+        self.tables.forget(epoch);
+        self.state.report(Span::epoch(epoch), error);
     }
 
     pub fn body(self, height: Height) -> io::Result<Body> {
@@ -231,7 +229,8 @@ impl<'a> AccountBlocks<'a> {
         let archived = self.past.map(|(past, _)| {
             past.fetch(archived, move |height, excerpt, bytes| match excerpt {
                 Some(excerpt) => {
-                    excerpt.entries(&self.account, height, &bytes?).map(BlockRead::Entries)
+                    let bytes = bytes.inspect_err(|error| past.blame(height, error))?;
+                    excerpt.entries(&self.account, height, &bytes).map(BlockRead::Entries)
                 }
                 None => past.verify(height, bytes).map(BlockRead::Whole),
             })

@@ -27,7 +27,7 @@ use keyturn_protocol::executor::{Executor, Settings as ExecutorSettings};
 use keyturn_protocol::{Replica, Settings};
 use keyturn_signer::Credential;
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
-use keyturn_store::{ChainStore, DiskProbe, Keeper, Released, SigningRecord};
+use keyturn_store::{ChainStore, DiskProbe, Keeper, SigningRecord};
 use net::Net;
 use post::Post;
 use reload::Reload;
@@ -59,7 +59,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     let store = ChainStore::open_in_home(home.dir(), &home.data_dir(), &genesis);
     let store = store.context("cannot open the chain")?;
     damage::require_headers(&store, config.validator)?;
-    home.require_retention(&store, config.retention)?;
+    home.require_retention(&store, &config)?;
     let signer = Credential::of_home(home.dir())?.map(|credential| credential.fingerprint());
     let (mut record, mut recovered) =
         SigningRecord::open(&home.data_dir(), Keeper { validator: config.validator, signer })
@@ -74,6 +74,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         keyring: keyring.clone(),
         archive: config.retention.keep_certificates,
         body_blocks: config.retention.body_blocks,
+        signature_blocks: config.retention.signature_blocks,
         checkpoint: config.checkpoint,
         workers: config.workers,
         ..ExecutorSettings::default()
@@ -137,7 +138,6 @@ fn start_and_run(home: &Home) -> Result<()> {
     let node = handle.clone();
     process::spawn("damage", Priority::Normal, &inbox, move |_| damage::stop_if_alone(&node))?;
     if let Some((state, location)) = handle.archive.clone().zip(config.archive.as_ref()) {
-        store.release(Released::NOTHING);
         let (node, location) = (handle.clone(), location.within(home.dir()));
         process::spawn("archive", Priority::Low, &inbox, move |_| {
             archive::upload(&node, &state, &location)

@@ -29,7 +29,6 @@ pub fn run(
     while let Some(chores) = take_all(chores, patience) {
         if chores.is_empty() && patience == PROBE_PAUSE {
             probe.test().context("cannot write to the disk")?;
-            continue;
         }
         for job in chores.into_iter().filter_map(Chore::into_job) {
             job.run().context("cannot write a snapshot")?;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use keyturn_protocol::executor::Executor;
 use keyturn_protocol::{Check, Gated, wiring};
-use keyturn_store::{ChainStore, DiskProbe, Retention, SigningRecord};
+use keyturn_store::{ChainStore, DiskProbe, SigningRecord};
 
 use super::executor::ExecutorShell;
 use super::inbox::Inbox;
@@ -39,7 +39,7 @@ pub fn start(
     inbox: &Inbox,
 ) -> Result<Sender<()>> {
     let Parts { executor, committee, store, record, probe, counters, origin } = parts;
-    let (retention, rate) = (Retention::from(config.retention), config.sync_rate());
+    let (retention, rate) = (config.store_retention(), config.sync_rate());
     let (head_start, ended) = mpsc::channel();
     let (tended, served) = (store.clone(), store.clone());
     process::spawn("upkeep", Priority::Low, inbox, move |_| {

@@ -25,6 +25,8 @@ pub struct Settings {
     pub archive: bool,
     /// How many blocks' bodies the node keeps, and so fetches. `None` is all.
     pub body_blocks: Option<u64>,
+    /// The same for the signatures in those bodies.
+    pub signature_blocks: Option<u64>,
     /// The least work between two snapshots, where a transfer is 1 and a block 50. Nodes can share
     /// a snapshot only if they agree on this, so only tests change it.
     pub snapshot_work: u64,
@@ -45,6 +47,7 @@ impl Default for Settings {
             newest_version: ProtocolVersion::newest(),
             archive: false,
             body_blocks: None,
+            signature_blocks: None,
             snapshot_work: 200_000,
             checkpoint: None,
             skip_blocks: 200_000,

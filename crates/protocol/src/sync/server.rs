@@ -12,15 +12,18 @@ use keyturn_storage::{ChainReader, Proofs};
 /// Answers any request, however wild, with a bounded amount of reading.
 pub fn serve<R: ChainReader + ?Sized>(chain: &R, request: Request) -> io::Result<Response> {
     let holdings = holdings(chain);
-    let mut reading = Reading { chain, tip: holdings.extent.headers, bytes: 0 };
+    let gives_unsigned = matches!(request.ask, Ask::AnyBodies { .. });
+    let mut reading = Reading { chain, tip: holdings.extent.headers, bytes: 0, gives_unsigned };
     let reply = match request.ask {
         Ask::Holdings => Reply::Nothing,
         Ask::Next { after, committees, bodies } => reading.next(after, committees, bodies)?,
         Ask::Handovers { first } => reading.handovers(first)?,
         Ask::Runs { first, count } => reading.runs(first, count)?,
-        Ask::Bodies { first, count, offset, certificates } => {
+        Ask::Bodies { first, count, offset, certificates }
+        | Ask::AnyBodies { first, count, offset, certificates } => {
             Reply::Bodies(reading.pieces(first, count.into(), offset, certificates)?)
         }
+        Ask::Stock => Reply::Stock { held: chain.stock(), kept_for_good: chain.kept_for_good() },
         Ask::Part { height, index } => {
             chain.snapshot_part(height, index)?.map_or(Reply::Nothing, Reply::Part)
         }
@@ -49,6 +52,8 @@ struct Reading<'a, R: ?Sized> {
     chain: &'a R,
     tip: Height,
     bytes: usize,
+    /// Whether the asker takes bodies without their signatures.
+    gives_unsigned: bool,
 }
 
 impl<R: ChainReader + ?Sized> Reading<'_, R> {
@@ -143,9 +148,8 @@ impl<R: ChainReader + ?Sized> Reading<'_, R> {
             if height > self.tip || !self.has_room(&pieces) {
                 break;
             }
-            // A body whose signatures are pruned is not served, since the asker may have to keep them.
-            let whole = self.chain.body_bytes(height)?.filter(|it| !Body::is_pruned_encoding(it));
-            let Some(mut bytes) = whole else { break };
+            let suits = |bytes: &Vec<u8>| self.gives_unsigned || !Body::is_pruned_encoding(bytes);
+            let Some(mut bytes) = self.chain.body_bytes(height)?.filter(suits) else { break };
             bytes.drain(..std::mem::take(&mut offset).min(bytes.len()));
             let is_last = bytes.len() <= PIECE_BYTES;
             bytes.truncate(PIECE_BYTES);

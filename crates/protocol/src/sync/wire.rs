@@ -8,7 +8,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::Hash;
 
-use keyturn_storage::Extent;
+use keyturn_storage::{Extent, Stock};
 
 /// A reply takes no further epoch, handover or body once it is this long.
 pub(crate) const REPLY_BYTES: usize = 1 << 20;
@@ -44,6 +44,11 @@ pub enum Ask {
     NextCommittee { height: Height },
     /// All that it takes to go on from the start of this height's epoch.
     EpochStart { height: Height },
+    /// Which bodies are held, and which are kept for good.
+    Stock,
+    /// As `Bodies`, but also those that lack their signatures. It goes only to a peer that has
+    /// answered `Stock`.
+    AnyBodies { first: Height, count: u8, offset: u32, certificates: bool },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,6 +77,7 @@ pub enum Reply {
     Certificate(Certificate),
     NextCommittee(Box<(Header, Committee)>),
     EpochStart(Box<EpochStartProof>),
+    Stock { held: Stock, kept_for_good: Stock },
 }
 
 /// Proves where an epoch starts, to a node that trusts one of its headers.
@@ -107,11 +113,14 @@ pub struct Piece {
 
 impl Ask {
     pub(crate) fn is_bulk(&self) -> bool {
-        matches!(self, Self::Runs { .. } | Self::Bodies { .. } | Self::Part { .. })
+        matches!(self, Self::Runs { .. } | Self::Part { .. }) || self.bodies().is_some()
     }
 
     pub(crate) fn bodies(&self) -> Option<Range<Height>> {
-        let Self::Bodies { first, count, .. } = *self else { return None };
+        let (Self::Bodies { first, count, .. } | Self::AnyBodies { first, count, .. }) = *self
+        else {
+            return None;
+        };
         Some(first..first + count.into())
     }
 

@@ -138,9 +138,11 @@ fn certificates(reply: &mut Reply) -> Vec<&mut Certificate> {
         Reply::Runs(runs) => runs.iter_mut().map(|run| &mut run.certificate).collect(),
         Reply::Bodies(pieces) => pieces.iter_mut().flat_map(|it| &mut it.certificate).collect(),
         Reply::Certificate(certificate) => vec![certificate],
-        Reply::Nothing | Reply::Part(_) | Reply::NextCommittee(_) | Reply::EpochStart(_) => {
-            Vec::new()
-        }
+        Reply::Nothing
+        | Reply::Part(_)
+        | Reply::NextCommittee(_)
+        | Reply::EpochStart(_)
+        | Reply::Stock { .. } => Vec::new(),
     }
 }
 

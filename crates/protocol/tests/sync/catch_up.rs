@@ -119,7 +119,7 @@ fn a_node_fetches_no_more_bodies_than_it_keeps() {
     let mut node = Node::start(genesis, MemoryChain::new(genesis), own);
     node.link(source);
     while node.step().unwrap() {}
-    assert_eq!(node.disk.extent().bodies_from, Height(156));
+    assert_eq!(node.disk.extent().bodies_from, Height(150));
 }
 
 #[test]
@@ -144,7 +144,7 @@ fn a_node_that_keeps_certificates_gets_those_of_the_bodies_that_it_does_not_keep
     let mut node = Node::start(genesis, MemoryChain::new(genesis), own);
     node.link(source);
     while node.step().unwrap() {}
-    assert_eq!(node.disk.extent().bodies_from, Height(156));
+    assert_eq!(node.disk.extent().bodies_from, Height(150));
     assert_eq!(node.disk.certificate_gap(), None);
 }
 

@@ -1,5 +1,6 @@
 //! The executor and sync, on stores in memory and links with an 80 ms round trip.
 
+mod backfill;
 mod bad_peers;
 mod behind;
 mod catch_up;

@@ -5,15 +5,17 @@ mod writer;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use keyturn_chain::{
-    Body, Certificate, Committee, Epochs, Genesis, Handover, Header, Height, TrustAnchor, encode,
+    Body, Certificate, Committee, Epochs, Genesis, Handover, Header, Height, TrustAnchor,
+    Witnesses, decode, encode,
 };
 use keyturn_crypto::Hash;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::Gap;
+use crate::{Gap, Stock};
 
 /// A handle on one disk: clones share it, and [`Self::backup`] copies it.
 #[derive(Debug, Clone)]
@@ -35,6 +37,7 @@ struct Disk {
     certificates: BTreeMap<Height, Arc<Certificate>>,
     certificates_from: Height,
     bodies: BTreeMap<Height, Arc<[u8]>>,
+    stock: Stock,
     snapshots: BTreeMap<Height, Arc<[Vec<u8>]>>,
     increment: Option<(Height, Arc<[Vec<u8>]>)>,
     unsynced: Vec<Write>,
@@ -89,6 +92,7 @@ impl MemoryChain {
             certificates: BTreeMap::new(),
             certificates_from: Height(1),
             bodies: BTreeMap::new(),
+            stock: Stock::default(),
             snapshots: BTreeMap::new(),
             increment: None,
             unsynced: Vec::new(),
@@ -143,7 +147,7 @@ impl MemoryChain {
                     disk.roots.split_off(&disk.epochs.of(height.next()));
                     disk.certificates.split_off(&height.next());
                 }
-                Write::Body(height) => drop(disk.bodies.remove(&height)),
+                Write::Body(height) => disk.remove_bodies(height..height.next()),
                 Write::Certificate(height) => drop(disk.certificates.remove(&height)),
             }
         }
@@ -194,7 +198,24 @@ impl MemoryChain {
 
     /// Drops the bodies below `height`, as a node does whose operator opted out of keeping them.
     pub fn prune_bodies(&self, height: Height) {
-        self.0.lock().bodies.retain(|&held, _| held >= height);
+        self.remove_bodies(Height::GENESIS..height);
+    }
+
+    /// Loses the bodies of `heights`.
+    pub fn remove_bodies(&self, heights: Range<Height>) {
+        self.0.lock().remove_bodies(heights);
+    }
+
+    /// Drops the signatures of the bodies below `height`.
+    pub fn prune_signatures(&self, height: Height) {
+        let disk = &mut *self.0.lock();
+        for (held, bytes) in
+            Vec::from_iter(disk.bodies.range(..height).map(|(h, b)| (*h, b.clone())))
+        {
+            let mut body: Body = decode(&bytes).expect("it was encoded here");
+            body.prune_witnesses();
+            disk.write_body(held, &body);
+        }
     }
 }
 
@@ -202,12 +223,27 @@ impl Disk {
     /// Returns whether the height had none.
     fn write_body(&mut self, height: Height, body: &Body) -> bool {
         let copy = || encode(body).into();
-        let bytes = match &self.pool {
+        let (heights, is_signed) =
+            (height.0..height.next().0, !matches!(body.witnesses, Witnesses::Pruned(_)));
+        self.stock.bodies.insert(heights.clone());
+        match is_signed {
+            true => self.stock.signed.insert(heights),
+            false => self.stock.signed.remove(heights),
+        }
+        let bytes = match self.pool.as_ref().filter(|_| is_signed) {
             Some(pool) => pool.0.lock().bodies.entry(height).or_insert_with(copy).clone(),
             None => copy(),
         };
         self.traffic.written_bytes += bytes.len();
         self.bodies.insert(height, bytes).is_none()
+    }
+
+    fn remove_bodies(&mut self, heights: Range<Height>) {
+        if !heights.is_empty() {
+            self.bodies.retain(|held, _| !heights.contains(held));
+            self.stock.bodies.remove(heights.start.0..heights.end.0);
+            self.stock.signed.remove(heights.start.0..heights.end.0);
+        }
     }
 
     /// Returns whether its height had none.

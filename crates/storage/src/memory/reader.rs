@@ -7,7 +7,7 @@ use keyturn_chain::{Certificate, Committee, Epochs, Era, Handover, Header, Heigh
 use keyturn_crypto::Hash;
 
 use super::MemoryChain;
-use crate::{ChainReader, Damage, EpochStart, EpochTree, Extent, Gap};
+use crate::{ChainReader, Damage, EpochStart, EpochTree, Extent, Gap, Stock, within};
 
 impl ChainReader for MemoryChain {
     fn epochs(&self) -> Epochs {
@@ -105,6 +105,12 @@ impl ChainReader for MemoryChain {
         let bytes = disk.header(height).and(disk.bodies.get(&height)).map(|bytes| bytes.to_vec());
         disk.traffic.body_bytes_read += bytes.as_ref().map_or(0, Vec::len);
         Ok(bytes)
+    }
+
+    fn stock(&self) -> Stock {
+        let disk = self.0.lock();
+        let held = |set| within(set, disk.headers_from().0..u64::MAX);
+        Stock { bodies: held(&disk.stock.bodies), signed: held(&disk.stock.signed) }
     }
 
     fn snapshots(&self) -> Vec<Height> {

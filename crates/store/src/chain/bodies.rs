@@ -5,12 +5,14 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use keyturn_chain::{Body, Epochs, Height};
+use keyturn_chain::{Body, Epochs, Height, Witnesses};
 use keyturn_crypto::Hash;
+use keyturn_storage::{Stock, without};
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
 use super::cached::Cached;
+use super::unsigned::{TELLING_BYTES, Unsigned};
 use crate::file_set::FileSet;
 use crate::frame::{Preamble, is_damage};
 use crate::frame_file::{FrameFile, Frames, Place};
@@ -34,6 +36,7 @@ pub(crate) struct Bodies {
     orphans: Mutex<RangeSet<u64>>,
     /// What was held at the last sync.
     synced: Mutex<RangeSet<u64>>,
+    unsigned: Unsigned,
     whole: Mutex<WholeEpochs>,
     cached: Mutex<Cached>,
     staging: Mutex<Option<Staging<Body>>>,
@@ -51,12 +54,20 @@ impl Bodies {
         let files = FileSet::open(Folder::new(data, network, BODIES), Frames::Independent)?;
         let mut whole = WholeEpochs::open(data, network)?;
         let (mut held, mut still_whole) = (RangeSet::new(), RangeSet::new());
+        let unsigned = Unsigned::open(data, network)?;
         for epoch in files.folder.numbers()? {
             if whole.epochs.contains(&epoch) {
-                held.insert(epochs.first_header(epoch).0..epochs.start(epoch + 1).0);
+                let heights = epochs.first_header(epoch).0..epochs.start(epoch + 1).0;
+                unsigned.guess_unless_noted(&files.folder.path(epoch), heights.clone());
+                held.insert(heights);
                 still_whole.insert(epoch..epoch + 1);
-            } else {
-                held.extend(files.recover(epoch)?.into_iter().map(|height| height..height + 1));
+                continue;
+            }
+            for height in files.recover(epoch)? {
+                let (mut start, place) = ([0; TELLING_BYTES], files.require(epoch, height)?);
+                let is_read = place.read_at(&mut start, 0).is_ok();
+                unsigned.set(height..height + 1, is_read && Body::is_pruned_encoding(&start));
+                held.insert(height..height + 1);
             }
         }
         whole.set(still_whole)?;
@@ -73,6 +84,7 @@ impl Bodies {
             held: RwLock::new(held),
             orphans: orphans.into(),
             synced,
+            unsigned,
             whole,
             cached,
             staging,
@@ -97,6 +109,11 @@ impl Bodies {
         self.held.read().clone()
     }
 
+    pub fn stock(&self) -> Stock {
+        let bodies = self.held();
+        Stock { signed: without(bodies.clone(), self.unsigned.heights().iter()), bodies }
+    }
+
     pub fn highest_run(&self) -> Range<Height> {
         let run = self.held.read().last().cloned().unwrap_or(1..1);
         Height(run.start)..Height(run.end)
@@ -110,7 +127,12 @@ impl Bodies {
         if !self.holds(height) {
             return Ok(None);
         }
+        let was_unsigned = self.unsigned.contains(height.0);
         match self.files.require(self.epochs.of(height), height.0).and_then(|place| place.bytes()) {
+            Ok(bytes) if Body::is_pruned_encoding(&bytes) && !was_unsigned => {
+                self.unsigned.set(height.0..height.next().0, true);
+                Ok(Some(bytes))
+            }
             // It was pruned meanwhile.
             Err(_) if !self.holds(height) => Ok(None),
             Err(error) if is_damage(&error) => self.forget_damaged(height).and(Err(error)),
@@ -164,10 +186,12 @@ impl Bodies {
     }
 
     pub fn put(&self, height: Height, body: &Body) -> io::Result<()> {
-        if !self.holds(height) {
+        let is_unsigned = matches!(body.witnesses, Witnesses::Pruned(_));
+        if !self.holds(height) || (!is_unsigned && self.unsigned.contains(height.0)) {
             if !self.keep_staged(height, body)? {
                 self.files.append(self.epochs.of(height), height.0, body)?;
             }
+            self.unsigned.set(height.0..height.next().0, is_unsigned);
             self.held.write().insert(height.0..height.next().0);
             self.evict_older(height)?;
         }
@@ -202,12 +226,13 @@ impl Bodies {
 
     pub fn sync(&self) -> io::Result<()> {
         self.files.sync()?;
+        self.unsigned.mark_synced();
         let mut synced = self.synced.lock();
         *synced = self.held();
         Ok(())
     }
 
-    /// The epochs that had every body on disk at the last [`Self::tidy`].
+    /// The epochs that had every body on disk at the last [`Self::note_whole_epochs`].
     pub fn whole_epochs(&self) -> RangeSet<u64> {
         self.whole.lock().epochs.clone()
     }
@@ -217,8 +242,10 @@ impl Bodies {
         FrameFile::open(&self.draft_path(epoch), self.files.folder.preamble, true)
     }
 
-    /// The draft must be synced, and have every body of its epoch.
+    /// The draft must be synced, and have every body of its epoch without its signatures.
     pub fn publish_draft(&self, epoch: u64) -> io::Result<()> {
+        self.unsigned.set(self.heights_of(&(epoch..epoch + 1)), true);
+        self.unsigned.save()?;
         let (draft, path) = (self.draft_path(epoch), self.files.folder.path(epoch));
         self.files.replace(epoch, || durable::publish(&draft, &path))
     }
@@ -231,27 +258,31 @@ impl Bodies {
         self.files.folder.path(epoch).with_extension(durable::DRAFT)
     }
 
-    /// Removes the epochs below `keep_from`, and notes which of the others are whole.
-    pub fn tidy(&self, keep_from: u64) -> io::Result<()> {
+    fn heights_of(&self, epochs: &Range<u64>) -> Range<u64> {
+        self.epochs.first_header(epochs.start).0..self.epochs.start(epochs.end).0
+    }
+
+    pub fn remove(&self, epochs: &RangeSet<u64>) -> io::Result<()> {
+        for run in epochs.iter() {
+            let mut synced = self.synced.lock();
+            self.held.write().remove(self.heights_of(run));
+            synced.remove(self.heights_of(run));
+            drop(synced);
+            self.note_whole_epochs()?;
+            run.clone().try_for_each(|epoch| self.files.remove(epoch))?;
+            self.unsigned.set(self.heights_of(run), false);
+        }
+        Ok(())
+    }
+
+    pub fn note_whole_epochs(&self) -> io::Result<()> {
         let mut whole = self.whole.lock();
-        let pruned = 0..self.epochs.first_header(keep_from).0;
-        let has_pruned = self.held.read().overlaps(&pruned);
-        let mut synced = self.synced.lock();
-        self.held.write().remove(pruned.clone());
-        synced.remove(pruned);
+        let synced = self.synced.lock().clone();
         // Epoch 0 is whole without a body for genesis.
         let first = |height: u64| if height == 1 { 0 } else { height.div_ceil(self.epochs.0) };
         let ranges = synced.iter().map(|run| first(run.start)..run.end / self.epochs.0);
-        let ranges = ranges.filter(|epochs| !epochs.is_empty()).collect();
-        drop(synced);
-        whole.set(ranges)?;
-        if has_pruned {
-            let numbers = self.files.folder.numbers()?;
-            for epoch in numbers.into_iter().take_while(|&epoch| epoch < keep_from) {
-                self.files.remove(epoch)?;
-            }
-        }
-        Ok(())
+        self.unsigned.save()?;
+        whole.set(ranges.filter(|epochs| !epochs.is_empty()).collect())
     }
 }
 

@@ -10,6 +10,7 @@ mod retention;
 mod sealed;
 mod signatures;
 mod synced;
+mod unsigned;
 mod upkeep;
 
 use std::io;
@@ -25,11 +26,11 @@ use keyturn_crypto::Hash;
 use keyturn_files::AnchorFile;
 use keyturn_storage::{
     Append, ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, GapWriter, Part,
-    SnapshotDraft,
+    SnapshotDraft, Stock, within,
 };
 use parking_lot::Mutex;
-pub use retention::Retention;
-pub use upkeep::Released;
+pub use retention::{Custodian, Retention};
+pub use upkeep::Prunable;
 
 pub(crate) use self::bodies::Bodies;
 use self::fence::Fence;
@@ -38,6 +39,7 @@ use self::handovers::Handovers;
 use self::headers::Headers;
 use self::signatures::SignaturePruner;
 use self::synced::SyncMark;
+use self::upkeep::Pruning;
 use crate::durable;
 use crate::index::Index;
 use crate::layout::{Folder, INCREMENTS, SNAPSHOTS};
@@ -66,7 +68,7 @@ pub(crate) struct Parts {
     signatures: SignaturePruner,
     snapshots: Arc<Snapshots>,
     increments: Arc<Snapshots>,
-    released: Mutex<Released>,
+    pruning: Mutex<Pruning>,
     disk: RoomWatch,
     pub index: Index,
     _lock: std::fs::File,
@@ -93,11 +95,12 @@ impl ChainStore {
             Headers::open(data, network, epochs, Arc::clone(&handovers), first_epoch.unwrap_or(0))?;
         mark.infer_if_absent(&headers, epochs)?;
         fence.raise_for(&genesis.committee())?;
+        let bodies = Bodies::open(data, network, epochs, headers.tip(), mark.at_start().headers)?;
         let mut store = Self(Arc::new(Parts {
             epochs,
             window_blocks: genesis.window_blocks,
-            bodies: Bodies::open(data, network, epochs, headers.tip(), mark.at_start().headers)?,
-            signatures: SignaturePruner::open(data, network, epochs)?,
+            signatures: SignaturePruner::open(data, network, epochs, &bodies)?,
+            bodies,
             snapshots: Arc::new(Snapshots::open(
                 Folder::new(data, network, SNAPSHOTS),
                 headers.tip(),
@@ -106,7 +109,7 @@ impl ChainStore {
                 Folder::new(data, network, INCREMENTS),
                 headers.tip(),
             )?),
-            released: Mutex::new(Released::ALL),
+            pruning: Mutex::default(),
             disk: RoomWatch::new(data),
             index: Index::open(data, network)?,
             home: home.to_owned(),
@@ -223,8 +226,16 @@ impl ChainReader for ChainStore {
         self.0.handovers.damage().filter(comes_first).or(epoch.map(Damage::Epoch))
     }
 
-    fn signatures_from(&self) -> Height {
-        self.0.signatures.kept_from()
+    fn stock(&self) -> Stock {
+        let (stock, readable) = (self.0.bodies.stock(), self.0.headers.first().0..u64::MAX);
+        Stock {
+            bodies: within(&stock.bodies, readable.clone()),
+            signed: within(&stock.signed, readable),
+        }
+    }
+
+    fn kept_for_good(&self) -> Stock {
+        self.stock_for_good()
     }
 
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
@@ -261,6 +272,14 @@ impl ChainWriter for ChainStore {
 
     fn put_certificate(&mut self, certificate: &Certificate) -> io::Result<()> {
         self.0.headers.put_certificate(certificate)
+    }
+
+    fn awaits_keeper(&self) -> bool {
+        self.epochs_without_keeper() > 0
+    }
+
+    fn note_kept_by_peer(&mut self, kept: &Stock) {
+        self.release_to_peer(kept);
     }
 
     fn skip(&mut self, gap: Gap) -> io::Result<()> {

@@ -3,16 +3,15 @@
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Body, Epochs, Height, Witnesses, decode};
 use keyturn_crypto::Hash;
-use keyturn_storage::damaged;
+use keyturn_storage::{damaged, without};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
-use super::Bodies;
+use super::{Bodies, ChainStore};
 use crate::frame::{Preamble, is_damage};
 use crate::frame_file::FrameFile;
 use crate::small_files::ValueFile;
@@ -24,23 +23,18 @@ const STEP_BYTES: usize = 16 << 20;
 pub(crate) struct SignaturePruner {
     epochs: Epochs,
     file: ValueFile<Noted>,
-    /// As in [`Noted`], for readers that must not wait for a step.
-    kept_from: AtomicU64,
-    work: Mutex<Work>,
+    /// The epochs that were found [not prunable](Step::NotPrunable).
+    unprunable: Mutex<RangeSet<u64>>,
+    begun: Mutex<Option<Rewrite>>,
 }
 
 /// If this is lost, the epochs are only looked through again.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Noted {
-    /// No body from this height on is pruned.
+    /// No body from this height on was pruned when this was written. Only earlier releases read it.
     kept_from: Height,
+    /// Earlier releases also named those that they had pruned.
     done_epochs: Vec<Range<u64>>,
-}
-
-#[derive(Debug)]
-struct Work {
-    done_epochs: RangeSet<u64>,
-    begun: Option<Rewrite>,
 }
 
 /// An epoch's new file, which has the bodies below `next`.
@@ -61,28 +55,42 @@ enum Step {
 }
 
 impl SignaturePruner {
-    pub fn open(data: &Path, network: Hash, epochs: Epochs) -> io::Result<Self> {
+    pub fn open(data: &Path, network: Hash, epochs: Epochs, bodies: &Bodies) -> io::Result<Self> {
         let file = ValueFile::new(data.join("signatures.cache"), Preamble::new(*b"sigs", network));
-        let noted: Noted = file.read_or_default()?;
-        let work = Work { done_epochs: noted.done_epochs.into_iter().collect(), begun: None };
-        Ok(Self { epochs, file, kept_from: noted.kept_from.0.into(), work: Mutex::new(work) })
+        let (noted, signed): (Noted, _) = (file.read_or_default()?, bodies.stock().signed);
+        let is_signed = |epoch: &u64| signed.contains(&epochs.last(*epoch).0);
+        let unprunable = noted.done_epochs.iter().cloned().flatten().filter(is_signed);
+        let unprunable = RangeSet::from_iter(unprunable.map(|epoch| epoch..epoch + 1));
+        let pruner =
+            Self { epochs, file, unprunable: Mutex::new(unprunable), begun: Mutex::default() };
+        // The signatures of a pruned epoch may come back, and it must not then pass for unprunable.
+        if !pruner.unprunable.lock().iter().eq(&noted.done_epochs) {
+            pruner.note(bodies)?;
+        }
+        Ok(pruner)
     }
 
-    /// A height from which on no body is pruned.
-    pub fn kept_from(&self) -> Height {
-        Height(self.kept_from.load(Ordering::Relaxed))
+    fn note(&self, bodies: &Bodies) -> io::Result<()> {
+        let stock = bodies.stock();
+        let kept_from = without(stock.bodies, stock.signed.iter()).last().map_or(0, |it| it.end);
+        let done_epochs = self.unprunable.lock().iter().cloned().collect();
+        self.file.write(&Noted { kept_from: Height(kept_from), done_epochs })
     }
 
-    /// Does a bounded part of pruning the whole epochs below `keep_from`. Returns whether more waits.
-    pub fn advance(&self, bodies: &Bodies, keep_from: u64) -> io::Result<bool> {
-        let mut work = self.work.lock();
-        let mut due = bodies.whole_epochs();
-        due.remove(keep_from..u64::MAX);
-        work.done_epochs.iter().for_each(|done| due.remove(done.clone()));
-        if let Some(gone) = work.begun.take_if(|begun| !due.contains(&begun.epoch)) {
+    /// The whole epochs that have signatures to lose.
+    pub fn prunable(&self, store: &ChainStore) -> RangeSet<u64> {
+        let bodies = &store.0.bodies;
+        let signed = &store.epochs_of(&bodies.stock().signed) & &bodies.whole_epochs();
+        without(signed, self.unprunable.lock().iter())
+    }
+
+    /// Does a bounded part of pruning the epochs `due`. Returns whether more waits.
+    pub fn advance(&self, bodies: &Bodies, due: &RangeSet<u64>) -> io::Result<bool> {
+        let mut begun = self.begun.lock();
+        if let Some(gone) = begun.take_if(|begun| !due.contains(&begun.epoch)) {
             bodies.discard_draft(gone.epoch);
         }
-        let mut rewrite = match (work.begun.take(), due.first()) {
+        let mut rewrite = match (begun.take(), due.first()) {
             (Some(begun), _) => begun,
             (None, Some(&Range { start: epoch, .. })) => Rewrite {
                 epoch,
@@ -94,23 +102,23 @@ impl SignaturePruner {
         let epoch = rewrite.epoch;
         match self.copy_some(bodies, &mut rewrite)? {
             Step::Unfinished => {
-                work.begun = Some(rewrite);
+                *begun = Some(rewrite);
                 return Ok(true);
             }
             Step::Interrupted => {
                 bodies.discard_draft(epoch);
                 return Ok(false);
             }
-            Step::NotPrunable => bodies.discard_draft(epoch),
+            Step::NotPrunable => {
+                bodies.discard_draft(epoch);
+                self.unprunable.lock().insert(epoch..epoch + 1);
+            }
             Step::Rewritten => {
                 rewrite.draft.sync()?;
-                self.kept_from.fetch_max(rewrite.next.0, Ordering::Relaxed);
                 bodies.publish_draft(epoch)?;
             }
         }
-        work.done_epochs.insert(epoch..epoch + 1);
-        let done_epochs = work.done_epochs.iter().cloned().collect();
-        self.file.write(&Noted { kept_from: self.kept_from(), done_epochs }).map(|()| true)
+        self.note(bodies).map(|()| true)
     }
 
     fn copy_some(&self, bodies: &Bodies, rewrite: &mut Rewrite) -> io::Result<Step> {

@@ -1,43 +1,144 @@
 //! The work that is kept off the commit path: pruning and indexing.
+//!
+//! A retention only says what is due to go. It goes once it is [released](ChainStore::release), by
+//! whoever has just seen it safe elsewhere. A release is of one epoch, and is used up with it.
 
 use std::io;
 use std::ops::Range;
 
 use keyturn_chain::Height;
+use keyturn_storage::{ChainReader, Proofs, Stock, within, without};
+use rangemap::RangeSet;
 
-use super::{ChainStore, Parts, Retention};
+use super::{ChainStore, Custodian, Parts, Retention};
 
-/// The epochs below which bodies, and their signatures, may be pruned if the retention says so.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Released {
-    pub bodies: u64,
-    pub signatures: u64,
+/// Epochs whose bodies are to go, and others whose bodies are to lose their signatures.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Prunable {
+    pub bodies: RangeSet<u64>,
+    pub signatures: RangeSet<u64>,
 }
 
-impl Released {
-    pub const NOTHING: Self = Self { bodies: 0, signatures: 0 };
-    pub(super) const ALL: Self = Self { bodies: u64::MAX, signatures: u64::MAX };
+impl Prunable {
+    pub fn epochs(&self) -> RangeSet<u64> {
+        &self.bodies | &self.signatures
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Pruning {
+    /// The one that was last adopted or applied.
+    retention: Option<Retention>,
+    /// What is due and has yet to be released.
+    waiting: Prunable,
+    released: Prunable,
+    /// What the node's archive has.
+    archived: Stock,
 }
 
 impl ChainStore {
-    /// Holds pruning back, for a node whose archive must have an epoch first.
-    pub fn release(&self, released: Released) {
-        *self.0.released.lock() = released;
+    /// What the retention no longer keeps, and waits to be released.
+    pub fn due(&self) -> Prunable {
+        self.0.pruning.lock().waiting.clone()
     }
 
-    /// The first epoch that a retention of so many `blocks` keeps.
-    pub fn first_kept_epoch(&self, blocks: Option<u64>) -> u64 {
-        let Parts { epochs, window_blocks, bodies, snapshots, .. } = &*self.0;
-        epochs.of(blocks.map_or(Height::GENESIS, |blocks| {
-            let recent = bodies.highest_run().end.back(blocks.max(*window_blocks) + 1);
-            recent.min(snapshots.oldest_kept())
-        }))
+    /// Lets the next upkeep prune what is [due](Self::due) of `epochs`.
+    pub fn release(&self, epochs: &RangeSet<u64>) {
+        let Pruning { waiting, released, .. } = &mut *self.0.pruning.lock();
+        let kinds = [
+            (&mut waiting.bodies, &mut released.bodies),
+            (&mut waiting.signatures, &mut released.signatures),
+        ];
+        for (waiting, released) in kinds {
+            released.extend(waiting.intersection(epochs));
+            *waiting = without(waiting.clone(), epochs.iter());
+        }
+    }
+
+    /// Says what the node's archive has, so that peers with no archive may prune that.
+    pub fn note_archived(&self, archived: Stock) {
+        self.0.pruning.lock().archived = archived;
+    }
+
+    /// How many epochs wait for a peer that keeps them for good.
+    pub fn epochs_without_keeper(&self) -> u64 {
+        let pruning = self.0.pruning.lock();
+        match pruning.retention.map(|it| it.keeper) {
+            Some(Custodian::Peer) => {
+                pruning.waiting.epochs().iter().map(|it| it.end - it.start).sum()
+            }
+            _ => 0,
+        }
+    }
+
+    pub(super) fn stock_for_good(&self) -> Stock {
+        let (own, pruning) = (self.stock(), self.0.pruning.lock());
+        let mut kept = pruning.archived.clone();
+        if let Some(Retention { body_blocks: None, signature_blocks, .. }) = pruning.retention {
+            kept.bodies.extend(own.bodies);
+            kept.signed.extend(own.signed.into_iter().filter(|_| signature_blocks.is_none()));
+        }
+        kept
+    }
+
+    /// Releases each epoch of which a peer keeps all that this store holds.
+    pub(super) fn release_to_peer(&self, kept: &Stock) {
+        if self.epochs_without_keeper() > 0 {
+            let Stock { bodies, signed } = self.0.bodies.stock();
+            let only_here =
+                &without(bodies, kept.bodies.iter()) | &without(signed, kept.signed.iter());
+            self.release(&without(self.due().epochs(), self.epochs_of(&only_here).iter()));
+        }
+    }
+
+    /// The epochs that have any of `heights`.
+    pub fn epochs_of(&self, heights: &RangeSet<u64>) -> RangeSet<u64> {
+        let of = |height| self.0.epochs.of(Height(height));
+        heights.iter().map(|run| of(run.start)..of(run.end - 1) + 1).collect()
     }
 
     /// The first run of bodies on the disk from `height` on.
     pub fn held_bodies(&self, height: Height) -> Option<Range<Height>> {
         let run = self.0.bodies.held().overlapping(height.0..u64::MAX).next()?.clone();
         Some(Height(run.start).max(height)..Height(run.end))
+    }
+
+    /// The first epoch that a retention of so many `blocks` keeps.
+    pub(super) fn first_kept_epoch(&self, blocks: Option<u64>) -> u64 {
+        let last = self.0.bodies.highest_run().end.back(1);
+        self.0.epochs.of(self.first_kept(blocks, self.0.window_blocks, last))
+    }
+
+    /// All that the store holds and `retention` does not keep.
+    pub(super) fn unkept(&self, retention: Retention) -> Prunable {
+        let held = self.epochs_of(&self.0.bodies.held());
+        let bodies = within(&held, 0..self.first_kept_epoch(retention.body_blocks));
+        let signed = self.0.signatures.prunable(self);
+        let signed = within(&signed, 0..self.first_kept_epoch(retention.signature_blocks));
+        Prunable { signatures: without(signed, bodies.iter()), bodies }
+    }
+
+    /// Works out what is due, and returns what of it is released.
+    pub(super) fn take_released(&self, retention: Retention) -> Prunable {
+        // With no snapshot, a start needs every body.
+        let has_snapshot = self.0.snapshots.oldest_kept() > Height::GENESIS;
+        let due = if has_snapshot { self.unkept(retention) } else { Prunable::default() };
+        let pruning = &mut *self.0.pruning.lock();
+        let free = match retention.keeper {
+            Custodian::Nobody => due.clone(),
+            Custodian::Peer | Custodian::Archive => Prunable {
+                bodies: &due.bodies & &pruning.released.bodies,
+                signatures: &due.signatures & &pruning.released.signatures,
+            },
+        };
+        pruning.retention = Some(retention);
+        pruning.waiting = Prunable {
+            bodies: without(due.bodies, free.bodies.iter()),
+            signatures: without(due.signatures, free.signatures.iter()),
+        };
+        // Signatures go in many steps.
+        pruning.released = Prunable { signatures: free.signatures.clone(), ..Prunable::default() };
+        free
     }
 
     /// Prunes, and indexes and surveys a bounded amount. Returns whether more of that waits.
@@ -51,13 +152,11 @@ impl ChainStore {
         snapshots.prune()?;
         self.0.increments.keep_newest_above(snapshots.heights().pop().unwrap_or_default())?;
         self.0.disk.look();
-        let released = *self.0.released.lock();
-        let keep_from = self.first_kept_epoch(retention.body_blocks).min(released.bodies);
-        bodies.tidy(keep_from)?;
-        index.prune(epochs.start(keep_from))?;
-        let signed_from =
-            self.first_kept_epoch(retention.signature_blocks).min(released.signatures);
-        let is_pruning = self.0.signatures.advance(bodies, signed_from)?;
+        bodies.note_whole_epochs()?;
+        let free = self.take_released(retention);
+        bodies.remove(&free.bodies)?;
+        index.prune(epochs.start(self.first_kept_epoch(retention.body_blocks)), &bodies.held())?;
+        let is_pruning = self.0.signatures.advance(bodies, &free.signatures)?;
         Ok(is_pruning | headers.survey_certificates() | index.advance(bodies)?)
     }
 }

@@ -175,17 +175,14 @@ impl Index {
         Ok(())
     }
 
-    /// Removes the runs that lie wholly below `height`.
-    pub fn prune(&self, height: Height) -> io::Result<()> {
-        let oldest = || {
+    /// Removes the runs that lie wholly below `height`, and of which no body is `held`.
+    pub fn prune(&self, height: Height, held: &RangeSet<u64>) -> io::Result<()> {
+        let unused: Vec<_> = {
             let state = self.state.read();
-            let (heights, &first) = state.runs.first_range_value()?;
-            (heights.end <= height.0).then_some(first)
+            let old = state.runs.iter().take_while(|(heights, _)| heights.end <= height.0);
+            old.filter(|(heights, _)| !held.overlaps(heights)).map(|(_, &first)| first).collect()
         };
-        while let Some(first) = oldest() {
-            self.forget_run(first)?;
-        }
-        Ok(())
+        unused.into_iter().try_for_each(|first| self.forget_run(first))
     }
 
     /// Indexes some bodies, the newest first, or else merges. Returns whether more is pressing.

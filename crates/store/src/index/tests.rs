@@ -118,7 +118,7 @@ fn a_merge_that_loses_an_input_is_given_up_and_costs_only_that_input() {
         let file = fs::File::options().write(true).open(index.folder.path(1)).unwrap();
         file.set_len(60_000).unwrap();
     };
-    let prune = |index: &Index| index.prune(Height(1 + BLOCKS)).unwrap();
+    let prune = |index: &Index| index.prune(Height(1 + BLOCKS), &RangeSet::new()).unwrap();
     for lose in [damage, prune] {
         let (_data, index) = written(RUNS_A_STRETCH, 1);
         index.merge_some().unwrap();

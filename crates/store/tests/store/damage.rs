@@ -5,15 +5,19 @@ use std::path::{Path, PathBuf};
 
 use keyturn_chain::Height;
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
-use keyturn_store::{ChainStore, Retention};
+use keyturn_store::{ChainStore, Custodian, Retention};
 use tempfile::tempdir;
 
 use crate::retention::snapshot;
 use crate::support::{Chain, body, files, flip, maintain, raise_version};
 
 const BLOCKS: u64 = 55;
-const ARCHIVE: Retention =
-    Retention { keep_certificates: true, body_blocks: None, signature_blocks: None };
+const ARCHIVE: Retention = Retention {
+    keep_certificates: true,
+    body_blocks: None,
+    signature_blocks: None,
+    keeper: Custodian::Peer,
+};
 
 fn written(data: &Path) -> Chain {
     let chain = Chain::new(BLOCKS);
@@ -91,6 +95,10 @@ fn a_damaged_preamble_costs_nothing_and_is_mended() {
     assert!(files(data.path()) == intact);
 }
 
+fn missing(store: &ChainStore) -> Vec<u64> {
+    store.missing(ARCHIVE.blocks(10), Height(BLOCKS)).bodies.into_iter().flatten().collect()
+}
+
 #[test]
 fn a_damaged_body_or_certificate_costs_only_itself() {
     let data = tempdir().unwrap();
@@ -100,13 +108,13 @@ fn a_damaged_body_or_certificate_costs_only_itself() {
     }
     let mut store = chain.open(data.path());
     assert_eq!(store.extent().headers, Height(BLOCKS));
-    assert_eq!(store.missing_bodies(ARCHIVE, Height(BLOCKS)), Some(Height(50)..=Height(50)));
+    assert_eq!(missing(&store), [50]);
     assert_eq!(store.file_that_holds_back(Some(Height(49))), Some(file(data.path(), "bodies", 5)));
     assert_eq!(store.file_that_holds_back(Some(Height(48))), None);
 
     store.put_body(Height(50), &body(50)).unwrap();
     store.put_certificate(&chain.certificate(50)).unwrap();
-    assert_eq!(store.missing_bodies(ARCHIVE, Height(BLOCKS)), None);
+    assert_eq!(missing(&store), [0; 0]);
     assert_whole(&chain, &store);
 }
 
@@ -157,20 +165,26 @@ fn a_retention_that_keeps_less_is_adopted_only_once_it_is_recorded() {
     let (data, chain) = (tempdir().unwrap(), Chain::new(95));
     let mut store = chain.open(data.path());
     chain.commit(&mut store, 95);
-    let adopt = |retention| store.adopt_retention(retention).unwrap();
+    let adopt = |retention| store.adopt_retention(retention, Custodian::Nobody).unwrap();
     // With no record yet, the certificates show that it is an archive.
-    assert_eq!(adopt(Retention::default()), Err("keep_certificates"));
+    assert_eq!(adopt(Retention::default()), Err("retention.keep_certificates"));
     assert_eq!(adopt(ARCHIVE), Ok(()));
     let [bodies, signatures] = [
         Retention { body_blocks: Some(20), ..ARCHIVE },
         Retention { signature_blocks: Some(20), ..ARCHIVE },
     ];
-    assert_eq!((adopt(bodies), adopt(signatures)), (Err("body_blocks"), Err("signature_blocks")));
+    assert_eq!(
+        (adopt(bodies), adopt(signatures)),
+        (Err("retention.body_blocks"), Err("retention.signature_blocks"))
+    );
 
     Retention::default().record(data.path(), chain.genesis.hash()).unwrap();
     assert_eq!(adopt(Retention::default()), Ok(()));
     maintain(&store, Retention::default());
-    assert_eq!((adopt(ARCHIVE), adopt(Retention::default())), (Ok(()), Err("keep_certificates")));
+    assert_eq!(
+        (adopt(ARCHIVE), adopt(Retention::default())),
+        (Ok(()), Err("retention.keep_certificates"))
+    );
 }
 
 #[test]

@@ -3,7 +3,7 @@ use std::path::Path;
 
 use keyturn_chain::{Body, Height, Posting, TransferId};
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
-use keyturn_store::{ChainStore, Retention};
+use keyturn_store::{ChainStore, Custodian, Retention};
 use tempfile::tempdir;
 
 use crate::retention::snapshot;
@@ -103,7 +103,10 @@ fn runs_are_pruned_with_their_bodies() {
     let mut store = crowded(&chain, data.path());
     maintain(&store, Retention::default());
     snapshot(&mut store, BLOCKS);
-    maintain(&store, Retention { body_blocks: Some(0), ..Retention::default() });
+    maintain(
+        &store,
+        Retention { body_blocks: Some(0), keeper: Custodian::Nobody, ..Retention::default() },
+    );
     assert_eq!(files(&data.path().join("index")).len(), 1);
     let heights = store.account_heights(&account(0), Height(0)..=Height(BLOCKS), 1).unwrap();
     assert_eq!(heights, [Height(40)]);

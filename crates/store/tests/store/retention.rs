@@ -1,6 +1,9 @@
 use keyturn_chain::Height;
-use keyturn_storage::{ChainReader, ChainWriter, Proofs};
-use keyturn_store::{ChainStore, Retention, link_genesis_accounts, write_genesis_accounts};
+use keyturn_storage::{ChainReader, ChainWriter, Proofs, Stock};
+use keyturn_store::{
+    ChainStore, Custodian, Retention, link_genesis_accounts, write_genesis_accounts,
+};
+use rangemap::RangeSet;
 use tempfile::tempdir;
 
 use crate::support::{Chain, body, files, flip, maintain};
@@ -38,7 +41,10 @@ fn bodies_go_only_below_the_window_and_every_kept_snapshot() {
     let mut store = chain.open(data.path());
     chain.commit(&mut store, 95);
     let bodies_from = |store: &ChainStore| {
-        maintain(store, Retention { body_blocks: Some(0), ..Retention::default() });
+        maintain(
+            store,
+            Retention { body_blocks: Some(0), keeper: Custodian::Nobody, ..Retention::default() },
+        );
         store.extent().bodies_from.0
     };
     assert_eq!(bodies_from(&store), 1);
@@ -51,6 +57,73 @@ fn bodies_go_only_below_the_window_and_every_kept_snapshot() {
     let store = chain.open(data.path());
     assert_eq!(store.body(Height(79)).unwrap(), None);
     assert_eq!(store.body(Height(80)).unwrap(), Some(body(80)));
+}
+
+/// A store of 95 blocks whose retention no longer keeps the epochs below 8.
+fn with_old_epochs(data: &std::path::Path, keeper: Custodian) -> (ChainStore, Retention) {
+    let chain = Chain::new(95);
+    let mut store = chain.open(data);
+    chain.commit(&mut store, 95);
+    [94, 95].into_iter().for_each(|height| snapshot(&mut store, height));
+    let retention = Retention { body_blocks: Some(0), keeper, ..Retention::default() };
+    maintain(&store, retention);
+    (store, retention)
+}
+
+fn runs(store: &ChainStore) -> Vec<(u64, u64)> {
+    store.stock().bodies.iter().map(|run| (run.start, run.end)).collect()
+}
+
+#[test]
+fn a_release_is_of_one_epoch_and_is_used_up() {
+    let data = tempdir().unwrap();
+    let (mut store, retention) = with_old_epochs(data.path(), Custodian::Archive);
+    assert_eq!(runs(&store), [(1, 96)]);
+    store.release(&[0..1, 2..9].into());
+    maintain(&store, retention);
+    assert_eq!(runs(&store), [(10, 20), (80, 96)]);
+    let id = body(15).transfers[1].0.order.id();
+    assert_eq!(store.find_transfer(&id).unwrap(), Some((Height(15), 1)));
+
+    store.put_body(Height(35), &body(35)).unwrap();
+    maintain(&store, retention);
+    assert_eq!(runs(&store), [(10, 20), (35, 36), (80, 96)]);
+}
+
+#[test]
+fn with_no_archive_only_what_a_peer_keeps_for_good_is_pruned() {
+    let data = tempdir().unwrap();
+    let (mut store, retention) = with_old_epochs(data.path(), Custodian::Peer);
+    assert_eq!((runs(&store), store.epochs_without_keeper()), (vec![(1, 96)], 8));
+    assert_eq!(store.kept_for_good(), Stock::default());
+    store.note_kept_by_peer(&Stock {
+        bodies: [1..25, 26..96].into(),
+        signed: [1..25, 26..75].into(),
+    });
+    maintain(&store, retention);
+    assert_eq!((runs(&store), store.epochs_without_keeper()), (vec![(20, 30), (70, 96)], 2));
+
+    maintain(&store, Retention::default());
+    assert_eq!(store.kept_for_good(), store.stock());
+}
+
+#[test]
+fn a_first_start_or_a_less_sure_keeper_deletes_nothing_unasked() {
+    let data = tempdir().unwrap();
+    let (store, pruning) = with_old_epochs(data.path(), Custodian::Archive);
+    let adopt = |retention| store.adopt_retention(retention, Custodian::Nobody).unwrap();
+    assert_eq!(adopt(pruning), Err("retention.body_blocks"));
+
+    // A disk that has been pruned so is taken to have had that setting.
+    store.release(&RangeSet::from_iter(std::iter::once(0..7)));
+    maintain(&store, pruning);
+    assert_eq!(adopt(pruning), Ok(()));
+    assert_eq!(adopt(Retention { keeper: Custodian::Peer, ..pruning }), Err("archive"));
+    Retention { keeper: Custodian::Peer, ..pruning }
+        .record(data.path(), Chain::new(1).genesis.hash())
+        .unwrap();
+    let discarding = Retention { keeper: Custodian::Nobody, ..pruning };
+    assert_eq!(adopt(discarding), Err("retention.discard_last_copy"));
 }
 
 #[test]

@@ -3,15 +3,19 @@ use std::path::Path;
 
 use keyturn_chain::{Body, Height, Witness, Witnesses};
 use keyturn_crypto::Signatures;
-use keyturn_storage::{ChainReader, ChainWriter, Proofs};
-use keyturn_store::{ChainStore, Retention};
+use keyturn_storage::{ChainWriter, Proofs};
+use keyturn_store::{ChainStore, Custodian, Retention};
 use tempfile::tempdir;
 
 use crate::retention::snapshot;
 use crate::support::{Chain, body, files, maintain};
 
-const PRUNING: Retention =
-    Retention { keep_certificates: false, body_blocks: None, signature_blocks: Some(0) };
+const PRUNING: Retention = Retention {
+    keep_certificates: false,
+    body_blocks: None,
+    signature_blocks: Some(0),
+    keeper: Custodian::Nobody,
+};
 const TIP: u64 = 55;
 
 /// Protocol version 3 starts at height 10. Epoch 2 takes more than one step.
@@ -92,6 +96,30 @@ fn an_epoch_with_a_damaged_body_is_pruned_once_it_is_mended() {
 
     store.put_body(Height(10), &signed(10)).unwrap();
     store.sync().unwrap();
+    maintain(&store, PRUNING);
+    assert_eq!(pruned(&store), Vec::from_iter(10..40));
+}
+
+#[test]
+fn dropped_signatures_are_missing_once_they_are_wanted_again_and_can_be_put_back() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(TIP));
+    maintain(&store(&chain, data.path()), PRUNING);
+    let missing = |store: &ChainStore, retention: Retention| {
+        let missing = store.missing(retention.blocks(12), Height(TIP));
+        Vec::from_iter(missing.signatures.into_iter().flatten())
+    };
+    // Earlier releases kept no such file.
+    fs::remove_file(data.path().join("unsigned.cache")).unwrap();
+    let mut store = chain.open(data.path());
+    assert_eq!(missing(&store, PRUNING), [0; 0]);
+    assert_eq!(missing(&store, Retention::default()), Vec::from_iter(10..40));
+    (10..39).for_each(|height| store.put_body(Height(height), &signed(height)).unwrap());
+    store.sync().unwrap();
+    maintain(&store, Retention::default());
+    drop(store);
+
+    let store = chain.open(data.path());
+    assert_eq!((missing(&store, Retention::default()), pruned(&store)), (vec![39], vec![39]));
     maintain(&store, PRUNING);
     assert_eq!(pruned(&store), Vec::from_iter(10..40));
 }

@@ -4,7 +4,7 @@ use std::{fs, io};
 
 use keyturn_chain::Height;
 use keyturn_storage::ChainReader;
-use keyturn_store::{ChainStore, Retention, SigningRecord};
+use keyturn_store::{ChainStore, Custodian, Retention, SigningRecord};
 use tempfile::tempdir;
 
 use crate::index::{BLOCKS, crowded};
@@ -12,13 +12,17 @@ use crate::record::KEEPER;
 use crate::retention::snapshot;
 use crate::support::{Chain, files, maintain, raise_version};
 
-const KEEP_ALL: Retention =
-    Retention { keep_certificates: true, body_blocks: None, signature_blocks: None };
+const KEEP_ALL: Retention = Retention {
+    keep_certificates: true,
+    body_blocks: None,
+    signature_blocks: None,
+    keeper: Custodian::Peer,
+};
 
 fn read_everything(chain: &Chain, data: &Path) -> io::Result<()> {
     SigningRecord::open(data, KEEPER)?;
     let store = ChainStore::open(data, &chain.genesis)?;
-    store.adopt_retention(KEEP_ALL)?.unwrap();
+    store.adopt_retention(KEEP_ALL, Custodian::Nobody)?.unwrap();
     while store.maintain(KEEP_ALL)? {}
     for height in (1..=BLOCKS).map(Height) {
         store.certificate(height)?;
@@ -53,8 +57,8 @@ fn any_file_of_an_unknown_version_is_refused_by_name_and_left_alone() {
         fs::write(&path, bytes).unwrap();
     }
     let all = [
-        "body", "cert", "hand", "indx", "keep", "outl", "root", "seal", "sigm", "sign", "snap",
-        "sync", "whol",
+        "body", "cert", "hand", "indx", "keep", "kper", "outl", "root", "seal", "sigm", "sign",
+        "snap", "sync", "unsi", "whol",
     ];
     assert_eq!(Vec::from_iter(kinds), all);
 }

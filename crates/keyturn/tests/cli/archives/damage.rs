@@ -3,15 +3,11 @@
 use std::fs;
 
 use keyturn::localnet::Init;
-use keyturn_api::{ErrorCode, Status};
+use keyturn_api::ErrorCode;
 use keyturn_chain::Height;
 
 use super::*;
 use crate::history::copy;
-
-fn is_troubled(words: &str) -> impl Fn(&Status) -> bool {
-    move |now| now.archive_trouble.as_ref().is_some_and(|trouble| trouble.contains(words))
-}
 
 #[test]
 fn a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended() {

@@ -2,6 +2,8 @@
 
 mod bucket;
 mod damage;
+mod deleting;
+mod gaps;
 mod gate;
 #[cfg(feature = "protocol-2")]
 mod long_orders;
@@ -15,6 +17,7 @@ use keyturn_api::{ErrorCode, Status, paths};
 use keyturn_archive::Location;
 use keyturn_chain::{Height, TransferId};
 use keyturn_client::Node;
+use keyturn_node::{Config, Home};
 use serde_json::{Value, json};
 
 use crate::history::{new_home, start_home, status};
@@ -41,6 +44,43 @@ fn set_archive(sandbox: &Sandbox, home: &str, archive: &str) {
     let path = sandbox.path(home).join("config.toml");
     let config = fs::read_to_string(&path).unwrap();
     fs::write(path, format!("archive = {archive:?}\n{config}")).unwrap();
+}
+
+/// Stops node 0, changes its settings and confirms them, and starts it again.
+fn restart_with(sandbox: &Sandbox, net: &Localnet, change: impl FnOnce(&mut Config)) {
+    net.stop(&[0]).unwrap();
+    let mut config = net.home(0).config().unwrap();
+    change(&mut config);
+    net.home(0).write_config(&config).unwrap();
+    sandbox.ok("node --accept-retention --home net/node0");
+    net.start(&[0]).unwrap();
+    await_status(&net.node(0).unwrap(), "it votes", |now| now.voting && now.caught_up);
+}
+
+/// Starts a follower of node 0 with these settings.
+fn follower(
+    sandbox: &Sandbox,
+    net: &Localnet,
+    name: &str,
+    change: impl FnOnce(&mut Config),
+) -> Node {
+    new_home(sandbox, name, &[net.network.validators[0].p2p.clone()], "");
+    let home = Home::new(sandbox.path(name));
+    let mut config = home.config().unwrap();
+    change(&mut config);
+    home.write_config(&config).unwrap();
+    start_home(sandbox, net, name).1
+}
+
+fn is_troubled(words: &str) -> impl Fn(&Status) -> bool {
+    move |now| now.archive_trouble.as_ref().is_some_and(|trouble| trouble.contains(words))
+}
+
+/// Flips a bit in the payload of a file's first frame.
+fn spoil(path: &std::path::Path) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[72] ^= 1;
+    fs::write(path, bytes).unwrap();
 }
 
 fn await_status(node: &Node, what: &str, holds: impl Fn(&Status) -> bool) -> Status {

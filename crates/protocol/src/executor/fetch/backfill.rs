@@ -1,5 +1,8 @@
 //! Fetches what a node that took a snapshot still lacks: older bodies, newest first since resends
 //! look for those, and the genesis accounts, which auditors and empty nodes need from someone.
+//!
+//! It passes over bodies that no peer offers, and takes one without its signatures only where no
+//! peer offers those.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -7,11 +10,12 @@ use std::time::Duration;
 use keyturn_chain::{Height, decode};
 use keyturn_ledger::Manifest;
 
-use super::bodies::{Bodies, Fetched};
+use super::bodies::{Bodies, Copies, Fetched};
 use super::peers::{Peers, Worth};
+use super::stocks;
 use crate::executor::{AppliedState, Chain, Failure, Output, Stop};
 use crate::sync::Ask;
-use keyturn_storage::{Proofs, SnapshotDraft};
+use keyturn_storage::{KeptBlocks, Missing, Proofs, SnapshotDraft, Stock, within};
 
 /// A slice ends after this many bytes or bodies, and the next waits for [`PAUSE`]. So a consensus
 /// task seldom finds the executor busy, and then not for long.
@@ -21,11 +25,11 @@ const PAUSE: Duration = Duration::from_millis(20);
 /// Pending requests for old bodies.
 const WINDOW: usize = 3;
 
-#[derive(Default)]
 pub(super) struct Backfill {
-    body_blocks: Option<u64>,
-    /// The heights whose bodies are wanted, or `None` if that is yet to be looked up.
-    missing: Option<Range<Height>>,
+    kept: KeptBlocks,
+    /// The newest run of heights that it lacks and that peers offer.
+    missing: Range<Height>,
+    copies: Copies,
     has_accounts: bool,
     accounts: Option<Accounts>,
     next_slice_at: Duration,
@@ -39,17 +43,22 @@ struct Accounts {
 }
 
 impl Backfill {
-    pub fn new(body_blocks: Option<u64>) -> Self {
-        Self { body_blocks, ..Self::default() }
+    pub fn new(kept: KeptBlocks) -> Self {
+        let (missing, copies, next_slice_at) = Default::default();
+        Self { kept, missing, copies, has_accounts: false, accounts: None, next_slice_at }
     }
 
     /// The state has jumped, which leaves a new gap.
     pub fn reset(&mut self) {
-        self.missing = None;
+        self.missing = Range::default();
     }
 
     pub fn wants(&self, height: Height) -> bool {
-        self.missing.as_ref().is_some_and(|missing| missing.contains(&height))
+        self.missing.contains(&height)
+    }
+
+    pub fn takes_unsigned(&self, height: Height) -> bool {
+        self.copies == Copies::Any && self.wants(height)
     }
 
     /// Does a slice if one is due. The state must be at the chain's last header.
@@ -62,7 +71,7 @@ impl Backfill {
     ) -> Result<(), Stop> {
         // What is found damaged is missing again, so this is never done for good.
         self.has_accounts = chain.storage.snapshots().contains(&Height::GENESIS);
-        if self.look_up(chain).is_empty() && self.has_accounts {
+        if self.look_up(chain, peers).is_empty() && self.has_accounts {
             return Ok(());
         }
         if peers.now() < self.next_slice_at {
@@ -74,17 +83,39 @@ impl Backfill {
             self.next_slice_at = peers.now() + PAUSE;
             peers.wake_by(self.next_slice_at);
         }
-        let missing = self.look_up(chain);
-        bodies.plan(peers, (missing.start.0..missing.end.0).rev().map(Height), WINDOW);
+        let missing = self.look_up(chain, peers);
+        bodies.plan(peers, (missing.start.0..missing.end.0).rev().map(Height), self.copies, WINDOW);
         self.plan_accounts(applied_state, peers, out);
         Ok(())
     }
 
-    fn look_up(&mut self, chain: &Chain) -> Range<Height> {
-        let (extent, end) = (chain.storage.extent(), chain.height().next());
-        let first = self.body_blocks.map_or(Height(1), |kept| end.back(kept).max(Height(1)));
-        let first = first.max(chain.storage.headers_from());
-        self.missing.insert(first..extent.earliest_body(chain.height())).clone()
+    fn look_up(&mut self, chain: &Chain, peers: &mut Peers) -> Range<Height> {
+        let Missing { bodies, signatures } = chain.storage.missing(self.kept, chain.height());
+        let all = &bodies | &signatures;
+        let heights = all.first().zip(all.last()).map(|(first, last)| first.start..last.end);
+        let Some(heights) = heights else {
+            self.reset();
+            return Range::default();
+        };
+        // A start executes the bodies that follow a snapshot, and needs their signatures for that.
+        let never_executed = 0..chain.storage.oldest_snapshot().unwrap_or_default().0;
+        let may_be_unsigned = within(&bodies, never_executed);
+        let newest = |Stock { bodies, signed }: &Stock| {
+            let with_signatures = all.intersection(signed).last().map(|it| (it, Copies::Signed));
+            let without =
+                || may_be_unsigned.intersection(bodies).last().map(|it| (it, Copies::Any));
+            with_signatures.or_else(without)
+        };
+        let trusted = peers.sources().filter(|it| peers.is_trusted(it.0)).map(|it| it.1);
+        let trusted = stocks::offered(trusted, heights.clone());
+        let anyone = || stocks::offered(peers.sources().map(|it| it.1), heights);
+        // A peer that offers what it never gives must not hold up what others have.
+        let (run, copies) = newest(&trusted).or_else(|| newest(&anyone())).unwrap_or_default();
+        if !stocks::covers(&trusted.signed, &all) {
+            stocks::refresh(peers);
+        }
+        (self.missing, self.copies) = (Height(run.start)..Height(run.end), copies);
+        self.missing.clone()
     }
 
     /// Verifies and stores a slice of bodies, and says whether there was any.
@@ -94,7 +125,7 @@ impl Backfill {
         peers: &mut Peers,
         bodies: &mut Bodies,
     ) -> Result<bool, Stop> {
-        let missing = self.missing.clone().unwrap_or_default();
+        let missing = self.missing.clone();
         let mut bytes = 0;
         for height in (missing.start.0..missing.end.0).rev().map(Height).take(SLICE_BODIES) {
             let Some(fetched) = bodies.take(height) else { break };

@@ -26,6 +26,15 @@ pub(super) struct Fetched {
     pub certificate: Option<Certificate>,
 }
 
+/// Which copies of a body will do.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Copies {
+    #[default]
+    Signed,
+    /// Also one without its signatures, which gives receipts but cannot be executed.
+    Any,
+}
+
 #[derive(Debug)]
 pub(super) struct Bodies {
     certificates: bool,
@@ -57,7 +66,13 @@ impl Bodies {
 
     /// Asks for `heights`, which are next to each other and in the order in which they are needed,
     /// until `window` requests are pending.
-    pub fn plan(&self, peers: &mut Peers, heights: impl Iterator<Item = Height>, window: usize) {
+    pub fn plan(
+        &self,
+        peers: &mut Peers,
+        heights: impl Iterator<Item = Height>,
+        copies: Copies,
+        window: usize,
+    ) {
         let waiting = self.whole.values().map(|body| &body.bytes).chain(self.begun.values());
         let room = MAX_WAITING_BYTES.saturating_sub(waiting.map(Vec::len).sum());
         let ahead = (self.whole.len() + room / self.usual_bytes).clamp(1, MAX_AHEAD);
@@ -72,11 +87,11 @@ impl Bodies {
         let mut wanted = heights.take(ahead).filter(is_wanted).peekable();
         for _ in asked.len()..window {
             let Some(mut first) = wanted.next() else { return };
-            if self.resume(peers, first) {
+            if self.resume(peers, first, copies) {
                 continue;
             }
-            let (mut end, certificates) = (first.next(), self.certificates);
-            let ask = |first, count| Ask::Bodies { first, count, offset: 0, certificates };
+            let mut end = first.next();
+            let ask = |first, count| self.request(copies, first, count, 0);
             // A reply begins with the lowest body, so one that every peer lacks would void it.
             let is_offered = |lower| peers.anyone_suits(&ask(lower, 1), lower);
             while end.since(first) < most as u64
@@ -92,12 +107,19 @@ impl Bodies {
         }
     }
 
+    fn request(&self, copies: Copies, first: Height, count: u8, offset: u32) -> Ask {
+        let certificates = self.certificates;
+        match copies {
+            Copies::Signed => Ask::Bodies { first, count, offset, certificates },
+            Copies::Any => Ask::AnyBodies { first, count, offset, certificates },
+        }
+    }
+
     /// Asks for the next piece of a body, and says whether a trusted peer has begun it and still
     /// holds it.
-    fn resume(&self, peers: &mut Peers, first: Height) -> bool {
-        let certificates = self.certificates;
+    fn resume(&self, peers: &mut Peers, first: Height, copies: Copies) -> bool {
         let rest = |(&(height, sender), bytes): (&(Height, Peer), &Vec<u8>)| {
-            let ask = Ask::Bodies { first, count: 1, offset: bytes.len() as u32, certificates };
+            let ask = self.request(copies, first, 1, bytes.len() as u32);
             let holds_it =
                 || peers.sources().any(|(peer, it)| peer == sender && it.suits(&ask, first));
             (height == first && peers.is_trusted(sender) && holds_it()).then_some((sender, ask))
@@ -112,7 +134,7 @@ impl Bodies {
         &mut self,
         schedule: &Schedule,
         peer: Peer,
-        asked: Range<Height>,
+        (asked, copies): (Range<Height>, Copies),
         mut offset: usize,
         pieces: Vec<Piece>,
         is_wanted: impl Fn(Height) -> bool,
@@ -131,7 +153,7 @@ impl Bodies {
                 return Err(malformed());
             }
             // A pruned body would fit its header, but this node may have to keep its signatures.
-            if offset == 0 && Body::is_pruned_encoding(&piece.bytes) {
+            if copies == Copies::Signed && offset == 0 && Body::is_pruned_encoding(&piece.bytes) {
                 return Err(Rejection::Malformed("a body lacks its signatures".to_owned()));
             }
             let held = self.begun.get(&(height, peer)).map_or(0, Vec::len);

@@ -14,6 +14,7 @@ mod past;
 mod peers;
 mod queues;
 mod snapshot;
+mod stocks;
 mod trail;
 
 pub(super) use fetcher::Fetcher;

@@ -5,9 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::mem::{Discriminant, discriminant};
+use std::ops::Range;
 use std::time::Duration;
 
 use keyturn_chain::Height;
+use keyturn_storage::Stock;
 
 use crate::Peer;
 use crate::sync::{Ask, Holdings, MAX_ITEMS, Request};
@@ -45,6 +47,9 @@ pub(super) enum Worth {
 pub(super) struct Source {
     pub claim: Height,
     holdings: Option<(Holdings, Duration)>,
+    /// Its last answer to [`Ask::Stock`], which earlier releases never give.
+    pub stock: Option<Stock>,
+    pub stock_asked_at: Option<Duration>,
     doubted_until: Duration,
     paused_until: Duration,
     pause: Duration,
@@ -85,8 +90,23 @@ impl Source {
         self.holdings.as_ref().map_or(&[], |(holdings, _)| &holdings.snapshots)
     }
 
+    /// The heights up to its tip of which it may hold all bodies with their signatures.
+    pub fn signed_run(&self) -> Range<u64> {
+        let from = self.holdings.as_ref().map(|(holdings, _)| holdings.extent.bodies_from);
+        from.unwrap_or_default().0..self.claim.0.saturating_add(1)
+    }
+
     /// Whether it may hold what `ask` is for, given that `height` is needed for that.
     pub fn suits(&self, ask: &Ask, height: Height) -> bool {
+        match (ask, &self.stock) {
+            (Ask::AnyBodies { first, .. }, stock) => {
+                return stock.as_ref().is_some_and(|it| it.bodies.contains(&first.0));
+            }
+            (Ask::Bodies { first, .. }, Some(stock)) if stock.signed.contains(&first.0) => {
+                return self.claim >= height;
+            }
+            _ => {}
+        }
         let lacks = self.holdings.as_ref().is_some_and(|(holdings, _)| match ask {
             Ask::Bodies { first, .. } => *first < holdings.extent.bodies_from,
             Ask::Part { height, .. } => !holdings.snapshots.contains(height),
@@ -200,7 +220,7 @@ impl Peers {
 
     /// When `peer` may be asked, and then how much it is preferred. Lower is better.
     fn rank(&self, peer: Peer, source: &Source, ask: &Ask, is_bulk: bool) -> Option<Rank> {
-        let flights = self.flights.values().filter(|flight| flight.peer == peer);
+        let flights = self.flights.values().filter(|it| it.peer == peer && it.ask != Ask::Stock);
         let pending = flights.clone().filter(|flight| flight.due_at.is_some()).count();
         let mut free_at = source.paused_until.max(self.now);
         if !self.is_trusted(peer) {
@@ -226,10 +246,23 @@ impl Peers {
         }
     }
 
+    pub fn ask_stock(&mut self, peer: Peer) {
+        self.send(peer, Ask::Stock, false);
+    }
+
+    pub fn note_stock(&mut self, peer: Peer, stock: Stock) {
+        self.sources.entry(peer).and_modify(|source| source.stock = Some(stock));
+    }
+
     fn send(&mut self, peer: Peer, ask: Ask, is_probe: bool) {
-        let due_at = (!is_probe).then(|| self.now + self.patience(&ask));
+        // A link to an earlier release drops a request for the stock, so nothing waits for that.
+        let is_awaited = !is_probe && ask != Ask::Stock;
+        let due_at = is_awaited.then(|| self.now + self.patience(&ask));
         let source = self.sources.entry(peer).or_default();
-        source.asked_at = Some(self.now);
+        match ask {
+            Ask::Stock => source.stock_asked_at = Some(self.now),
+            _ => source.asked_at = Some(self.now),
+        }
         let id = (self.salt << 24).wrapping_add(self.sent);
         self.sent += 1;
         let flight = Flight { peer, ask, is_probe, claim: source.claim, sent_at: self.now, due_at };
@@ -258,6 +291,11 @@ impl Peers {
     pub fn judge(&mut self, flight: &Flight, worth: Worth) {
         let sample = (self.now - flight.sent_at).min(2 * self.patience(&flight.ask));
         let Some(source) = self.sources.get_mut(&flight.peer) else { return };
+        let is_explained = !source.suits(&flight.ask, Height::GENESIS);
+        // It has pruned or lost bodies since it named its stock.
+        if worth == Worth::Empty && flight.ask.bodies().is_some() {
+            source.stock = None;
+        }
         match worth {
             Worth::Stale => {}
             Worth::Useful => {
@@ -271,7 +309,7 @@ impl Peers {
             }
             // Its holdings now explain the answer, so it will not be asked that again.
             Worth::Empty if source.claim < flight.claim => {}
-            Worth::Empty if !source.suits(&flight.ask, Height::GENESIS) => {}
+            Worth::Empty if is_explained => {}
             Worth::Empty => {
                 source.pause = (2 * source.pause).clamp(FIRST_PAUSE, MAX_PAUSE);
                 source.paused_until = self.now + source.pause;

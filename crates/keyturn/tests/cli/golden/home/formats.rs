@@ -7,7 +7,7 @@ use keyturn::commands::block_on;
 use keyturn_api::{Equivocations, paths};
 use keyturn_chain::{Height, ValidatorId};
 use keyturn_node::Home;
-use keyturn_store::{ChainStore, Retention, SigningRecord};
+use keyturn_store::{ChainStore, Custodian, Retention, SigningRecord};
 
 use super::{Running, place};
 use crate::golden::{digest, files, golden, scratch_copy};
@@ -42,7 +42,10 @@ fn the_mark_and_the_retention_hold_what_they_did() {
     let (_sandbox, home) = home_with(&["data/synced.mark", "data/retention.record"]);
     let (store, newest) = (open(&home), "certificates/000000000004.certificates");
     assert_eq!(store.file_that_lost_headers(), Some(home.data_dir().join(newest)));
-    assert_eq!(store.adopt_retention(Retention::default()).unwrap(), Err("keep_certificates"));
+    assert_eq!(
+        store.adopt_retention(Retention::default(), Custodian::Nobody).unwrap(),
+        Err("retention.keep_certificates")
+    );
 }
 
 #[test]

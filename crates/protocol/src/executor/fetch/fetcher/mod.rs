@@ -7,15 +7,16 @@ use std::io;
 use std::time::Duration;
 
 use keyturn_chain::{Genesis, Height};
+use keyturn_storage::KeptBlocks;
 
 use super::backfill::Backfill;
-use super::bodies::Bodies;
+use super::bodies::{Bodies, Copies};
 use super::headers::Headers;
-use super::mend;
 use super::past::Past;
 use super::peers::Peers;
 use super::snapshot::Snapshot;
 use super::trail::Trail;
+use super::{mend, stocks};
 use crate::Peer;
 use crate::executor::{AppliedState, Chain, Now, Output, RequiredBlock, Settings, Stop};
 
@@ -54,7 +55,11 @@ impl Fetcher {
             headers: Headers::default(),
             bodies: Bodies::new(genesis, settings.archive),
             snapshot: Snapshot::IDLE,
-            backfill: Backfill::new(settings.body_blocks),
+            backfill: Backfill::new(KeptBlocks {
+                bodies: settings.body_blocks,
+                signatures: settings.signature_blocks,
+                window: genesis.window_blocks,
+            }),
             waiting: None,
             load_tried_from: None,
             logged_at: Duration::ZERO,
@@ -105,6 +110,9 @@ impl Fetcher {
             let filled =
                 self.backfill.step((chain, applied_state), &mut self.peers, &mut self.bodies, out);
             unless_mendable(chain, filled)?;
+            if chain.storage.awaits_keeper() {
+                stocks::refresh(&mut self.peers);
+            }
             if self.archive {
                 self.bodies.lacking.plan(chain, &self.backfill, &mut self.peers);
             }
@@ -159,7 +167,7 @@ impl Fetcher {
             let heights = (first.0..=chain.height().0).map(Height);
             let window =
                 if applied_state.is_loading() { REQUESTS_WHILE_LOADING } else { usize::MAX };
-            self.bodies.plan(&mut self.peers, heights, window);
+            self.bodies.plan(&mut self.peers, heights, Copies::Signed, window);
         }
         self.send(out);
     }

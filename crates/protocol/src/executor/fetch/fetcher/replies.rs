@@ -5,6 +5,7 @@ use keyturn_storage::Proofs;
 
 use super::{Fetcher, is_ahead, unless_mendable};
 use crate::Peer;
+use crate::executor::fetch::bodies::Copies;
 use crate::executor::fetch::headers::Headers;
 use crate::executor::fetch::peers::{Flight, Worth};
 use crate::executor::fetch::{fork, mend};
@@ -59,7 +60,12 @@ impl Fetcher {
             (_, Reply::Nothing) => Ok(Worth::Empty),
             (Ask::Next { after, bodies, .. }, Reply::Next { stretches, pieces }) => {
                 let worth = Headers::on_stretches(chain, after, stretches)?;
-                self.on_pieces((chain, applied_state), peer, (after.next(), bodies, 0), pieces)?;
+                self.on_pieces(
+                    (chain, applied_state),
+                    peer,
+                    (after.next(), bodies, 0, Copies::Signed),
+                    pieces,
+                )?;
                 Ok(worth)
             }
             (Ask::Handovers { .. }, Reply::Handovers { handovers, .. }) if is_mending => {
@@ -90,8 +96,22 @@ impl Fetcher {
             (Ask::EpochStart { .. }, Reply::EpochStart(proof)) => {
                 self.trail.on_epoch_start(chain, *proof)
             }
-            (Ask::Bodies { first, count, offset, .. }, Reply::Bodies(pieces)) => {
-                self.on_pieces((chain, applied_state), peer, (first, count, offset), pieces)
+            (Ask::Bodies { first, count, offset, .. }, Reply::Bodies(pieces)) => self.on_pieces(
+                (chain, applied_state),
+                peer,
+                (first, count, offset, Copies::Signed),
+                pieces,
+            ),
+            (Ask::AnyBodies { first, count, offset, .. }, Reply::Bodies(pieces)) => self.on_pieces(
+                (chain, applied_state),
+                peer,
+                (first, count, offset, Copies::Any),
+                pieces,
+            ),
+            (Ask::Stock, Reply::Stock { held, kept_for_good }) => {
+                chain.storage.note_kept_by_peer(&kept_for_good);
+                self.peers.note_stock(peer, held);
+                Ok(Worth::Stale)
             }
             (Ask::Part { height: Height::GENESIS, index }, Reply::Part(part))
                 if applied_state.height().is_some() =>
@@ -112,7 +132,7 @@ impl Fetcher {
         &mut self,
         (chain, applied_state): (&mut Chain, &AppliedState),
         peer: Peer,
-        (first, count, offset): (Height, u8, u32),
+        (first, count, offset, copies): (Height, u8, u32, Copies),
         pieces: Vec<Piece>,
     ) -> Result<Worth, Failure> {
         if first < chain.storage.headers_from() {
@@ -120,9 +140,11 @@ impl Fetcher {
         }
         // A body's longest length is its own committee's.
         chain.cover(first)?;
-        let is_wanted =
-            |height| is_ahead(chain, applied_state, height) || self.backfill.wants(height);
-        let (asked, offset) = (first..first + count.into(), offset as usize);
+        let is_wanted = |height| match copies {
+            Copies::Signed => is_ahead(chain, applied_state, height) || self.backfill.wants(height),
+            Copies::Any => self.backfill.takes_unsigned(height),
+        };
+        let (asked, offset) = ((first..first + count.into(), copies), offset as usize);
         Ok(self.bodies.on_pieces(chain.schedule(), peer, asked, offset, pieces, is_wanted)?)
     }
 }

@@ -1,0 +1,118 @@
+//! A node deletes history only once that is safe elsewhere.
+
+use std::fs::{self, File};
+
+use keyturn_crypto::ProtocolVersion;
+
+use super::*;
+use crate::history::copy;
+
+#[test]
+fn a_new_node_archives_the_signatures_and_certificates_that_it_fetches_late() {
+    let sandbox = Sandbox::new();
+    let net =
+        sandbox.network(&Init { keep_certificates: true, window_blocks: Some(40), ..quick(1) });
+    wait_blocks(&net, 0, 100);
+    load_until_a_snapshot(&sandbox, &net);
+    (0..4).for_each(|_| load(&sandbox));
+    wait_blocks(&net, 0, 60);
+    let tip = status(&net.node(0).unwrap()).unwrap().height;
+    let new = follower(&sandbox, &net, "new", |config| {
+        config.archive = Some(directory(&sandbox));
+        (config.retention.signature_blocks, config.retention.keep_certificates) = (Some(1), true);
+    });
+    let audit =
+        format!("audit --genesis net/genesis.json --archive history --to {tip} --depth all");
+    await_status(&new, "all is archived", |now| {
+        now.archived >= Some(tip) && now.history_gaps.is_empty() && now.archive_trouble.is_none()
+    });
+    until("the archive passes", || sandbox.run(&audit).1["ok"] == true);
+    assert!(!sandbox.path("history/unsigned").exists());
+}
+
+#[test]
+fn no_export_and_no_older_copy_passes_for_a_nodes_archive() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let node = net.node(0).unwrap();
+    let first = await_status(&node, "it has begun", |now| now.archived > Some(Height(10))).height;
+    net.stop(&[0]).unwrap();
+    copy(&sandbox, "history", "older");
+    net.start(&[0]).unwrap();
+    await_status(&node, "it has gone on", |now| now.archived > Some(first + 30));
+    sandbox.ok(&format!("export --node {} --archive export", node.url()));
+    let swap = |out: &str, other: &str| {
+        fs::rename(sandbox.path("history"), sandbox.path(out)).unwrap();
+        fs::rename(sandbox.path(other), sandbox.path("history")).unwrap();
+    };
+    for (out, other) in [("own", "export"), ("export", "older")] {
+        restart_with(&sandbox, &net, |_| swap(out, other));
+        await_status(&node, "it refuses the place", is_troubled("is not the one"));
+    }
+    load_until_a_snapshot(&sandbox, &net);
+    wait_blocks(&net, 0, 60);
+    assert_eq!(status(&node).unwrap().earliest.local_bodies, Height(1));
+
+    restart_with(&sandbox, &net, |_| {
+        for name in ["archive.id", "data/archive.roots"] {
+            fs::remove_file(net.home(0).dir().join(name)).unwrap();
+        }
+    });
+    let last = await_pruning(&node, first + 30).archived.unwrap();
+    sandbox.ok(&format!("{AUDIT} --archive history --to {last}"));
+}
+
+#[test]
+fn an_epoch_with_a_lost_body_stays_on_the_disk_and_holds_up_no_other() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { window_blocks: Some(40), ..quick(1) });
+    let node = net.node(0).unwrap();
+    let paid = (0..).map(|count| sandbox.ok(&format!("{PAY} rent-{count}")));
+    let paid = paid
+        .into_iter()
+        .find(|it| height_of(it).0 > 10 && !height_of(it).0.is_multiple_of(10))
+        .unwrap();
+    let bodies = |epoch: u64| net.home(0).data_dir().join(format!("bodies/{epoch:012}.bodies"));
+    let epoch = height_of(&paid).0 / 10;
+    wait_blocks(&net, 0, 60);
+    load_until_a_snapshot(&sandbox, &net);
+    restart_with(&sandbox, &net, |config| {
+        spoil(&bodies(epoch));
+        (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
+    });
+    until("later epochs are pruned", || !bodies(epoch + 1).exists());
+    await_status(&node, "it shows the gap", is_troubled("gaps"));
+    assert!(bodies(epoch).exists());
+    assert_eq!(look_up(&node, &paths_of(&paid)[0][0]), Ok(height_of(&paid)));
+}
+
+#[test]
+fn with_no_archive_a_node_prunes_only_once_a_peer_keeps_all_for_good() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { archive: None, ..pruning(1, directory(&sandbox)) });
+    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    restart_with(&sandbox, &net, |config| config.retention.discard_last_copy = false);
+    follower(&sandbox, &net, "pruner", |config| config.retention.body_blocks = Some(1_000_000));
+    follower(&sandbox, &net, "stripper", |config| config.retention.signature_blocks = Some(1));
+    wait_blocks(&net, 0, 40);
+    load_until_a_snapshot(&sandbox, &net);
+    until("it would prune", || metric(&node, "epochs_without_keeper") > 2.0);
+    wait_blocks(&net, 0, 30);
+    assert_eq!(status(&node).unwrap().earliest.local_bodies, Height(1));
+
+    let keeper = follower(&sandbox, &net, "keeper", |_| ());
+    let file = format!("bodies/{:012}.bodies", height_of(&paid).0 / 10);
+    until("it prunes the payment", || !net.home(0).data_dir().join(&file).exists());
+    until("the keeper serves it", || {
+        look_up(&keeper, &paths_of(&paid)[0][0]) == Ok(height_of(&paid))
+    });
+}
+
+#[test]
+fn a_node_takes_the_lock_that_an_export_of_release_0_2_needs() {
+    let sandbox = Sandbox::new();
+    let protocol_version = Some(ProtocolVersion::V3.min(ProtocolVersion::newest()));
+    let net = sandbox.network(&Init { protocol_version, ..pruning(1, directory(&sandbox)) });
+    await_status(&net.node(0).unwrap(), "it has begun", |now| now.archived > Some(Height(1)));
+    assert!(File::open(sandbox.path("history")).unwrap().try_lock().is_err());
+}

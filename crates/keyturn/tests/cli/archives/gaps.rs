@@ -1,0 +1,116 @@
+//! What an archive or an export lacks is shown, and is mended from any copy that has it.
+
+use std::fs;
+
+use keyturn_chain::Body;
+
+use super::*;
+use crate::history::copy;
+
+/// A network whose one node has dropped the signatures of a payment.
+fn with_dropped_signatures(sandbox: &Sandbox, archive: Option<Location>) -> (Localnet, Value) {
+    let init = Init { archive, signature_blocks: Some(1), window_blocks: Some(40), ..quick(1) };
+    let net = sandbox.network(&init);
+    let paid = sandbox.ok(&format!("{PAY} rent"));
+    wait_blocks(&net, 0, 10);
+    load_until_a_snapshot(sandbox, &net);
+    let file = net.home(0).data_dir().join(name_of("bodies", &paid));
+    until("the signatures are gone", || Body::is_pruned_encoding(&fs::read(&file).unwrap()[70..]));
+    (net, paid)
+}
+
+fn name_of(kind: &str, paid: &Value) -> String {
+    format!("{kind}/{:012}.{kind}", height_of(paid).0 / 10)
+}
+
+#[test]
+fn signatures_that_the_archive_has_lost_are_a_gap_also_after_a_restart() {
+    let sandbox = Sandbox::new();
+    let (net, paid) = with_dropped_signatures(&sandbox, Some(directory(&sandbox)));
+    let (node, object) = (net.node(0).unwrap(), format!("history/{}", name_of("bodies", &paid)));
+    restart_with(&sandbox, &net, |_| {
+        copy(&sandbox, "history", "replica");
+        spoil(&sandbox.path(&object));
+    });
+    await_status(&node, "it shows the gap", is_troubled("signatures"));
+    restart_with(&sandbox, &net, |_| ());
+    assert!(is_troubled("signatures")(&status(&node).unwrap()));
+
+    restart_with(&sandbox, &net, |config| {
+        config.mend_from = vec!["../../replica".parse().unwrap()]
+    });
+    await_status(&node, "it is mended", |now| now.archive_trouble.is_none());
+    sandbox.ok(&format!("{AUDIT} --archive history --to {}", height_of(&paid)));
+}
+
+#[test]
+fn an_export_keeps_bodies_without_signatures_and_mends_an_archive_that_has_lost_them() {
+    let sandbox = Sandbox::new();
+    let (net, paid) = with_dropped_signatures(&sandbox, None);
+    let node = net.node(0).unwrap();
+    let exported = sandbox.ok(&format!("export --node {} --archive export", node.url()));
+    let count = |field: &str| exported[field].as_u64().unwrap();
+    assert_eq!(count("bodies") + count("unsigned_bodies"), count("headers"));
+
+    restart_with(&sandbox, &net, |config| config.retention.signature_blocks = None);
+    let gaps = status(&node).unwrap().history_gaps;
+    assert!(
+        gaps.iter().any(|gap| gap.from <= height_of(&paid) && gap.remedy.contains("signatures"))
+    );
+
+    restart_with(&sandbox, &net, |config| {
+        (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
+        config.mend_from = vec!["../../export".parse().unwrap()];
+    });
+    await_pruning(&node, height_of(&paid));
+    let object = sandbox.path("history").join(name_of("unsigned", &paid));
+    restart_with(&sandbox, &net, |_| fs::remove_file(&object).unwrap());
+    until("it is mended", || look_up(&node, &paths_of(&paid)[0][0]) == Ok(height_of(&paid)));
+}
+
+#[test]
+fn a_damaged_snapshot_is_shown_and_is_mended_from_another_archive() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let node = net.node(0).unwrap();
+    await_status(&node, "it has begun", |now| now.archived > Some(Height(10)));
+    // The node has no snapshot of this height, as it has none of old ones.
+    let (genesis, object) = (format!("{:012}.snapshots", 0), format!("{:012}.snapshots", 5));
+    copy(&sandbox, &format!("history/snapshots/{genesis}"), &format!("history/snapshots/{object}"));
+    let object = sandbox.path("history/snapshots").join(object);
+    let bytes = fs::read(&object).unwrap();
+    restart_with(&sandbox, &net, |_| {
+        copy(&sandbox, "history", "replica");
+        spoil(&object);
+    });
+    await_status(&node, "it shows the damage", is_troubled("snapshot at height 5"));
+    restart_with(&sandbox, &net, |config| {
+        config.mend_from = vec!["../../replica".parse().unwrap()]
+    });
+    await_status(&node, "it is mended", |now| now.archive_trouble.is_none());
+    assert_eq!(fs::read(&object).unwrap(), bytes);
+
+    let (first, export) = (
+        sandbox.path("export/snapshots").join(genesis),
+        format!("export --node {} --archive export", node.url()),
+    );
+    sandbox.ok(&export);
+    fs::write(&first, &bytes[..bytes.len() - 1]).unwrap();
+    sandbox.ok(&export);
+    assert_eq!(fs::read(&first).unwrap(), bytes);
+}
+
+#[test]
+fn a_reference_that_is_found_below_a_gap_is_not_called_the_newest() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { window_blocks: Some(40), ..quick(1) });
+    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    wait_blocks(&net, 0, 90);
+    load_until_a_snapshot(&sandbox, &net);
+    let later = format!("bodies/{:012}.bodies", height_of(&paid).0 / 10 + 1);
+    restart_with(&sandbox, &net, |_| fs::remove_file(net.home(0).data_dir().join(later)).unwrap());
+    let [[by_id, by_reference], _] = paths_of(&paid);
+    until("it finds the payment", || look_up(&node, &by_id) == Ok(height_of(&paid)));
+    until("it has searched", || look_up(&node, &by_reference) != Err(Some(ErrorCode::Busy)));
+    assert_eq!(look_up(&node, &by_reference), Err(Some(ErrorCode::Pruned)));
+}

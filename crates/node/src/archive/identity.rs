@@ -1,0 +1,111 @@
+//! Tells the node's own archive from any other place: a bare mount point, an export, an older copy.
+
+use std::fs::File;
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use keyturn_archive::{Archive, ArchiveId, Location, is_loss};
+use keyturn_chain::Genesis;
+use keyturn_crypto::{Hash, ProtocolVersion};
+use keyturn_files::files;
+
+use super::roots;
+use crate::Home;
+
+/// It is in the home, so that a wiped node still knows its archive.
+const FILE: &str = "archive.id";
+
+pub struct Identity {
+    path: PathBuf,
+    id: Option<ArchiveId>,
+    /// The directory, if it is locked against release 0.2.
+    lock: Option<File>,
+}
+
+impl Identity {
+    pub fn read(home: &Home) -> io::Result<Self> {
+        let path = home.dir().join(FILE);
+        let id = match path.try_exists()? {
+            true => Some(files::read_json(&path, "archive's id").map_err(io::Error::other)?),
+            false => None,
+        };
+        Ok(Self { path, id, lock: None })
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.id.is_some()
+    }
+
+    /// Fails unless the place is the archive that the node has written to, or the node has had none.
+    /// `filled` are the first and the last epoch that it has seen whole there.
+    pub fn claim(
+        &mut self,
+        archive: &Archive,
+        genesis: &Genesis,
+        filled: Option<RangeInclusive<u64>>,
+    ) -> io::Result<()> {
+        let network = match archive.claimed_network() {
+            Err(error) if !is_loss(&error) => return Err(error),
+            network => network,
+        };
+        let found = archive.id()?;
+        let is_named = found.is_some() && found == self.id;
+        let network = match network {
+            Err(_) if is_named => {
+                archive.mend_genesis(genesis).map(|()| Some(archive.network()))?
+            }
+            network => network?,
+        };
+        if network.is_none() && !is_named && (self.is_known() || filled.is_some()) {
+            return Err(not_its_own("it has no genesis.json"));
+        } else if found.zip(self.id).is_some() && !is_named {
+            return Err(not_its_own("it has another id"));
+        } else if network != Some(archive.network()) {
+            archive.claim(genesis)?;
+        }
+        if let Some((first, last)) = filled.map(RangeInclusive::into_inner) {
+            // Earlier releases gave no id, and only nodes write indexes.
+            let is_recent = match is_named {
+                true => archive.has_trace_of(last)?,
+                false => archive.has_index_of(first)? && archive.has_index_of(last)?,
+            };
+            if !is_recent {
+                return Err(not_its_own(&format!(
+                    "it lacks epoch {last}, or is no node's archive"
+                )));
+            }
+        } else if self.is_known() && !is_named {
+            return Err(not_its_own("it has no id"));
+        }
+        if !is_named {
+            let id = archive.name(self.id.unwrap_or_else(|| Hash(rand::random())))?;
+            if self.id.is_some_and(|own| own != id) {
+                return Err(not_its_own("it has another id"));
+            }
+            files::write_json(&self.path, &id)?;
+            self.id = Some(id);
+        }
+        self.shut_out_release_0_2(archive.bucket().location(), genesis);
+        Ok(())
+    }
+
+    /// An export of release 0.2 cuts a file off at a damaged frame, in place. It refuses a locked
+    /// directory, and a genesis file of a later protocol version than its own.
+    fn shut_out_release_0_2(&mut self, location: &Location, genesis: &Genesis) {
+        if let Location::Directory(dir) = location
+            && genesis.version <= ProtocolVersion::V3
+            && self.lock.is_none()
+        {
+            self.lock = File::open(dir).ok().filter(|dir| dir.try_lock_shared().is_ok());
+        }
+    }
+}
+
+fn not_its_own(why: &str) -> io::Error {
+    io::Error::other(format!(
+        "the archive is not the one that this node has filled, since {why}: put that one back. \
+         Or, to use this place for good, remove {FILE} and data/{} and restart",
+        roots::FILE
+    ))
+}

@@ -1,0 +1,88 @@
+//! What the uploader does next.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use keyturn_archive::index::Span;
+use keyturn_chain::Height;
+use keyturn_storage::{ChainReader, Proofs, within};
+use rangemap::RangeSet;
+
+use super::Uploader;
+use crate::archive::lacks::Holdings;
+use crate::archive::tasks::Task;
+
+impl Uploader<'_> {
+    pub(super) fn choose(&mut self) -> Option<Task> {
+        let (store, epochs) = (&self.node.store, self.node.store.epochs());
+        let tip = self.node.reached.read().height;
+        let first = epochs.of(store.headers_from());
+        let ended = first..epochs.of(tip.next().back(self.stagger_blocks)).max(first);
+        self.failed
+            .due()
+            .or_else(|| self.pressing(&ended))
+            .or_else(|| self.next_to_scrub(&ended).map(Task::Scrub))
+            .or_else(|| self.failed.oldest())
+    }
+
+    /// A snapshot, an epoch that is due to be pruned, or the oldest that the node has to upload.
+    /// Failing that, damage, then a tier, and then the newest epoch that only the archive has, whose
+    /// index the node has yet to work out.
+    fn pressing(&self, ended: &Range<u64>) -> Option<Task> {
+        let (store, epochs) = (&self.node.store, self.node.store.epochs());
+        let snapshots = store.snapshots().into_iter().filter(|&height| match height {
+            Height::GENESIS => !self.has_genesis_accounts,
+            _ => Some(epochs.of(height)) > self.snapshot_epoch,
+        });
+        let (holdings, due) = (Holdings::of(store), within(&store.due().epochs(), ended.clone()));
+        let held = store.epochs_of(&store.stock().bodies);
+        let known = self.state.known.lock();
+        // The node goes on serving what it holds of an epoch that the archive cannot serve.
+        let due = due.into_iter().flatten().filter(|&it| !known.lacks_bodies(Span::epoch(it)));
+        // No look-up can search past an epoch that has no index, so a passing failure skips none.
+        let due = due.take_while(|_| !self.failed.may_pass());
+        let untried = match ended.is_empty() {
+            true => RangeSet::new(),
+            false => known.tried.gaps(ended).collect(),
+        };
+        let uploads = untried.intersection(&held).flatten().map(Span::epoch);
+        let come = known
+            .lacking
+            .iter()
+            .filter(|(span, lack)| span.tier == 0 && lack.has_come(holdings.held(**span)));
+        let mendable = known.suspects.iter().chain(come.map(|(span, _)| span));
+        let mendable = mendable.copied().filter(|span| ended.contains(&span.epochs().start));
+        let past = untried.iter().cloned().flatten().rev().map(Span::epoch);
+        let spans = uploads.chain(mendable).chain(self.unmerged.iter().rev().copied()).chain(past);
+        let tasks = snapshots.map(Task::Snapshot).chain(due.map(Task::Release));
+        tasks.chain(spans.map(Task::Secure)).find(|&task| !self.failed.has(task))
+    }
+
+    /// In the time of an epoch it checks one old span, and tries one that was lacking again. So the
+    /// scrub costs what keeping up does. Each node starts elsewhere, and they share the work.
+    fn next_to_scrub(&mut self, ended: &Range<u64>) -> Option<Span> {
+        if Instant::now() < self.scrub_at || ended.is_empty() {
+            return None;
+        }
+        let mut known = self.state.known.lock();
+        let gaps = || known.gaps().rev().map(|(span, _)| span);
+        self.retried = gaps().find(|&span| Some(span) < self.retried).or(gaps().next());
+        known.suspects.extend(self.retried);
+        let genesis = &self.node.genesis;
+        self.scrub_at = Instant::now()
+            + Duration::from_millis(genesis.epoch_blocks * u64::from(genesis.block_ms));
+        // Downwards, since it would never overtake the tip. A tier follows its first child.
+        let tier = self.scrubbed.and_then(|last| {
+            last.parent().filter(|it| {
+                it.epochs().start == last.epochs().start && known.roots.contains_key(it)
+            })
+        });
+        let above = self
+            .scrubbed
+            .map_or_else(|| rand::random_range(ended.clone()) + 1, |it| it.epochs().start);
+        self.has_genesis_accounts &= above > ended.start;
+        let epoch = if above > ended.start { above } else { ended.end } - 1;
+        self.scrubbed = Some(tier.unwrap_or(Span::epoch(epoch)));
+        self.scrubbed
+    }
+}

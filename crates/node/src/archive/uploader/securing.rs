@@ -1,0 +1,162 @@
+//! Checks and mends one span, and notes the outcome.
+
+use std::io;
+
+use keyturn_archive::index::{Root, Span, Trusted};
+use keyturn_archive::is_loss;
+use keyturn_storage::{ChainReader, Stock, without};
+use rangemap::RangeSet;
+
+use super::Uploader;
+use crate::archive::Known;
+use crate::archive::lacks::{Holdings, Lack};
+use crate::archive::tasks::Task;
+
+#[derive(Default)]
+struct Outcome {
+    /// If it was worked out.
+    root: Option<Root>,
+    lack: Lack,
+    has_seen_damage: bool,
+}
+
+/// What a pass has shown of an epoch's bodies.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pass {
+    /// It wrote nothing, and read every body, with all the signatures that the node holds.
+    Clean,
+    Wrote,
+    Lacking,
+}
+
+impl Uploader<'_> {
+    /// Lets the store prune an epoch, just after a clean pass over it. However lately the node has
+    /// seen it there, the archive may have lost it since.
+    ///
+    /// A pass that wrote proves too little: a directory that is unmounted and mounted again meanwhile
+    /// gives back what went into its mount point.
+    pub(super) fn release(&mut self, epoch: u64) -> io::Result<()> {
+        for _ in 0..2 {
+            match self.secure(Task::Release(epoch))? {
+                Pass::Clean => {
+                    self.node.store.release(&RangeSet::from_iter([Span::epoch(epoch).epochs()]))
+                }
+                Pass::Lacking => {}
+                Pass::Wrote => continue,
+            }
+            return Ok(());
+        }
+        Err(io::Error::other(format!("epoch {epoch} does not stay as it was written")))
+    }
+
+    /// The archive was claimed just before, and is claimed again before anything is believed.
+    pub(super) fn secure(&mut self, task: Task) -> io::Result<Pass> {
+        let span = task.span().expect("it is no snapshot");
+        let (before, known_root) = (self.written_bytes(), self.state.root(span));
+        let earlier = self.state.known.lock().lacking.get(&span).cloned().unwrap_or_default();
+        let Outcome { root, lack, has_seen_damage } = match span.tier {
+            0 => self.secure_epoch(task, span, &earlier)?,
+            _ => self.secure_tier(span)?,
+        };
+        let has_written = self.written_bytes() > before;
+        self.claim()?;
+        if lack != earlier {
+            let mut lacking = self.state.known.lock().lacking.clone();
+            lacking.insert(span, lack.clone());
+            lacking.retain(|_, lack| !lack.is_empty());
+            // Before the root, which alone would say that the epoch is whole.
+            self.lacks.write(&lacking)?;
+            self.state.known.lock().lacking = lacking;
+        }
+        if let Some(root) = root.filter(|&root| known_root != Some(root)) {
+            self.roots.add(span, root)?;
+        }
+        let known = &mut *self.state.known.lock();
+        // Whatever had to be written again had been lost.
+        let has_lost = (has_written && earlier.is_empty()) || lack.cause(false).is_some();
+        let is_news = !known.suspects.remove(&span) && earlier.cause(false).is_none();
+        known.damage_found +=
+            u64::from(is_news && (has_seen_damage || (known_root.is_some() && has_lost)));
+        known.roots.extend(root.map(|root| (span, root)));
+        self.unmerged.retain(|&it| it != span);
+        self.unmerged.extend(span.parent().filter(|&it| known.can_merge(it)));
+        if span.tier == 0 {
+            known.tried.insert(span.epochs());
+            match lack.bodies {
+                None => known.whole.insert(span.epochs()),
+                Some(_) => known.whole.remove(span.epochs()),
+            }
+            self.tell_store(known);
+        }
+        if known_root.is_none() && root.is_some() {
+            tracing::info!(epochs = ?span.epochs(), "archived");
+        }
+        Ok(match lack.bodies {
+            Some(_) => Pass::Lacking,
+            None if has_written => Pass::Wrote,
+            None => Pass::Clean,
+        })
+    }
+
+    /// Peers with no archive may prune what this one has.
+    pub(super) fn tell_store(&self, known: &Known) {
+        let unsigned = known.lacking.iter().filter(|(_, lack)| lack.signatures.is_some());
+        let unsigned = Vec::from_iter(unsigned.map(|(span, _)| span.epochs()));
+        let epochs = self.node.store.epochs();
+        let heights = |set: &RangeSet<u64>| {
+            set.iter().map(|run| epochs.start(run.start).0..epochs.start(run.end).0).collect()
+        };
+        let signed = heights(&without(known.whole.clone(), &unsigned));
+        self.node.store.note_archived(Stock { bodies: heights(&known.whole), signed });
+    }
+
+    fn secure_epoch(&self, task: Task, span: Span, earlier: &Lack) -> io::Result<Outcome> {
+        let held = || Holdings::of(&self.node.store).held(span);
+        let indexes = !matches!(task, Task::Release(_)) || self.state.root(span).is_none();
+        let (held_before, copied) = (held(), self.copier.copy_epoch(span.number, indexes)?);
+        if let Some(error) = &copied.damage {
+            let is_mended = copied.lacks.or(copied.unsigned).is_none();
+            tracing::warn!(%error, is_mended, "the archive was damaged");
+        }
+        let snapshot = match matches!(task, Task::Scrub(_)) || earlier.snapshot.is_some() {
+            true => self.copier.check_snapshots(span.number)?,
+            false => None,
+        };
+        let lack = Lack {
+            bodies: copied.lacks.map(|height| match &copied.damage {
+                Some(error) => error.to_string(),
+                None => format!("neither it nor this node has the body of block {height}"),
+            }),
+            signatures: copied.unsigned.map(|height| {
+                format!("neither it nor this node has the signatures of block {height}")
+            }),
+            snapshot: snapshot.map(|height| {
+                format!("the snapshot at height {height} is damaged; if no copy has it, delete it")
+            }),
+            certificates: copied.lacks_certificates,
+            held: held_before.and(held()),
+        };
+        let lack = if lack.is_empty() { Lack::default() } else { lack };
+        Ok(Outcome { root: copied.root, lack, has_seen_damage: copied.damage.is_some() })
+    }
+
+    fn secure_tier(&self, span: Span) -> io::Result<Outcome> {
+        let children = span.children().map(|child| self.state.root(child));
+        // With a child's root lost from the node's own disk, the tier waits until that is back.
+        let Some(children) = children.collect::<Option<Vec<_>>>() else {
+            return Ok(Outcome::default());
+        };
+        match self.copier.archive.put_tier(span, &children) {
+            Ok(root) => Ok(Outcome { root: Some(root), ..Outcome::default() }),
+            Err(error) if is_loss(&error) => {
+                let mut known = self.state.known.lock();
+                if !known.lacking.contains_key(&span) {
+                    known.suspects.extend(span.children());
+                }
+                let lack = Lack { bodies: Some(error.to_string()), ..Lack::default() };
+                Ok(Outcome { root: None, lack, has_seen_damage: true })
+            }
+            Err(error) => Err(error),
+        }
+    }
+}

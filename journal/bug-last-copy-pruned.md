@@ -1,0 +1,18 @@
+# Every node could prune the last copy
+
+**Found by** reading the manual, which admitted it.
+
+**How it showed.** With `body_blocks` on all nodes and no archive, old receipts were gone everywhere.
+
+**Cause.** A node with no archive asked nobody.
+
+**Fix.** Such a node asks its peers what they keep for good: what they hold with no limit in their retention, and what is whole in their archive. It prunes an epoch when an answer covers all that it holds of it,
+signatures included. Two nodes cannot each rely on the other, since a node that prunes claims only its archive. Otherwise the epoch stays, and `KeyturnHistoryHasNoKeeper` fires. `discard_last_copy` gives the old behaviour.
+
+Removing pruning without an archive was weighed, and dropped because operators use it.
+
+**Tests.** `with_no_archive_only_what_a_peer_keeps_for_good_is_pruned`, `with_no_archive_a_node_prunes_only_once_a_peer_keeps_all_for_good`.
+
+**Cost.** Nodes of earlier releases cannot answer, so an upgraded node stops pruning until a keeper is upgraded too.
+
+**What is left.** The answer is a peer's word. A peer that lies, or that loses its disk later, can still cost the last copy. Only an archive is read back.
