@@ -21,6 +21,9 @@ pub enum Error {
     Api { node: String, error: ApiError },
     #[error("{node} gave a wrong answer: {cause}")]
     BadAnswer { node: String, cause: String },
+    /// One node gave a wrong answer, and another, which may be honest, could not answer for now.
+    #[error("{wrong}; and {transient}")]
+    Mixed { wrong: Box<Self>, transient: Box<Self> },
     #[error("two certified histories disagree: {node} has {block}, which contradicts {rival}")]
     Disagreement { node: String, block: Checkpoint, rival: String },
     #[error(
@@ -58,10 +61,10 @@ pub enum Error {
     )]
     NotYet { last_valid: Height },
     #[error(
-        "its bulk was not sent, since that would repeat a payment of height {used}. Draft the same \
+        "its bulk was not sent, since that would repeat an earlier payment. Draft the same \
          references anew, which leaves that one out"
     )]
-    Repeats { used: Height },
+    Repeats,
     #[error(
         "the proof would be longer than 1 GiB, which no verifier reads; give a recent checkpoint"
     )]
@@ -99,7 +102,7 @@ impl Error {
 
     /// Whether the same request may succeed later or elsewhere.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unreachable { .. })
+        matches!(self, Self::Unreachable { .. } | Self::Mixed { .. })
             || self.api_code().is_some_and(ErrorCode::is_transient)
     }
 
@@ -136,10 +139,31 @@ impl Error {
 
     /// Whether the node will soon be able to answer.
     pub(crate) fn is_passing(&self) -> bool {
+        if let Self::Mixed { transient, .. } = self {
+            return transient.is_passing();
+        }
         matches!(
             self.api_code(),
             Some(ErrorCode::Busy | ErrorCode::CatchingUp | ErrorCode::Stalled)
         )
+    }
+
+    /// The failure of a read that one node failed with this, and another with `other`. A wrong answer
+    /// does not hide that the read is worth another try.
+    pub(crate) fn and(self, other: Self) -> Self {
+        let [lesser, graver] =
+            if other.gravity() > self.gravity() { [self, other] } else { [other, self] };
+        let may_pass = lesser.is_transient() && !lesser.is_pruned();
+        match (graver, lesser) {
+            (Self::BadAnswer { .. }, mixed @ Self::Mixed { .. }) => mixed,
+            (Self::Mixed { wrong, .. }, lesser) if lesser.is_passing() => {
+                Self::Mixed { wrong, transient: lesser.into() }
+            }
+            (wrong @ Self::BadAnswer { .. }, lesser) if may_pass => {
+                Self::Mixed { wrong: wrong.into(), transient: lesser.into() }
+            }
+            (graver, _) => graver,
+        }
     }
 
     /// Of several nodes' failures, the user sees the one that says most.
@@ -153,8 +177,8 @@ impl Error {
             Self::Api { .. } | Self::Reused { .. } | Self::Stale { .. } => 4,
             Self::SinceAboveTip { .. } | Self::File(_) | Self::MissingKey(_) => 4,
             Self::Expired { .. } | Self::SignedBefore { .. } | Self::OtherCursor => 4,
-            Self::Voided | Self::NotYet { .. } | Self::Repeats { .. } => 4,
-            Self::BadAnswer { .. } | Self::Distrust(_) => 5,
+            Self::Voided | Self::NotYet { .. } | Self::Repeats => 4,
+            Self::BadAnswer { .. } | Self::Mixed { .. } | Self::Distrust(_) => 5,
             Self::Disagreement { .. } | Self::BadAnchor(_) | Self::AnchorConflict(_) => 6,
             Self::ProofTooLong => 6,
         }
@@ -172,8 +196,8 @@ impl Error {
             Self::Voided => "voided",
             Self::Unreachable { .. } => "unreachable",
             Self::Unauthorized { .. } => "unauthorized",
-            Self::Repeats { .. } => "conflict",
-            Self::BadAnswer { .. } => "bad_answer",
+            Self::Repeats => "conflict",
+            Self::BadAnswer { .. } | Self::Mixed { .. } => "bad_answer",
             Self::Disagreement { .. }
             | Self::AnchorConflict(_)
             | Self::Distrust(Distrust::Conflict { .. }) => "nodes_disagree",
@@ -184,5 +208,25 @@ impl Error {
             }
         }
         .to_owned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+    use crate::Node;
+
+    #[test]
+    fn a_wrong_answer_is_named_and_hides_no_failure_that_may_pass() {
+        let node = Node::new("http://127.0.0.1:1").unwrap();
+        let (wrong, busy) = (node.bad_answer("a lie"), node.lacks(ErrorCode::Busy, "busy"));
+        let errors = [wrong.clone(), wrong.clone(), busy, node.unreachable("down")];
+        for order in errors.into_iter().permutations(4) {
+            let error = order.into_iter().fold(Error::NoNodes, Error::and);
+            assert!(error.code() == "bad_answer" && error.is_transient(), "{error}");
+        }
+        assert!(!wrong.and(node.lacks(ErrorCode::Pruned, "old")).is_transient());
     }
 }

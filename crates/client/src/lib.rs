@@ -14,6 +14,7 @@
 //! ```
 
 mod checksummed;
+mod downloads;
 mod error;
 pub mod failover;
 mod http;

@@ -7,9 +7,9 @@ use futures_util::{StreamExt, TryFutureExt};
 use keyturn_api::ErrorCode;
 use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::sync::Mutex as Turn;
 use tokio::time::{Instant, sleep};
 
+use crate::downloads::Downloads;
 use crate::failover::Health;
 use crate::{Error, Node, Result};
 
@@ -25,8 +25,7 @@ pub(crate) struct Pool {
     pub nodes: Vec<Node>,
     /// As a client's failover last had it. Without one, first reads stand in for probes.
     health: Mutex<Vec<Health>>,
-    /// Held while handovers are fetched. That can take minutes, and is not a node being slow.
-    pub download: Turn<()>,
+    pub downloads: Downloads,
 }
 
 impl Pool {
@@ -35,7 +34,7 @@ impl Pool {
             return Err(Error::NoNodes);
         }
         let health = Mutex::new(vec![Health::new(); nodes.len()]);
-        Ok(Self { nodes, health, download: Turn::default() })
+        Ok(Self { nodes, health, downloads: Downloads::default() })
     }
 
     pub fn health(&self, node: usize) -> Health {
@@ -66,10 +65,10 @@ impl Pool {
         order
     }
 
-    /// Waits for `time`, and then for as long as handovers are being fetched.
+    /// Waits for `time`, and then for as long as handovers are arriving.
     pub async fn wait_out(&self, time: Duration) {
         sleep(time).await;
-        drop(self.download.lock().await);
+        self.downloads.wait().await;
     }
 
     /// Asks nodes in turn until `read` succeeds. A slow node is not given up on; the next one is
@@ -107,7 +106,7 @@ impl Pool {
                     Some(Err(error)) if error.is_final() => return Err(error),
                     Some(Err(error)) => {
                         denials += usize::from(error.api_code() == Some(ErrorCode::NotFound));
-                        failure = std::cmp::max_by_key(error, failure, Error::gravity);
+                        failure = failure.and(error);
                     }
                 },
                 () = self.wait_out(patience), if next.is_some() => {}

@@ -12,6 +12,7 @@ use keyturn_files::{AnchorError, AnchorFile};
 use tokio::time::timeout;
 
 use super::{Light, Notice, Options, off_thread};
+use crate::downloads::Download;
 use crate::{Error, Node, Result};
 
 /// The most handovers that stay in memory: 40 MB with 150 hybrid validators.
@@ -101,13 +102,13 @@ impl Light {
             return Ok(());
         }
         // A client that is up to date needs one handover, and cannot wait for a node that hangs.
-        let _turn = match self.newest().is_some_and(|header| self.is_recent(&header)) {
-            true => timeout(self.block_time(), self.pool().download.lock()).await.ok(),
-            false => Some(self.pool().download.lock().await),
+        let download = match self.newest().is_some_and(|header| self.is_recent(&header)) {
+            true => timeout(self.block_time(), self.pool().downloads.begin()).await.ok(),
+            false => Some(self.pool().downloads.begin().await),
         };
         self.start_at_checkpoint(node).await?;
         if !holds() {
-            self.fetch_handovers(node).await?;
+            self.fetch_handovers(node, download.as_ref()).await?;
         }
         Ok(())
     }
@@ -170,12 +171,13 @@ impl Light {
 
     /// Takes the changes of committee that `node` has beyond those trusted. Each page is checked and
     /// kept before the next is asked for, so a liar cannot go on for ever and a break loses little.
-    async fn fetch_handovers(&self, node: &Node) -> Result<()> {
+    async fn fetch_handovers(&self, node: &Node, download: Option<&Download<'_>>) -> Result<()> {
         let mut schedule = self.schedule();
         loop {
             let (page, newest) = handovers_after(node, schedule.newest()).await?;
             let is_last = page.last().is_none_or(|last| last.committee.number >= newest);
             schedule = self.extend(schedule, page).await.map_err(|cause| node.bad_answer(cause))?;
+            download.inspect(|download| download.note_progress());
             self.notify(Notice::Committees { done: schedule.newest().number, newest });
             match self.adopt(&schedule) {
                 Ok(()) => self.store_anchor().await?,
@@ -231,12 +233,33 @@ impl Light {
             return Ok(());
         };
         // This was proved by a hash path or by handovers before anything else was believed.
-        let confirmed = self.0.anchoring.required.as_ref().map(TrustAnchor::block);
-        let includes =
-            move |old: &TrustAnchor| trust.includes(old) || Some(old.block()) == confirmed;
-        let stored = off_thread(move || file.advance(&anchor, includes)).await;
+        let mut confirmed = self.0.anchoring.required.as_ref().map(TrustAnchor::block);
+        let stored = loop {
+            let (file, anchor, known) = (file.clone(), anchor.clone(), trust.clone());
+            let includes =
+                move |old: &TrustAnchor| known.includes(old) || Some(old.block()) == confirmed;
+            match off_thread(move || file.advance(&anchor, includes)).await {
+                // Another run has meanwhile stored a committee from before this one's first.
+                Err(AnchorError::Conflict { remembered, .. })
+                    if confirmed != Some(remembered)
+                        && self.descends_from(&trust, remembered).await? =>
+                {
+                    confirmed = Some(remembered);
+                }
+                stored => break stored,
+            }
+        };
         let stored = self.0.anchoring.tolerate_io(stored, &self.0.options);
         stored.map(drop).map_err(|error| self.stop_if_conflict(error))
+    }
+
+    /// Whether a hash path leads from `block` to the top of `trust`.
+    async fn descends_from(&self, trust: &Trust, block: Checkpoint) -> Result<bool> {
+        if trust.top().is_none_or(|top| top.height < block.height) {
+            return Ok(false);
+        }
+        let read = async |node| Self::ancestor_from(trust, &node, block.height).await;
+        Ok(Checkpoint::of(&*self.read_known(read).await?) == block)
     }
 
     pub(super) async fn unverified_header(&self, node: &Node, height: Height) -> Result<Header> {

@@ -93,7 +93,7 @@ impl Light {
 
     pub(super) async fn start(&self, node: &Node) -> Result<()> {
         if self.lacks_start() {
-            let _turn = self.pool().download.lock().await;
+            let _turn = self.pool().downloads.begin().await;
             self.start_at_checkpoint(node).await?;
         }
         Ok(())
@@ -178,8 +178,15 @@ impl Light {
         if self.knows(header) {
             return Ok(true);
         }
-        let fetched = self.pool().ask(async |node| self.header_from(&node, header.height).await);
-        Ok(fetched.await.map_err(Error::if_absent_behind)? == *header)
+        Ok(self.claimed_header(header.height).await? == *header)
+    }
+
+    /// The header at a height that some node says it has. However many others lack it, that one is
+    /// asked too (journal/bug-balance-before-a-receipt.md).
+    pub(super) async fn claimed_header(&self, height: Height) -> Result<Header> {
+        let read =
+            async |node| self.header_from(&node, height).await.map_err(Error::if_absent_behind);
+        self.pool().ask(read).await
     }
 }
 

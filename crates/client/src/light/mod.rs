@@ -1,5 +1,6 @@
 //! The light client: it asks any node, and believes only what it can verify.
 
+mod acknowledged;
 mod commits;
 mod committees;
 mod headers;
@@ -95,7 +96,11 @@ impl Light {
         let nodes = nodes.iter().map(|url| Node::new(url)).collect::<Result<_>>()?;
         let mut trust = Trust::new(&genesis, checkpoint)?;
         let anchoring = Anchoring::resume(&mut trust, &options)?;
-        Self::assemble(genesis, options, nodes, trust, anchoring)
+        let light = Self::assemble(genesis, options, nodes, trust, anchoring)?;
+        if !light.0.options.allow_stale {
+            light.recall_acknowledged();
+        }
+        Ok(light)
     }
 
     fn assemble(
@@ -245,8 +250,8 @@ fn behind(node: &Node, height: Height) -> Error {
     node.lacks(ErrorCode::CatchingUp, format_args!("it has not reached height {height}"))
 }
 
-/// A hybrid certificate takes milliseconds to check, which would hold up other tasks.
-async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+/// For work that would hold up other tasks, such as checking a hybrid certificate.
+pub(crate) async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
         Ok(value) => value,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),

@@ -1,10 +1,11 @@
 //! Reads of the current state. A proof shows that something was once true, not that it still is, so
 //! these ask every node and take the newest answer (journal/current-state.md).
 
+use std::collections::HashSet;
 use std::time::{Duration, SystemTime};
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{AccountRecord, ErrorCode, StateQuery, Status, Supply};
 use keyturn_chain::{Account, AccountId, Header, Height};
@@ -53,10 +54,7 @@ impl Light {
     /// [`Error::Stale`] if that is old and its node sees no commits.
     pub async fn tip(&self) -> Result<Header> {
         let claim = async |node: &Node| Ok((self.status_from(node).await?.height, ()));
-        let prove = async |_: &Node, height, ()| {
-            let header = self.pool().ask(async |node| self.header_from(&node, height).await);
-            Ok((header.await.map_err(Error::if_absent_behind)?, ()))
-        };
+        let prove = async |_: &Node, height, ()| Ok((self.claimed_header(height).await?, ()));
         Ok(self.persist(|| self.newest_of(&claim, &prove)).await?.0)
     }
 
@@ -81,7 +79,7 @@ impl Light {
             self.confirm(node, &header, Duration::ZERO).await.map(|()| (header, account))
         };
         let read = self.persist(|| self.newest_of(&claim, &prove)).await;
-        if let Err(Error::Api { .. } | Error::BadAnswer { .. }) = &read {
+        if let Err(Error::Api { .. } | Error::BadAnswer { .. } | Error::Mixed { .. }) = &read {
             self.require_network().await?;
         }
         let (header, account) = read?;
@@ -168,7 +166,7 @@ impl Light {
     pub(super) async fn require_network(&self) -> Result<()> {
         let asked = timeout(GRACE, self.pool().ask(async |node| self.status_from(&node).await));
         match asked.await {
-            Ok(Err(other @ Error::BadAnswer { .. })) => Err(other),
+            Ok(Err(other @ (Error::BadAnswer { .. } | Error::Mixed { .. }))) => Err(other),
             _ => Ok(()),
         }
     }
@@ -213,24 +211,27 @@ impl Light {
                 Ok(Assertion { node, height, content })
             }
         };
+        let ask = |index| ask(index).map(move |answer| (index, answer));
         let mut asked: FuturesUnordered<_> = (0..pool.nodes.len()).map(ask).collect();
-        let down = (0..pool.nodes.len()).filter(|&node| pool.health(node).reach == Reach::Down);
-        let (mut excused, mut grace) = (down.count(), GRACE);
+        let up = (0..pool.nodes.len()).filter(|&node| pool.health(node).reach != Reach::Down);
+        // Nodes that were down are waited for only once the others' best is old.
+        let (mut awaited, mut grace) = (Some(HashSet::<usize>::from_iter(up)), GRACE);
         let (mut best, mut failure) = (None::<Proved<T>>, Error::NoNodes);
-        let mut note =
-            |error| failure = std::cmp::max_by_key(error, failure.clone(), Error::gravity);
+        let mut note = |error| failure = failure.clone().and(error);
         while !asked.is_empty() {
             let mut claims = Vec::new();
             let mut deadline = best.is_some().then(|| Instant::now() + grace);
-            while asked.len() > excused || deadline.is_none() {
+            while awaited.as_ref().is_none_or(|it| !it.is_empty()) || deadline.is_none() {
                 let far = Instant::now() + Duration::from_secs(86_400);
-                match timeout_at(deadline.unwrap_or(far), asked.next()).await {
-                    Ok(Some(Ok(claim))) => {
+                let next = timeout_at(deadline.unwrap_or(far), asked.next()).await;
+                let Ok(Some((index, answer))) = next else { break };
+                awaited.iter_mut().for_each(|awaited| _ = awaited.remove(&index));
+                match answer {
+                    Ok(claim) => {
                         deadline.get_or_insert_with(|| Instant::now() + grace);
                         claims.push(claim);
                     }
-                    Ok(Some(Err(error))) => note(error),
-                    Ok(None) | Err(_) => break,
+                    Err(error) => note(error),
                 }
             }
             let was_last_chance = best.is_some();
@@ -240,7 +241,7 @@ impl Light {
             self.no_conflict()?;
             match &best {
                 Some(best) if was_last_chance || self.is_recent(&best.header) => break,
-                Some(_) => (excused, grace) = (0, STALE_GRACE),
+                Some(_) => (awaited, grace) = (None, STALE_GRACE),
                 None => {}
             }
         }

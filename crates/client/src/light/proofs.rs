@@ -86,7 +86,7 @@ impl Light {
         }
         let is_checkpoint = self.checkpoint().is_some_and(|it| it.height == height);
         match node.next_committee(height).await {
-            Ok(next) => Ok(next.committee.0.number),
+            Ok(next) => Ok(next.committee.0.number.min(schedule.first().number)),
             Err(error) if error.api_code() == Some(ErrorCode::NotFound) => {
                 Ok(if is_checkpoint { 0 } else { schedule.first().number })
             }
@@ -101,7 +101,7 @@ impl Light {
         numbers: RangeInclusive<u32>,
         height: Height,
     ) -> Result<Vec<Handover>> {
-        let _turn = self.pool().download.lock().await;
+        let download = self.pool().downloads.begin().await;
         let mut handovers: Vec<Handover> = Vec::new();
         let (mut wanted, mut bytes) = (numbers.clone(), 0);
         if let count @ MANY_HANDOVERS.. = wanted.clone().count() {
@@ -124,6 +124,7 @@ impl Light {
             if bytes > MAX_HANDOVER_BYTES {
                 return Err(Error::ProofTooLong);
             }
+            download.note_progress();
             let done = numbers.start() + handovers.len() as u32 - 1;
             self.notify(Notice::Committees { done, newest: *numbers.end() });
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use keyturn_api::Status;
-use keyturn_chain::{Checkpoint, Committee, Header, Height};
+use keyturn_chain::{Checkpoint, Committee, Header, Height, ValidatorId};
 use tokio::time::{Duration, timeout};
 
 use super::{Light, Options, behind};
@@ -64,6 +64,12 @@ impl Light {
         Ok(Survey { tips: tips.collect(), newest })
     }
 
+    /// The validator that each node says it is, in the order of [`Survey::tips`].
+    pub async fn said_validators(&self) -> Vec<Option<ValidatorId>> {
+        let ask = async |node| within_time(node, node.status()).await.ok()?.validator;
+        stream::iter(&self.pool().nodes).map(ask).buffered(NODES_AT_ONCE).collect().await
+    }
+
     /// The block that `node` has as its last, which a hash path proves if a later one is trusted.
     async fn tip_from(&self, node: &Node) -> Result<Header> {
         let Status { height, hash, .. } = self.status_from(node).await?;
@@ -100,10 +106,14 @@ impl Light {
         let differs = |theirs: &Arc<Committee>| {
             own.committee(theirs.number).is_some_and(|own| own.hash() != theirs.hash())
         };
-        let contradicts = own.committee_at(theirs.height).hash() != theirs.committee
-            || other.committees().iter().any(differs);
+        // Theirs may only be a later committee, which this client has yet to follow.
+        let ours = own.committee_at(theirs.height);
+        let is_known = self.is_below_top(theirs.height)
+            || other.committee_at(theirs.height).number <= ours.number;
+        let contradicts =
+            (is_known && ours.hash() != theirs.committee) || other.committees().iter().any(differs);
         if !contradicts && !error.is_conflict() {
-            return Err(error);
+            return self.tip_from(node).await;
         }
         let rival = "a history that was verified first";
         Err(disagreement(node.url(), &theirs, rival))

@@ -135,7 +135,7 @@ impl Client {
         if let Some(dir) = payments.search.and_then(|search| search.signed.as_ref()) {
             let open: Vec<_> = tally.open_references().collect();
             light.require_none_dormant(&Signed::new(dir, light.network()), open.clone()).await?;
-            light.note_signing(dir, open, unused.through())?;
+            light.note_signing(dir, open, unused.through()).await?;
         }
         // Two runs that sign at one height would make the same id, and both claim its receipt.
         let shortening = rand::random_range(0..=window / 16);

@@ -7,12 +7,12 @@ use std::ops::Range;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use keyturn_chain::{Account, AccountId, Height, Order, Transfer};
+use keyturn_chain::{Account, AccountId, Action, Height, Order, Transfer};
 use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
 use super::tally::Tally;
-use super::{Ending, Paid, Payments, conclude};
+use super::{Ending, Paid, Payment, Payments, conclude};
 use crate::{Client, Error, Light, Point, Record, Result, Search};
 
 /// A node may call a long order out of turn since it has not seen the block before. It is sent
@@ -56,7 +56,7 @@ struct Submission<'a, F> {
 impl Client {
     /// As [`Self::pay_all`], for payments that were signed elsewhere: `transfers` has them as its
     /// members, in order. One that expires is refused, since it cannot be signed again here. Long
-    /// orders go one after the other. With no `payments.search`, they were never sent before.
+    /// orders go one after the other. A bulk that would repeat an earlier payment is not sent.
     pub async fn pay_signed(
         &self,
         transfers: Vec<Transfer>,
@@ -65,7 +65,7 @@ impl Client {
     ) -> Result<Vec<Paid>> {
         let Some(Transfer { order: first, .. }) = transfers.first() else { return Ok(Vec::new()) };
         let (light, window) = (self.light(), self.light().genesis().window_blocks);
-        let life = Search::since(first.id().first_valid(window));
+        let life = Search::since(first.id().first_valid(window).max(Height(1)));
         let drafted = payments.search.and_then(|search| search.after).map(|point| point.height);
         let drafted = drafted.unwrap_or(life.since.back(1));
         let searched = Payments { search: payments.search.or(Some(&life)), ..payments };
@@ -74,8 +74,11 @@ impl Client {
             light.end_of_search(Height::GENESIS).await?,
         );
         let mut run = Submission { client: self, tally, on_result, start };
-        let is_searched =
-            payments.search.is_none() || run.tally.search_signed(start, &mut run.on_result).await?;
+        // A change of keys cannot be repeated, since it ends the keys that signed it.
+        let is_rekey =
+            |it: &Payment| matches!(it.action, Action::Rekey { .. } | Action::Claim { .. });
+        let is_searched = (payments.search.is_none() && payments.list.iter().all(is_rekey))
+            || run.tally.search_signed(start, &mut run.on_result).await?;
         let (mut attempts, mut places, mut row) = (FuturesUnordered::new(), 0..0, Vec::new());
         for transfer in transfers {
             row.extend(transfer.order.after.as_deref());
@@ -83,8 +86,8 @@ impl Client {
             let last_valid = transfer.order.last_valid;
             if is_searched && last_valid <= start {
                 run.refuse(places.clone(), &Error::Expired { last_valid });
-            } else if let Some(used) = run.repeated(&transfer.order, places.clone()) {
-                run.refuse(places.clone(), &Error::Repeats { used });
+            } else if run.would_repeat(&transfer.order, places.clone()) {
+                run.refuse(places.clone(), &Error::Repeats);
             }
             if places.clone().all(|place| !run.tally.is_open(place)) {
                 continue;
@@ -125,8 +128,8 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
         true
     }
 
-    /// The height of an outcome that `order` would repeat, since it outlives the hold on that.
-    fn repeated(&self, order: &Order, places: Range<usize>) -> Option<Height> {
+    /// Whether a member of `order` has an outcome whose hold the order may outlive.
+    fn would_repeat(&self, order: &Order, places: Range<usize>) -> bool {
         let window = self.client.light().genesis().window_blocks;
         let used = self.tally.results[places].iter().filter_map(|paid| match paid {
             Some(Paid::Before(Record { height, .. }) | Paid::Conflict(Record { height, .. })) => {
@@ -134,7 +137,7 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             }
             _ => None,
         });
-        used.min().filter(|&used| order.after.is_some() || used + window < order.last_valid)
+        used.min().is_some_and(|used| order.after.is_some() || used + window < order.last_valid)
     }
 
     /// Submits `transfer`. Each ending comes with its place among `places`, and its last valid height.

@@ -73,6 +73,11 @@ impl<'a> Tally<'a> {
 
     /// Keeps the receipts' orders in the account's record.
     pub async fn finish(self) -> Vec<Paid> {
+        let acknowledged = self.results.iter().filter_map(|paid| match paid {
+            Some(Paid::Now(record) | Paid::Before(record)) => record.proved_height(),
+            _ => None,
+        });
+        acknowledged.max().inspect(|&height| self.light.note_acknowledged(height));
         if let Some(record) = &self.record {
             self.light.note_sent(self.sender, record, self.recent).await;
         }
@@ -199,7 +204,7 @@ impl<'a> Tally<'a> {
             for (_, sent @ Sent { record, .. }) in outcomes {
                 let known = afters.get(&record.height).filter(|_| record.id.is_long());
                 let mut paid = self.judge(place, sent, known.cloned().flatten());
-                // A height can be a node's word, so only its own receipt shows a long order to differ.
+                // A record may lack a height, so only its own receipt shows a long order to differ.
                 if record.id.is_long() && matches!(paid, Paid::Conflict(_)) {
                     let after = self.light.receipt_of(record).await?.transfer.order.after;
                     paid = self.judge(place, sent, after.clone());

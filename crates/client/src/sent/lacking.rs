@@ -8,15 +8,21 @@ use super::{Point, Record, Sent};
 use crate::{Light, Node, Notice, Result};
 
 impl Point {
+    /// Where those of `orders` lead that come after it, and those orders. `None` if there are none.
+    pub(super) fn beyond(self, orders: impl Iterator<Item = Sent>) -> Option<(Self, Vec<Sent>)> {
+        let later: Vec<_> = orders.filter(|sent| sent.record.height > self.height).collect();
+        let hash = later.iter().fold(self.hash, |hash, sent| sent.link().hash_after(&hash));
+        Some((Self { height: later.last()?.record.height, hash }, later))
+    }
+
     /// Those of `orders` that come after it, if they lead from it to the hash `proved`.
     pub(super) fn path_to(
         self,
         proved: Hash,
-        orders: impl Iterator<Item = Sent> + Clone,
+        orders: impl Iterator<Item = Sent>,
     ) -> Option<Vec<Sent>> {
-        let later = orders.filter(|sent| sent.record.height > self.height);
-        let link = |hash, sent: Sent| sent.link().hash_after(&hash);
-        (later.clone().fold(self.hash, link) == proved).then(|| later.collect())
+        let (end, later) = self.beyond(orders).unwrap_or((self, Vec::new()));
+        (end.hash == proved).then_some(later)
     }
 }
 
@@ -51,7 +57,7 @@ impl Light {
     }
 
     /// One of `points`, and the orders that lead from it to the proved `account`, if a node has them
-    /// on its disk. The hash does not cover their heights, which are only known to lie in their lives.
+    /// on its disk. The hash does not cover their heights, so they come with none.
     pub(super) async fn fetch_path(
         &self,
         account: &Account,
@@ -65,7 +71,9 @@ impl Light {
             points.iter().find_map(path).ok_or_else(lacks)
         };
         // After any failure, the statement gives the same answer or names the cause.
-        self.read_known(read).await.ok()
+        let (start, mut orders) = self.read_known(read).await.ok()?;
+        orders.iter_mut().for_each(|sent| sent.record.height = Height::GENESIS);
+        Some((start, orders))
     }
 
     async fn said_orders(&self, node: &Node, account: &Account, from: Height) -> Result<Vec<Sent>> {

@@ -161,7 +161,7 @@ impl Matching<'_> {
                 if !has_hash && self.since == Height::GENESIS {
                     points.push(ORIGIN);
                 }
-                self.scan.light.fetch_path(&self.account, &points).await?
+                self.fetch_path(&points).await?
             }
         };
         let mut found = found.unwrap_or_default();
@@ -172,6 +172,19 @@ impl Matching<'_> {
         found.extend(new.iter().filter(|sent| self.scan.wanted.has(sent)));
         self.save(new);
         Some(found)
+    }
+
+    /// As [`Light::fetch_path`]. It first asks only for what follows the wallet's own receipts, since
+    /// nodes may have pruned those.
+    async fn fetch_path(&self, points: &[Point]) -> Option<(Point, Vec<Sent>)> {
+        let (light, account, start) = (self.scan.light, &self.account, *points.first()?);
+        if let Some((end, mut own)) = start.beyond(self.recent.orders())
+            && let Some((_, later)) = light.fetch_path(account, &[end]).await
+        {
+            own.extend(later);
+            return Some((start, own));
+        }
+        light.fetch_path(account, points).await
     }
 
     /// As [`Light::fetch_path`], from the receipts that the wallet or this machine has had.

@@ -2,6 +2,7 @@
 //! the account's orders saves reading it again (journal/paying-once.md).
 
 mod cache;
+mod heights;
 mod history;
 mod lacking;
 mod matching;
@@ -11,6 +12,7 @@ mod run;
 mod signed;
 mod statement;
 
+use std::cmp::Reverse;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -25,6 +27,7 @@ use self::cache::Cache;
 pub use self::history::History;
 pub(crate) use self::recent::Recent;
 pub use self::signed::{Attempt, Signed};
+use crate::light::off_thread;
 use crate::{Error, Light, Notice, Result};
 
 /// Where the sent record of an account starts that had no entry before protocol version 4.
@@ -60,15 +63,20 @@ pub(crate) enum Extent<'a> {
     Since(Height, Option<Point>),
 }
 
-/// A committed transfer, proved by its receipt or by the statement.
+/// A committed transfer, proved by its receipt, the statement or its sender's sent record.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Record {
     pub id: TransferId,
+    /// 0 if only the sent record proves the transfer, and no node has its block any more.
     pub height: Height,
     pub outcome: Outcome,
 }
 
 impl Record {
+    pub fn proved_height(&self) -> Option<Height> {
+        (self.height > Height::GENESIS).then_some(self.height)
+    }
+
     pub(crate) fn of(receipt: &Receipt) -> Self {
         let (id, height) = (receipt.transfer.order.id(), receipt.header.height);
         Self { id, height, outcome: receipt.outcome }
@@ -161,8 +169,10 @@ impl Light {
         to: Height,
     ) -> Result<Vec<Sent>> {
         let mut found = self.scan(sender, wanted, extent, to).await?;
-        found.sort_by_key(|sent| (sent.record.height, sent.record.id));
-        found.dedup();
+        found.sort_unstable_by_key(|sent| (sent.record.id, Reverse(sent.record.height)));
+        found.dedup_by_key(|sent| sent.record.id);
+        self.prove_heights(sender, &mut found).await;
+        found.sort_by_key(|sent| sent.record.height);
         Ok(found)
     }
 
@@ -207,7 +217,10 @@ impl Light {
         signed: &Signed,
         references: impl IntoIterator<Item = Reference>,
     ) -> Result<()> {
-        let latest = signed.attempts(references)?.into_iter().max_by_key(|it| it.after);
+        // Another process may hold the record's lock for any time.
+        let (signed, references) = (signed.clone(), Vec::from_iter(references));
+        let attempts = off_thread(move || signed.attempts(references)).await?;
+        let latest = attempts.into_iter().max_by_key(|it| it.after);
         let Some(Attempt { reference, after }) = latest.filter(|it| it.after > self.height())
         else {
             return Ok(());
@@ -219,13 +232,14 @@ impl Light {
     }
 
     /// Records in the wallet's directory `dir` that `references` are about to be signed.
-    pub(crate) fn note_signing(
+    pub(crate) async fn note_signing(
         &self,
         dir: &Path,
-        references: impl IntoIterator<Item = Reference>,
+        references: Vec<Reference>,
         after: Height,
     ) -> Result<()> {
-        if !Signed::new(dir, self.network()).add(references, after)? {
+        let signed = Signed::new(dir, self.network());
+        if !off_thread(move || signed.add(references, after)).await? {
             let cost = "so the wallet keeps no record of these payments";
             self.notify(Notice::Warning(format!("{} is read-only, {cost}", dir.display())));
         }

@@ -2,9 +2,10 @@
 //! the wallet has had since. They count only once they lead to a newer proved hash, so the file may
 //! be missing, old or incomplete.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Format, Height, Receipt};
@@ -21,6 +22,9 @@ const FEW_ORDERS: usize = 1 << 10;
 const MAX_ORDERS: usize = 1 << 16;
 /// An order that is not written now may be pruned before the next payment looks for it.
 const WRITE_TRIES: usize = 3;
+/// A process that holds the lock for longer has been paused.
+const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+const LOCK_PAUSE: Duration = Duration::from_millis(2);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Recent {
@@ -97,13 +101,25 @@ impl Recent {
             files::create_directory(dir, 0o700)?;
             // Runs that pay side by side must each leave their orders.
             let lock = File::open(dir)?;
-            lock.lock()?;
+            lock_soon(&lock)?;
             let old = read_if_present(&path)?.map(|bytes| checksummed::decode(&bytes));
             if let Some(None) = old {
                 set_aside(dir, std::slice::from_ref(&path))?;
             }
             files::replace(&path, &checksummed::encode(&change(old.flatten().unwrap_or_default())))
         })
+    }
+}
+
+fn lock_soon(file: &File) -> io::Result<()> {
+    let give_up = Instant::now() + LOCK_PATIENCE;
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if Instant::now() < give_up => {
+                std::thread::sleep(LOCK_PAUSE);
+            }
+            locked => return Ok(locked?),
+        }
     }
 }
 

@@ -1,9 +1,10 @@
 //! `keyturn checkpoint`.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::path::PathBuf;
 
-use keyturn_chain::{Checkpoint, Height, Subject, TransferId};
+use keyturn_chain::{Checkpoint, Header, Height, Subject, TransferId, ValidatorId};
 use keyturn_client::{Error, Light, Survey};
 use serde_json::json;
 
@@ -76,10 +77,7 @@ impl Take {
     async fn take(&self, light: &Light) -> Result<Report> {
         let survey = light.survey(None).await?;
         let (nodes, agreement) = describe_nodes(&survey);
-        self.require_agreement(&survey)?;
-        // The lowest tip is the newest block that every one of the nodes holds.
-        let tips = survey.tips.into_iter().filter_map(|(_, tip)| tip.ok());
-        let header = tips.min_by_key(|tip| tip.height).expect("a survey has a verified tip");
+        let header = self.agreed(&survey, light.said_validators().await)?;
         let (checkpoint, suite) = (Checkpoint::of(&header), light.suite_of(&header).await?);
         let post_quantum = suite.strength() > 0;
         if !post_quantum {
@@ -99,21 +97,28 @@ impl Take {
         Ok(Report::new(&fields, checkpoint))
     }
 
-    fn require_agreement(&self, survey: &Survey) -> Result<()> {
-        // A node that is named twice is still one witness.
-        let tips: HashMap<_, _> = survey.tips.iter().map(|(url, tip)| (url, tip)).collect();
-        let errors: Vec<_> = tips.values().filter_map(|tip| tip.as_ref().err()).collect();
-        if let Some(&lie) = errors.iter().find(|error| matches!(error, Error::BadAnswer { .. })) {
+    /// The newest block that enough of the nodes hold. Fewer cannot choose an older one.
+    fn agreed(&self, survey: &Survey, validators: Vec<Option<ValidatorId>>) -> Result<Header> {
+        let mut errors = survey.tips.iter().filter_map(|(_, tip)| tip.as_ref().err());
+        if let Some(lie) = errors.find(|error| matches!(error, Error::BadAnswer { .. })) {
             return Err(lie.clone().into());
         }
-        let (asked, agreeing) = (tips.len(), tips.len() - errors.len());
+        // A node that is named twice is still one witness, and so is a validator under two names.
+        let mut witnesses = HashMap::<_, Option<&Header>>::new();
+        for ((url, tip), validator) in survey.tips.iter().zip(validators) {
+            let known = witnesses.entry(validator.ok_or(url)).or_default();
+            *known = known.iter().copied().chain(tip).max_by_key(|tip| tip.height);
+        }
+        let mut verified: Vec<_> = witnesses.values().copied().flatten().collect();
+        let (asked, agreeing) = (witnesses.len(), verified.len());
         let needed = self.min_nodes.unwrap_or((asked / 2 + 1).max(2));
         if agreeing < needed {
             let message =
                 format!("{agreeing} of {asked} nodes answered, and --min-nodes is {needed}");
             return Err(failure("too_few_nodes", message));
         }
-        Ok(())
+        verified.sort_by_key(|tip| Reverse(tip.height));
+        Ok(verified[needed.max(1) - 1].clone())
     }
 }
 

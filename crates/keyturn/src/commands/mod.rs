@@ -132,14 +132,23 @@ pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 pub async fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    let mut hang_up = signal(SignalKind::hangup())?;
+    let hang_up = (!is_ignored(SignalKind::hangup())).then(|| signal(SignalKind::hangup()));
+    let mut hang_up = hang_up.transpose()?;
     tokio::select! {
         // A signal that has come wins, so the work takes no further step.
         biased;
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
-        _ = hang_up.recv() => {}
+        Some(()) = async { hang_up.as_mut()?.recv().await } => {}
         result = work => return result,
     }
     Err(failure("interrupted", "interrupted"))
+}
+
+/// Whether the process ignores `kind`, as it does a hang-up under `nohup`. A handler would undo that.
+fn is_ignored(kind: SignalKind) -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let mask = mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    mask.is_some_and(|mask| mask >> (kind.as_raw_value() - 1) & 1 == 1)
 }

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use keyturn_api::{OutcomeKind, TransferSummary};
 use keyturn_chain::{Action, Checkpoint, Height, Outcome, Receipt, Subject, Support, TransferId};
-use keyturn_client::{Light, Lookup, Record, ReferenceText};
+use keyturn_client::{Light, Lookup, Paid, Record, ReferenceText};
 use serde_json::{Value, json};
 
+use super::pay::results::judge;
 use super::transfer::explain_pruned;
 use crate::destination::Destination;
 use crate::failure::{Result, failure};
@@ -107,14 +108,22 @@ impl Get {
         }
         let all = all.unwrap_or_else(|| vec![Record { id, height, outcome }]);
         let mut outcomes = Vec::new();
-        for &Record { id, height, outcome } in &all {
-            let ((kind, reason), time) = (OutcomeKind::split(outcome), light.time(height).await?);
+        for record @ &Record { id, outcome, .. } in &all {
+            let ((kind, reason), height) = (OutcomeKind::split(outcome), record.proved_height());
+            let time = match height {
+                Some(height) => Some(light.time(height).await?),
+                None => None,
+            };
             outcomes.push(json!({"id": id, "height": height, "time": time, "outcome": kind, "reason": reason}));
         }
         if all.len() > 1 {
             text += &format!("\nthis reference has had {} outcomes:", all.len());
-            for Record { id, height, outcome } in all {
-                text += &format!("\n  {id} {}", outcome_in_block(outcome, height));
+            for record in all {
+                let outcome = match record.proved_height() {
+                    Some(height) => outcome_in_block(record.outcome, height),
+                    None => format!("{}, in a block that is pruned", judge(&Paid::Now(record)).0),
+                };
+                text += &format!("\n  {} {outcome}", record.id);
             }
         }
         fields["outcomes"] = outcomes.into();

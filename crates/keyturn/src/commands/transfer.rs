@@ -118,8 +118,8 @@ pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Destination>) -
             progress("this payment was made before, and is not sent again");
             record
         }
-        Paid::Conflict(Record { id, height, .. }) => {
-            let message = format!("another payment has this reference: {id} at height {height}");
+        Paid::Conflict(Record { id, .. }) => {
+            let message = format!("another payment has this reference: {id}");
             return Err(failure("conflict", message));
         }
         Paid::Refused(error) if error.api_code().is_none() => return Err(error.into()),

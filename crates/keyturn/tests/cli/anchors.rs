@@ -113,7 +113,7 @@ fn a_damaged_anchor_is_named_and_one_that_cannot_be_kept_is_a_warning() {
     sandbox.ok("light");
     let files =
         fs::read_dir(sandbox.path("state-home/keyturn")).unwrap().map(|it| it.unwrap().path());
-    files.for_each(|path| fs::write(path, "torn").unwrap());
+    files.filter(|path| path.is_file()).for_each(|path| fs::write(path, "torn").unwrap());
     assert!(sandbox.fails("bad_input", "light").contains(".anchor"));
 
     sandbox.forget_anchors();

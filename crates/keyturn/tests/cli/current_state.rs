@@ -11,7 +11,7 @@ use crate::support::{Sandbox, height, quick, until, wait_blocks};
 const PAY: &str = "transfer --from test:0 --to test:1 --amount 1";
 
 /// Repeats a route's first answer for ever, as a node that has been cut off does.
-fn frozen() -> Fault {
+pub fn frozen() -> Fault {
     let first = std::sync::OnceLock::new();
     Fault::Edit(Arc::new(move |bytes| first.get_or_init(|| bytes.to_vec()).clone()))
 }

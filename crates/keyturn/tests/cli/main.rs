@@ -24,6 +24,7 @@ mod localnet;
 mod newcomers;
 mod node;
 mod offline;
+mod one_node;
 mod operators;
 mod paying;
 mod paying_once;

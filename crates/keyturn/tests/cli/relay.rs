@@ -25,6 +25,8 @@ pub enum Fault {
     Hang,
     /// It takes the request, and then says nothing.
     Swallow,
+    /// Its answer keeps coming, and never ends.
+    Drip,
     Refuse(ErrorCode),
     /// It has pruned what a query asks for `from` a height below this.
     PrunedBelow(u64),
@@ -136,6 +138,13 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
         Some(Fault::Swallow) => {
             Body::from_stream(futures_util::stream::pending::<Result<Bytes, Infallible>>())
                 .into_response()
+        }
+        Some(Fault::Drip) => {
+            let drip = async |()| {
+                tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+                Some((Ok::<_, Infallible>(Bytes::from(vec![0; 32 << 10])), ()))
+            };
+            Body::from_stream(futures_util::stream::unfold((), drip)).into_response()
         }
         Some(Fault::Refuse(code)) => {
             let body = axum::Json(ErrorBody { error: code.because("the relay says so") });

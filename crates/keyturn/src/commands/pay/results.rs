@@ -109,7 +109,9 @@ impl Results {
     /// A time that no node can prove any more is left out.
     async fn learn_times(&mut self, light: &Light, source: &Source) {
         let heights: BTreeSet<_> = match self.file {
-            Some(_) => self.paid.iter().filter_map(record).map(|it| it.height).collect(),
+            Some(_) => {
+                self.paid.iter().filter_map(record).filter_map(Record::proved_height).collect()
+            }
             None => self.last_earlier().into_iter().collect(),
         };
         let times = stream::iter(heights).map(async |height| (height, light.time(height).await));
@@ -125,7 +127,7 @@ impl Results {
     }
 
     fn last_earlier(&self) -> Option<Height> {
-        self.earlier().map(|record| record.height).max()
+        self.earlier().filter_map(Record::proved_height).max()
     }
 }
 
@@ -216,7 +218,8 @@ line {}: {outcome}: {reason}",
             (None, Some((forecast, _))) => ("not_sent", forecast.problem(place).map(str::to_owned)),
             (None, None) => ("unknown", Some("run the same command again".to_owned())),
         };
-        let (height, id) = record(paid).map(|record| (record.height, record.id)).unzip();
+        let (height, id) =
+            (record(paid).and_then(Record::proved_height), record(paid).map(|it| it.id));
         json!({
             "line": row.line, "reference": row.reference.as_str(),
             "reference_hex": self.0.payments[place].reference, "to": row.to, "amount": row.amount,

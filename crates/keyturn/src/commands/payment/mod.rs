@@ -278,7 +278,9 @@ impl Submit {
         let since =
             transfers.iter().map(first_valid).fold(document.unpaid_through.next(), Height::min);
         let search = match document.since {
-            Height::GENESIS => Search { after: document.start(), ..Search::since(since) },
+            Height::GENESIS => {
+                Search { after: document.start(), ..Search::since(since.max(Height(1))) }
+            }
             _ => Search::default(),
         };
         if let Some(change) = document.change_of_keys()? {

@@ -162,7 +162,13 @@ fn a_draft_is_shown_whole_with_its_signers_unless_it_was_altered() {
     sandbox.ok("payment draft day.csv --from bank --out draft");
     let ann = sandbox.ok("payment sign draft --from ann --out draft")["signed_by"][0].take();
     let shown = shell(&sandbox, "keyturn payment show draft");
-    for part in ["invoice-29", "30 in all", ann.as_str().unwrap(), "1 more of the 3 holders"] {
+    for part in [
+        "invoice-29",
+        "30 in all",
+        ann.as_str().unwrap(),
+        "1 more of the 3 holders",
+        "blocks from its",
+    ] {
         assert!(shown.contains(part), "{shown}");
     }
     shell(&sandbox, "sed -i s/invoice-29/invoice-30/ draft");

@@ -4,7 +4,9 @@ use keyturn::localnet::Localnet;
 use keyturn_api::ErrorCode;
 
 use super::{shell, with_bank};
+use crate::current_state::frozen;
 use crate::operators::api;
+use crate::paying::write_payments;
 use crate::relay::{Fault, HISTORY, Relay};
 use crate::support::{Sandbox, quick};
 
@@ -64,4 +66,39 @@ fn a_damaged_record_is_set_aside_whole() {
         let aside = shell(&sandbox, &sums("bank/sent/damaged-*"));
         assert!(before.lines().all(|sum| aside.contains(sum)), "{file}");
     }
+}
+
+#[test]
+fn a_node_that_is_behind_the_record_neither_replaces_it_nor_gets_a_list_half_paid() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let bank = sandbox.ok("account show bank")["id"].as_str().unwrap().to_owned();
+    let lagging = Relay::new(api(&net, 0), bank.leak(), Fault::Times(4, frozen().into()));
+    sandbox.ok(&format!("account show bank --node {}", lagging.url));
+    sandbox.ok("transfer --from bank --to test:1 --amount 995 --reference most");
+    write_payments(&sandbox, 9);
+    sandbox.run("pay day.csv --from bank --dry-run");
+    sandbox.forget_anchors();
+    let (_, report) = sandbox.run(&format!("pay day.csv --from bank --node {}", lagging.url));
+    assert!(report["stopped"].to_string().contains("4 short"), "{report}");
+    shell(&sandbox, "! ls bank/sent/damaged-*");
+}
+
+#[test]
+fn a_wallet_joins_its_own_receipts_that_nodes_have_pruned_to_their_list_of_later_orders() {
+    let (sandbox, net, _) = with_last_copy();
+    shell(&sandbox, "cp -a bank copy");
+    let other = sandbox.ok(&format!("{} other", PAY.replace("bank", "copy")));
+    let own = sandbox.ok("receipt get --from copy --reference third")["height"].as_u64().unwrap();
+    let pruned = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(own + 1));
+    assert_eq!(sandbox.ok(&format!("{PAY} other --node {}", pruned.url)), other);
+}
+
+#[test]
+fn a_short_draft_is_submitted_and_found_again_on_pruning_nodes() {
+    let (sandbox, _net, pruned) = with_last_copy();
+    sandbox.ok("payment draft --from bank --to test:1 --amount 1 --reference rent --out draft");
+    sandbox.ok("payment sign draft --from bank --offline --out draft");
+    let submit = format!("payment submit draft --node {}", pruned.url);
+    assert_eq!(sandbox.ok(&submit)["paid_now"], "1");
+    assert_eq!(sandbox.ok(&submit)["earlier"], 1);
 }

@@ -22,9 +22,11 @@ mod two_networks;
 mod verdicts;
 
 use keyturn::localnet::{Init, Localnet};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::support::{Sandbox, quick};
+use crate::relay::{Fault, Relay};
+use crate::support::{Sandbox, quick, until};
 
 /// A network on which the wallet `bank` has 1,000.
 fn with_bank(init: &Init) -> (Sandbox, Localnet) {
@@ -89,4 +91,40 @@ fn the_library_puts_no_key_file_in_the_wallet_of_a_token() {
     let wallet = keyturn_client::Wallet::open(directory.path()).unwrap();
     assert!(wallet.add_keys(keyturn_crypto::Suite::LATTICE).is_err());
     assert!(!directory.path().join("keys").exists());
+}
+
+#[test]
+fn a_wallet_that_lacks_the_keys_fails_a_dry_run_and_leaves_no_row_in_doubt() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    shell(&sandbox, "cp -a bank old; keyturn account rekey bank --suite hybrid");
+    crate::paying::write_payments(&sandbox, 2);
+    sandbox.fails("missing_key", "pay day.csv --from old --dry-run");
+    assert!(sandbox.fails("missing_key", "pay day.csv --from old").ends_with("sent nothing"));
+}
+
+#[test]
+fn a_payment_keeps_its_timeout_while_another_process_holds_the_wallets_lock() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let pay = "transfer --from bank --to test:1 --amount 1";
+    sandbox.ok(pay);
+    let signed = sandbox.path(&format!("bank/signed/{}", net.genesis().unwrap().hash()));
+    let lock = std::fs::File::open(signed).unwrap();
+    lock.lock().unwrap();
+    let mut run = sandbox.keyturn(&format!("{pay} --timeout 1")).spawn().unwrap();
+    until("it gives up", || run.try_wait().unwrap().is_some());
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn a_hang_up_does_not_end_a_payment_under_nohup() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let deaf = Relay::new(&net.network.validators[0].api, "/v1/transfers", Fault::Swallow);
+    let mut nohup = sandbox.command("nohup");
+    let pay = "keyturn transfer --from bank --to test:1 --amount 1 --network net/network.json";
+    nohup.args(format!("{pay} --json --timeout 5 --node {}", deaf.url).split(' '));
+    let run = nohup.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    until("it is sent", || !deaf.requests("/v1/transfers").is_empty());
+    kill_process(Pid::from_child(&run), Signal::HUP).unwrap();
+    let report: Value = serde_json::from_slice(&run.wait_with_output().unwrap().stdout).unwrap();
+    assert_eq!(report["error"]["code"], "timeout");
 }
