@@ -30,7 +30,7 @@ struct Seat {
 }
 
 impl Leaders {
-    /// Benching and early skips apply only to rounds below this one.
+    /// Benching, and skips on a guess, apply only to rounds below this one.
     pub const FAST_ROUNDS: Round = Round(6);
 
     pub(crate) fn new(committee: &Committee, bench: &Bench, height: Height) -> Self {

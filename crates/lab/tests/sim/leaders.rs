@@ -97,3 +97,31 @@ fn a_leader_that_is_a_little_slower_than_usual_keeps_its_turn_as_many_lanes_fall
         assert_eq!(network.header_at(open).round, Round(0), "block {block}");
     }
 }
+
+/// Three heavy validators and 40 light ones, whose turns in the later rounds come in a row.
+fn with_light_validators_down(seed: u64, go_down: fn(&mut Simulation, Group)) -> Simulation {
+    let weights = [vec![30; 3], vec![1; 40]].concat();
+    let mut network = running_with(seed, Setup { weights, ..Setup::new(43) });
+    go_down(&mut network, (3..43).into());
+    network.run_until(network.height() + 5 + seed);
+    network
+}
+
+#[test]
+fn a_long_row_of_dead_leaders_costs_no_timeouts_after_a_disturbance() {
+    let unheard = |network: &mut Simulation, group| {
+        network.impose(Rule::lose(group, ALL).only(|sent| vote_in(sent).is_some()));
+        network.impose(Rule::lose(group, ALL).of_kinds([Kind::Proposal]));
+    };
+    let ways: [fn(&mut Simulation, Group); 3] = [Simulation::kill, Simulation::cut_power, unheard];
+    for (seed, go_down) in (0..).zip(ways) {
+        let mut network = with_light_validators_down(seed, go_down);
+        // No live leader gets its proposal through until the later rounds have begun.
+        let disturbance = network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Proposal]));
+        network.wait_for(|it| it.status(0).round > Round(6));
+        network.lift(disturbance);
+        let (start, open) = (network.now(), network.height().next());
+        network.run_until(open);
+        assert!(network.now() - start < Duration::from_secs(10), "seed {seed}");
+    }
+}

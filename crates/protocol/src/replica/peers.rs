@@ -20,6 +20,8 @@ pub struct Link {
     pub voting_since: Option<Height>,
     /// The last height at which it gave a sign of life.
     pub heard: Height,
+    /// The highest height at which it has been seen to vote.
+    pub voted: Height,
     /// The highest height that it claims to have committed.
     pub claimed: Height,
     checks: u32,
@@ -123,6 +125,7 @@ impl Peers {
         // A goodbye can overtake a vote that waited for the disk, so only a later height undoes it.
         let voting = self.get(peer).is_some_and(|link| link.voting || height > link.heard);
         self.saw_presence(peer, height.back(1), voting, now);
+        self.links.entry(peer).and_modify(|link| link.voted = link.voted.max(height));
     }
 
     pub fn saw_presence(&mut self, peer: Peer, committed: Height, voting: bool, now: Duration) {

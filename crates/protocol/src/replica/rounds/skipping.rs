@@ -10,6 +10,7 @@ use super::{Outlook, Rounds};
 use crate::effects::to;
 use crate::message::short;
 use crate::replica::Context;
+use crate::replica::peers::Link;
 use crate::replica::tuning::{cut_patience, draft_patience, silence, work_allowance};
 use crate::{Consensus, Event};
 
@@ -20,6 +21,10 @@ impl Rounds {
             return;
         }
         let is_fast = self.round < Leaders::FAST_ROUNDS;
+        // A third of the weight can be nearly all seats, and their turns can come in a row.
+        if !is_fast && outlook == Outlook::NoProposal && self.is_absent(cx) {
+            return self.skip(false, cx);
+        }
         let skips = self.vote_set.weight_on(self.round, Ballot::Skip);
         let timeout = if is_fast && !self.proposals.contains_key(&self.round) {
             let is_building = self.building == Some(self.round);
@@ -38,6 +43,16 @@ impl Rounds {
         if timed_out || is_lost || (is_fast && self.is_hopeless(outlook, cx)) {
             self.skip(timed_out, cx);
         }
+    }
+
+    /// Whether the leader of a later round takes no part in this height. This rests on no guess of a
+    /// delay: a live validator's first vote arrives in the end, and then it gets its full time.
+    fn is_absent(&self, cx: &mut Context) -> bool {
+        let leader = self.leader(self.round);
+        let takes_part = |link: &Link| link.voting && link.voted >= self.vote_set.height;
+        Some(leader) != cx.me
+            && !cx.peers.validator(leader).is_some_and(takes_part)
+            && (!self.expects_commit || cx.fx.reached(self.starts))
     }
 
     fn is_hopeless(&self, outlook: Outlook, cx: &mut Context) -> bool {
