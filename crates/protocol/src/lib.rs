@@ -18,7 +18,7 @@ pub mod wiring;
 pub use broadcast::Item;
 pub use keyturn_ledger::{BatchRef, Block};
 pub use keyturn_storage::{Log, Record, Recovered};
-pub use mempool::{Limits, REOFFER_BLOCKS, admission};
+pub use mempool::{Limits, OfferName, REOFFER_BLOCKS, admission};
 pub use message::{Cargo, Consensus, Draft, Feed, Message, Outgoing, Peer, Proposal, To, Want};
 pub use ready::{Gated, Ready, Released};
 pub use replica::*;

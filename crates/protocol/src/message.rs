@@ -106,7 +106,7 @@ pub enum Feed {
     Start,
     /// The receiver's own, with the votes that it has cast at its open height and its last commit.
     Own,
-    /// As `Own`, but a relay goes on bringing the batches.
+    /// As `Own`, but with no batches: a relay brings those, or the sender is behind.
     Votes,
     /// Those of the receiver's whole column, its own among them, for the block at `from` and later
     /// ones. The sender holds the batches `but` already.

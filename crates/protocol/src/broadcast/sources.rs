@@ -69,6 +69,8 @@ struct Expected {
 pub struct Sources {
     columns: Columns,
     open: Height,
+    /// Whether this node is too far behind to use batches. Sync brings it their transfers.
+    is_behind: bool,
     /// The peers that can relay, each with what it was last asked for.
     asked: BTreeMap<ValidatorId, Feed>,
     /// Each column's relay.
@@ -100,6 +102,23 @@ impl Sources {
         }
         if *feed != Feed::Release2 {
             self.asked.entry(peer).or_insert(Feed::Start);
+        }
+        if self.is_behind && *feed == Feed::Start {
+            self.ask_for_plan(|_| true, fx);
+        }
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    /// A node that is behind asks for votes alone. With batches too, each transfer would cross its link
+    /// twice, and it would gain on the chain only while the load takes under half of that link.
+    pub fn set_behind(&mut self, is_behind: bool, fx: &mut Effects) {
+        if std::mem::replace(&mut self.is_behind, is_behind) != is_behind {
+            let relays = std::mem::take(&mut self.relays);
+            self.former.extend(relays.into_values().map(|relay| relay.id));
+            self.ask_for_plan(|_| true, fx);
         }
     }
 
@@ -176,6 +195,7 @@ impl Sources {
             }
         }
         self.shunned.retain(|_, until| *until > open);
+        let voter = voter.filter(|_| !self.is_behind);
         let relays = voter.map(|me| self.choose(me, near)).unwrap_or_default();
         let last = std::mem::replace(&mut self.relays, relays);
         self.former = last.into_values().map(|relay| relay.id).collect();
@@ -227,6 +247,7 @@ impl Sources {
             let feed = match self.relay_of(peer) {
                 Some(relay) if relay == peer => self.column_feed(self.columns.column(peer)),
                 Some(_) => Feed::Nothing,
+                None if self.is_behind => Feed::Votes,
                 None => Feed::Own,
             };
             if discriminant(asked) != discriminant(&feed) {

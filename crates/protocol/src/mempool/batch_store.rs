@@ -13,7 +13,7 @@ use crate::message::short;
 use crate::{BatchRef, Block};
 
 /// A batch that no block has named this many heights after its own is dropped.
-const BATCH_LIFE: u64 = REOFFER_BLOCKS - 1;
+pub const BATCH_LIFE: u64 = REOFFER_BLOCKS - 1;
 /// What waits of one lane from one link: the ticks of a batch's life, and control messages.
 const MAX_WAITING: usize = 16;
 

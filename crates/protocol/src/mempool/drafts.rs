@@ -10,9 +10,13 @@ use keyturn_ledger::Batch;
 use super::{BatchStore, Limits};
 use crate::Draft;
 
-/// The latest of each validator, since one may come before this node knows who leads its height.
+/// A node that lags needs a leader's drafts for as many heights as it keeps its proposals.
+const HEIGHTS_A_LEADER: usize = 4;
+
+/// The latest of each validator for a few heights, since one may come before this node knows who
+/// leads its height.
 #[derive(Debug, Default)]
-pub struct Drafts(BTreeMap<ValidatorId, (Draft, Duration)>);
+pub struct Drafts(BTreeMap<(ValidatorId, Height), (Draft, Duration)>);
 
 impl Drafts {
     /// `due` is when its sender held the block to be due, by this node's clock.
@@ -23,12 +27,16 @@ impl Drafts {
         if is_fit {
             // The leader's own copy follows the relayed one, and would show a later due time.
             let due = self.due(from, (draft.height, draft.round)).map_or(due, |it| it.min(due));
-            self.0.insert(from, (draft, due));
+            self.0.insert((from, draft.height), (draft, due));
+            let of_leader = self.0.keys().rev().filter(|(leader, _)| *leader == from);
+            if let Some(oldest) = of_leader.copied().nth(HEIGHTS_A_LEADER) {
+                self.0.remove(&oldest);
+            }
         }
     }
 
     fn get(&self, leader: ValidatorId, at: (Height, Round)) -> Option<&(Draft, Duration)> {
-        self.0.get(&leader).filter(|(draft, _)| (draft.height, draft.round) == at)
+        self.0.get(&(leader, at.0)).filter(|(draft, _)| draft.round == at.1)
     }
 
     pub fn due(&self, leader: ValidatorId, at: (Height, Round)) -> Option<Duration> {

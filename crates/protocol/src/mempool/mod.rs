@@ -1,6 +1,7 @@
 //! Lanes: each validator broadcasts its own batches, and proposals name batches by hash.
 
 pub mod admission;
+mod ahead;
 mod batch_store;
 mod drafts;
 mod own_lane;
@@ -12,9 +13,10 @@ mod ration;
 use keyturn_chain::control::Control;
 use keyturn_chain::{Committee, Transfer};
 
+pub use ahead::{AHEAD_BLOCKS, Ahead};
 pub use batch_store::BatchStore;
 pub use drafts::Drafts;
-pub use own_lane::OwnLane;
+pub use own_lane::{OfferName, OwnLane};
 pub use passes::Passes;
 pub use pre_verifying::PreVerifying;
 pub use ration::ration;

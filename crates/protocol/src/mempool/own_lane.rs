@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::control::Control;
-use keyturn_chain::{AccountId, Transfer, ValidatorId};
+use keyturn_chain::{AccountId, Height, Reference, Transfer, ValidatorId};
 use keyturn_ledger::{Batch, Bundle, cost};
 
 use super::Limits;
@@ -14,6 +14,16 @@ use crate::Peer;
 
 /// A batch takes control messages until they cost this much. A leader may leave it for a later block.
 const CONTROLS_COST: Duration = Duration::from_millis(2);
+
+/// Tells a transfer from the others that wait, more cheaply than its id does.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct OfferName(AccountId, Reference, Height);
+
+impl OfferName {
+    pub fn of(Transfer { order, .. }: &Transfer) -> Self {
+        Self(order.sender, order.reference, order.last_valid)
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct OwnLane {
@@ -46,12 +56,23 @@ impl OwnLane {
         if bundle.transfers.is_empty() {
             return;
         }
-        let name = |it: &Transfer| (it.order.sender, it.order.reference, it.order.last_valid);
+        let name = OfferName::of;
         let mut waiting: HashSet<_> =
             self.fresh.iter().chain(self.again.iter()).map(name).collect();
         waiting.extend(sent.flat_map(|batch| &batch.transfers).map(name));
         let lost = bundle.transfers.into_iter().filter(|it| !waiting.contains(&name(it)));
         self.again.extend(lost, limits.block);
+    }
+
+    /// Drops what no client waits for any longer. A client that was told to try elsewhere does so, and
+    /// after a halt the copies would take the links from the transfers that still wait.
+    pub fn withdraw(&mut self, names: Vec<OfferName>) {
+        if self.fresh.bytes() + self.again.bytes() > 0 {
+            let names = HashSet::<_>::from_iter(names);
+            for queue in [&mut self.fresh, &mut self.again] {
+                queue.retain(|transfer| !names.contains(&OfferName::of(transfer)));
+            }
+        }
     }
 
     /// Takes what a peer has passed. It drops what it could not send before that peer sends it again.
@@ -141,7 +162,7 @@ impl OwnLane {
 
 #[cfg(test)]
 mod tests {
-    use keyturn_chain::{Action, Amount, Height, Order, Reference};
+    use keyturn_chain::{Action, Amount, Order};
     use keyturn_crypto::Signatures;
 
     use super::*;

@@ -30,8 +30,11 @@ impl<T: BorshSerialize> Queue<T> {
     }
 
     pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
-        self.items.retain(keep);
-        self.bytes = self.items.iter().map(size).sum();
+        self.items.retain(|item| {
+            let is_kept = keep(item);
+            self.bytes -= if is_kept { 0 } else { size(item) };
+            is_kept
+        });
     }
 
     /// Adds items until it holds `cap` bytes. Whoever waits for the rest offers them again.

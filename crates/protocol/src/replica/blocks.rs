@@ -11,7 +11,7 @@ use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
 
 use super::Context;
-use super::tuning::{PULL_GRACE, PULL_RETRY};
+use super::tuning::{PULL_GRACE, PULL_RETRY, pull_arrival};
 use crate::effects::to;
 use crate::mempool::Limits;
 use crate::{BatchRef, Block, Consensus, Event, Record, Task, Verdict, Want};
@@ -176,7 +176,7 @@ impl Blocks {
             None => PULL_GRACE.max(cx.pacemaker.to_proposal.typical()) * u32::from(on_its_way),
         };
         let pull_at = *known.pull_at.get_or_insert_with(|| cx.fx.now + grace());
-        if !cx.fx.reached(pull_at) {
+        if cx.relies_on_sync || !cx.fx.reached(pull_at) {
             return None;
         }
         let mut holders = vote_set.preparers(hash);
@@ -186,7 +186,12 @@ impl Blocks {
         known.pulls += 1;
         // A node that has fallen behind pulls whole blocks, and a second copy would keep it behind.
         let each = PULL_RETRY + 2 * cx.batch_store.last_block_cost;
-        let retry = round_trip.unwrap_or_default() + each * (known.pulls / 2).clamp(1, 10);
+        let (usual, lanes) = (cx.batch_store.last_block_bytes, vote_set.committee.members.len());
+        let bytes = missing.iter().map(|named| named.bytes as usize).sum::<usize>()
+            + lacking.len() * usual / lanes;
+        let arrival = pull_arrival(bytes, usual, cx.pacemaker.block);
+        let retry =
+            round_trip.unwrap_or_default() + arrival + each * (known.pulls / 2).clamp(1, 10);
         cx.fx.reached(*known.pull_at.insert(cx.fx.now + retry));
         let want = match known.block {
             None => Want::Block(hash, lacking),

@@ -11,7 +11,7 @@ use keyturn_ledger::Bundle;
 
 use super::tuning::FAR_BEHIND_BLOCKS;
 use super::{Attendance, Checked};
-use crate::{Consensus, Done, Peer};
+use crate::{Consensus, Done, OfferName, Peer};
 
 #[derive(Debug, Clone)]
 pub struct Settings {
@@ -38,6 +38,8 @@ pub enum Input {
         bundle: Bundle,
         again: bool,
     },
+    /// No client waits for these offers any longer.
+    Withdraw(Vec<OfferName>),
     /// The key files changed.
     Keys(Keyring),
     /// The operator's decision to resume a node that is [`Standing::HeldBack`].

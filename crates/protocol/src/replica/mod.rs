@@ -17,6 +17,7 @@ mod peers;
 mod receive;
 mod relayed;
 mod repair;
+mod returning;
 mod rounds;
 mod suspects;
 mod ticks;
@@ -47,6 +48,7 @@ use self::last_votes::LastVotes;
 use self::pacemaker::Pacemaker;
 use self::peers::Peers;
 use self::repair::Repair;
+use self::returning::Returning;
 use self::rounds::Rounds;
 use self::suspects::Suspects;
 use self::ticks::Ticks;
@@ -55,7 +57,7 @@ use self::tuning::{
 };
 use crate::broadcast::{Columns, Haste, Item, Phase, Sources, Subscribers};
 use crate::effects::{EVERYONE, Effects, to};
-use crate::mempool::{BatchStore, Drafts, Limits, OwnLane, PreVerifying};
+use crate::mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
 use crate::{Consensus, Done, Feed, Peer, Ready, Record, Recovered, Task, To};
 
 /// What outlasts a height and is shared by the replica's parts.
@@ -78,6 +80,8 @@ struct Context {
     /// How long before the open height's due time the lanes cut.
     lead: Duration,
     backlogged_until: Height,
+    /// Whether sync brings the open block if this node lacks it, so that a pull would be a second copy.
+    relies_on_sync: bool,
 }
 
 impl Context {
@@ -153,6 +157,8 @@ pub struct Replica {
     repair: Repair,
     ticks: Ticks,
     early: Early,
+    ahead: Ahead,
+    returning: Returning,
     last_votes: LastVotes,
     roll_call: RollCall,
     suspects: Suspects,
@@ -200,6 +206,7 @@ impl Replica {
             columns: Columns::default(),
             lead: Duration::ZERO,
             backlogged_until: Height::GENESIS,
+            relies_on_sync: false,
         };
         Self {
             cx,
@@ -210,6 +217,8 @@ impl Replica {
             repair: Repair::default(),
             ticks: Ticks::default(),
             early: Early::default(),
+            ahead: Ahead::default(),
+            returning: Returning::default(),
             last_votes: LastVotes::default(),
             roll_call: RollCall::default(),
             suspects: Suspects::default(),
@@ -240,6 +249,7 @@ impl Replica {
             Input::Done(done) => self.on_done(done),
             Input::Offer { bundle, again: false } => self.cx.own_lane.offer(bundle, self.cx.limits),
             Input::Offer { bundle, again: true } => self.ticks.offer_again(bundle, &mut self.cx),
+            Input::Withdraw(names) => self.cx.own_lane.withdraw(names),
             Input::Keys(keyring) => self.step(CoreInput::Keys(Arc::new(keyring))),
             Input::Resume => self.step(CoreInput::Resume),
             Input::Goodbye => self.step(CoreInput::Stop),
@@ -277,6 +287,7 @@ impl Replica {
             self.on_standing_changed(voting);
         }
         self.act();
+        self.find_the_way_back();
         if let Some(rounds) = &self.rounds {
             self.roll_call.act(&rounds.vote_set, &mut self.cx);
         }

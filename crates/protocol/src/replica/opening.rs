@@ -43,7 +43,8 @@ impl Replica {
             self.suspects.convict().for_each(|lane| cx.convict(lane));
         }
         cx.health.advance(open, committee);
-        if blocks > 1 || !cx.core.is_voting() || cx.sources.has_lost_a_relay() {
+        let has_missed = cx.sources.is_behind() || cx.sources.has_lost_a_relay();
+        if blocks > 1 || !cx.core.is_voting() || has_missed {
             cx.health.excuse_lanes();
         }
         cx.columns = cx.tuning.columns(committee.members.len());
@@ -65,6 +66,9 @@ impl Replica {
         self.roll_call.outdate();
         self.repair = Repair::default();
         self.restore_record();
+        for (link, batch) in self.ahead.take(open) {
+            self.receive_batch(link, true, batch);
+        }
         for (vote, proposed) in self.early.take(open) {
             self.consider(vote, proposed);
         }

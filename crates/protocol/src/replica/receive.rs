@@ -210,8 +210,11 @@ impl Replica {
         if !batch.is_usable_in(committee.version) {
             return;
         }
-        if is_pushed && committee.member(lane).is_some() && cx.take_batch(from, batch.clone()) {
-            return rounds.on_cut(cx);
+        if is_pushed && committee.member(lane).is_some() {
+            if cx.take_batch(from, batch.clone()) {
+                return rounds.on_cut(cx);
+            }
+            self.ahead.hold(from, &batch, rounds.vote_set.height, cx.limits);
         }
         if !cx.batch_store.fill(&batch, cx.limits) || is_pushed {
             return;

@@ -98,6 +98,9 @@ pub const REMIND_BLOCKS: u64 = 16;
 
 /// A node that a third of the weight has left this far behind is catching up again.
 pub const FAR_BEHIND_BLOCKS: u64 = 4;
+/// A node that gets batches again spares itself copies by sync for this long. With a link that the
+/// load fills to four fifths, it has by then made up for the blocks that it had missed.
+pub const REJOINING_BLOCKS: u64 = 24;
 /// Lanes have a backlog once their batches wait for this many block times. One is the usual wait.
 pub const BACKLOG_BLOCK_TIMES: u32 = 2;
 /// A backlog is remembered for this long, since an overload would come back as soon as it is forgotten.
@@ -178,7 +181,7 @@ pub const STEADY_LINK: Duration = ms(2000);
 /// What is held of one validator for heights that are not open yet: the votes of a few heights or
 /// rounds, and the blocks of its last proposals. It bounds the memory that a liar can take.
 pub const MAX_EARLY_VOTES: usize = 24;
-pub const MAX_EARLY_BLOCKS: usize = 2;
+pub const MAX_EARLY_BLOCKS: usize = 4;
 
 // Verifying votes in groups
 
@@ -233,6 +236,11 @@ pub const MAX_CERTIFICATES: usize = 4;
 pub const PULL_GRACE: Duration = ms(30);
 /// How long a pull may take, beyond the way there and back, before another peer is asked.
 pub const PULL_RETRY: Duration = ms(100);
+/// How long the `bytes` of a pull may take on top. A link that carries the load may need a whole
+/// `block` time for the `usual` bytes of a block, and any link brings a megabyte in that time.
+pub fn pull_arrival(bytes: usize, usual: usize, block: Duration) -> Duration {
+    block.mul_f64((bytes as f64 / usual.max(1 << 20) as f64).min(1.0))
+}
 
 // Sending batches
 

@@ -55,6 +55,7 @@ pub fn route(admission: &mut Admission, mut post: impl FnMut(Dispatch)) -> Looku
                 let bundle = Bundle { controls: Vec::new(), transfers };
                 post(Dispatch::Replica(Input::Offer { bundle, again }));
             }
+            Output::Withdraw(names) => post(Dispatch::Replica(Input::Withdraw(names))),
             Output::Repeat(member, place) => lookups.repeat(member, place.height, place.position),
             Output::Expired(member, id, error) => lookups.expired.push((member, id, error)),
         }

@@ -7,6 +7,7 @@
 mod block_share;
 mod delivery;
 mod gathering;
+mod holders;
 mod openings;
 mod reply;
 mod shares;
@@ -30,6 +31,7 @@ pub use self::reply::Reply;
 pub use self::shares::{Client, Places};
 use self::waiting::Waiting;
 pub use self::waiting::{Member, RequestId, Ticket};
+use crate::mempool::OfferName;
 use crate::task::Committed;
 use crate::{Standing, Status};
 
@@ -41,6 +43,8 @@ pub enum Output {
     Finished(RequestId),
     /// For [`Input::Offer`](crate::Input::Offer).
     Offer { transfers: Vec<Transfer>, again: bool },
+    /// For [`Input::Withdraw`](crate::Input::Withdraw).
+    Withdraw(Vec<OfferName>),
     /// The reference of this payment is held by the transfer at that place. Give its block to
     /// [`Admission::repeat`], or the reason why it cannot be had to [`Admission::refuse`].
     Repeat(Member, Place),
@@ -80,6 +84,8 @@ impl Admission {
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
+        let ended = std::mem::take(&mut self.waiting.ended);
+        self.waiting.outputs.extend((!ended.is_empty()).then_some(Output::Withdraw(ended)));
         std::mem::take(&mut self.waiting.outputs)
     }
 

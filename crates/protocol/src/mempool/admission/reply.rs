@@ -4,15 +4,25 @@ use std::sync::Arc;
 
 use keyturn_api::{ApiError, Inclusion, JointProgress, JointReceipts, Listing, Progress, Receipts};
 use keyturn_chain::merkle::Levels;
-use keyturn_chain::{Contents, Header};
+use keyturn_chain::{Contents, Header, Outcome, Transfer};
 
+use crate::mempool::queue::size;
 use crate::task::Committed;
 
 /// Results by the indexes of their payments in a request.
 #[derive(Debug)]
 pub enum Reply {
-    Committed(Arc<Prover>, Vec<(u32, Listing)>),
+    Committed(Arc<Prover>, Vec<(u32, Found)>),
     Failed(Vec<(u32, ApiError)>),
+}
+
+/// The transfer of a block that holds a payment's reference.
+#[derive(Debug, Clone)]
+pub struct Found {
+    /// That transfer, unless it is the submitted one. Thousands of payments may name one long transfer.
+    pub(super) other: Option<Arc<Transfer>>,
+    pub(super) outcome: Outcome,
+    pub(super) position: u32,
 }
 
 /// What it takes of a block to prove its transfers.
@@ -30,12 +40,20 @@ impl Prover {
 }
 
 impl Reply {
+    /// The bytes of the transfers that it quotes. Unlike the rest of a reply, they have no bound in the
+    /// length of the request, so a shell makes room for them before it gives the reply a form.
+    pub fn quoted_bytes(&self) -> usize {
+        let Self::Committed(_, found) = self else { return 0 };
+        found.iter().filter_map(|(_, it)| it.other.as_ref()).map(size).sum()
+    }
+
     pub fn with_paths(self) -> Progress {
         match self {
             Self::Failed(errors) => Progress::Failed(errors),
             Self::Committed(block, listings) => {
-                let with_path = |(index, Listing { other, outcome, position })| {
-                    let (other, path) = (other.map(|it| *it), block.levels.path(position as usize));
+                let with_path = |(index, Found { other, outcome, position })| {
+                    let (other, path) =
+                        (other.map(Arc::unwrap_or_clone), block.levels.path(position as usize));
                     (index, Inclusion { other, outcome, position, path })
                 };
                 let inclusions = listings.into_iter().map(with_path).collect();
@@ -50,6 +68,11 @@ impl Reply {
             Self::Failed(errors) => JointProgress::Failed(errors),
             Self::Committed(block, listings) => {
                 let Prover { header, contents, levels } = &*block;
+                let listing = |(index, Found { other, outcome, position })| {
+                    let other = other.map(|it| Box::new(Arc::unwrap_or_clone(it)));
+                    (index, Listing { other, outcome, position })
+                };
+                let listings = listings.into_iter().map(listing).collect();
                 let receipts = JointReceipts::new(header.clone(), *contents, levels, listings);
                 JointProgress::Joint(receipts.into())
             }

@@ -6,8 +6,10 @@ use keyturn_chain::{
     StoredHeader,
 };
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, SignatureError, Signatures};
+use keyturn_ledger::Bundle;
 
 use super::*;
+use crate::mempool::{Limits, OwnLane};
 
 const BLOCK_TIME: Duration = Duration::from_millis(500);
 
@@ -21,6 +23,7 @@ struct Entry {
     calls: BTreeMap<RequestId, Call>,
     offered: Vec<Transfer>,
     repeats: Vec<Member>,
+    withdrawn: Vec<OfferName>,
 }
 
 #[derive(Default)]
@@ -96,8 +99,8 @@ impl Entry {
             block_time: Duration::from_millis(500),
             capacity: keyturn_ledger::Capacity::UNLIMITED,
         };
-        let (now, calls, offered, repeats) = Default::default();
-        Self { admission, now, census, calls, offered, repeats }
+        let (now, calls, offered, repeats, withdrawn) = Default::default();
+        Self { admission, now, census, calls, offered, repeats, withdrawn }
     }
 
     fn send(&mut self, transfers: &[&Transfer]) -> RequestId {
@@ -150,6 +153,7 @@ impl Entry {
                 }
                 Output::Finished(id) => self.calls.get_mut(&id).unwrap().has_ended = true,
                 Output::Offer { transfers, .. } => self.offered.extend(transfers),
+                Output::Withdraw(names) => self.withdrawn.extend(names),
                 Output::Repeat(member, _) | Output::Expired(member, ..) => {
                     self.repeats.push(member)
                 }
@@ -467,4 +471,35 @@ fn transfers_gather_for_a_check_until_the_lane_is_about_to_collect_or_there_are_
     let many: Vec<_> = (0..300).map(|amount| pay(3, amount)).collect();
     entry.send(&many.iter().collect::<Vec<_>>());
     assert_eq!(entry.admission.check_due(ms(1000)), Some(entry.now));
+}
+
+#[test]
+fn what_no_client_waits_for_any_longer_leaves_the_lane() {
+    let (mut entry, elsewhere, abandoned) = (Entry::new(), pay(1, 5), pay(2, 5));
+    entry.send(&[&elsewhere, &abandoned]);
+    entry.admit_all();
+    let (mut lane, limits) = (OwnLane::default(), Limits { block: 1 << 20, ..Limits::default() });
+    lane.offer(Bundle { controls: Vec::new(), transfers: entry.offered.clone() }, limits);
+    let mut queued = |entry: &mut Entry| {
+        entry.drain();
+        lane.withdraw(std::mem::take(&mut entry.withdrawn));
+        lane.excess(0) / borsh::object_length(&abandoned).unwrap()
+    };
+    assert_eq!(queued(&mut entry), 2);
+    entry.commit(&[&elsewhere]);
+    assert_eq!(queued(&mut entry), 1);
+    entry.admission.tick(entry.now + COMMIT_TIMEOUT);
+    assert_eq!(queued(&mut entry), 0);
+}
+
+#[test]
+fn a_bulk_of_too_many_payments_is_refused_before_it_takes_a_place() {
+    let (mut entry, order) = (Entry::new(), pay(1, 5).order);
+    let payments = vec![order.payment().unwrap(); Order::MAX_MEMBERS + 1];
+    let bulk = Transfer::bare(Order::bulk(order.sender, order.last_valid, &payments).unwrap());
+    let call = entry.send(&[&bulk]);
+    assert_eq!(entry.admission.occupancy().0, 0);
+    let refused = (0..payments.len() as u32).map(|index| (index, Err(ErrorCode::TooLarge)));
+    assert_eq!(entry.results(call), Vec::from_iter(refused));
+    assert!(entry.calls[&call].has_ended);
 }

@@ -2,20 +2,22 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use hashbrown::HashMap;
-use hashbrown::hash_map::Entry;
-use keyturn_api::{ApiError, ErrorCode, Listing};
-use keyturn_chain::{AccountId, Height, Reference, Transfer};
+use keyturn_api::{ApiError, ErrorCode};
+use keyturn_chain::{Height, Order, Reference, Transfer};
+use keyturn_ledger::Refusal;
 use smallvec::SmallVec;
 
 use super::delivery::Moment;
-use super::reply::{Prover, Reply};
+use super::holders::Holders;
+use super::reply::{Found, Prover, Reply};
 use super::shares::{Client, Places};
 use super::window::Window;
-use super::{Output, is_opening};
+use super::{Output, explain, is_opening};
 use crate::REOFFER_BLOCKS;
+use crate::mempool::OfferName;
 use crate::task::Committed;
 
 /// A resend is compared with only this many attempts, so that a flood of variants stays cheap.
@@ -41,7 +43,6 @@ pub struct Member {
 
 /// Rises with each attempt.
 type AttemptId = u64;
-type Key = (AccountId, Reference);
 
 struct Request {
     client: Client,
@@ -77,11 +78,11 @@ struct Attempt {
 pub struct Waiting {
     pub window: Window,
     pub outputs: Vec<Output>,
+    /// The attempts that were offered and have ended, since the outputs were last taken.
+    pub ended: Vec<OfferName>,
     requests: BTreeMap<RequestId, Request>,
     attempts: BTreeMap<AttemptId, Box<Attempt>>,
-    /// The open payments under each reference, as an attempt and a place in it. It is only looked
-    /// into, so its order decides nothing.
-    holders: HashMap<Key, SmallVec<[(AttemptId, u32); 1]>>,
+    holders: Holders,
     unchecked: VecDeque<Ticket>,
     /// The last block that was looked through.
     height: Height,
@@ -108,6 +109,12 @@ impl Waiting {
             && self.window.has_room(client)
             && let Some((first_index, transfer)) = transfers.next()
         {
+            let count = transfer.order.member_count();
+            if count > Order::MAX_MEMBERS {
+                let error = explain(&Refusal::TooManyPayments(count));
+                self.fail(request, (first_index..).take(count), error);
+                continue;
+            }
             let attempt = self.attempt_at(transfer);
             attempt.waiters.push(Waiter { request, first_index });
             let places = attempt.places;
@@ -115,10 +122,8 @@ impl Waiting {
             open += places.transfers;
         }
         if transfers.len() > 0 {
-            let error = refusal.unwrap_or_else(busy);
             let indexes = transfers.flat_map(|(first, it)| (first..).take(it.order.member_count()));
-            let failed = Reply::Failed(indexes.map(|index| (index, error.clone())).collect());
-            self.outputs.push(Output::Reply(request, failed));
+            self.fail(request, indexes, refusal.unwrap_or_else(busy));
         }
         if open == 0 {
             self.outputs.push(Output::Finished(request));
@@ -128,11 +133,17 @@ impl Waiting {
         request
     }
 
+    /// Answers payments that were never registered.
+    fn fail(&mut self, request: RequestId, indexes: impl Iterator<Item = u32>, error: ApiError) {
+        let failed = Reply::Failed(indexes.map(|index| (index, error.clone())).collect());
+        self.outputs.push(Output::Reply(request, failed));
+    }
+
     /// The attempt that holds these very bytes and has had no result, or else a new one.
     fn attempt_at(&mut self, transfer: Transfer) -> &mut Attempt {
         let sender = transfer.order.sender;
-        let rivals = self.holders.get(&(sender, transfer.order.reference)).into_iter().flatten();
-        let same = rivals.take(COMPARED_ATTEMPTS).map(|(id, _)| *id).find(|id| {
+        let first = (sender, transfer.order.reference);
+        let same = self.holders.of(&first).take(COMPARED_ATTEMPTS).map(|(id, _)| id).find(|id| {
             let attempt = &self.attempts[id];
             attempt.open_count == attempt.open.len() && attempt.transfer == transfer
         });
@@ -141,8 +152,7 @@ impl Waiting {
             self.last_number = id;
             let open: SmallVec<[_; 1]> = transfer.order.references().map(Some).collect();
             for (place, reference) in (0..).zip(open.iter().flatten()) {
-                let holders = self.holders.entry((sender, *reference));
-                holders.or_default().push((id, place));
+                self.holders.add((sender, *reference), (id, place));
             }
             self.unchecked.push_back(Ticket { attempt: id, check: 0 });
             let bytes = borsh::object_length(&transfer).expect("counting takes every write");
@@ -267,9 +277,8 @@ impl Waiting {
         let (mut found, rekeyed) = (Vec::new(), block.body.rekeyed().collect::<HashSet<_>>());
         for (position, (transfer, _)) in (0..).zip(&block.body.transfers) {
             let order = &transfer.order;
-            if let Some(holders) = self.holders.remove(&(order.sender, order.reference)) {
-                found.extend(holders.into_iter().map(|holder| (holder, position)));
-            }
+            let holders = self.holders.take(&(order.sender, order.reference));
+            found.extend(holders.map(|holder| (holder, position)));
         }
         let offers = found.iter().filter_map(|((id, _), _)| self.attempts[id].first_offer);
         let front = offers.map(|offer| offer.height).min();
@@ -347,7 +356,7 @@ impl Waiting {
         block: &Committed,
         found: impl IntoIterator<Item = ((AttemptId, u32), u32)>,
     ) {
-        let mut results = Results::new();
+        let (mut results, mut others) = (Results::new(), BTreeMap::new());
         for ((id, place), position) in found {
             self.close(id, place, &mut results, |submitted| {
                 let (listed, outcome) = &block.body.transfers[position as usize];
@@ -355,8 +364,9 @@ impl Waiting {
                     None => listed == submitted,
                     Some(_) => *listed == Transfer::bare(submitted.order.member(place as usize)),
                 };
-                let other = (!is_own).then(|| listed.clone().into());
-                Listing { other, outcome: *outcome, position }
+                let shared =
+                    || others.entry(position).or_insert_with(|| Arc::new(listed.clone())).clone();
+                Found { other: (!is_own).then(shared), outcome: *outcome, position }
             });
         }
         let prover = Prover::of(block);
@@ -374,14 +384,7 @@ impl Waiting {
     ) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         let Some(reference) = attempt.open[place as usize].take() else { return };
-        if let Entry::Occupied(mut holders) =
-            self.holders.entry((attempt.transfer.order.sender, reference))
-        {
-            holders.get_mut().retain(|holder| *holder != (id, place));
-            if holders.get().is_empty() {
-                holders.remove();
-            }
-        }
+        self.holders.remove((attempt.transfer.order.sender, reference), (id, place));
         let copies = std::iter::repeat_n(result(&attempt.transfer), attempt.waiters.len());
         for (waiter, result) in attempt.waiters.iter().zip(copies) {
             results.entry(waiter.request).or_default().push((waiter.first_index + place, result));
@@ -390,6 +393,11 @@ impl Waiting {
         if attempt.open_count == 0 {
             for waiter in &attempt.waiters {
                 self.window.release(self.requests[&waiter.request].client, attempt.places);
+            }
+            let order = &attempt.transfer.order;
+            let has_rival = self.holders.of(&(order.sender, order.reference)).next().is_some();
+            if attempt.first_offer.is_some() && !has_rival {
+                self.ended.push(OfferName::of(&attempt.transfer));
             }
             self.attempts.remove(&id);
         }

@@ -37,6 +37,8 @@ pub(crate) struct Fetcher {
     bodies: Bodies,
     snapshot: Snapshot,
     backfill: Backfill,
+    /// As [`Task::FetchUpTo`](crate::Task::FetchUpTo) has last said.
+    pub last_to_fetch: Option<Height>,
     /// The height whose body is needed next, and since when.
     waiting: Option<(Height, Duration)>,
     /// How far back the headers went when the disk last had no state to give.
@@ -60,6 +62,7 @@ impl Fetcher {
                 signatures: settings.signature_blocks,
                 window: genesis.window_blocks,
             }),
+            last_to_fetch: None,
             waiting: None,
             load_tried_from: None,
             logged_at: Duration::ZERO,
@@ -149,6 +152,7 @@ impl Fetcher {
 
     fn plan(&mut self, chain: &Chain, applied_state: &AppliedState, out: &mut dyn FnMut(Output)) {
         let with_headers = match applied_state.height() == Some(chain.height()) {
+            true if self.last_to_fetch.is_some() => 0,
             true if self.archive => 1,
             true => BODIES_WITH_HEADERS,
             false => 0,
@@ -164,7 +168,8 @@ impl Fetcher {
             self.snapshot.plan(chain, applied_state, &mut self.peers, is_wanted);
         }
         if let Some(first) = applied_state.next_to_fetch() {
-            let heights = (first.0..=chain.height().0).map(Height);
+            let last = self.last_to_fetch.map_or(chain.height(), |last| last.min(chain.height()));
+            let heights = (first.0..=last.0).map(Height);
             let window =
                 if applied_state.is_loading() { REQUESTS_WHILE_LOADING } else { usize::MAX };
             self.bodies.plan(&mut self.peers, heights, Copies::Signed, window);

@@ -1,0 +1,60 @@
+//! How a node that has fallen behind returns to the tip while the load goes on
+//! (journal/bug-never-catches-up.md).
+//!
+//! Its link may carry little more than the load, so each transfer should cross it once: in a body that
+//! sync brings, or in a batch.
+
+use keyturn_chain::Height;
+
+use super::Replica;
+use super::tuning::{FAR_BEHIND_BLOCKS, REJOINING_BLOCKS};
+use crate::Task;
+use crate::mempool::AHEAD_BLOCKS;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    AtTheTip,
+    /// It asks for no batches, and sync brings every block.
+    Behind,
+    /// It has asked for batches again, at this open height. Sync brings only the few blocks whose
+    /// batches it has missed, and it lags while those share its link with the batches of later ones.
+    Rejoining(Height),
+}
+
+#[derive(Debug, Default)]
+pub struct Returning {
+    stage: Stage,
+    /// What the executor was last told.
+    last_to_fetch: Option<Height>,
+}
+
+impl Replica {
+    /// Chooses between batches and sync.
+    pub(super) fn find_the_way_back(&mut self) {
+        let (open, claimed) = (self.open_height(), self.claimed_height());
+        let (cx, Some(rounds)) = (&mut self.cx, &self.rounds) else { return };
+        let stage = match self.returning.stage {
+            // Only a node with a lane is sent batches.
+            _ if cx.lane().is_none() => Stage::AtTheTip,
+            Stage::AtTheTip if claimed >= open + FAR_BEHIND_BLOCKS => Stage::Behind,
+            Stage::Behind if claimed <= open => Stage::Rejoining(open),
+            Stage::Rejoining(_) if claimed >= open + AHEAD_BLOCKS => Stage::Behind,
+            Stage::Rejoining(since) if open >= since + REJOINING_BLOCKS => Stage::AtTheTip,
+            same => same,
+        };
+        cx.sources.set_behind(stage == Stage::Behind, &mut cx.fx);
+        cx.relies_on_sync = stage != Stage::AtTheTip && claimed >= open;
+        let last_to_fetch = matches!(stage, Stage::Rejoining(_)).then(|| {
+            // A draft whose batches are all here is most likely the block, but its leader may lie.
+            let patience_ends = cx.peers.opened + cx.pacemaker.commit_wait();
+            let is_at_hand = rounds.blocks.is_committing()
+                || (rounds.blocks.has_begun() && !cx.fx.reached(patience_ends));
+            open.back(is_at_hand.into())
+        });
+        self.returning.stage = stage;
+        if std::mem::replace(&mut self.returning.last_to_fetch, last_to_fetch) != last_to_fetch {
+            cx.fx.task(Task::FetchUpTo(last_to_fetch));
+        }
+    }
+}
