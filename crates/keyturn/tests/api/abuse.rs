@@ -2,12 +2,14 @@
 
 use futures_util::future::join_all;
 use keyturn_api::limits::{MAX_REQUEST_BYTES, MAX_TRANSFERS};
-use keyturn_api::{ErrorCode, Progress, paths};
-use keyturn_chain::Transfer;
+use keyturn_api::{BINARY, ErrorCode, Progress, paths};
+use keyturn_chain::{Action, Amount, Order, Transfer, decode, encode};
+use keyturn_crypto::{Keys, Scheme};
+use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::harness::{BALANCE, Net, PATIENCE, settings, until};
+use crate::harness::{BALANCE, Net, PATIENCE, hex_of, settings, until};
 
 const MIB: usize = 1 << 20;
 /// The node's bound on what it holds for clients, with room for the one chunk that crosses it.
@@ -92,4 +94,74 @@ async fn a_flood_of_forgeries_stops_no_commits_and_leaves_nothing_behind() {
     assert_eq!(net.metric(0, "keyturn_outstanding_transfers").await, 0.0);
     assert_eq!(net.balance(0, 0).await, BALANCE);
     assert_still_serving(&net).await;
+}
+
+#[tokio::test]
+async fn conflicts_with_a_long_transfer_are_counted_before_they_take_memory() {
+    let net = Net::up(&settings(1)).await;
+    let pay = net.order(0, 1, 1, 7);
+    // No such key exists, so the opening is rejected. Its outcome holds the reference all the same.
+    let key = [&1u32.to_le_bytes()[..], &encode(&Scheme::ED25519), &encode(&vec![0u8; 60_000])];
+    let keys: Keys = decode(&key.concat()).unwrap();
+    let action = Action::Open { keys: keys.into(), amount: Amount(0) };
+    net.settle(0, &[net.sign(0, Order { action, ..pay.clone() })]).await;
+    let payments = vec![pay.payment().unwrap(); Order::MAX_MEMBERS];
+    let bulk = net.sign(0, Order::bulk(pay.sender, pay.last_valid, &payments).unwrap());
+    let (url, before) = (net.url(0, paths::TRANSFERS), peak_memory(&net).await);
+    let post = || reqwest::Client::builder().no_proxy().build().unwrap().post(&url);
+    for request in [
+        post().json(&json!({ "transfers": vec![hex_of(&bulk); 16] })),
+        post().header("content-type", BINARY).body(encode(&vec![&bulk; 30])),
+    ] {
+        // Its connection may be closed at any point.
+        drop(async { request.send().await?.bytes().await }.await);
+    }
+    assert_eq!(net.metric(0, "keyturn_http_evictions_total").await, 2.0);
+    assert!(peak_memory(&net).await < before + MOST_HELD);
+    assert_still_serving(&net).await;
+}
+
+async fn peak_memory(net: &Net) -> usize {
+    net.metric(0, "keyturn_peak_resident_bytes").await as usize
+}
+
+/// Opens `count` requests on one HTTP/2 connection, with these fields and no body yet.
+async fn open_streams(net: &Net, count: u32, fields: &[(&str, &str)]) -> TcpStream {
+    let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
+        let length = (payload.len() as u32).to_be_bytes();
+        [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+    };
+    let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
+    let target = [(":path", paths::TRANSFERS), (":authority", "node")];
+    let literals = target.iter().chain(fields).flat_map(|it| [vec![0], text(it.0), text(it.1)]);
+    // The first two bytes say POST and http.
+    let head = Vec::from_iter([0x83, 0x86].into_iter().chain(literals.flatten()));
+    let (settings, headers) = (frame(4, 0, 0, &[]), |n| frame(1, 4, 1 + 2 * n, &head));
+    let frames = Vec::from_iter(settings.into_iter().chain((0..count).flat_map(headers)));
+    let mut socket = connect(net, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await;
+    // It fails if the connection is evicted meanwhile.
+    let _ = socket.write_all(&frames).await;
+    socket
+}
+
+#[tokio::test]
+async fn the_heads_of_open_requests_count_as_held() {
+    let net = Net::up(&settings(1)).await;
+    let names = Vec::from_iter((0..400).map(|number| format!("x{number}")));
+    let fields = Vec::from_iter(names.iter().map(|name| (&**name, "")));
+    let _socket = open_streams(&net, 2000, &fields).await;
+    let evictions = async || net.metric(0, "keyturn_http_evictions_total").await;
+    until("an eviction", async || (evictions().await > 0.0).then_some(())).await;
+    assert_still_serving(&net).await;
+}
+
+#[tokio::test]
+async fn a_refused_request_counts_as_held_while_its_body_is_awaited() {
+    let net = Net::up(&settings(1)).await;
+    let mut socket = open_streams(&net, 100, &[("content-length", "5000000")]).await;
+    let mut answers = Vec::new();
+    while String::from_utf8_lossy(&answers).matches("too_large").count() < 100 {
+        assert!(socket.read_buf(&mut answers).await.unwrap() > 0);
+    }
+    assert!(net.metric(0, "keyturn_http_held_bytes").await >= 100.0 * 4096.0);
 }

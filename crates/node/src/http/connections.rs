@@ -21,6 +21,9 @@ use crate::reader::Turn;
 /// Requests that are being read or served, and answers that have not been written yet.
 const MAX_HELD_BYTES: usize = 96 << 20;
 
+/// About what a request costs in tasks and buffers, whatever its size.
+pub const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
+
 /// Answers from this size on are worth recognising when several connections hold the same bytes.
 const SHAREABLE_BYTES: usize = 4 << 10;
 
@@ -141,6 +144,14 @@ impl Connection {
         let mut charge = Charge { connection: self.clone(), bytes: 0 };
         charge.add(bytes);
         charge
+    }
+
+    /// Makes room for `bytes` that do not exist yet. `None` if this connection is closed, for them or
+    /// for anything else, and so nothing should be made for it.
+    pub fn reserve(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
+        let charge = self.charge(bytes);
+        self.all.make_room();
+        self.all.open.lock().contains_key(&self.id).then_some(charge)
     }
 
     /// The same bytes, which count against this connection until they have been written.

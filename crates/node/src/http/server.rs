@@ -19,13 +19,13 @@ use hyper_util::service::TowerToHyperService;
 use keyturn_api::limits::MAX_REQUEST_BYTES;
 use tokio::net::{TcpListener, TcpStream};
 
-use super::connections::{Connection, Connections};
+use super::connections::{Connection, Connections, REQUEST_OVERHEAD_BYTES};
 use crate::admission::Client;
 
 const MAX_HEAD_BYTES: u32 = 16 << 10;
+/// About what a field of a head takes in memory, besides its text.
+const FIELD_OVERHEAD_BYTES: usize = 160;
 const MAX_STREAMS: u32 = 8192;
-/// About what a request costs in tasks and buffers, whatever its size.
-const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 16 << 10;
 const ACCEPT_RETRY: Duration = Duration::from_millis(10);
@@ -91,13 +91,21 @@ fn builder() -> Builder<TokioExecutor> {
     builder
 }
 
+fn head_bytes(request: &Request<Incoming>) -> usize {
+    let fields = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+    let uri = request.uri();
+    let target = [uri.authority().map(|it| it.as_str()), Some(uri.path()), uri.query()];
+    let texts = target.into_iter().flatten().chain([request.method().as_str()]).map(str::len);
+    fields.map(|text| text + FIELD_OVERHEAD_BYTES).chain(texts).sum()
+}
+
 /// Routes a request, and charges its connection for it and for each unwritten part of the answer.
 fn answer(
     router: &TowerToHyperService<Router>,
     connection: Arc<Connection>,
     mut request: Request<Incoming>,
 ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
-    let overhead = connection.charge(REQUEST_OVERHEAD_BYTES);
+    let overhead = connection.charge(REQUEST_OVERHEAD_BYTES + head_bytes(&request));
     request.extensions_mut().insert(connection.clone());
     router.call(request).map_ok(|response| {
         response.map(|body| {

@@ -27,6 +27,10 @@ use crate::http::extract::{
 };
 use crate::reader::Reader;
 
+/// How many times its own length a quoted transfer takes while an answer is made of it.
+const FRAME_COPIES: usize = 2;
+const JSON_COPIES: usize = 8;
+
 /// Submits one or many signed transfers, and answers after the commit with a result for each payment.
 ///
 /// A resend gets the first receipt. In binary, the body is a list of transfers; the status comes as
@@ -74,10 +78,12 @@ fn submit_binary(
     let (frames, mut unsent) = unbounded_channel();
     let client = connection.client;
     app.admission.submit(client, transfers, move |reply| {
+        let Some(room) = connection.reserve(FRAME_COPIES * reply.quoted_bytes()) else { return };
         let bytes = match joins_proofs {
             true => frame(&reply.with_joint_proof()),
             false => frame(&reply.with_paths()),
         };
+        drop(room);
         drop(frames.send(connection.hold(bytes.into())));
     });
     let frames = stream::poll_fn(move |context| {
@@ -118,14 +124,18 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
     }
     require_at_most(MAX_JSON_PAYMENTS, "payments in JSON", parsed.len())?;
     let (sender, mut progress) = unbounded_channel();
-    app.admission.submit(payload.connection.client, transfers, move |reply| {
-        drop(sender.send(reply.with_paths()));
+    let connection = payload.connection.clone();
+    app.admission.submit(connection.client, transfers, move |reply| {
+        if let Some(room) = connection.reserve(JSON_COPIES * reply.quoted_bytes()) {
+            drop(sender.send((reply.with_paths(), room)));
+        }
     });
     let failure = |error| TransferResult::Failed { error, first: None };
     let mut results: Vec<_> = parsed.iter().map(|one| one.clone().err().map(failure)).collect();
-    let mut charge = payload.connection.charge(0);
-    while let Some(next) = progress.recv().await {
+    let mut charges = Vec::new();
+    while let Some((next, mut charge)) = progress.recv().await {
         charge.add(borsh::object_length(&next).expect("counting takes every write"));
+        charges.push(charge);
         match next {
             Progress::Failed(errors) => {
                 errors.into_iter().for_each(|(at, why)| results[at as usize] = Some(failure(why)));
@@ -140,7 +150,9 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
             }
         }
     }
-    Ok(results.into_iter().map(|result| result.expect("admission answers each")).collect())
+    let closed =
+        || ErrorCode::Undecided.because("the connection is closed, since it held too much");
+    Ok(results.into_iter().collect::<Option<_>>().ok_or_else(closed)?)
 }
 
 fn require_at_most(most: usize, what: &str, count: usize) -> Result<(), ApiError> {
