@@ -6,7 +6,7 @@ use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
 use keyturn_crypto::Hash;
 
 use crate::own_votes::OwnVotes;
-use crate::recovery::Recovery;
+use crate::recovery::{Occasion, Recovery};
 use crate::seating::{Seating, seating_of, standing_without};
 use crate::voting::OpenHeight;
 use crate::{Action, Answer, Guarding, Input, Inquiry, Report, Seat, Signer, Standing, Start};
@@ -52,15 +52,14 @@ impl Core {
         match (input, &mut self.open) {
             (Input::Open(height, schedule), open) => {
                 assert!(open.as_ref().is_none_or(|open| open.height < height), "the chain grows");
-                let next = OpenHeight::new(height, schedule);
-                self.recovery.on_open(open.as_ref(), &next, &mut self.own, &mut actions);
-                *open = Some(next);
+                let last = open.take();
+                self.recovery.on_open(open.insert(OpenHeight::new(height, schedule)));
                 self.unsigned.clear();
-                self.find_keys(true, &mut actions);
+                self.find_keys(Occasion::Height(last.as_ref()), &mut actions);
             }
             (Input::Keys(signer), _) => {
                 self.signer = signer;
-                self.find_keys(false, &mut actions);
+                self.find_keys(Occasion::Keys, &mut actions);
             }
             (Input::LaterCommittee(first), _) => self.recovery.on_later_committee(first),
             (Input::Stop, _) => self.stopping = true,
@@ -156,7 +155,7 @@ impl Core {
         Some(Seat { network: open.schedule.network(), committee: open.committee().hash(), member })
     }
 
-    fn find_keys(&mut self, has_opened: bool, actions: &mut Vec<Action>) {
+    fn find_keys(&mut self, occasion: Occasion<'_>, actions: &mut Vec<Action>) {
         let Some(open) = &self.open else { return };
         let member = self.validator.and_then(|id| open.committee().member(id));
         let seating;
@@ -167,7 +166,7 @@ impl Core {
             (None, None) => (Seating::Keyless, Err(Standing::NotAMember)),
         };
         self.holds_registered_keys = member.is_some_and(|it| self.signer.holds(&it.keys).is_ok());
-        self.recovery.on_seating(seating, has_opened, open, &mut self.own, actions);
+        self.recovery.on_seating((seating, occasion), open, &mut self.own, actions);
     }
 }
 

@@ -77,3 +77,13 @@ fn a_standby_catches_up_on_the_word_of_a_quorum_that_includes_its_active_node() 
     [0, 1, common::ME].into_iter().for_each(|peer| standby.hear(peer, true, false, Vec::new()));
     assert!(standby.core.is_caught_up());
 }
+
+#[test]
+fn a_process_that_resumed_by_itself_stops_once_a_peer_shows_a_vote_that_it_lacks() {
+    let mut process = Process::start(OPEN, |_| {});
+    process.stall([(0, false), (1, false)]);
+    assert!(process.core.is_voting());
+    process.hear(2, false, false, vec![process.skip_by_a_copy()]);
+    process.stall([(0, false), (1, false)]);
+    assert_eq!(process.core.standing(), Standing::HeldBack);
+}

@@ -60,16 +60,19 @@ impl Process {
         self.core.step(Input::Answer(answer.verify(&self.schedule).unwrap()));
     }
 
+    pub fn skip_by_a_copy(&self) -> Vote {
+        let (network, committee) = (self.schedule.network(), self.schedule.newest().hash());
+        let skip = Statement { height: self.core.height(), round: Round(0), ballot: Ballot::Skip };
+        Vote::sign(network, committee, skip, ValidatorId(ME), &key(ME).into())
+    }
+
     /// The other three commit `blocks`, and answer at each height. They show the votes of a copy of
     /// this validator, if one votes.
     pub fn pass(&mut self, blocks: u64, copy_votes: bool) {
         for _ in 0..blocks {
             let height = self.core.height().next();
             self.core.step(Input::Open(height, self.schedule.clone()));
-            let (network, committee) = (self.schedule.network(), self.schedule.newest().hash());
-            let skip = Statement { height, round: Round(0), ballot: Ballot::Skip };
-            let vote = Vote::sign(network, committee, skip, ValidatorId(ME), &key(ME).into());
-            let shown = Vec::from_iter(copy_votes.then_some(vote));
+            let shown = Vec::from_iter(copy_votes.then(|| self.skip_by_a_copy()));
             (0..ME).for_each(|peer| self.hear(peer, true, false, shown.clone()));
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keyturn_api::Status;
 use keyturn_client::Node;
-use keyturn_node::{Home, HomeError, Standing};
+use keyturn_node::{Home, HomeError};
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
@@ -111,7 +111,7 @@ impl Resume {
 /// Once enough operators have resumed their nodes, the chain moves and the rest start to vote by
 /// themselves. So this waits for a node that is on its way, but decides nothing for it.
 async fn resume(home: &Home, node: &Node) -> Result<Status> {
-    let is_held = |reason: &str| reason == Standing::HeldBack.to_string();
+    let is_held = |reason: &str| reason.starts_with("held back");
     let is_on_its_way = |reason: &str| {
         ["catching up", "restarted", "slow disk"].iter().any(|start| reason.starts_with(start))
     };

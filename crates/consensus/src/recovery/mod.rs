@@ -1,16 +1,19 @@
 //! When a process that has started may sign.
 //!
-//! A restored backup looks like an intact disk, so every start takes this same path. If the chain
+//! A disk that was rolled back can look intact, so every start takes this same path. If the chain
 //! moves, the node signs from a height that no earlier process can have reached. If the chain
 //! stalls, it resumes from its record, unless that may lack votes: then only its operator can let it.
 //! A process that knows all its votes, by a signer's guard or since it has run all along, waits for
 //! neither.
+
+mod keys;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::{Height, ValidatorId, Vote};
 use keyturn_crypto::Hash;
 
+pub use self::keys::Occasion;
 use crate::own_votes::OwnVotes;
 use crate::seating::Seating;
 use crate::voting::OpenHeight;
@@ -45,6 +48,8 @@ pub struct Recovery {
     /// Whether the chain has stalled since the inquiry's current attempt began.
     stalled: bool,
     resumed: bool,
+    /// Whether it was its operator who resumed it last.
+    is_overruled: bool,
     /// Whether it resumed on the word of a superseded committee, which holds for that height alone.
     resumed_for_handover: bool,
     held_back: bool,
@@ -80,6 +85,7 @@ impl Recovery {
             seating: None,
             stalled: false,
             resumed: false,
+            is_overruled: false,
             resumed_for_handover: false,
             held_back: false,
             twin: false,
@@ -146,78 +152,12 @@ impl Recovery {
         self.newest_committee_from = self.newest_committee_from.max(first);
     }
 
-    pub fn on_open(
-        &mut self,
-        before: Option<&OpenHeight>,
-        open: &OpenHeight,
-        own: &mut OwnVotes,
-        actions: &mut Vec<Action>,
-    ) {
-        if before.is_some_and(|before| self.has_other_keys(before, open)) {
-            // Rule R11. What a thief or a copy signed with the old keys is over.
-            if self.fresh_from.is_some_and(|from| open.height >= from) {
-                own.mark_lost(false, actions);
-            }
-            if self.has_copy() {
-                self.start_anew();
-            }
-        }
+    pub fn on_open(&mut self, open: &OpenHeight) {
         self.on_moving();
         self.resumed &= !std::mem::take(&mut self.resumed_for_handover);
         // A node that is behind may have been answered under keys that are retired by now.
         self.rival_in.take_if(|committee| *committee != open.committee().hash());
         self.reports.retain(|_, report| report.committee == open.committee().hash());
-    }
-
-    /// Whether the committee of `open` has replaced every key that this validator had `before`.
-    fn has_other_keys(&self, before: &OpenHeight, open: &OpenHeight) -> bool {
-        let members = self
-            .inquiry
-            .about
-            .and_then(|id| before.committee().member(id).zip(open.committee().member(id)));
-        members.is_some_and(|(old, new)| {
-            new.keys.iter().all(|key| old.keys.get(key.scheme) != Some(key))
-        })
-    }
-
-    /// Rule R11: a process that could not sign has been silent, so a copy may have begun.
-    pub fn on_seating(
-        &mut self,
-        seating: Seating,
-        has_opened: bool,
-        open: &OpenHeight,
-        own: &mut OwnVotes,
-        actions: &mut Vec<Action>,
-    ) {
-        use Seating::{Keyless, Seated, Unseated};
-        let goes_on = match (self.seating.replace(seating), seating) {
-            (None, _) => true,
-            // Its signer serves no other process meanwhile.
-            (Some(Seated), Keyless) | (Some(Keyless), Seated) if self.has_signer => true,
-            // No process could sign before this height, and a copy of its home waits for rule R4.
-            (Some(Unseated), Seated) => has_opened && !self.began_lost,
-            (Some(before), _) => before == seating,
-        };
-        if !goes_on {
-            self.start_anew();
-        }
-        let member = self.inquiry.about.and_then(|id| open.committee().member(id));
-        if let Some(member) = member.filter(|_| seating == Seated) {
-            let fresh = std::mem::take(&mut self.unused.fresh_keys);
-            if !fresh.is_empty()
-                && !member.keys.iter().any(|key| fresh.contains(&key.fingerprint()))
-            {
-                self.doubt(own, actions);
-            }
-        }
-    }
-
-    /// Forgets all that answers have shown, as a restart does.
-    fn start_anew(&mut self) {
-        (self.fresh_from, self.last_shown, self.rival_in) = (None, None, None);
-        (self.twin, self.knows_its_votes) = (false, false);
-        self.on_moving();
-        self.ask_again();
     }
 
     fn ask_again(&mut self) {
@@ -227,9 +167,10 @@ impl Recovery {
         self.reports.clear();
     }
 
-    /// Its record may lack votes.
+    /// Its record may lack votes, so it no longer votes on the strength of that.
     fn doubt(&mut self, own: &mut OwnVotes, actions: &mut Vec<Action>) {
         (self.knows_its_votes, self.unused.is_copy) = (false, false);
+        self.resumed &= self.is_overruled;
         own.mark_lost(true, actions);
     }
 
@@ -262,10 +203,12 @@ impl Recovery {
     pub fn on_resume(&mut self, open: &OpenHeight) {
         if self.held_back {
             self.resume(open);
+            self.is_overruled = true;
         }
     }
 
     fn resume(&mut self, open: &OpenHeight) {
+        self.is_overruled = false;
         (self.resumed, self.stalled, self.held_back) = (true, false, false);
         self.resumed_for_handover = self.is_superseded(open.height);
     }
@@ -353,7 +296,7 @@ impl Recovery {
             let beyond = self.voters().filter(|(_, at)| *at >= self.silent_from());
             self.key_is_silent = is_quorum(open, beyond.map(|(id, _)| id));
             self.resume_with_known_votes(open, own);
-            self.resume_first_start(open, own, actions);
+            self.trust_first_start(open, own, actions);
             self.resume_in_stall(open, own);
             // A lost record vouches for no height, until its operator has resumed it.
             let voters = self.voters().map(|(id, _)| id).chain(self.inquiry.about);
@@ -365,7 +308,7 @@ impl Recovery {
             || self.unreached_height(open, self.inquiry.about).is_some_and(|at| open.height >= at);
         // A copy that ran beside this process may have signed at the height of R3, or above it.
         let is_past_lacked = Some(open.height) > self.last_lacked;
-        let is_alone = !self.has_copy() && self.seating != Some(Seating::Keyless);
+        let is_alone = !self.has_copy() && self.seating == Some(Seating::Seated);
         if own.is_lost()
             && is_past_lacked
             && is_alone
@@ -413,23 +356,6 @@ impl Recovery {
         let here = self.reports.values().filter(|it| (it.inquiry.attempt, it.open_height) == now);
         let others = here.filter(|report| counts(report)).map(|report| report.signer);
         self.stalled && is_quorum(open, others.chain(with))
-    }
-
-    /// Rule R12. Homes are often made in one place and copied to their machines.
-    fn resume_first_start(
-        &mut self,
-        open: &OpenHeight,
-        own: &mut OwnVotes,
-        actions: &mut Vec<Action>,
-    ) {
-        if self.unused.is_copy
-            && own.is_empty()
-            && open.height == Height::GENESIS.next()
-            && self.seating == Some(Seating::Seated)
-            && self.has_stalled_for(open, self.inquiry.about, |_| true)
-        {
-            own.mark_lost(false, actions);
-        }
     }
 
     /// Rule R5. What others say of their own records is no ground to resume, since a liar admits

@@ -1,0 +1,98 @@
+//! Rules R11 and R12: keys that come, go or are replaced while a process runs, and records that have
+//! never held a vote.
+
+use keyturn_chain::{Height, Member};
+
+use super::Recovery;
+use crate::Action;
+use crate::own_votes::OwnVotes;
+use crate::seating::Seating::{self, Keyless, Seated, Unseated};
+use crate::voting::OpenHeight;
+
+/// Why a process's seating is looked at again.
+#[derive(Clone, Copy)]
+pub enum Occasion<'a> {
+    /// Its private keys have changed.
+    Keys,
+    /// A height has opened, after this one.
+    Height(Option<&'a OpenHeight>),
+}
+
+impl Recovery {
+    fn member<'a>(&self, open: &'a OpenHeight) -> Option<&'a Member> {
+        open.committee().member(self.inquiry.about?)
+    }
+
+    /// Rule R11. A process that could not sign has been silent, so a copy may have begun.
+    pub fn on_seating(
+        &mut self,
+        (seating, occasion): (Seating, Occasion<'_>),
+        open: &OpenHeight,
+        own: &mut OwnVotes,
+        actions: &mut Vec<Action>,
+    ) {
+        let before = self.seating.replace(seating);
+        // Whether no process can have signed with the committee's keys before this height.
+        let has_new_seat = match occasion {
+            Occasion::Height(Some(last)) if seating == Seated => {
+                before == Some(Unseated) || self.has_only_other_keys(last, open)
+            }
+            _ => false,
+        };
+        if has_new_seat && self.fresh_from.is_some_and(|from| open.height >= from) {
+            own.mark_lost(false, actions);
+        }
+        let goes_on = match (before, seating) {
+            (None, _) => true,
+            // What a thief or a copy signed with the old keys is over.
+            _ if has_new_seat && self.has_copy() => false,
+            // Its signer serves no other process meanwhile.
+            (Some(Seated), Keyless) | (Some(Keyless), Seated) if self.has_signer => true,
+            // The home that made the keys goes first, and a copy of it waits for rule R4.
+            (Some(Unseated), Seated) => has_new_seat && !self.began_lost,
+            (Some(before), _) => before == seating,
+        };
+        if !goes_on {
+            self.start_anew();
+        }
+        if let Some(Member { keys, .. }) = self.member(open).filter(|_| seating == Seated) {
+            // Rule R12. Every vote takes all of the member's keys.
+            let fresh = std::mem::take(&mut self.unused.fresh_keys);
+            if !fresh.is_empty() && !keys.iter().any(|key| fresh.contains(&key.fingerprint())) {
+                self.doubt(own, actions);
+            }
+        }
+    }
+
+    /// Whether the committee of `open` has replaced every key that this validator had at `last`.
+    fn has_only_other_keys(&self, last: &OpenHeight, open: &OpenHeight) -> bool {
+        self.member(last).zip(self.member(open)).is_some_and(|(old, new)| {
+            new.keys.iter().all(|key| old.keys.get(key.scheme) != Some(key))
+        })
+    }
+
+    /// Forgets all that answers have shown, as a restart does.
+    fn start_anew(&mut self) {
+        (self.fresh_from, self.last_shown, self.rival_in) = (None, None, None);
+        (self.twin, self.knows_its_votes) = (false, false);
+        self.on_moving();
+        self.ask_again();
+    }
+
+    /// Rule R12. Homes are often made in one place and copied to their machines.
+    pub(super) fn trust_first_start(
+        &self,
+        open: &OpenHeight,
+        own: &mut OwnVotes,
+        actions: &mut Vec<Action>,
+    ) {
+        if self.unused.is_copy
+            && own.is_empty()
+            && open.height == Height::GENESIS.next()
+            && self.seating == Some(Seated)
+            && self.has_stalled_for(open, self.inquiry.about, |_| true)
+        {
+            own.mark_lost(false, actions);
+        }
+    }
+}
