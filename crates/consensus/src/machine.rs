@@ -138,7 +138,8 @@ impl Core {
             open_height: self.height(),
             committee: seat.committee,
             voting: self.is_voting() && (is_copy || !self.is_below_own_vote()),
-            record_lost: self.own.is_lost(),
+            // A standby that lags vouches for its height no more than a wiped node does.
+            record_lost: self.own.is_lost() || self.is_below_own_vote(),
             shown,
         };
         self.signer.answer(seat, report).ok()

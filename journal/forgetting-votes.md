@@ -1,0 +1,33 @@
+# A process that may have forgotten a vote
+
+**Problem.** A node with a lost record resumed a stalled chain by itself, and counted as faulty. The brief does not count it so, and testers forked
+the chain in six ways with no operator's decision. Each had one of two causes: a node resumed though it knew of its loss, or it did not know.
+
+**The rule.** Such a process signs only from a height that it cannot have reached, or at its operator's word. So one mark, *lost*, has to mean exactly
+"may lack votes", and be set whenever that is so.
+
+| Question | Option | Result |
+|---|---|---|
+| A standby lacks the certificates of its guard's votes, and so was marked too | A second stored mark | Not needed. Preparing a committed block again is safe for any node, and a guard that vouches may always sign at its lower height |
+| Who says that a guard is empty and sound? | The `signer` field of its votes, as before | An empty guard has no votes. The link now negotiates a second protocol, whose reply carries the guard's coverage |
+| Keys are imported into a new signer | Hold its node back until three heights are signed | A lone validator, or a network that moves all keys at once, would need `resume` |
+| | **The node's own record decides**, unless another signer has served it | Taken. The record names its last signer, since a standby may have signed through that one |
+| Homes are made in one place and copied to their machines | Count the copies as lost | Every such network's first start would need all operators |
+| | Skip the check for a record with no vote | A backup of the first day would pass at any height |
+| | **Trust an unused copy at height 1 only** | Taken. A quorum that is restored to before its first vote still passes, and the guarantees say so |
+
+**Cost.** A node that is held back counts as down. With one of four validators dead and one wiped, the chain used to go on after about two seconds, and
+now waits for the dead one or for `resume`. So does a lone validator whose home is copied to another disk, and a node that kept its record but lost
+the only copy of its last block. The brief promises both progress and one chain there, and no rule gives both: the wiped node sees the same answers
+whether the chain has stalled, or has gone on with its old self, a liar and the node that seems dead.
+
+## Halts that have no fix
+
+In each, two runs look alike to the node that would have to act, and acting forks one of them. Each argument was checked against the rules as they are now.
+
+| Halt | The two runs |
+|---|---|
+| A node signed commit and lost the only prepare certificate, and the leader proposed two blocks or the block is gone | W signed commit, A and B skip, and L is silent. Either L lied and nothing committed, or A lies now, L is slow, and W, A and L have committed. If W skips, the second run gets a skip certificate for a round that committed. Storing certificates in the guard would spare takeovers alone, at up to 350 KB a block, and lost disks not at all |
+| A second stall soon after a resume | It is now the general case above. One node's mark no longer holds others back, and a resumed node's own mark lasts about three blocks: it cannot know sooner that it is past its forgotten votes |
+| A standby takes over, and no peer holds the blocks that its signer voted on | The failed node may or may not have given receipts for them, and the standby cannot make them again from their hashes. Copying each block to the standby first would make the failure of either machine a halt |
+| A third of the weight loses its new keys after a lock-in, or liars reported them ready | Lost keys look like a partition whose other side commits under the new suite. Falling back to the old one would fork that run, and is the downgrade that the brief forbids. Only a `min_ready` of 1 tolerates a full third of liars, and that gives every validator a veto |
