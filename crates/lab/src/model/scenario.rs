@@ -83,7 +83,6 @@ impl Scenario {
                 of(LiarAndStandby, 3, 1, 1, 2),
                 of(LiarAndOldKeys, 3, 1, 1, 1),
                 of(LiarInStall, 1, 1, 2, 2),
-                of(LiarInStall, 1, 2, 1, 1),
                 of(LiarInStall, 2, 1, 1, 1),
                 of(LostDiskInStall, 2, 1, 1, 1),
                 of(LostDiskInStall, 1, 2, 1, 1),
