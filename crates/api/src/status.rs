@@ -73,7 +73,7 @@ pub struct Earliest {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HistoryGap {
     pub kind: HistoryKind,
-    /// More may be missing below. Of certificates, only the highest is named.
+    /// More may be missing below.
     pub from: Height,
     pub to: Height,
     pub remedy: String,

@@ -25,6 +25,7 @@ use keyturn_crypto::Hash;
 pub use keyturn_ledger::{Outliner, Part, PartFile};
 pub use memory::{MemoryChain, Pool, Traffic};
 pub use proofs::{KeptBlocks, Missing, Proofs, receipt_at};
+use rangemap::RangeSet;
 pub use record::{Log, Record, Recovered};
 pub use stock::{Stock, within, without};
 
@@ -124,8 +125,9 @@ pub trait ChainReader {
     /// The block's own commit certificate. Seals and the last header's are always held.
     fn certificate(&self, height: Height) -> io::Result<Option<Certificate>>;
 
-    /// The highest block whose own certificate was missing when the store last looked.
-    fn certificate_gap(&self) -> Option<Height>;
+    /// The blocks whose own certificates were missing when the store last looked. A run of them may
+    /// pass over seals.
+    fn missing_certificates(&self) -> RangeSet<u64>;
 
     /// Something that a read found damaged, and that is always kept. Peers can supply it.
     fn damage(&self) -> Option<Damage>;

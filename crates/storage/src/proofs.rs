@@ -47,6 +47,11 @@ pub trait Proofs: ChainReader {
         Height(without(bodies, signed.iter()).last().map_or(0, |run| run.end))
     }
 
+    /// The highest block that lacks its own certificate.
+    fn certificate_gap(&self) -> Option<Height> {
+        self.missing_certificates().last().map(|run| Height(run.end - 1))
+    }
+
     /// The height of the oldest snapshot, but for the genesis accounts.
     fn oldest_snapshot(&self) -> Option<Height> {
         self.snapshots().into_iter().find(|&height| height > Height::GENESIS)

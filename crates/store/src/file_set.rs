@@ -109,6 +109,10 @@ impl FileSet {
     /// The keys of a file, rising. The next sync covers it, since a killed process may not have.
     pub fn recover(&self, number: u64) -> io::Result<Vec<u64>> {
         self.mark_unsynced(&self.slot(number))?;
+        self.keys(number)
+    }
+
+    pub fn keys(&self, number: u64) -> io::Result<Vec<u64>> {
         Ok(self.look(number, FrameFile::keys)?.unwrap_or_default())
     }
 

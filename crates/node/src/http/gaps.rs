@@ -16,7 +16,7 @@ impl App {
         let headers = store.gap().map(|gap| {
             store.epochs().first_header(gap.epochs.start)..=store.headers_from().back(1)
         });
-        let certificate = store.certificate_gap().filter(|_| retention.keep_certificates);
+        let certificates = retention.keep_certificates.then(|| store.missing_certificates());
         let has_accounts = store.snapshots().contains(&Height::GENESIS);
         let kept = self.handle.config.store_retention().blocks(self.handle.genesis.window_blocks);
         let missing = store.missing(kept, height);
@@ -34,7 +34,7 @@ impl App {
         let gaps = [
             (HistoryKind::Headers, headers),
             (HistoryKind::Bodies, newest(&missing.bodies)),
-            (HistoryKind::Certificates, certificate.map(|top| top..=top)),
+            (HistoryKind::Certificates, certificates.as_ref().and_then(newest)),
             (HistoryKind::GenesisAccounts, (!has_accounts).then_some(Height(0)..=Height(0))),
         ];
         let gaps = gaps.into_iter().filter_map(|(kind, heights)| Some(self.gap(kind, heights?)));

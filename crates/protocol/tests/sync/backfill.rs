@@ -77,3 +77,15 @@ fn a_peer_that_names_no_stock_is_not_asked_for_unsigned_bodies() {
     assert_eq!(runs(&node), [(100, 206)]);
     assert!(!node.asked.iter().any(|(_, ask)| matches!(ask, Ask::AnyBodies { .. })));
 }
+
+#[test]
+fn certificates_that_no_peer_has_keep_out_no_older_ones() {
+    let (source, disk) = (LONG.1.backup(), LONG.1.backup());
+    source.remove_certificates(Height(100)..Height(150));
+    disk.remove_certificates(Height(20)..Height(150));
+    let lacking = disk.backup();
+    let mut node = Node::start(&LONG.0, disk, Settings { archive: true, ..settings() });
+    settle(&mut node, &lacking);
+    settle(&mut node, &source);
+    assert_eq!(node.disk.missing_certificates(), source.missing_certificates());
+}

@@ -206,6 +206,12 @@ impl MemoryChain {
         self.0.lock().remove_bodies(heights);
     }
 
+    /// Loses the own certificates of `heights`, but for seals.
+    pub fn remove_certificates(&self, heights: Range<Height>) {
+        let Disk { certificates, epochs, .. } = &mut *self.0.lock();
+        certificates.retain(|held, _| !heights.contains(held) || epochs.is_last(*held));
+    }
+
     /// Drops the signatures of the bodies below `height`.
     pub fn prune_signatures(&self, height: Height) {
         let disk = &mut *self.0.lock();

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use keyturn_chain::{Certificate, Committee, Epochs, Era, Handover, Header, Height, StoredHeader};
 use keyturn_crypto::Hash;
+use rangemap::RangeSet;
 
 use super::MemoryChain;
 use crate::{ChainReader, Damage, EpochStart, EpochTree, Extent, Gap, Stock, within};
@@ -90,10 +91,11 @@ impl ChainReader for MemoryChain {
         Ok(disk.header(height).and(disk.certificates.get(&height)).map(|it| Certificate::clone(it)))
     }
 
-    fn certificate_gap(&self) -> Option<Height> {
+    fn missing_certificates(&self) -> RangeSet<u64> {
         let disk = self.0.lock();
-        let heights = (disk.headers_from().0..=disk.tip().0).rev();
-        heights.map(Height).find(|height| !disk.certificates.contains_key(height))
+        let heights = disk.headers_from().0..=disk.tip().0;
+        let missing = heights.filter(|&at| !disk.certificates.contains_key(&Height(at)));
+        missing.map(|at| at..at + 1).collect()
     }
 
     fn damage(&self) -> Option<Damage> {

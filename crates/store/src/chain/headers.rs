@@ -16,11 +16,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use borsh::BorshDeserialize;
 use keyturn_chain::{Ballot, Certificate, EpochCursor, Epochs, Header, Height, StoredHeader};
 use keyturn_crypto::Hash;
-use keyturn_storage::{Append, EpochStart, damaged};
+use keyturn_storage::{Append, EpochStart, damaged, within};
 use parking_lot::{Mutex, RwLock};
+use rangemap::RangeSet;
 
 use super::handovers::Handovers;
 use super::sealed::Sealed;
+use super::uncertified::Uncertified;
 use crate::file_set::FileSet;
 use crate::frame::{self, is_damage};
 use crate::frame_file::Frames;
@@ -32,9 +34,6 @@ const HEADERS_BIT: u64 = 1 << 63;
 
 /// This many sealed epochs are kept with their headers hashed.
 const MAX_EXPANDED_EPOCHS: usize = 4;
-
-/// The most certificates that one call looks for.
-const MAX_SURVEYED: usize = 4096;
 
 /// An epoch's whole headers so far.
 #[derive(Debug, Default)]
@@ -78,10 +77,7 @@ pub(super) struct Headers {
     damaged_certificates: Mutex<BTreeSet<Height>>,
     /// The oldest epoch that may have a certificate file.
     oldest_certified: AtomicU64,
-    /// From this height on, no own certificate is missing unless it was pruned.
-    gapless_from: AtomicU64,
-    /// The height at which the last survey ended, or 0 if it did not.
-    gap: AtomicU64,
+    uncertified: Mutex<Uncertified>,
     /// The tip at the last sync.
     synced: AtomicU64,
     open: RwLock<Expanded>,
@@ -109,14 +105,13 @@ impl Headers {
             certificates,
             damaged_certificates: Mutex::default(),
             oldest_certified: files.first().map_or(epoch, |&first| first.min(epoch)).into(),
-            gapless_from: 1.into(),
-            gap: 0.into(),
+            uncertified: Mutex::new(Uncertified::new(epochs)),
             synced: 0.into(),
             open: RwLock::new(Expanded::new(epoch)),
             expanded: Mutex::default(),
         };
         headers.recover_open_epoch(epoch)?;
-        headers.gapless_from.fetch_max(headers.tip().0, Ordering::Relaxed);
+        headers.uncertified.lock().doubt(1..headers.tip().0);
         Ok(headers)
     }
 
@@ -196,31 +191,28 @@ impl Headers {
     }
 
     pub fn earliest_certificate(&self) -> Height {
-        self.certificates_from().max(Height(self.gapless_from.load(Ordering::Relaxed)))
+        self.certificates_from().max(self.uncertified.lock().gapless_from())
     }
 
-    /// Moves [`Self::earliest_certificate`] back over those that are held, and says whether it may
-    /// go further. One that cannot be read counts as missing.
+    /// Looks into the file of one epoch, the newest first, and says whether there was any to look
+    /// into. One that cannot be read counts as empty.
     pub fn survey_certificates(&self) -> bool {
-        let is_held = |&height: &Height| {
-            let place = || self.certificates.place(self.epochs.of(height), height.0);
-            self.epochs.is_last(height) || matches!(place(), Ok(Some(_)))
-        };
-        let from = self.gapless_from.load(Ordering::Relaxed);
-        let older = (self.certificates_from().0..from).rev().map(Height);
-        let held = older.take(MAX_SURVEYED).take_while(is_held).count();
-        // The writer may have left a newer gap meanwhile, which then stands.
-        let (lower, relaxed) = (from - held as u64, Ordering::Relaxed);
-        let moved = self.gapless_from.compare_exchange(from, lower, relaxed, relaxed).is_ok();
-        let gap = if held < MAX_SURVEYED { self.earliest_certificate().0 - 1 } else { 0 };
-        self.gap.store(gap, relaxed);
-        moved && held == MAX_SURVEYED
+        let lowest = self.first().max(self.certificates_from());
+        let next = self.uncertified.lock().next_to_survey(lowest);
+        let Some(heights) = next else { return false };
+        let held = || self.certificates.keys(self.epochs.of(Height(heights.start)));
+        // This opens the file, which is slow. The lock then keeps out a certificate that is just put.
+        drop(held());
+        let mut uncertified = self.uncertified.lock();
+        uncertified.note_survey(heights.clone(), &held().unwrap_or_default());
+        true
     }
 
-    pub fn certificate_gap(&self) -> Option<Height> {
-        let surveyed = Height(self.gap.load(Ordering::Relaxed));
-        let gap = self.damaged_certificates.lock().last().copied().or(Some(surveyed));
-        gap.filter(|&gap| gap >= self.first())
+    pub fn missing_certificates(&self) -> RangeSet<u64> {
+        let (first, oldest, tip) = (self.first(), self.certificates_from(), self.tip());
+        let mut missing = self.uncertified.lock().missing(first, oldest);
+        missing.extend(self.damaged_certificates.lock().iter().map(|at| at.0..at.next().0));
+        within(&missing, first.0..tip.next().0)
     }
 
     /// The height from which on every header is held.
@@ -233,7 +225,7 @@ impl Headers {
         let mut open = self.open.write();
         *open = Expanded::new(epoch);
         self.sealed.skip_to(epoch);
-        self.gapless_from.fetch_max(self.epochs.start(epoch).0, Ordering::Relaxed);
+        self.uncertified.lock().doubt(1..self.epochs.start(epoch).0);
     }
 
     /// Looks at the open epoch, unless `epoch` is sealed. One that is not held is seen as empty.
@@ -322,13 +314,13 @@ impl Headers {
                 }
                 Ok(None)
             }
-            // When a file is opened anew, a damaged head hides the later frames too. So the survey
-            // starts again above them.
-            Ok(None) if height >= self.earliest_certificate() => {
+            // When a file is opened anew, a damaged head hides the later frames too. So its epoch is
+            // surveyed again.
+            Ok(None) if self.uncertified.lock().counts_as_held(height) => {
                 let path = self.certificates.folder.path(epoch);
                 tracing::warn!(path = %path.display(), %height, "a certificate is damaged or gone");
                 let above = self.epochs.last(epoch).min(self.tip());
-                self.gapless_from.fetch_max(above.0, Ordering::Relaxed);
+                self.uncertified.lock().doubt(self.epochs.first_header(epoch).0..above.0);
                 Ok(None)
             }
             read => read,
@@ -347,6 +339,7 @@ impl Headers {
         }
         self.certificates.append(epoch, height.0, certificate)?;
         self.oldest_certified.fetch_min(epoch, Ordering::Relaxed);
+        self.uncertified.lock().note_held(height);
         Ok(())
     }
 
@@ -355,7 +348,7 @@ impl Headers {
         assert_eq!(self.tip() + headers.len() as u64, last.height, "headers have no gap");
         assert_eq!(epoch_root.is_some(), self.epochs.is_last(last.height));
         if headers.len() > 1 {
-            self.gapless_from.fetch_max(last.height.0, Ordering::Relaxed);
+            self.uncertified.lock().doubt(self.tip().next().0..last.height.0);
         }
         let epoch = self.epochs.of(last.height);
         let Some(root) = epoch_root else {
@@ -392,6 +385,7 @@ impl Headers {
         let tip = Height(self.synced.load(Ordering::Relaxed));
         let keep_from = self.epochs.of(tip).saturating_sub(1);
         if self.oldest_certified.fetch_max(keep_from, Ordering::Relaxed) < keep_from {
+            self.uncertified.lock().doubt(1..self.epochs.start(keep_from).0);
             let files = self.certificates.folder.numbers()?;
             for epoch in files.into_iter().take_while(|&epoch| epoch < keep_from) {
                 self.certificates.remove(epoch)?;

@@ -10,6 +10,7 @@ mod retention;
 mod sealed;
 mod signatures;
 mod synced;
+mod uncertified;
 mod unsigned;
 mod upkeep;
 
@@ -29,6 +30,7 @@ use keyturn_storage::{
     SnapshotDraft, Stock, within,
 };
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 pub use retention::{Custodian, Retention};
 pub use upkeep::Prunable;
 
@@ -209,8 +211,8 @@ impl ChainReader for ChainStore {
         self.0.headers.certificate(height)
     }
 
-    fn certificate_gap(&self) -> Option<Height> {
-        self.0.headers.certificate_gap()
+    fn missing_certificates(&self) -> RangeSet<u64> {
+        self.0.headers.missing_certificates()
     }
 
     /// The earliest damage comes first: mending an epoch needs its committee, and mending a handover

@@ -243,3 +243,21 @@ fn certificates_that_a_closed_file_has_lost_are_a_gap_once_one_is_missed() {
     maintain(&store, archive);
     assert_eq!((store.certificate_gap(), store.earliest_certificate()), (None, Height(1)));
 }
+
+#[test]
+fn every_run_of_missing_certificates_is_named_whole() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(55));
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 3);
+    [7, 9, 19, 29, 35].into_iter().for_each(|height| chain.append(&mut store, height));
+    chain.commit(&mut store, 55);
+    let missing = |store: &ChainStore| {
+        maintain(store, Retention { keep_certificates: true, ..Retention::default() });
+        Vec::from_iter(store.missing_certificates().iter().map(|run| (run.start, run.end)))
+    };
+    assert_eq!(missing(&store), [(4, 7), (8, 35)]);
+    store.put_certificate(&chain.certificate(20)).unwrap();
+    assert_eq!(missing(&store), [(4, 7), (8, 19), (21, 35)]);
+    drop(store);
+    assert_eq!(missing(&chain.open(data.path())), [(4, 7), (8, 19), (21, 35)]);
+}

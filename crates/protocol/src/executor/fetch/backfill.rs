@@ -57,6 +57,11 @@ impl Backfill {
         self.missing.contains(&height)
     }
 
+    /// All that it [wants](Self::wants).
+    pub fn heights(&self) -> Range<u64> {
+        self.missing.start.0..self.missing.end.0
+    }
+
     pub fn takes_unsigned(&self, height: Height) -> bool {
         self.copies == Copies::Any && self.wants(height)
     }

@@ -1,11 +1,12 @@
 //! Fetches, for an archive, the own certificates that the senders of bodies did not have, and
 //! those that a crash took.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keyturn_chain::{Certificate, Height};
-use keyturn_storage::Proofs;
+use keyturn_storage::{Proofs, without};
+use rangemap::RangeSet;
 
 use super::backfill::Backfill;
 use super::peers::{Peers, Worth};
@@ -20,17 +21,22 @@ const TRIES: usize = 8;
 /// the most likely to have pruned those.
 const MAX_LACKING: usize = 1 << 16;
 const WINDOW: usize = 2;
-/// How many heights are looked into at the top of a gap.
+/// How many missing heights are taken up at a time.
 const GAP_BLOCKS: u64 = 256;
-/// The pause before peers are asked again for one that none of those asked had.
+/// The pause before peers are asked again for one that none of those asked had. It is that much
+/// longer for each [`GAP_BLOCKS`] of those, up to the most.
 const RETRY: Duration = Duration::from_secs(5);
+const MAX_RETRY: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, Default)]
 pub(super) struct Certificates {
     /// The heights that may lack one, each with the peers that were asked for it.
     tries: BTreeMap<Height, Vec<Peer>>,
-    /// The top of the gap that was last looked into, and when.
-    last_gap: Option<(Height, Duration)>,
+    /// The missing heights that have been taken up in this pass, and when the last were.
+    sought: RangeSet<u64>,
+    sought_at: Duration,
+    /// The peers that were linked when the pass began.
+    sought_among: BTreeSet<Peer>,
 }
 
 impl Certificates {
@@ -41,20 +47,38 @@ impl Certificates {
         }
     }
 
-    /// Notes the highest gap, unless its certificates will come with their bodies.
+    /// Notes the highest missing ones that this pass has not sought, unless they will come with
+    /// their bodies. A pass goes down through all gaps. The next waits for a pause, or a new peer.
     fn note_gap(&mut self, chain: &Chain, backfill: &Backfill, peers: &Peers) {
-        let Some(top) = chain.storage.certificate_gap() else { return };
-        let lowest = match self.last_gap.filter(|&(last, _)| last == top) {
-            Some((_, since)) if peers.now() < since + RETRY => return,
-            Some(_) => top,
-            None => top.back(GAP_BLOCKS - 1),
+        let missing = chain.storage.missing_certificates();
+        self.sought = &self.sought & &missing;
+        let next = |sought: &RangeSet<u64>| {
+            let unsought = without(missing.clone(), sought.iter().chain([&backfill.heights()]));
+            let run = unsought.last()?;
+            let height = Height(run.end - 1);
+            let heights = run.start.max(run.end.saturating_sub(GAP_BLOCKS))..run.end;
+            peers.anyone_suits(&Ask::Certificate { height }, height).then_some(heights)
         };
-        if !backfill.wants(top) && peers.anyone_suits(&Ask::Certificate { height: top }, top) {
-            let lowest = lowest.max(chain.storage.headers_from()).max(Height(1));
-            let heights = (lowest.0..=top.0).map(Height).filter(|it| !backfill.wants(*it));
-            heights.for_each(|height| self.note(height));
-            self.last_gap = Some((top, peers.now()));
+        let mut heights = next(&self.sought);
+        if heights.is_none() && !self.sought.is_empty() && self.is_pass_due(peers) {
+            self.sought.clear();
+            heights = next(&self.sought);
         }
+        let Some(heights) = heights else { return };
+        if self.sought.is_empty() {
+            self.sought_among = peers.sources().map(|(peer, _)| peer).collect();
+        }
+        heights.clone().for_each(|height| self.note(Height(height)));
+        self.sought.insert(heights);
+        self.sought_at = peers.now();
+    }
+
+    fn is_pass_due(&self, peers: &Peers) -> bool {
+        let lots =
+            self.sought.iter().map(|run| run.end - run.start).sum::<u64>().div_ceil(GAP_BLOCKS);
+        let pause = MAX_RETRY.min(RETRY * u32::try_from(lots).unwrap_or(u32::MAX));
+        peers.now() >= self.sought_at + pause
+            || peers.sources().any(|(peer, _)| !self.sought_among.contains(&peer))
     }
 
     pub fn plan(&mut self, chain: &Chain, backfill: &Backfill, peers: &mut Peers) {
