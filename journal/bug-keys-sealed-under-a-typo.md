@@ -1,6 +1,6 @@
 # New keys were sealed under a mistyped passphrase
 
-**Found by** a tester of operators' tools as a lead, and shown by a tester of leads.
+**Found by** a tester of operators' tools as a lead, and shown by a tester of leads. A tester of clients found the same in a wallet.
 
 **How it showed.** `key replace` with a typo made keys that nobody could open. They got the seat, and the node no longer started. With no passphrase it wrote
 them in the clear. `account replace` spoiled a wallet in the same way.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use keyturn_chain::control::Request;
 use keyturn_chain::{
     Account, AccountId, AccountProof, Amount, Committee, Genesis, Height, Reference, StateSummary,
 };
@@ -12,7 +13,7 @@ use crate::accounts::Accounts;
 use crate::clock::Clock;
 use crate::references::{Held, References};
 use crate::verify::Verifier;
-use crate::{AllocationError, Governance, Holding, Leaders, Place};
+use crate::{AllocationError, Governance, Holding, Leaders, Overbooked, Place};
 
 /// All that affects the verdicts of later blocks.
 #[derive(Debug, Clone)]
@@ -109,6 +110,11 @@ impl State {
     /// The transfer that used `reference`, for as long as that is held.
     pub fn find(&self, sender: &AccountId, reference: &Reference) -> Option<Place> {
         self.references.find(&Held { sender: self.accounts.number(sender)?, reference: *reference })
+    }
+
+    /// Whether `request` proposes quotas for which the present accounts leave no room.
+    pub fn overbooks(&self, request: &Request) -> Option<Overbooked> {
+        self.governance.overbooks(request, self.accounts.records.len())
     }
 
     /// The accounts and money on each suite that has any accounts.

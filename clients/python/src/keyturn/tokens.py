@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from threading import Lock
@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from . import forks
 from .encoding import from_hex
 from .errors import Invalid, KeyFileError, require
-from .files import read_json
+from .files import locked_directory, read_json
 from .keys import PublicKey
 from .schemes import ED25519, SCHEMES, find_scheme, scheme_named
 
@@ -116,7 +116,11 @@ class Token:
                 with suppress(PKCS11Error):
                     _sessions.open.pop(place)[1].close()
             try:
-                _sessions.open[place] = self._pin, (session := self._log_in(self._pin))
+                # No other login may come between the look at the tries that are left and the try.
+                with ExitStack() as turn:
+                    with suppress(OSError):
+                        turn.enter_context(locked_directory(Path(self._module)))
+                    _sessions.open[place] = self._pin, (session := self._log_in(self._pin))
                 return work(session)
             except PKCS11Error as error:
                 raise self._error(f"it failed with {error!r}") from error

@@ -50,7 +50,7 @@ pub struct ParametersView {
     /// None while there is a list of openers.
     pub quotas: Option<QuotasView>,
     /// While a late-key window is open: the height from which members that have not registered
-    /// have no keys. They must register by the cut-off before it.
+    /// have no keys, or else an earlier change of suite is due. They must register by the cut-off before it.
     pub late_keys_until: Option<Height>,
     /// The number of grants of new keys that are in force, and the root of their tree.
     pub grants: u32,
@@ -152,6 +152,9 @@ pub struct PendingView {
     /// How much ready weight could fail after the switch with no halt. Below 0, it is short.
     pub spare_weight: i64,
     pub not_ready: Vec<NotReady>,
+    /// Whether its activation voids the open proposals.
+    #[serde(default)]
+    pub voids_others: bool,
     pub postponements: u64,
     /// Why it was last postponed.
     pub postponed_because: Option<String>,

@@ -72,7 +72,8 @@ impl OperatorClient {
             let status = self.link.status().await?;
             // Until a later block, the node may speak of a height that had the old keys.
             let votes = status.voting && status.height > since;
-            if votes || status.validator != Some(self.validator) {
+            // A standby shares its signer, which has just signed with the key, with the node that votes.
+            if votes || status.standby || status.validator != Some(self.validator) {
                 return Ok(());
             }
             if status.caught_up && status.height.since(since) > VOTES_WITHIN_BLOCKS {

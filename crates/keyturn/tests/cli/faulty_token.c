@@ -5,17 +5,19 @@
 //   limit   signs at most 16,000 bytes
 //   short   signs at most 1,000 bytes, which is less than one hybrid vote with its signatures
 //   pause   removes that file once before it makes a key, and waits until the file is back
+//   slow    takes 200 ms for a login, and makes the directory "overlap" if two are under way
 #include <dlfcn.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 typedef unsigned long ulong;
 typedef unsigned char byte;
 
 // Places in CK_FUNCTION_LIST, and return values.
-enum { CLOSE_SESSION = 13, SIGN_INIT = 42, SIGN = 43, GENERATE = 59, FUNCTIONS = 68 };
+enum { CLOSE_SESSION = 13, LOGIN = 18, SIGN_INIT = 42, SIGN = 43, GENERATE = 59, FUNCTIONS = 68 };
 enum { DATA_LEN_RANGE = 0x21, DEVICE_ERROR = 0x30 };
 
 static struct { byte major, minor; void *functions[FUNCTIONS]; } own, *real;
@@ -47,6 +49,15 @@ static ulong sign(ulong session, byte *data, ulong length, byte *signature, ulon
   return is_long ? DATA_LEN_RANGE : 0;
 }
 
+static ulong login(ulong session, ulong user, byte *pin, ulong length) {
+  if (is_fault("slow")) {
+    if (mkdir("login", 0700)) mkdir("overlap", 0700);
+    usleep(200000);
+    rmdir("login");
+  }
+  return ((ulong (*)(ulong, ulong, byte *, ulong))real->functions[LOGIN])(session, user, pin, length);
+}
+
 static ulong generate(ulong session, void *mechanism, void *public, ulong publics, void *private,
                       ulong privates, void *public_key, void *private_key) {
   if (is_fault("pause")) {
@@ -64,6 +75,7 @@ ulong C_GetFunctionList(void **list) {
   own = *real;
   own.functions[SIGN_INIT] = sign_init;
   own.functions[SIGN] = sign;
+  own.functions[LOGIN] = login;
   own.functions[GENERATE] = generate;
   *list = &own;
   return 0;

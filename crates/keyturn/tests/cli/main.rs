@@ -44,6 +44,7 @@ mod support;
 mod token;
 #[cfg(feature = "protocol-2")]
 mod upgrade;
+mod verdicts;
 mod version_3;
 #[cfg(feature = "protocol-2")]
 mod version_4;

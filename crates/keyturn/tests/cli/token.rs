@@ -206,6 +206,15 @@ fn a_stale_pin_never_locks_the_token() {
     fs::remove_file(sandbox.path("signer/pin-refused")).unwrap();
     drop(token.start_signer());
 
+    token.set_fault("slow");
+    let make =
+        |n| token.keyturn(&format!("account new w{n} --pkcs11 faulty.so --token test")).spawn();
+    for together in Vec::from_iter((0..4).map(make)) {
+        together.unwrap().wait().unwrap();
+    }
+    assert!(!sandbox.path("overlap").exists());
+    token.set_fault("");
+
     token.make("account new wallet");
     sandbox.stopped_network(&quick(1));
     fs::write(sandbox.path("pin"), "a stale pin").unwrap();

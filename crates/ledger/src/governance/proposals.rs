@@ -101,12 +101,17 @@ impl Governance {
     /// The open proposal of new keys that goes before the slot's. A stolen key could otherwise be
     /// replaced only by cancelling a postponed migration.
     fn urgent_renewal(&self) -> Option<usize> {
-        let slot = self.agenda.undecided().filter(|_| self.has(Rule::UrgentRenewals))?;
+        self.agenda.open.iter().position(|open| self.is_urgent(open) && self.has_quorum(open))
+    }
+
+    /// Whether `open` goes before the slot's proposal once a quorum approves it.
+    pub(super) fn is_urgent(&self, open: &Motion) -> bool {
+        let slot = self.agenda.undecided().filter(|_| self.has(Rule::UrgentRenewals));
         // A proposal that adds validators keeps the slot: their ids come with it, and they have set
         // up their nodes under those ids.
-        if slot.motion.renews_keys() || slot.applicants().next().is_some() {
-            return None;
-        }
-        self.agenda.open.iter().position(|open| open.renews_keys() && self.has_quorum(open))
+        open.renews_keys()
+            && slot.is_some_and(|slot| {
+                !slot.motion.renews_keys() && slot.applicants().next().is_none()
+            })
     }
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use keyturn_chain::control::view::QuotasView;
+use keyturn_chain::control::{AccountRules, Change, Request};
 use keyturn_crypto::Rule;
 
 use super::Governance;
@@ -15,6 +16,16 @@ const MAX_QUOTAS: u32 = 1024;
 
 /// The openings that each quota has paid for, if any.
 pub(super) type Used = BTreeMap<u32, u32>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the quotas would promise {promised} more accounts where there is room for {room}, so one opener \
+     could use up another's. Name a higher --max-accounts, or list the --openers"
+)]
+pub struct Overbooked {
+    promised: u32,
+    room: u32,
+}
 
 /// The room as a block's openings so far leave it.
 #[derive(Debug)]
@@ -46,7 +57,11 @@ impl Quotas {
 impl Governance {
     /// The quotas of the next block. Before protocol version 3, and for listed openers, all room is common.
     pub(crate) fn quotas(&self) -> Quotas {
-        let (rules, genesis_accounts) = (self.account_rules(), self.origin().accounts);
+        self.quotas_under(self.account_rules())
+    }
+
+    fn quotas_under(&self, rules: &AccountRules) -> Quotas {
+        let genesis_accounts = self.origin().accounts;
         let count = genesis_accounts.clamp(1, MAX_QUOTAS);
         let room = rules.max_accounts.saturating_sub(genesis_accounts);
         let each = room / 4 * 3 / count;
@@ -57,6 +72,23 @@ impl Governance {
             u32::MAX
         };
         Quotas { genesis_accounts, count, each, common_until, used }
+    }
+
+    /// Whether `request` proposes a lower limit, or an end to the list of openers, under which the
+    /// quotas would promise more than the room that the present `accounts` leave.
+    ///
+    /// The chain allows that, and its verdicts are for ever. So it is a node's API that refuses it.
+    pub(crate) fn overbooks(&self, request: &Request, accounts: u32) -> Option<Overbooked> {
+        let Request::Propose(proposal) = request else { return None };
+        let (old, new) = (self.account_rules(), self.parameters_after(Some(&proposal.change)).0);
+        let tightens = new.max_accounts < old.max_accounts || old.openers.is_some();
+        let is_change = matches!(proposal.change, Change::Parameters(_))
+            && (new.max_accounts, &new.openers) != (old.max_accounts, &old.openers);
+        let Quotas { count, each, used, .. } = self.quotas_under(&new);
+        let promised = each * count - used.values().map(|used| each.min(*used)).sum::<u32>();
+        let room = new.max_accounts.saturating_sub(accounts);
+        (is_change && tightens && new.openers.is_none() && promised > room)
+            .then_some(Overbooked { promised, room })
     }
 
     fn has_quotas(&self) -> bool {

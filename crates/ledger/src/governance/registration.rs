@@ -2,7 +2,7 @@
 
 use keyturn_chain::control::{Refusal, Registration, Ruling};
 use keyturn_chain::{Committee, ValidatorId};
-use keyturn_crypto::{KeyError, PublicKey, Rule};
+use keyturn_crypto::{Hash, KeyError, PublicKey, Rule};
 
 use super::{Governance, Judgement, require};
 
@@ -31,6 +31,16 @@ impl Governance {
         self.record_mut(validator).registered.insert(key.scheme, key.clone());
         self.used_keys.insert(key.fingerprint());
         Ok(Ruling::Applied)
+    }
+
+    /// Whether `validator` has keys of a scheme, scheduled or registered, of which its node can use
+    /// none. `usable` has the fingerprints of those that it can.
+    pub fn has_unusable_scheme(&self, validator: ValidatorId, usable: &[Hash]) -> bool {
+        let can_use = |scheme| {
+            self.keys_of(validator)
+                .any(|it| it.scheme == scheme && usable.contains(&it.fingerprint()))
+        };
+        self.keys_of(validator).any(|key| !can_use(key.scheme))
     }
 
     pub(super) fn check_new_key(&self, key: &PublicKey) -> Result<(), Refusal> {

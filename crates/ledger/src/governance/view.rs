@@ -7,7 +7,7 @@ use keyturn_chain::control::view::{
     Ending, GovernanceView, KeyState, KeyView, NotReady, OperatorView, ParametersView,
     PastProposal, PendingView, ProposalView, Stage, ValidatorView,
 };
-use keyturn_chain::{Committee, Member, ValidatorId, Weight, encode};
+use keyturn_chain::{Committee, Height, Member, ValidatorId, Weight, encode};
 use keyturn_crypto::{PublicKey, Rule, Scheme};
 
 use super::Governance;
@@ -51,11 +51,20 @@ impl Governance {
                 blocks: self.block_settings(),
                 accounts: self.account_rules().clone(),
                 quotas: self.quotas_view(),
-                late_keys_until: self.committee.late_keys_until(self.epochs),
+                late_keys_until: self.late_keys_until(),
                 grants: self.grants().size,
                 grants_root: self.grants().root,
             }),
         }
+    }
+
+    /// The end of the open late-key window, which a change of suite brings forward.
+    fn late_keys_until(&self) -> Option<Height> {
+        let until = self.committee.late_keys_until(self.epochs)?;
+        let changes_suite =
+            |slot: &&Slot| slot.change().suite().is_some_and(|it| it != self.committee.suite);
+        let change = self.agenda.slot.as_ref().filter(changes_suite);
+        Some(change.map_or(until, |slot| until.min(slot.motion.activation)))
     }
 
     fn outlook<'a>(&self, slot: &'a Slot) -> Outlook<'a> {
@@ -95,6 +104,7 @@ impl Governance {
             needed_weight: slot.needed(total_weight),
             spare_weight: ready_weight.0 as i64 - total_weight.least_quorum().0 as i64,
             not_ready: not_ready.collect(),
+            voids_others: self.voids_the_rest(&slot.motion),
             postponements: slot.postponements,
             postponed_because: slot.delay.map(|delay| delay.to_string()),
         }
@@ -119,6 +129,7 @@ impl Governance {
         let (version, suite) = self.rules_after(Some(&motion.proposal.change));
         let pending = self.agenda.slot.as_ref().map(|slot| &slot.motion);
         let voider = pending.filter(|it| it.id != motion.id && self.voids_the_rest(it));
+        let voider = voider.filter(|_| !self.is_urgent(motion));
         let lacks_key = |id: &ValidatorId| {
             let lacks = |scheme: &Scheme| self.keys_of(*id).all(|key| key.scheme != *scheme);
             motion.proposal.change.suite().is_some() && suite.schemes().iter().any(lacks)

@@ -1,7 +1,7 @@
 //! The late-key window, and the grants that bring laggards back after it.
 
 use keyturn_chain::control::{
-    Author, Change, Control, Dropped, Grant, Grants, Refusal, Request, Ruling,
+    Author, Change, Control, Dropped, Grant, Grants, Refusal, Replacement, Request, Ruling,
 };
 use keyturn_chain::{Committee, Height, Roster, ValidatorId, encode};
 use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Signer, Suite};
@@ -177,4 +177,24 @@ fn a_blank_key_from_before_version_3_does_not_spoil_the_committee_that_activates
     let blank = PublicKey { scheme: ML_DSA_65, bytes: vec![0; 1952] };
     roster.members[9].keys = Keys::new([classical, blank]).unwrap();
     assert_eq!(Committee::new(Roster { version: ProtocolVersion::V3, ..roster }).check(), Ok(()));
+}
+
+#[test]
+fn the_view_ends_the_window_with_a_coming_change_of_suite() {
+    let mut chain = hybrid_with_window(24);
+    chain.pass(chain.terms(Change::Suite(Suite::LATTICE)));
+    let activation = chain.pending().terms.activation_height;
+    assert_eq!(chain.view().parameters.unwrap().late_keys_until, Some(activation));
+}
+
+#[test]
+fn the_view_does_not_doom_new_keys_that_go_before_a_migration() {
+    let mut chain = Chain::of_version_3();
+    chain.pass(chain.terms(Change::Suite(Suite::HYBRID)));
+    let signer = chain.new_signer();
+    let keys = Replacement::sign(&chain.genesis.hash(), ValidatorId(2), &signer);
+    let id = chain.propose(1, chain.terms(Change::Keys(keys))).unwrap();
+    assert_eq!(chain.view().open[0].voided_by, None);
+    chain.all(0..10, Request::Approve(id));
+    assert_eq!(chain.pending().terms.proposal, id);
 }

@@ -63,6 +63,7 @@ pub async fn follow(app: &App) {
                 // Receipts go out first.
                 tokio::task::yield_now().await;
                 milestones.note(&block, &app.handle.genesis, &app.reader);
+                note_keys(app);
             },
             changed = view.changed() => match changed {
                 Ok(()) => app.admission.drive(|admission, _| admission.set_status(&view.borrow().status)),
@@ -72,6 +73,14 @@ pub async fn follow(app: &App) {
         }
         *app.handle.board.trouble.lock() = app.own_absence();
     }
+}
+
+/// Has the mesh tell peers of a registered key that this node cannot use, for `schedule check`.
+fn note_keys(app: &App) {
+    let Some(me) = app.handle.config.validator else { return };
+    let usable = app.handle.usable_keys.read().clone();
+    let lacks = app.reader.ledger(|at| at.state.governance().has_unusable_scheme(me, &usable));
+    *app.handle.board.unusable_key.lock() = lacks.unwrap_or(false);
 }
 
 fn note(app: &App, event: Event) {

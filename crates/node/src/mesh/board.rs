@@ -10,6 +10,10 @@ use parking_lot::Mutex;
 
 use crate::home::PeerAddress;
 
+/// In place of an [`Absence`]: it votes, but cannot sign with a key that it has registered. Earlier
+/// releases pass over the code of a validator that they see voting.
+const UNUSABLE_KEY: u8 = u8::MAX;
+
 /// What a validator says about itself. It is shown to operators, and decides nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Condition {
@@ -25,7 +29,7 @@ impl Condition {
     }
 
     pub fn trouble(self) -> Option<Absence> {
-        self.trouble.map(Absence::from_code)
+        self.trouble.filter(|code| *code != UNUSABLE_KEY).map(Absence::from_code)
     }
 }
 
@@ -45,6 +49,26 @@ pub struct Board {
     pub learned: Mutex<Option<BTreeMap<ValidatorId, PeerAddress>>>,
     /// To the mesh: what keeps this node from voting.
     pub trouble: Mutex<Option<Absence>>,
+    /// To the mesh: whether it cannot sign with a key that its validator has registered.
+    pub unusable_key: Mutex<bool>,
     /// To the mesh, when it has changed: the operator's list of peers.
     pub configured: Mutex<Option<Vec<PeerAddress>>>,
+}
+
+impl Board {
+    /// What this node says about itself.
+    pub fn condition(&self) -> Condition {
+        let own = Condition::of_this_build(*self.trouble.lock());
+        Condition {
+            trouble: own.trouble.or(self.unusable_key.lock().then_some(UNUSABLE_KEY)),
+            ..own
+        }
+    }
+
+    /// Whether the node of `validator` says that it cannot sign with a registered key. This is `me`'s.
+    pub fn has_unusable_key(&self, validator: ValidatorId, me: Option<ValidatorId>) -> bool {
+        let said = self.contacts.lock().get(&validator).and_then(|contact| contact.condition);
+        let said = if me == Some(validator) { Some(self.condition()) } else { said };
+        said.is_some_and(|condition| condition.trouble == Some(UNUSABLE_KEY))
+    }
 }

@@ -3,7 +3,6 @@
 use std::time::Instant;
 
 use super::Mesh;
-use super::board::Condition;
 use super::fault::Fault;
 use super::frame::Signal;
 use super::limits::{ACCEPT_BURST, ACCEPTS_A_TICK, Allowance, TICK};
@@ -17,7 +16,7 @@ impl Mesh {
             self.reroute();
         }
         self.gossip();
-        let condition = Condition::of_this_build(*self.board.trouble.lock());
+        let condition = self.board.condition();
         let address = self.discovery.as_ref().and_then(|discovery| discovery.own.as_ref());
         // With hundreds of links each visit misses the cache, so one visit does all that is usual.
         let (mut failed, mut unrouted, mut has_changed, mut held_bytes) =

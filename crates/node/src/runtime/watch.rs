@@ -59,7 +59,8 @@ pub fn stamp(path: &Path) -> Stamp {
 }
 
 impl Watch {
-    /// Catches signals from now on, and reads the keys. At a start, a bad key file is an error.
+    /// Catches signals from now on, and reads the keys. A bad key file is an error only if no key
+    /// can be read, since the node may not need it.
     pub fn new(home: &Home) -> Result<Self> {
         let (signals, handler) = UnixStream::pair()?;
         signals.set_read_timeout(Some(PERIOD))?;
@@ -85,7 +86,13 @@ impl Watch {
         };
         let (_, errors) = watch.scan();
         watch.publish_usable();
-        errors.into_iter().next().map_or(Ok(watch), |error| Err(error.into()))
+        for error in errors {
+            if watch.keyring().0.is_empty() {
+                return Err(error.into());
+            }
+            tracing::warn!(%error, "ignoring a key file");
+        }
+        Ok(watch)
     }
 
     /// Call it once the signing record is open.

@@ -1,8 +1,10 @@
 //! A session with a token, which is opened again when the token has dropped it.
 
 use std::collections::HashMap;
-use std::fs;
-use std::path::PathBuf;
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
@@ -14,6 +16,8 @@ use cryptoki::types::AuthPin;
 use keyturn_files::PASSPHRASE_FILE_VARIABLE;
 
 use super::TokenSettings;
+
+const TURN_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Login {
     library: Pkcs11,
@@ -81,6 +85,7 @@ impl Login {
 
     fn log_in(&self) -> Result<Session> {
         let (library, TokenSettings { module, label, .. }) = (&self.library, &self.settings);
+        let _turn = take_turn(module);
         if let Some(note) = self.refusal_note.as_ref().filter(|note| note.exists()) {
             bail!("the token has refused the PIN; correct the PIN, then delete {}", note.display());
         }
@@ -111,6 +116,18 @@ impl Login {
             Err(error) => Err(error).context("cannot log in to the token"),
         }
     }
+}
+
+/// Keeps this machine's other logins out between the look at the tries that are left and the try.
+/// The library is the one file that all users of a token share. Anyone can lock it, so the wait ends.
+fn take_turn(module: &Path) -> Option<File> {
+    let (file, started) = (File::open(module).ok()?, Instant::now());
+    while matches!(file.try_lock(), Err(TryLockError::WouldBlock))
+        && started.elapsed() < TURN_PATIENCE
+    {
+        thread::sleep(Duration::from_millis(10));
+    }
+    Some(file)
 }
 
 fn is_too_long(error: &Error) -> bool {

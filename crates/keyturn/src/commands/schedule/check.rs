@@ -1,6 +1,7 @@
 //! Whether a suite would pass the gate today, before anyone proposes it.
 
 use std::fmt::Write;
+use std::time::{Duration, Instant};
 
 use keyturn_api::ValidatorSummary;
 use keyturn_chain::control::view::{GovernanceView, KeyState, NotReady};
@@ -10,14 +11,27 @@ use keyturn_client::Node;
 use keyturn_crypto::Suite;
 use serde_json::json;
 
-use super::show::{share, write_not_ready};
+use super::show::{doom, share, write_not_ready};
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::operator::REFUSED;
 use crate::output::Report;
 
-/// Readiness is reported only for an approved proposal, so a node that votes is taken to be ready.
+/// How long a node may take to find a new key file, and to tell its peers.
+const KEY_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Readiness is reported only for an approved proposal. So a node is taken to be ready if it votes,
+/// and does not say that it cannot use a registered key.
 pub async fn report(node: &Node, suite: Suite, min_ready: Share) -> Result<Report> {
-    let (schedule, committee) = tokio::try_join!(node.schedule(), node.validators())?;
+    let started = Instant::now();
+    let (schedule, committee) = loop {
+        let (schedule, committee) = tokio::try_join!(node.schedule(), node.validators())?;
+        if started.elapsed() > KEY_PATIENCE
+            || !committee.validators.iter().any(|it| it.unusable_key)
+        {
+            break (schedule, committee);
+        }
+        tokio::time::sleep(KEY_PATIENCE / 20).await;
+    };
     let view = schedule.governance;
     for (holds, refusal) in [
         (suite.usable_in(view.version), Refusal::OutsideVersion),
@@ -27,6 +41,11 @@ pub async fn report(node: &Node, suite: Suite, min_ready: Share) -> Result<Repor
         holds.then_some(()).ok_or_else(|| failure(REFUSED, refusal))?;
     }
     check_ratchet(view.suite, suite).code(REFUSED)?;
+    if let Some(pending) =
+        view.pending.as_ref().filter(|it| it.voids_others && it.terms.suite != suite)
+    {
+        return Err(failure(REFUSED, doom(&pending.terms.action)));
+    }
 
     if committee.validators.iter().any(|member| member.unknown) {
         let cause = "this node cannot see which validators vote: ask a validator's node";
@@ -61,6 +80,7 @@ fn obstacle(view: &GovernanceView, suite: Suite, member: &ValidatorSummary) -> O
         |scheme| keys.iter().any(|key| key.scheme == scheme && key.state != KeyState::Proposed);
     match suite.schemes().iter().find(|&&scheme| !has(scheme)) {
         Some(scheme) => Some(format!("no {scheme} key is registered")),
-        None => (!member.voting).then(|| "its node is not voting".to_owned()),
+        None if !member.voting => Some("its node is not voting".to_owned()),
+        None => member.unusable_key.then(|| "its node cannot use a registered key".to_owned()),
     }
 }

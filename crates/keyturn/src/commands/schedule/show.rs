@@ -172,10 +172,10 @@ impl Shown<'_> {
         if *grants > 0 {
             writeln!(out, "  grants      {grants}, with the root {grants_root}")?;
         }
-        match set.late_keys_until {
-            Some(until) => {
-                let last = self.when(Epochs(self.view.epoch_blocks).cut_off_for(until));
-                writeln!(out, "  late keys   may be registered until {last}")
+        let last = set.late_keys_until.map(|it| Epochs(self.view.epoch_blocks).cut_off_for(it));
+        match last.filter(|last| *last > self.view.height) {
+            Some(last) => {
+                writeln!(out, "  late keys   may be registered until {}", self.when(last))
             }
             None => writeln!(out, "  late keys   need a proposal"),
         }

@@ -62,6 +62,9 @@ async fn await_ruling(
     if let Some(dead_end) = reader.ledger(|at| at.state.governance().dead_end(&control.request))? {
         return Err(ErrorCode::Refused.because(dead_end));
     }
+    if let Some(overbooked) = reader.ledger(|at| at.state.overbooks(&control.request))? {
+        return Err(ErrorCode::Refused.because(overbooked));
+    }
     loop {
         let (tip, verdict) = match dry_run(reader, &control).await? {
             // Once it has been offered, only a block can tell its ruling.
@@ -123,6 +126,7 @@ pub async fn validators(State(app): State<Arc<App>>, reader: Reader) -> Answer<J
     let NetworkStatus { missing, unknown, .. } = app.network_status();
     let mut voters = Vec::from_iter(committee.members.iter().map(|member| member.id));
     voters.retain(|id| !unknown.contains(id) && missing.iter().all(|it| it.validator != *id));
+    let me = app.handle.config.validator.filter(|_| !app.stands_by());
     let summary = |member: &Member| ValidatorSummary {
         validator: member.id,
         operator: member.operator.clone(),
@@ -130,6 +134,7 @@ pub async fn validators(State(app): State<Arc<App>>, reader: Reader) -> Answer<J
         keyed: committee.is_keyed(member),
         voting: voters.contains(&member.id),
         unknown: unknown.contains(&member.id),
+        unusable_key: app.handle.board.has_unusable_key(member.id, me),
     };
     Ok(Json(Validators {
         height,

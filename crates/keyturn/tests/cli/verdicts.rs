@@ -1,0 +1,182 @@
+//! An operator's command exits with 0 just if the thing is done, and says what will happen.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use keyturn::localnet::{Init, free_ports};
+use keyturn_api::{ScheduleReport, Status};
+use keyturn_chain::Height;
+use serde_json::{Value, json};
+
+use crate::operators::{activation, api, get, homes, pass};
+use crate::relay::{Fault, Relay};
+use crate::signer::{Signer, move_key, operating, succeed};
+use crate::support::{Sandbox, quick, until, wait_blocks};
+
+const REGISTER: &str = "key register --scheme ml-dsa-65";
+
+#[test]
+fn check_names_a_node_that_cannot_open_its_registered_key_and_a_proposal_in_the_way() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    sandbox.ok(&format!("{REGISTER} {}", homes(0..3)));
+    let mut sealed = sandbox.keyturn(&format!("{REGISTER} --home net/node3"));
+    sealed.env("KEYTURN_PASSPHRASE", "one that its node lacks");
+    succeed(sealed);
+    let check = |index| format!("schedule check --suite hybrid --node {}", api(&net, index));
+    for index in [0, 3] {
+        until("it names validator 3 alone", || {
+            let (status, gate) = sandbox.run(&check(index));
+            let late = &gate["not_ready"][0];
+            status == 1
+                && late["validator"] == 3
+                && late["reason"].to_string().contains("cannot use")
+        });
+    }
+    pass(&sandbox, 0..3, "--reweigh 0=2 --at 100000");
+    assert!(sandbox.fails("refused", &check(0)).contains("voids it"));
+}
+
+#[test]
+fn wait_ends_once_the_schedule_no_longer_lists_its_proposal() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let proposed = sandbox.ok("schedule propose --home net/node0 --suite hybrid --at 100000");
+    let forget = Fault::json(|report: &mut ScheduleReport| {
+        static FIRST: OnceLock<Height> = OnceLock::new();
+        if report.governance.height > *FIRST.get_or_init(|| report.governance.height) {
+            report.governance.open.clear();
+        }
+    });
+    let (relay, id) = (Relay::new(api(&net, 0), "/v1/schedule", forget), &proposed["proposal"]);
+    let wait = format!("schedule wait --node {} --proposal {}", relay.url, id.as_str().unwrap());
+    assert!(sandbox.fails("refused", &wait).contains("has closed"));
+}
+
+#[test]
+fn wait_for_a_key_does_not_take_the_votes_of_an_earlier_height() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let earlier = Fault::json(|status: &mut Status| status.height = Height(1));
+    let relay = Relay::new(api(&net, 0), "/v1/status", Fault::Times(3, Box::new(earlier)));
+    sandbox
+        .ok(&format!("key rotate --home net/node0 --scheme ed25519 --wait --node {}", relay.url));
+    assert!(relay.requests("/v1/status").len() > 3);
+}
+
+#[test]
+fn wait_for_a_key_does_not_wait_for_a_standby_to_vote() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let stands_by =
+        Fault::json(|status: &mut Status| (status.voting, status.standby) = (false, true));
+    let relay = Relay::new(api(&net, 0), "/v1/status", stands_by);
+    sandbox
+        .ok(&format!("key rotate --home net/node0 --scheme ed25519 --wait --node {}", relay.url));
+}
+
+#[test]
+fn a_key_file_that_a_node_does_not_need_does_not_stop_its_start() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let mut sealed = sandbox.keyturn("key rotate --home net/node0 --scheme ed25519");
+    sealed.env("KEYTURN_PASSPHRASE", "one that its node lacks");
+    succeed(sealed);
+    net.kill(&[0]).unwrap();
+    keyturn::commands::block_on(net.up()).unwrap();
+    assert!(fs::read_to_string(net.process(0).log).unwrap().contains("ed25519.1.key"));
+}
+
+#[test]
+fn a_registration_that_has_committed_is_no_failure_whatever_the_answer() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let relay = Relay::new(api(&net, 0), "/v1/controls", Fault::Edit(Arc::new(|_| Vec::new())));
+    let registered = sandbox.ok(&format!("{REGISTER} --home net/node0 --node {}", relay.url));
+    assert_eq!(registered["keys"][0]["changed"], true);
+}
+
+#[test]
+fn a_message_that_its_validators_rotation_overtakes_is_signed_again() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let old = get(&net, 0, "/v1/schedule")["validators"][0]["keys"].take();
+    sandbox.ok("key rotate --home net/node0 --scheme ed25519 --wait");
+    let is_first = AtomicBool::new(true);
+    let before = Fault::Edit(Arc::new(move |bytes| {
+        let mut view: Value = serde_json::from_slice(&bytes).unwrap();
+        if is_first.swap(false, Relaxed) {
+            view["validators"][0]["keys"] = old.clone();
+        }
+        view.to_string().into_bytes()
+    }));
+    let relay = Relay::new(api(&net, 0), "/v1/schedule", before);
+    sandbox.ok(&format!("schedule propose --home net/node0 --suite hybrid --node {}", relay.url));
+    assert_eq!(relay.requests("/v1/controls").len(), 2);
+}
+
+#[test]
+fn a_signer_that_cannot_read_its_keys_changes_none() {
+    let sandbox = Sandbox::new();
+    let (net, port) = (sandbox.stopped_network(&quick(1)), free_ports(1).unwrap());
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    move_key(&sandbox);
+    keyturn::commands::block_on(net.up()).unwrap();
+    succeed(operating(&sandbox, "key rotate --home net/node0 --scheme ed25519 --wait"));
+    let mut encrypt = sandbox.keyturn("key encrypt signer");
+    encrypt.env("KEYTURN_PASSPHRASE", "one that the signer lacks");
+    succeed(encrypt);
+    for step in ["retire", "rotate"] {
+        let mut command =
+            operating(&sandbox, &format!("key {step} --home net/node0 --scheme ed25519"));
+        assert!(
+            String::from_utf8(command.output().unwrap().stdout).unwrap().contains("restart it")
+        );
+        assert_eq!(fs::read_dir(sandbox.path("signer/keys")).unwrap().count(), 2);
+    }
+}
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn a_claim_that_the_pending_step_would_erase_is_refused() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    sandbox.ok(&format!("{REGISTER} {}", homes(0..3)));
+    let hybrid = "--suite hybrid --min-ready 0.7 --late-key-epochs 0";
+    activation(&sandbox, &net, &pass(&sandbox, 0..3, hybrid));
+    wait_blocks(&net, 3, 10);
+    let keys = sandbox.ok("key replace --home net/node3 --out request.json")["keys"].take();
+    let list = format!("holder,old_keys,new_keys\n3,,{}\n", keys.as_str().unwrap());
+    fs::write(sandbox.path("grants.csv"), list).unwrap();
+    let grant = "--grant-keys grants.csv";
+    let proposed =
+        sandbox.ok(&format!("schedule propose --home net/node0 {grant} --min-ready 0.7"));
+    let id = proposed["proposal"].as_str().unwrap();
+    sandbox.ok(&format!("schedule approve {} --proposal {id} {grant}", homes(0..3)));
+    activation(&sandbox, &net, id);
+
+    let step = pass(&sandbox, 0..3, "--suite ed25519+ml-dsa-65+ml-dsa-87 --at 100000");
+    let claim = format!("key claim --home net/node3 {grant} --node {}", api(&net, 0));
+    until("the step is pending", || get(&net, 0, "/v1/schedule")["pending"].is_object());
+    assert!(sandbox.fails("refused", &claim).contains("would erase these keys"));
+    sandbox.ok(&format!("schedule cancel {} --proposal {step}", homes(0..3)));
+    until("the step is cancelled", || get(&net, 0, "/v1/schedule")["pending"].is_null());
+    assert_eq!(sandbox.ok(&claim)["validators"][0]["changed"], true);
+}
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn a_limit_that_leaves_no_room_for_its_quotas_is_refused() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&Init { accounts: Some(2), ..quick(1) });
+    for number in 0..5 {
+        sandbox.ok(&format!("account new customer{number}"));
+        sandbox.ok(&format!("account open customer{number} --from test:0 --amount 1"));
+    }
+    // Two quotas of 6 fit beside 6 accounts, and there are 7.
+    let lower = |limit| format!("schedule propose --home net/node0 --max-accounts {limit}");
+    assert!(sandbox.fails("refused", &lower(18)).contains("promise 12 more accounts"));
+    assert_ne!(sandbox.ok(&lower(19))["proposal"], json!(null));
+}
