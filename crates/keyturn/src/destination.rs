@@ -285,6 +285,9 @@ fn is_kept_by(directory: &Path, name: &str) -> bool {
     };
     let is_wallet_or_home = is(Purpose::Wallet, &["sent", "signed"])
         || is(Purpose::Home, &["genesis.json", "signer.json"]);
+    // A joint account's wallet may hold nothing else beside its record.
+    let is_record = name.starts_with("sent") && name.contains(".sqlite");
+    let is_wallet_or_home = is_wallet_or_home || (is_record && Purpose::Wallet.is_of(directory));
     // A signer's directory is closed to other users, so nothing in it is an output.
     is(Purpose::Signer, &["node.json"]) || (is_own && is_wallet_or_home)
 }

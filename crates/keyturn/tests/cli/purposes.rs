@@ -106,3 +106,16 @@ fn an_output_keeps_its_access_control_list() {
     let length = getxattr(&path, LIST, &mut kept[..]).unwrap();
     assert_eq!(kept[..length], list);
 }
+
+#[test]
+fn no_output_replaces_the_record_of_a_wallet_that_has_no_keys() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&quick(1));
+    for wallet in ["ann", "bob", "joint --threshold 2 --holder ann bob"] {
+        sandbox.ok(&format!("account new {wallet}"));
+    }
+    let take = "checkpoint take --min-nodes 1 --out";
+    sandbox.fails("bad_input", &format!("{take} joint/sent.sqlite"));
+    fs::create_dir(sandbox.path("joint/sent")).unwrap();
+    sandbox.fails("bad_input", &format!("{take} joint/sent/manifest"));
+}

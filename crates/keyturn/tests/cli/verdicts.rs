@@ -180,3 +180,20 @@ fn a_limit_that_leaves_no_room_for_its_quotas_is_refused() {
     assert!(sandbox.fails("refused", &lower(18)).contains("promise 12 more accounts"));
     assert_ne!(sandbox.ok(&lower(19))["proposal"], json!(null));
 }
+
+#[test]
+fn a_slip_in_the_settings_is_placed_and_shows_no_password() {
+    let sandbox = Sandbox::new();
+    let path = sandbox.stopped_network(&quick(1)).home(0).config_path();
+    let (rest, url) = (fs::read_to_string(&path).unwrap(), "\"http://bank:s3cret@127.0.0.1:1\"");
+    for slip in [
+        format!("mend_from = [{url} {url}]"),
+        format!("mend-from = [{url}]"),
+        format!("mend_from = {url}"),
+        format!("peers = [{url}]"),
+    ] {
+        fs::write(&path, format!("\n{slip}\n{}", rest.replace("peers =", "# peers ="))).unwrap();
+        let message = sandbox.fails("bad_input", "key list --home net/node0");
+        assert!(message.contains("line 2") && !message.contains("s3cret"), "{message}");
+    }
+}

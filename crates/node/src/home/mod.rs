@@ -49,7 +49,8 @@ impl Home {
 
     pub fn config(&self) -> Result<Config, HomeError> {
         let path = self.config_path();
-        toml::from_str(&files::read_text(&path)?).map_err(HomeError::at(&path))
+        let text = files::read_text(&path)?;
+        toml::from_str(&text).map_err(|error| HomeError::at(&path)(describe(&error, &text)))
     }
 
     pub fn write_config(&self, config: &Config) -> Result<(), HomeError> {
@@ -66,5 +67,18 @@ impl Home {
     pub fn write_genesis(&self, genesis: &Genesis) -> Result<(), HomeError> {
         let path = self.genesis_path();
         files::write_json(&path, genesis).map_err(HomeError::at(&path))
+    }
+}
+
+/// The parser's own text quotes the line, and its message may quote a value. Either may be a URL
+/// with a password.
+fn describe(error: &toml::de::Error, text: &str) -> String {
+    let mut message = error.message().to_owned();
+    if let (Some(start), Some(end)) = (message.find(['"', '`', '\'']), message.rfind('@')) {
+        message.replace_range(end.min(start + 1)..end, "…");
+    }
+    match error.span().and_then(|span| text.get(..span.start)) {
+        Some(before) => format!("line {}: {message}", before.split('\n').count()),
+        None => message,
     }
 }
