@@ -11,7 +11,7 @@
 **Cause.** The list was checked only after the nodes had been asked, so no other node was tried. Its heights, which no hash covers, were used as facts. The first handover of a file was never checked, since verifiers pass over it,
 but they do so only from committee 2 on. A freeze has no proof.
 
-**Fix.** A list is checked inside the request, so a false one counts as that node's failure. A stored height is a hint for fetching receipts, and results are ordered by the receipts. That also cures records that are spoilt already.
+**Fix.** A list is checked inside the request, so a false one counts as that node's failure. Its heights are not stored. Those in old records are hints for fetching receipts, and results are ordered by the receipts. That also cures records that are spoilt already.
 Handover 1 is verified from the genesis. A freeze stops a draft only if most nodes say so and none denies it. The node that claims the newest block gets three tries before an older state is taken.
 
 **Tests.** In `clients/python/tests/test_old_answers.py`, and `test_a_false_seal_of_the_first_handover_gets_into_no_receipts_file`.

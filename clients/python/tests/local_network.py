@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import time
 from collections.abc import Iterator
@@ -12,6 +13,9 @@ from typing import Self
 import httpx
 
 from keyturn import Client, Genesis, Wallet
+from keyturn.parts import FileParts
+from keyturn.sent_directory import SentDirectory
+from keyturn.sent_store import Coverage, SentStore
 
 REPOSITORY = Path(__file__).parents[3]
 BINARY = Path(os.environ.get("KEYTURN_BIN", REPOSITORY / "target/debug/keyturn")).resolve()
@@ -80,6 +84,17 @@ class LocalNetwork:
         self.run("account", "new", directory, "--suite", suite)
         self.run("account", "open", directory / "account.json", "--from=test:0", "--amount=1000")
         return Wallet.load(directory)
+
+
+def as_of_an_earlier_release(wallet: Wallet, genesis: Genesis) -> Path:
+    """Moves the wallet's record into a `sent.sqlite`, and returns that file."""
+    empty = Coverage(genesis.hash, wallet.account, 0, 0, None, 0)
+    shared = SentDirectory(wallet.directory / "sent", empty, may_write=False)
+    old = SentStore(FileParts(file := wallet.directory / "sent.sqlite"))
+    old.extend(old.begin(empty), shared.coverage(), shared.orders())
+    old.add_recent(shared.recent())
+    shutil.rmtree(wallet.directory / "sent")
+    return file
 
 
 class Meddler(httpx.HTTPTransport):

@@ -17,9 +17,14 @@ FILES = {
     "bank/keys/ed25519.1.key": (HARMS, "restore"),
     "bank/keys/ml-dsa-65.0.key": (HARMS, "restore"),
     "bank/signed/*/*.run": (HARMS[:5], "Restore that file"),
-    "bank/sent.sqlite": ((), None),
+    "bank/sent/*.run": ((), None),
+    "bank/sent/manifest": ((), None),
+    "bank/sent/recent": ((), None),
+    "bank/sent/network": ((), None),
+    "bank/sent/lock": ((), None),
     "bank/last-payment": ((), None),
     "state/*.anchor": (HARMS[:5], "restore it"),
+    "state/*.acknowledged/*": ((), None),
     "state/*.lock": ((), None),
 }
 

@@ -3,10 +3,13 @@
 from dataclasses import replace
 from datetime import UTC, date, datetime, timedelta
 from itertools import islice
+from zoneinfo import ZoneInfo
 
 import pytest
+import pytz
 
 from keyturn import Header, Invalid, NodeError, Payment, Wallet
+from keyturn.times import start_ms
 from local_network import Meddler
 from test_failover import change
 from test_payments import wait_for
@@ -14,6 +17,15 @@ from test_payments import wait_for
 
 def moment(time_ms):
     return datetime(1970, 1, 1, tzinfo=UTC) + timedelta(milliseconds=time_ms)
+
+
+@pytest.mark.parametrize("name", ["Europe/Berlin", "America/Havana", "America/Sao_Paulo"])
+def test_a_day_starts_at_the_same_time_in_a_zone_of_either_library(name):
+    """In the last two, midnight was skipped or repeated in that year."""
+    with pytz.open_resource(name) as rules:
+        standard = ZoneInfo.from_file(rules)
+    for day in (date(2018, 1, 1) + timedelta(days=n) for n in range(365)):
+        assert start_ms(day, pytz.timezone(name)) == start_ms(day, standard)
 
 
 def test_a_statement_between_two_moments_has_exactly_their_blocks(client, bank, shop):

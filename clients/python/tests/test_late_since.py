@@ -77,7 +77,7 @@ def test_a_wallet_whose_orders_are_gone_signs_only_a_new_reference(tmp_path, ver
         assert client.account(bank.account).balance == 0
 
 
-def test_a_record_that_an_earlier_release_began_late_is_rebuilt(network, client, bank, shop):
+def test_a_record_that_an_earlier_release_began_late_hides_nothing(network, client, bank, shop):
     paid = client.pay(Wallet(bank.signer(bank.keys)), shop, 1, "INV-1")
     wait_for(client, paid.height + network.genesis.window_blocks + 1)
     account, store = (
@@ -88,7 +88,7 @@ def test_a_record_that_an_earlier_release_began_late_is_rebuilt(network, client,
     store.begin(Coverage(network.genesis.hash, bank.account, since, since, *hashes))
     with network.client() as upgraded:
         assert upgraded.pay(bank, shop, 1, "INV-1", since=since) == paid
-    assert store.coverage().first == 0
+    assert store.coverage().first == since
 
 
 def test_an_order_that_its_caller_has_signed_repeats_nothing(network, client, bank, shop):

@@ -56,7 +56,7 @@ def test_an_old_balance_gets_no_list_half_paid(network, client, bank, shop):
     for url in network.urls[1:]:
         wait_for(Client(network.genesis, [url]), spent.height)
     with (
-        network.client(transport=behind, patience_s=60) as deceived,
+        network.client(transport=behind, patience_s=60, remember=False) as deceived,
         pytest.raises(Invalid, match="balance is 500"),
     ):
         deceived.pay_many(other, [Payment(shop, 100, f"PAY-{n}") for n in range(9)])
@@ -100,6 +100,13 @@ def test_false_heights_in_a_list_of_orders_spoil_nothing(network, client, bank, 
     assert client.pay_many(other, payments) == paid
 
 
+def test_a_later_run_reads_no_state_from_before_this_machines_receipt(network, client, bank, shop):
+    behind = Replayer(network, bank.account)
+    client.pay(bank, shop, 1, "A")
+    with first_node(network, behind, timeout_s=2, remember=True) as later, pytest.raises(Timeout):
+        later.account(bank.account)
+
+
 def test_an_old_block_of_a_node_that_is_not_ready_is_not_the_present(network, bank, monkeypatch):
     class CutOff(Replayer):
         def handle_request(self, request):
@@ -140,5 +147,8 @@ def test_one_node_that_calls_an_account_frozen_stops_no_draft(network, bank, sho
 
 def first_node(network, transport, **options):
     return Client(
-        network.genesis, network.urls[:1], transport=transport, **{"timeout_s": 300} | options
+        network.genesis,
+        network.urls[:1],
+        transport=transport,
+        **{"timeout_s": 300, "remember": False} | options,
     )

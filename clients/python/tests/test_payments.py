@@ -1,17 +1,24 @@
 """The client against a real network of honest nodes."""
 
+import copy
+import gc
+import pickle
 import re
 import runpy
 import shutil
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
 from pathlib import Path
 from uuid import uuid4
 
+import httpx
 import pytest
 
 from keyturn import (
+    Client,
     Conflict,
     Invalid,
     KeyFileError,
@@ -99,6 +106,43 @@ def test_a_rejection_is_a_receipt_with_its_reason(client, bank, shop):
     assert (receipt.settled, receipt.reason) == (False, Reason.INSUFFICIENT_FUNDS)
     assert receipt.reason
     assert client.pay(bank, bytes(32), 1, "INV-2").reason == Reason.UNKNOWN_RECEIVER
+
+
+def test_generated_keys_count_as_unsaved_in_any_copy(client, bank):
+    copied = copy.deepcopy(Signer.generate("classical").keys)
+    gc.collect()
+    assert client.open(bank, copied, 5, "OPEN-1").settled
+    assert Wallet.load(bank.directory / "opened" / copied.account_id.hex()).holds(copied)
+
+    old = bank.signer(bank.keys)
+    mixed = Signer(*old.private_keys, *Signer.generate("lattice").private_keys)
+    make = "import keyturn, pickle; print(pickle.dumps(keyturn.Signer.generate('classical').keys).hex())"
+    elsewhere = pickle.loads(
+        bytes.fromhex(subprocess.check_output([sys.executable, "-c", make], text=True))
+    )
+    gc.collect()
+    with pytest.raises(KeyFileError, match="in no file"):
+        client.rekey(Wallet(old), mixed, "KEYS")
+    with pytest.raises(KeyFileError, match="in no file"):
+        client.open(bank, elsewhere, 5, "OPEN-2")
+
+
+def test_a_row_to_the_sender_itself_must_be_covered_too(client, bank, shop):
+    with pytest.raises(Invalid, match="need 1100"):
+        client.pay_many(bank, [Payment(shop, 600, "A"), Payment(bank.account, 500, "B")])
+
+
+def test_a_list_gets_through_a_link_that_carries_only_small_requests(network, bank):
+    class Thin(httpx.HTTPTransport):
+        def handle_request(self, request):
+            if len(request.content) > 70_000:
+                time.sleep(request.extensions["timeout"]["write"] + 0.1)
+                raise httpx.WriteTimeout("the link is too thin")
+            return super().handle_request(request)
+
+    payments = [Payment(bank.account, 1, f"PAY-{n}") for n in range(1000)]
+    with Client(network.genesis, network.urls[:1], transport=Thin(), timeout_s=60) as thin:
+        assert all(receipt.settled for receipt in thin.pay_many(bank, payments))
 
 
 def test_refusals_name_their_cause(client, bank, shop):

@@ -106,6 +106,24 @@ def test_the_command_line_follows_from_now_and_pays_from_its_cache(network, clie
     assert json.loads(out.read_text())["amount"] == "6"
 
 
+def test_following_waits_for_a_node_that_fetches_its_blocks_again(
+    network, client, tmp_path, caplog
+):
+    class Refilling(httpx.HTTPTransport):
+        def handle_request(self, request):
+            is_statement = request.url.path.endswith("/statement")
+            if is_statement and has_begun and "still following" not in caplog.text:
+                return httpx.Response(410, json={"error": {"code": "pruned", "message": ""}})
+            return super().handle_request(request)
+
+    bank, has_begun = new_wallet(network, client, tmp_path / "bank"), False
+    with network.client(transport=Refilling()) as follower:
+        incoming = follower.follow(bank.account)
+        assert next(incoming).entry.amount == 1000
+        has_begun = client.pay(bank, bank.account, 7, client.new_reference(bank)).settled
+        assert next(incoming).entry.amount == 7
+
+
 def test_following_outlasts_an_outage(network, client, tmp_path, caplog):
     class Outage(httpx.HTTPTransport):
         def handle_request(self, request):

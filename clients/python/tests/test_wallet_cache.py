@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 
 from keyturn import Payment, Wallet
-from local_network import Counter, LocalNetwork
+from local_network import Counter, LocalNetwork, as_of_an_earlier_release
 from test_payments import wait_for
 
 
@@ -21,16 +21,16 @@ def network(request, tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def paid(network, shop, tmp_path_factory):
-    """A wallet that paid OLD-0 to OLD-49 and then LATE, and its cache from before and after LATE.
+    """A wallet that paid OLD-0 to OLD-49 and then LATE, and its `sent.sqlite` from before and after LATE.
 
     The chain no longer holds those references, so only the cache or the statement can stop them.
     """
     bank = network.fund(tmp_path_factory.mktemp("paid") / "bank")
-    cache = bank.directory / "sent.sqlite"
     with network.client(remember=False) as client:
         client.pay_many(bank, [Payment(shop, 1, f"OLD-{number}") for number in range(50)])
         late = client.pay(bank, shop, 1, "LATE")
-        before = cache.read_bytes()
+    before = (cache := as_of_an_earlier_release(bank, network.genesis)).read_bytes()
+    with network.client(remember=False) as client:
         client.pay(bank, shop, 1, "LATE")
         wait_for(client, late.height + network.genesis.window_blocks + 1)
     return bank, before, cache.read_bytes()
@@ -61,6 +61,7 @@ def drop_buckets(file):
 def test_a_harmed_cache_never_doubles_a_payment(network, paid, shop, harm):
     bank, before, after = paid
     cache = bank.directory / "sent.sqlite"
+    shutil.rmtree(bank.directory / "sent", ignore_errors=True)
     cache.write_bytes(after)
     {
         "none": lambda: None,
@@ -82,10 +83,11 @@ def test_the_cache_of_another_account_or_a_later_start_is_not_trusted(network, p
     old = paid[0]
     with network.client() as client:
         client.pay(bank, shop, 1, "OTHER")
-    shutil.copy(bank.directory / "sent.sqlite", old.directory)
+    shutil.copytree(bank.directory / "sent", old.directory / "sent", dirs_exist_ok=True)
+    shutil.copy(as_of_an_earlier_release(bank, network.genesis), old.directory)
     with network.client() as client:
         client.pay(old, shop, 1, "LATE")
-    (old.directory / "sent.sqlite").unlink()
+    shutil.rmtree(old.directory / "sent")
     with network.client() as client:
         assert not client.pay(old, shop, 0, "NEW", since=client.tip().height).settled
         client.pay(old, shop, 1, "LATE")

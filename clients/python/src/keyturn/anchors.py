@@ -3,6 +3,7 @@
 import os
 import warnings
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -52,11 +53,29 @@ class AnchorFile:
 
     def __init__(self, directory: Path, network: bytes) -> None:
         self.path = directory / f"{network.hex()}.anchor"
+        self._receipts = self.path.with_suffix(".acknowledged")
         self._network = network
 
     @property
     def remedy(self) -> str:
         return f"if the network was reset, or a first contact was false, delete {self.path}"
+
+    def acknowledged_height(self) -> int:
+        """That of this machine's newest receipt. Each is the name of an empty file."""
+        return max(self._acknowledged(), default=0)
+
+    def acknowledge(self, height: int) -> None:
+        """It is only a floor for later reads, so a place that cannot be written does without."""
+        with suppress(OSError):
+            make_directory(self._receipts)
+            (self._receipts / str(height)).touch()
+            for lower in (it for it in self._acknowledged() if it < height):
+                (self._receipts / str(lower)).unlink(missing_ok=True)
+
+    def _acknowledged(self) -> list[int]:
+        with suppress(OSError):
+            return [int(name) for name in os.listdir(self._receipts) if name.isdecimal()]
+        return []
 
     def read(self) -> TrustAnchor | None:
         try:

@@ -7,16 +7,50 @@ signer with no network ask it. The command line shares the record.
 import errno
 import logging
 import os
+import re
 from collections.abc import Collection, Iterable
 from pathlib import Path
+from struct import Struct
 
 from .errors import Invalid, KeyFileError
 from .files import locked_directory, make_directory
-from .runs import Item, Run
+from .runs import Run
 
+Item = tuple[bytes, int]
+
+_ITEM = Struct("<16sQ")
+# The first number is the format's version.
+_NAME = re.compile(r"1-([0-9a-f]{16})-([0-9]{1,19})\.run")
 _READ_ONLY = (errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOSYS)
 
 _log = logging.getLogger("keyturn")
+
+
+class _AttemptRun(Run[Item]):
+    PAGE_ITEMS = 169
+
+    @classmethod
+    def all_in(cls, directory: Path) -> list["_AttemptRun"]:
+        """From large to small."""
+        runs = []
+        for file in directory.iterdir():
+            if name := _NAME.fullmatch(file.name):
+                runs.append(cls(directory, int(name[1], 16), int(name[2])))
+            elif file.suffix == ".run":
+                raise Invalid(f"{file} is of a newer release")
+        return sorted(runs, key=lambda run: -run.count)
+
+    @property
+    def path(self) -> Path:
+        return self.directory / f"1-{self.id:016x}-{self.count}.run"
+
+    @staticmethod
+    def pack(item: Item) -> bytes:
+        return _ITEM.pack(*item)
+
+    @staticmethod
+    def unpack(data: bytes, count: int) -> list[Item]:
+        return list(_ITEM.iter_unpack(data[: count * _ITEM.size]))
 
 
 class Attempts:
@@ -35,7 +69,9 @@ class Attempts:
             try:
                 make_directory(self._directory)
                 with locked_directory(self._directory):
-                    Run.add(self._directory, attempts)
+                    runs = _AttemptRun.all_in(self._directory)
+                    for merged in set(runs) - set(_AttemptRun.add(self._directory, runs, attempts)):
+                        merged.path.unlink()
                 return
             except (OSError, Invalid) as error:
                 if not (isinstance(error, OSError) and error.errno in _READ_ONLY):
@@ -60,7 +96,7 @@ class Attempts:
             wanted = sorted(references)
             try:
                 with locked_directory(self._directory):
-                    for run in Run.all_in(self._directory):
+                    for run in _AttemptRun.all_in(self._directory):
                         found += run.find(wanted)
             except (OSError, Invalid) as error:
                 raise self._unusable(error) from None

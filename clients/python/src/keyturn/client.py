@@ -108,7 +108,8 @@ class Client:
 
     def tip(self, *, stale: bool = False) -> Header:
         """The newest header that any node proves. `stale` also takes it from a halted node."""
-        return self._queries.ask_newest(lambda reader: reader.tip(stale))
+        at_least = 0 if stale else self._queries.trust.acknowledged_height()
+        return self._queries.ask_newest(lambda reader: reader.tip(stale), at_least=at_least)
 
     def header(self, height: int) -> Header:
         encode(height, U64)

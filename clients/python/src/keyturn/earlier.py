@@ -21,38 +21,45 @@ Use = tuple[int, bytes]
 
 def receipts(queries: Queries, sender: bytes, uses: Iterable[Use]) -> dict[bytes, VerifiedReceipt]:
     """By transfer id."""
-    by_height, found = defaultdict[int, set[bytes]](set), dict[bytes, VerifiedReceipt]()
+    # Those with no height that were signed together are mostly in a few blocks.
+    groups, found = defaultdict[object, set[bytes]](set), dict[bytes, VerifiedReceipt]()
     for height, transfer in uses:
-        by_height[height].add(transfer)
-    for height, ids in by_height.items():
-        if len(ids) >= MIN_TRANSFERS_A_PAGE:
-            found |= _from_statement(queries, sender, height, ids)
+        groups[height or last_valid_of(transfer)].add(transfer)
+    for key, ids in groups.items():
+        while len(ids) >= MIN_TRANSFERS_A_PAGE:
+            if isinstance(key, int):
+                more = _from_statement(queries, sender, key, ids, None)
+            else:
+                first = queries.receipt(ids.pop())
+                found[first.order.id] = first
+                more = _from_statement(queries, sender, first.height, ids, first.order.after)
+            if not more:
+                break
+            found |= more
+            ids.difference_update(more)
     deadline = queries.deadline()
 
     def fetch(transfer: bytes) -> None:
         found[transfer] = queries.receipt(transfer, deadline)
         deadline.restart()
 
-    for_each([it for ids in by_height.values() for it in ids if it not in found], fetch, deadline)
+    for_each([it for ids in groups.values() for it in ids], fetch, deadline)
     return found
 
 
 def _from_statement(
-    queries: Queries, sender: bytes, height: int, ids: set[bytes]
+    queries: Queries, sender: bytes, height: int, ids: set[bytes], after: bytes | None
 ) -> dict[bytes, VerifiedReceipt]:
     """An entry and its transfer's id give the whole order of a payment, but of no other action.
 
     A long order also takes its `after`, which all of a sender's in one block share.
     """
-    # The height may be a node's word. And a page, unlike a receipt, needs the entry before it.
-    if not 0 < height <= queries.trust.height:
-        return {}
     try:
         (page,) = queries.pages(sender, height, height)
     except NodeError:
+        # A page also needs the block of the entry before it, and a receipt does not.
         return {}
     header, found = queries.ask(lambda reader: reader.header(height, known=True)), {}
-    after = None
     for entry in page.entries:
         if entry.role is Role.PAYER and entry.transfer in ids:
             last_valid, is_long = last_valid_of(entry.transfer)

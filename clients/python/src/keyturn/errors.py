@@ -12,6 +12,10 @@ class Invalid(KeyturnError):
     """A value breaks a rule of the specification."""
 
 
+class Damaged(Invalid):
+    """A wallet's record has a wrong checksum or format, or is proved to be of another history."""
+
+
 class Fork(KeyturnError):
     """Two different blocks of one height are both proved. Nothing on this network can be trusted."""
 

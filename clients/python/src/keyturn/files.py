@@ -55,7 +55,7 @@ def write_file(file: Path, data: bytes | Iterable[bytes], *, replace: bool = Tru
         (os.replace if replace else os.link)(name, file)
     finally:
         Path(name).unlink(missing_ok=True)
-    _sync_directory(file.parent)
+    sync_directory(file.parent)
 
 
 def make_directory(directory: Path) -> None:
@@ -63,7 +63,7 @@ def make_directory(directory: Path) -> None:
     if not directory.is_dir():
         make_directory(directory.parent)
         directory.mkdir(0o700, exist_ok=True)
-        _sync_directory(directory.parent)
+        sync_directory(directory.parent)
 
 
 @contextmanager
@@ -103,7 +103,7 @@ def _flock(path: Path, flags: int) -> Iterator[None]:
         os.close(handle)
 
 
-def _sync_directory(directory: Path) -> None:
+def sync_directory(directory: Path) -> None:
     if os.name == "posix":
         handle = os.open(directory, os.O_RDONLY)
         try:

@@ -10,7 +10,7 @@ from typing import Literal
 from .accounts import Entry, Role, Statement
 from .cursors import Cursor
 from .encoding import U64, encode
-from .errors import Timeout, require
+from .errors import NodeError, Timeout, require
 from .queries import Queries
 from .times import block_times
 
@@ -49,6 +49,7 @@ def follow(queries: Queries, account: bytes, text: str | None, since: Start) -> 
 
 
 def _payments(queries: Queries, account: bytes, cursor: Cursor) -> Iterator[Incoming]:
+    has_caught_up = False
     while True:
         try:
             # In a halt nothing comes in, so an old state is no reason to stop.
@@ -65,7 +66,11 @@ def _payments(queries: Queries, account: bytes, cursor: Cursor) -> Iterator[Inco
                     cursor = Cursor(cursor.owner, page.through + 1, 0, page.closing_hash)
             if cursor.height <= state.height:
                 cursor = Cursor(cursor.owner, state.height + 1, 0, state.entries_hash)
-        except Timeout as error:
+            has_caught_up = True
+        except (Timeout, NodeError) as error:
+            # A node that has lost its disk answers `pruned` until it has fetched the blocks again.
+            if isinstance(error, NodeError) and not (has_caught_up and error.code == "pruned"):
+                raise
             _log.warning("still following %s: %s", account.hex(), error)
         time.sleep(queries.trust.block_s)
 

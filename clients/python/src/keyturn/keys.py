@@ -45,6 +45,10 @@ class PublicKey:
     scheme: U8
     key: bytes
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Another process must know too that the private half is in no file."""
+        return _unpickled, (self.scheme, self.key, self in UNSAVED)
+
     def is_acceptable(self, version: int) -> bool:
         scheme = find_scheme(self.scheme)
         return (
@@ -57,6 +61,17 @@ class PublicKey:
         """Whether it is well formed, and not one for which anyone is known to be able to sign."""
         scheme = find_scheme(self.scheme)
         return self.is_acceptable(scheme.since_version) and not scheme.is_trivial(self.key)
+
+
+UNSAVED: dict[PublicKey, Any] = {}
+"""The private halves of generated keys that are in no file. None where another process holds one."""
+
+
+def _unpickled(scheme: int, key: bytes, is_unsaved: bool) -> PublicKey:
+    public = PublicKey(scheme, key)
+    if is_unsaved:
+        UNSAVED.setdefault(public, None)
+    return public
 
 
 @dataclass(frozen=True)

@@ -10,15 +10,11 @@ from threading import RLock
 from typing import NamedTuple, Protocol
 
 from . import forks
-from .errors import Invalid, KeyFileError
+from .errors import Damaged, KeyFileError
 
 _BUSY_S, _BUSY_PAUSE_S = 10, 0.005
 # What SQLite says of a file's contents. Its other errors are of the disk, a lock or the process.
 _DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
-
-
-class Damaged(Invalid):
-    """A record has a wrong checksum or format, or is proved to be of another history."""
 
 
 class Transaction(NamedTuple):
@@ -98,6 +94,8 @@ class FileParts:
 def _begin(db: sqlite3.Connection, writes: bool, may_wait: bool) -> bool:
     """Takes every lock that the transaction needs. Returns false if another process holds one."""
     try:
+        # A journal whose removal is not synced would undo the transaction after a loss of power.
+        db.execute("PRAGMA synchronous = EXTRA")
         db.execute("CREATE TABLE IF NOT EXISTS part (id INTEGER PRIMARY KEY, data BLOB)")
         db.execute("BEGIN EXCLUSIVE" if writes else "BEGIN")
         db.execute("SELECT 1 FROM part LIMIT 1").fetchall()

@@ -59,6 +59,8 @@ class Queries:
         at_least: int = 0,
     ) -> Account:
         """The newest state that a node proves. It waits for one at the height `at_least`."""
+        if not stale:
+            at_least = max(at_least, self.trust.acknowledged_height())
         return self.ask_newest(lambda reader: reader.account(account, stale), deadline, at_least)
 
     def await_height(self, account: bytes, height: int) -> int:

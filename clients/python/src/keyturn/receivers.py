@@ -23,7 +23,9 @@ _log = logging.getLogger("keyturn")
 
 
 def needed(sender: Account, payments: Collection[Pay]) -> int:
-    return sum(payment.amount for payment in payments if payment.receiver != sender.id)
+    """A payment to the sender itself moves nothing, but must be covered whenever it commits."""
+    own = [payment.amount for payment in payments if payment.receiver == sender.id]
+    return sum(payment.amount for payment in payments) - sum(own) + max(own, default=0)
 
 
 def require_covered(sender: Account, payments: Collection[Pay]) -> None:

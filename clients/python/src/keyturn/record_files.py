@@ -1,4 +1,4 @@
-"""Which file of a wallet holds its record of orders. No such file is ever deleted or replaced."""
+"""Where a wallet keeps its record of orders. No part of it is ever deleted."""
 
 import logging
 import os
@@ -6,74 +6,86 @@ import secrets
 from contextlib import suppress
 from pathlib import Path
 
-from .errors import KeyFileError
-from .parts import Damaged, FileParts, MemoryParts
+from .errors import Damaged, KeyFileError
+from .parts import FileParts, MemoryParts
+from .sent_directory import SentDirectory
 from .sent_store import Coverage, SentStore
+
+Store = SentStore | SentDirectory
 
 _log = logging.getLogger("keyturn")
 
 
 class RecordFiles:
-    """The first network that a wallet pays on gets `sent.sqlite`, and each other its own file."""
+    """The record is in `sent/`. Earlier releases kept their own in `sent.sqlite`.
 
-    def __init__(self, directory: Path, empty: Coverage) -> None:
-        self._directory, self._empty = directory, empty
-        self._first = directory / "sent.sqlite"
-        self._own = directory / f"sent-{empty.network.hex()}.sqlite"
+    That file lacks the outcomes which `sent/` needs, so it cannot be converted. It stays in use for
+    as long as it has been read further, since nodes may have pruned what only it holds.
+    """
+
+    def __init__(self, wallet: Path, empty: Coverage) -> None:
+        self._top, self._old_file, self._empty = wallet / "sent", wallet / "sent.sqlite", empty
+        self._wallet = wallet
+        self._is_past_old_file = False
+        self._in_use: Store | None = None
         self._copy: SentStore | None = None
-        """It stands in for a file that this process may only read."""
-        self._opened: tuple[Path, int | None] = (self._first, None)
+        """It stands in for files that this process may only read."""
 
-    def open(self) -> tuple[SentStore, Coverage]:
-        """The account's record as it is now. It is begun if there is none."""
-        if not all(map(_is_writable, (self._directory, self._first, self._own))):
-            self._copy = self._copy or self._read_into_memory()
-            return self._copy, self._copy.begin(self._empty)
-        for file in (self._own,) if self._own.exists() else (self._first, self._own):
-            self._opened = file, _inode(file)
-            if file.is_dir():
-                raise Damaged("it is a directory")
-            held = (store := SentStore(FileParts(file))).begin(self._empty)
-            if self._is_own(held):
-                return store, held
-        raise Damaged("it is the record of another account")
+    def open(self) -> tuple[Store, Coverage]:
+        """The account's record as it is now."""
+        if all(map(_is_writable, (self._wallet, self._top, self._old_file))):
+            return self._open(may_write=True)
+        if self._copy is None:
+            copy = SentStore(MemoryParts())
+            copy.begin(self._empty)
+            with suppress(Damaged):
+                store, held = self._open(may_write=False)
+                copy.extend(self._empty, held, store.orders())
+                copy.add_recent(store.recent())
+            self._copy = copy
+        self._in_use = self._copy
+        return self._copy, self._copy.begin(self._empty)
 
     def set_aside(self, cause: Damaged) -> None:
-        """Renames the file that was opened last, unless another process has done so."""
-        (file, inode), self._copy = self._opened, None
-        aside = file.with_name(f"{file.name}.damaged-{secrets.token_hex(8)}")
+        """Takes the files that were opened last out of use, and keeps them under another name."""
+        _log.warning(
+            "the record of orders in %s is damaged, and is set aside: %s", self._wallet, cause
+        )
+        if isinstance(self._in_use, SentDirectory):
+            self._in_use.set_aside()
+            self._is_past_old_file = False
+        elif self._in_use is self._copy:
+            self._copy = SentStore(MemoryParts())
+        else:
+            self._set_old_file_aside()
+
+    def _open(self, may_write: bool) -> tuple[Store, Coverage]:
+        shared = SentDirectory(self._top, self._empty, may_write=may_write)
+        held = shared.coverage()
+        if not self._is_past_old_file and self._old_file.is_file():
+            old = self._in_use = SentStore(FileParts(self._old_file))
+            if (own := old.coverage()) and (own.network, own.account) == (
+                held.network,
+                held.account,
+            ):
+                # Some were begun at a `since`, and show nothing about the orders before it.
+                if own.first <= 1 and own.end > held.end:
+                    return old, own
+                if may_write:
+                    shared.add_recent(it for it in old.recent() if it.height >= held.end)
+            self._is_past_old_file = True
+        self._in_use = shared
+        return shared, held
+
+    def _set_old_file_aside(self) -> None:
+        aside = f"{self._old_file}.damaged-{secrets.token_hex(8)}"
         try:
-            if inode is not None and _inode(file) == inode:
-                # SQLite would apply the old file's journal to the new one.
+            for suffix in ("-journal", ""):
                 with suppress(FileNotFoundError):
-                    os.rename(f"{file}-journal", f"{aside}-journal")
-                file.rename(aside)
-                _log.warning("%s is damaged (%s), and is kept as %s", file, cause, aside.name)
-        except FileNotFoundError:
-            pass
+                    os.rename(f"{self._old_file}{suffix}", f"{aside}{suffix}")
         except OSError as error:
-            raise KeyFileError(f"cannot set {file} aside: {error.strerror}") from error
-
-    def _read_into_memory(self) -> SentStore:
-        copy = SentStore(MemoryParts())
-        for file in filter(Path.is_file, (self._own, self._first)):
-            with suppress(Damaged):
-                held = (store := SentStore(FileParts(file))).coverage()
-                if held is not None and self._is_own(held):
-                    copy.copy_from(store)
-                    break
-        return copy
-
-    def _is_own(self, held: Coverage) -> bool:
-        return (held.network, held.account) == (self._empty.network, self._empty.account)
+            raise KeyFileError(f"cannot set {self._old_file} aside: {error.strerror}") from error
 
 
 def _is_writable(path: Path) -> bool:
     return os.access(path, os.W_OK) or not os.access(path, os.F_OK)
-
-
-def _inode(file: Path) -> int | None:
-    try:
-        return file.stat().st_ino
-    except FileNotFoundError:
-        return None

@@ -1,69 +1,69 @@
-"""Files of references in order, each with a height, in the command line's format.
+"""Files of items in order of reference, in the command line's format.
 
 A file has pages of one size, so a search bisects it. A page is a checksum, and then a list that is
-padded with zeros. The file's name holds a random id and the count, and each checksum covers both.
+padded with zeros. A file has a random id and a count, and each checksum covers both.
 """
 
 import heapq
-import re
 import secrets
+from abc import ABC, abstractmethod
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from hashlib import sha256
 from itertools import chain, count, islice
 from pathlib import Path
-from struct import Struct, pack
-from typing import Self
+from struct import pack
+from typing import Any, ClassVar, Generic, Self, TypeVar
 
-from .errors import Invalid, require
+from .errors import Damaged
 from .files import write_file
 
-Item = tuple[bytes, int]
+Item = TypeVar("Item", bound=tuple[Any, ...])
+"""It starts with a reference."""
 
-_ITEM = Struct("<16sQ")
-_PAGE_BYTES, _CONTENT_BYTES, _PAGE_ITEMS = 4096, 4064, 169
+_PAGE_BYTES, _CONTENT_BYTES = 4096, 4064
 _SORTED_IN_MEMORY = 200_000
-# The first number is the format's version.
-_NAME = re.compile(r"1-([0-9a-f]{16})-([0-9]{1,19})\.run")
 
 
 @dataclass(frozen=True)
-class Run:
-    """Its methods raise `Invalid` if it is damaged."""
+class Run(ABC, Generic[Item]):
+    """Its methods raise `Damaged` if it is."""
+
+    PAGE_ITEMS: ClassVar[int]
 
     directory: Path
     id: int
     count: int
 
-    @classmethod
-    def all_in(cls, directory: Path) -> list[Self]:
-        """From large to small."""
-        runs = []
-        for file in directory.iterdir():
-            if name := _NAME.fullmatch(file.name):
-                runs.append(cls(directory, int(name[1], 16), int(name[2])))
-            elif file.suffix == ".run":
-                raise Invalid(f"{file} is of a newer release")
-        return sorted(runs, key=lambda run: -run.count)
+    @property
+    @abstractmethod
+    def path(self) -> Path: ...
+
+    @staticmethod
+    @abstractmethod
+    def pack(item: Item) -> bytes: ...
+
+    @staticmethod
+    @abstractmethod
+    def unpack(data: bytes, count: int) -> list[Item]: ...
 
     @classmethod
-    def add(cls, directory: Path, new: Sequence[Item]) -> None:
-        """Each run stays over twice as large as the next, so there are few."""
-        runs, total, merged = cls.all_in(directory), len(new), []
-        while runs and runs[-1].count <= 2 * total:
-            merged.append(runs.pop())
+    def add(cls, directory: Path, runs: Sequence[Self], new: Sequence[Item]) -> list[Self]:
+        """The runs that hold `new` too, from large to small. The caller removes the others.
+
+        Each run stays over twice as large as the next, so there are few.
+        """
+        kept, total, merged = list(runs), len(new), []
+        while kept and kept[-1].count <= 2 * total:
+            merged.append(kept.pop())
             total += merged[-1].count
-        sources = [sorted(new), *(run._items() for run in merged)]
-        items = sorted(chain(*sources)) if total <= _SORTED_IN_MEMORY else heapq.merge(*sources)
+        sources = [sorted(new), *(run.items() for run in merged)]
+        is_small = total <= _SORTED_IN_MEMORY
+        items = sorted(chain(*sources)) if is_small else heapq.merge(*sources, key=lambda it: it[0])
         run = cls(directory, secrets.randbits(64), total)
         write_file(run.path, run._encode(iter(items)))
-        for old in merged:
-            old.path.unlink()
-
-    @property
-    def path(self) -> Path:
-        return self.directory / f"1-{self.id:016x}-{self.count}.run"
+        return [*kept, run]
 
     def find(self, wanted: Sequence[bytes]) -> Iterator[Item]:
         """Each item under one of the sorted references."""
@@ -82,22 +82,22 @@ class Run:
 
     @property
     def _pages(self) -> range:
-        return range(-(-self.count // _PAGE_ITEMS))
+        return range(-(-self.count // self.PAGE_ITEMS))
 
-    def _items(self) -> Iterator[Item]:
+    def items(self) -> Iterator[Item]:
         return (item for page in self._pages for item in self._page(page))
 
     def _page(self, page: int) -> list[Item]:
         with self.path.open("rb") as opened:
             opened.seek(page * _PAGE_BYTES)
             checksum, content = opened.read(32), opened.read(_CONTENT_BYTES)
-        require(checksum == self._checksum(page, content), f"{self.path} is damaged")
-        length = int.from_bytes(content[:4], "little") * _ITEM.size
-        return list(_ITEM.iter_unpack(content[4 : 4 + length]))
+        if checksum != self._checksum(page, content):
+            raise Damaged(f"{self.path} is damaged")
+        return self.unpack(content[4:], int.from_bytes(content[:4], "little"))
 
     def _encode(self, items: Iterator[Item]) -> Iterator[bytes]:
         for page in count():
-            if not (packed := [_ITEM.pack(*item) for item in islice(items, _PAGE_ITEMS)]):
+            if not (packed := [self.pack(item) for item in islice(items, self.PAGE_ITEMS)]):
                 return
             content = (pack("<I", len(packed)) + b"".join(packed)).ljust(_CONTENT_BYTES, b"\0")
             yield self._checksum(page, content) + content

@@ -16,8 +16,9 @@ from .reader import Account, VerifiedReceipt
 from .records import Records
 from .references import known_as
 from .sending import Conflict, Result
+from .sent_store import Found
 from .transfers import Action, Order
-from .used import Found, Record
+from .used import Record
 
 
 @dataclass(frozen=True)

@@ -16,6 +16,8 @@ from .transfers import Claim, Open, Order, ReceiptDecoder, Rekey, Transfer
 MAX_REQUEST_PAYMENTS = 1024
 # nginx refuses a body of more than 1 MiB unless it is told otherwise.
 MAX_REQUEST_BYTES = 1_000_000
+# About one full bulk. A link of 0.1 Mbit/s carries it within a node's patience.
+SMALL_REQUEST_BYTES = 32_000
 
 
 class Conflict(KeyturnError):
@@ -42,7 +44,7 @@ class Sending:
             if isinstance(transfer.order.action, Open | Rekey | Claim):
                 check_can_receive(transfer.order.action.keys)
         self._queries = queries
-        self._requests = list(_requests(transfers))
+        self._transfers = [(it.order.members(), encode(it).hex()) for it in transfers]
         self.results: dict[bytes, Result] = {}
         """By reference. After an error it holds those that were proved before it."""
         self.sent: dict[bytes, int] = {}
@@ -50,17 +52,41 @@ class Sending:
         self.sent_ids: set[bytes] = set()
 
     def run(self, deadline: Deadline, give_up_on: Collection[str] = ()) -> None:
-        def send(request: _Request) -> None:
-            self._queries.ask(partial(self._send, request), deadline, give_up_on)
+        """Sends all at once. If no node answers in time, the link may be too thin for that."""
+        requests = list(_requests(self._transfers, MAX_REQUEST_BYTES))
+        if self._try(requests, deadline, give_up_on):
+            return
+        most_bytes = SMALL_REQUEST_BYTES
+        while unanswered := self._unanswered(self._transfers):
+            if self._try([next(_requests(unanswered, most_bytes))], deadline, give_up_on):
+                most_bytes = min(2 * most_bytes, MAX_REQUEST_BYTES)
+                deadline.restart()
+            else:
+                most_bytes = SMALL_REQUEST_BYTES
 
-        for_each(self._requests, send, deadline)
+    def _try(
+        self, requests: list[_Request], deadline: Deadline, give_up_on: Collection[str]
+    ) -> bool:
+        """Returns false if they took too long, and could be fewer."""
+        sizes = [len(encoded) for request in requests for _, encoded in request]
+        slow = ("timeout",) if len(sizes) > 1 and sum(sizes) > SMALL_REQUEST_BYTES else ()
+
+        def send(request: _Request) -> None:
+            self._queries.ask(partial(self._send, request), deadline, (*give_up_on, *slow))
+
+        try:
+            for_each(requests, send, deadline)
+        except NodeError as error:
+            if error.code not in slow:
+                raise
+            return False
+        return True
+
+    def _unanswered(self, request: _Request) -> _Request:
+        return [it for it in request if any(m.reference not in self.results for m in it[0])]
 
     def _send(self, request: _Request, reader: Reader) -> None:
-        unanswered = [
-            (members, encoded)
-            for members, encoded in request
-            if any(member.reference not in self.results for member in members)
-        ]
+        unanswered = self._unanswered(request)
         orders = [member for members, _ in unanswered for member in members]
         if not unanswered:
             return
@@ -120,14 +146,11 @@ def require_no_repeat(
             raise NodeError("conflict", f"{problem}, and would be paid again. {remedy}")
 
 
-def _requests(transfers: Sequence[Transfer]) -> Iterator[_Request]:
+def _requests(transfers: _Request, most_bytes: int) -> Iterator[_Request]:
     request: _Request = []
     size = count = 0
-    for transfer in transfers:
-        members, encoded = transfer.order.members(), encode(transfer).hex()
-        is_full = (
-            count + len(members) > MAX_REQUEST_PAYMENTS or size + len(encoded) > MAX_REQUEST_BYTES
-        )
+    for members, encoded in transfers:
+        is_full = count + len(members) > MAX_REQUEST_PAYMENTS or size + len(encoded) > most_bytes
         if request and is_full:
             yield request
             request, size, count = [], 0, 0

@@ -1,20 +1,20 @@
-"""Where the references that a sender has used are kept: parts that check themselves.
+"""A record of orders in memory, or in the `sent.sqlite` of an earlier release. It checks itself.
 
 A lost reference would be paid again, and SQLite does not notice damage. So the references are
 spread over buckets, and one checksummed row holds each bucket's hash beside the range covered.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from hashlib import sha256
 from struct import Struct
 
 from .encoding import FORMAT_VERSION, U16, U64, Hash, decode, encode
-from .errors import Invalid
-from .parts import Damaged, Parts, Transaction
+from .errors import Damaged, Invalid
+from .parts import Parts, Transaction
 from .sent import SentOrder
-from .transfers import OUTCOMES
+from .transfers import OUTCOMES, Outcome
 
 # With ten million references, a look-up reads about 140 KB.
 BUCKETS = 4096
@@ -27,6 +27,9 @@ _ORDER = Struct("<QI32s16sB")
 _OUTCOMES = tuple(OUTCOMES.values())
 # Past this many, the orders are read from the statement instead.
 MAX_RECENT_ORDERS = 1 << 20
+
+Found = dict[bytes, set[tuple[int, bytes]]]
+"""By reference, the height and id of its transfers. A height may be 0, or a node's word."""
 
 
 @dataclass(frozen=True)
@@ -46,6 +49,11 @@ class Coverage(_Range):
 
     sent_hash: Hash | None = None
     """What its orders lead to. If that is a proved record's hash, the store lacks no later one."""
+
+    @property
+    def place(self) -> tuple[int, bytes | None]:
+        """Where in the account's history it ends."""
+        return self.end, self.entries_hash
 
 
 @dataclass(frozen=True)
@@ -75,18 +83,6 @@ class SentStore:
                 raise Damaged("the summary is missing")
             _put_summary(parts, empty, _sum(b"") * BUCKETS)
         return empty
-
-    def copy_from(self, other: "SentStore", replacing: Coverage | None = None) -> None:
-        """Does nothing unless it still covers `replacing`. It keeps its own recent orders."""
-        with other._parts.transaction(writes=False) as parts:
-            copied = [parts.get(part) for part in range(_RECENT)]
-            recent = _get_versioned(parts, _RECENT)
-        with self._parts.transaction(writes=True) as parts:
-            if _coverage(parts, _summary(parts)) == replacing:
-                for part, data in enumerate(copied):
-                    if data != parts.get(part):
-                        parts.put(part, data)
-                _put_versioned(parts, _RECENT, _get_versioned(parts, _RECENT) + recent)
 
     def extend(self, old: Coverage, new: Coverage, sent: Iterable[SentOrder]) -> None:
         """Does nothing if another process has changed the store since it covered `old`."""
@@ -120,9 +116,7 @@ class SentStore:
             if len(recent) <= MAX_RECENT_ORDERS * _ORDER.size:
                 _put_versioned(parts, _RECENT, recent)
 
-    def find(
-        self, coverage: Coverage, references: Iterable[bytes]
-    ) -> dict[bytes, set[tuple[int, bytes]]] | None:
+    def find(self, coverage: Coverage, references: Iterable[bytes]) -> Found | None:
         """The height and id of each transfer with one of these. None if the coverage has changed."""
         wanted: dict[int, list[bytes]] = defaultdict(list)
         for reference in references:
@@ -139,6 +133,14 @@ class SentStore:
                         if reference in present:
                             found[reference].add((height, transfer))
         return found
+
+    def orders(self) -> Iterator[SentOrder]:
+        """All that it holds, in no order. It keeps neither their positions nor their outcomes."""
+        with self._parts.transaction(writes=False) as parts:
+            summary = _summary(parts)
+            buckets = [_records(parts, summary, it) for it in range(BUCKETS)] if summary else []
+        for reference, transfer, height in _RECORD.iter_unpack(b"".join(buckets)):
+            yield SentOrder(height, 0, transfer, reference, Outcome())
 
 
 def _summary(parts: Transaction) -> _Summary | None:

@@ -4,21 +4,16 @@ import secrets
 from itertools import count
 from pathlib import Path
 from typing import Self
-from weakref import WeakKeyDictionary
 
 from .errors import Invalid, KeyFileError, TooFewSignatures, require
 from .files import make_directory
 from .keyfiles import read_key, write_key
-from .keys import Keys, PublicKey, Suite
+from .keys import UNSAVED, Keys, PublicKey, Suite
 from .owners import Joint, Owner, digest_statement, join_parts
 from .schemes import SCHEMES, PrivateKey, find_scheme
 from .tokens import TokenKey
 
 SigningKey = PrivateKey | TokenKey
-
-# The keys that `generate` made and that are in no file yet. An entry lives as long as its public
-# key does, so `Signer.generate(suite).keys` can still be saved after the signer is gone.
-_UNSAVED: WeakKeyDictionary[PublicKey, SigningKey] = WeakKeyDictionary()
 
 
 class Signer:
@@ -34,13 +29,13 @@ class Signer:
         """New keys. No client gives them an account before they are saved."""
         schemes = map(find_scheme, Suite.parse(suite).schemes)
         signer = cls(*(scheme.from_seed(secrets.token_bytes(32)) for scheme in schemes))
-        _UNSAVED.update(zip(signer.keys.keys, signer.private_keys, strict=True))
+        UNSAVED.update(zip(signer.keys.keys, signer.private_keys, strict=True))
         return signer
 
     @classmethod
     def load(cls, *files: str | Path, passphrase: str | None = None) -> Self:
         """Reads one PKCS#8 file for each scheme."""
-        return cls(*(read_key(Path(file), passphrase) for file in files))
+        return cls(*(read_key(Path(file), passphrase) for file in files))._as_saved()
 
     def save(self, directory: str | Path, passphrase: str | None = None) -> list[Path]:
         """Writes each key to a new file `SCHEME.N.key`, and returns once all are on disk."""
@@ -49,9 +44,13 @@ class Signer:
             files = [_save_key(Path(directory), key, passphrase) for key in self.private_keys]
         except OSError as error:
             raise KeyFileError(f"cannot save keys in {directory}: {error.strerror}") from error
-        for key in self.keys.keys:
-            _UNSAVED.pop(key, None)
+        self._as_saved()
         return files
+
+    def _as_saved(self) -> Self:
+        for key in self.keys.keys:
+            UNSAVED.pop(key, None)
+        return self
 
     def sign(self, network: bytes, name: str, encoded: bytes) -> bytes:
         message = self.keys.message(network, name, encoded)
@@ -91,7 +90,7 @@ def public_key(key: SigningKey) -> PublicKey:
 def unsaved(owner: Owner) -> list[SigningKey]:
     """The private halves of those keys that exist only in this process's memory."""
     keys = (key for holder in owner.holders for key in holder.keys)
-    return [private for key in keys if (private := _UNSAVED.get(key)) is not None]
+    return [private for key in keys if (private := UNSAVED.get(key)) is not None]
 
 
 def check_can_receive(owner: Owner) -> None:
@@ -103,7 +102,7 @@ def check_can_receive(owner: Owner) -> None:
     for key in keys:
         name = find_scheme(key.scheme).name
         require(key.is_sound(), f"the {name} key is malformed, or anyone can sign for it")
-    if unsaved(owner):
+    if any(key in UNSAVED for key in keys):
         raise KeyFileError(
             "the new keys are in no file, so the account would be lost with this process; "
             "make them with Wallet.create, or call signer.save first"

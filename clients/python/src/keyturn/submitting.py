@@ -14,9 +14,9 @@ from .records import Records
 from .searching import Intent, Search, results_in, results_of
 from .sending import Conflict, Result, judge, require_no_repeat
 from .sent import hash_after
+from .sent_store import Found
 from .tally import Tally
 from .transfers import LONG_WINDOWS, Transfer
-from .used import Found
 from .wallet import Wallet
 
 # A node gives these for an order that may have its outcome already, or whose turn it has not seen.

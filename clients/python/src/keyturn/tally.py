@@ -40,7 +40,9 @@ class Tally:
             self._sent |= sending.sent
             self._sent_after = dict.fromkeys(set(sending.sent_ids), height) | self._sent_after
             self.take(sending.results)
-            self._records.note(self._sender, _receipts_of(sending.results))
+            if receipts := _receipts_of(sending.results):
+                self._records.note(self._sender, receipts)
+                self._queries.trust.acknowledge(max(receipt.height for receipt in receipts))
 
     @contextmanager
     def noting_doubt(self) -> Iterator[None]:

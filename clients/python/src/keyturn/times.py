@@ -23,7 +23,7 @@ _1970 = datetime(1970, 1, 1, tzinfo=UTC)
 def start_ms(moment: date, zone: tzinfo) -> int:
     """The first millisecond that is not before it. A date is a day in `zone`."""
     if not isinstance(moment, datetime):
-        moment = datetime.combine(moment, time(), zone)
+        moment = _local(datetime.combine(moment, time()), zone)
     return -(-_since_1970(moment) // _MILLISECOND)
 
 
@@ -35,6 +35,16 @@ def end_ms(moment: date, zone: tzinfo) -> int:
         # Adding to a `datetime` would lose which of a repeated hour's two passes it is in.
         return _since_1970(moment) // _MILLISECOND + 1
     return start_ms(moment + timedelta(days=1), zone)
+
+
+def _local(moment: datetime, zone: tzinfo) -> datetime:
+    """A zone of `pytz` has the offset of its first era, unless its `localize` attaches it."""
+    if (localize := getattr(zone, "localize", None)) is None:
+        return moment.replace(tzinfo=zone)
+    # The earlier reading of a repeated time, and the later one of a skipped time, as `zoneinfo` has.
+    readings: list[datetime] = sorted(localize(moment, is_dst=is_dst) for is_dst in (True, False))
+    is_real = readings[0].astimezone(UTC).astimezone(zone).replace(tzinfo=None) == moment
+    return readings[0 if is_real else 1]
 
 
 def _since_1970(moment: datetime) -> timedelta:

@@ -71,6 +71,14 @@ class Trust:
         """The highest that is known to be committed."""
         return max(self._seen.height, self._stored.header.height if self._stored else 0)
 
+    def acknowledged_height(self) -> int:
+        """That of the newest receipt that any client on this machine has had for its own order."""
+        return self._file.acknowledged_height() if self._file else 0
+
+    def acknowledge(self, height: int) -> None:
+        if self._file is not None:
+            self._file.acknowledge(height)
+
     @property
     def hint(self) -> str:
         """What to add when no node fits what is remembered."""

@@ -17,13 +17,13 @@ from threading import Lock
 from typing import TypeVar
 
 from . import forks, lacking
-from .errors import KeyFileError, Timeout
-from .parts import Damaged, MemoryParts
+from .errors import Damaged, KeyFileError, Timeout
+from .parts import MemoryParts
 from .queries import Queries
 from .reader import Account
-from .record_files import RecordFiles
+from .record_files import RecordFiles, Store
 from .sent import ZERO, SentOrder, hash_after
-from .sent_store import Coverage, SentStore
+from .sent_store import Coverage, Found, SentStore
 
 T = TypeVar("T")
 
@@ -31,11 +31,8 @@ T = TypeVar("T")
 ENTRIES_A_WRITE = 200_000
 # After how many of its newest receipts a wallet tries to go on with a node's list.
 MAX_JOINS = 4
-# The record may be damaged in each of its two files.
+# The record may be damaged in each of its two places.
 _TRIES = 3
-
-Found = dict[bytes, set[tuple[int, bytes]]]
-"""By reference, the height and id of its transfers. The height may be a node's word."""
 
 _log = logging.getLogger("keyturn")
 
@@ -60,7 +57,7 @@ class Record:
             self._empty = _through(start, self._empty)
         self._files = RecordFiles(directory, self._empty) if directory else None
         self._memory = SentStore(MemoryParts())
-        """The record, if it has no file. Otherwise a file that starts too late is rebuilt here."""
+        """The record, if it has no files."""
         self._tied: Coverage | None = None
         """The newest that this process has tied to the chain."""
         forks.register(self)
@@ -79,19 +76,20 @@ class Record:
     def note(self, orders: Collection[SentOrder]) -> None:
         """Keeps orders whose receipts have come, so that the next search need not read them."""
         try:
-            self._use(lambda: self._kept()[0].add_recent(orders))
+            self._use(lambda: self._open()[0].add_recent(orders))
         except KeyFileError as error:
             _log.warning("the next payment must read %d orders again: %s", len(orders), error)
 
     def entries_read(self) -> int:
         """At least how many of the account's first entries no search has to read again."""
-        return self._use(lambda: self._open()[1].least_entries)
+        tied = self._tied.least_entries if self._tied else 0
+        return max(tied, self._use(lambda: self._open()[1].least_entries))
 
     def known_height(self) -> int:
         """The highest at which it has seen the account, or a receipt of its own."""
 
         def read() -> int:
-            store, held = self._kept()
+            store, held = self._open()
             return max([held.end - 1, *(order.height for order in store.recent())])
 
         return self._use(read)
@@ -108,28 +106,18 @@ class Record:
                         self._files.set_aside(damage)
             return work()
 
-    def _kept(self) -> tuple[SentStore, Coverage]:
-        return (
-            self._files.open() if self._files else (self._memory, self._memory.begin(self._empty))
-        )
-
-    def _open(self) -> tuple[SentStore, Coverage]:
-        """Earlier releases began a file at a `since`. It shows nothing about the orders before."""
-        store, held = self._kept()
-        if held.first == self._empty.first:
-            return store, held
-        if self._memory.coverage() is None:
-            self._memory.add_recent(store.recent())
+    def _open(self) -> tuple[Store, Coverage]:
+        if self._files is not None:
+            return self._files.open()
         return self._memory, self._memory.begin(self._empty)
 
     def _find(self, account: Account, references: Collection[bytes]) -> Found:
         listed_from, activation = None, 0
         while True:
             store, held = self._open()
-            is_tied = held == self._tied or _is_state_of(held, account)
-            if is_tied and held.end > account.height:
+            is_tied = self._tied is not None and held.place == self._tied.place
+            if held.end > account.height and (is_tied or _is_state_of(held, account)):
                 if (found := store.find(held, references)) is not None:
-                    self._keep_rebuilt(store)
                     return found
             elif held.end > account.height + 1:
                 account = self._account_at(held)
@@ -149,14 +137,6 @@ class Record:
             else:
                 self._read_pages(store, held, account, activation)
 
-    def _keep_rebuilt(self, store: SentStore) -> None:
-        """It has all that the file has, and the earlier orders too."""
-        if self._files is not None and store is self._memory:
-            kept, held = self._files.open()
-            if (own := store.coverage()) and held.first > own.first and held.end <= own.end:
-                kept.copy_from(store, replacing=held)
-                self._memory = SentStore(MemoryParts())
-
     def _account_at(self, held: Coverage) -> Account:
         """Another process has read further than the node that this one has asked."""
         try:
@@ -165,9 +145,7 @@ class Record:
             error.add_note(f"The wallet's record has seen height {held.end - 1} of this network.")
             raise
 
-    def _read_pages(
-        self, store: SentStore, held: Coverage, account: Account, activation: int
-    ) -> None:
+    def _read_pages(self, store: Store, held: Coverage, account: Account, activation: int) -> None:
         """Reads up to the account's last order. Stores what it has read also if a page fails."""
         new, own, sent = held, list[SentOrder](), account.sent
         last = max(sent.height, held.end) if sent and sent.height else account.height
@@ -197,7 +175,7 @@ class Record:
                 self._tied = new
 
     def _tie(
-        self, store: SentStore, held: Coverage, account: Account, orders: Iterable[SentOrder] = ()
+        self, store: Store, held: Coverage, account: Account, orders: Iterable[SentOrder] = ()
     ) -> None:
         """Moves the end to the account's height, over heights at which it sent only `orders`."""
         self._tied = _through(account, held)
@@ -212,7 +190,8 @@ def _join(
     for first in (held.end, *heights[:MAX_JOINS]):
         own = [order for order in recent if order.height < first]
         if (orders := listing.fetch(own, first, partial(_leads, held, account))) is not None:
-            return orders
+            # The hash covers no height, so those of the list are not kept.
+            return own + [order._replace(height=0) for order in orders[len(own) :]]
     return None
 
 

@@ -11,7 +11,6 @@ from .encoding import FORMAT_VERSION, U8, U64, Hash, encode, from_hex
 from .errors import Invalid, KeyFileError, TooFewSignatures, require
 from .files import make_directory, read_json, write_file
 from .hashing import digest
-from .keyfiles import read_key
 from .keys import Keys, Suite
 from .owners import Joint, Owner, owner_from_json
 from .schemes import ED25519, find_scheme
@@ -77,7 +76,7 @@ class Wallet:
         """Reads what `create` or `keyturn account new` made. For a token, `passphrase` is the PIN."""
         keys = _read_keys(Path(directory, "account.json"))
         try:
-            signers = [Signer(read_key(key, passphrase)) for key in _key_files(directory)]
+            signers = [Signer.load(key, passphrase=passphrase) for key in _key_files(directory)]
         except KeyFileError as error:
             raise KeyFileError(f"{error}. If it is damaged, restore it from a backup") from None
         wallet = cls(*signers, account=keys.account_id)

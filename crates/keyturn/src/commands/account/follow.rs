@@ -151,14 +151,21 @@ impl Args {
             Out::File(lines) => saved.find_place(lines, cursor)?,
             Out::Stream(stream) => self.print(stream, saved.last_line.as_slice()).await?,
         }
-        let mut count = 0;
+        let (mut count, mut has_caught_up) = (0, false);
         loop {
             let caught_up = self.catch_up(light, &mut saved, cursor, &mut out, &mut count).await;
             self.source.note_progress();
             match caught_up {
                 Ok(()) if self.once => break,
-                Ok(()) => light.await_entries(saved.cursor).await,
-                Err(error) if !self.once && is_outage(&error) => {
+                Ok(()) => {
+                    has_caught_up = true;
+                    light.await_entries(saved.cursor).await;
+                }
+                // A node that has lost its disk answers `pruned` until it has the blocks again.
+                Err(error)
+                    if (!self.once && is_outage(&error))
+                        || (has_caught_up && is_pruned(&error)) =>
+                {
                     progress(format_args!("warning: {error:#}"));
                     tokio::time::sleep(RETRY_PAUSE).await;
                 }

@@ -45,7 +45,8 @@ impl Lock {
 
     /// The height is there twice, the second time inverted, so damage reads as no height.
     fn note(&self, height: Height) -> io::Result<()> {
-        self.file.write_all_at([height.0, !height.0].map(u64::to_be_bytes).as_flattened(), 0)
+        self.file.write_all_at([height.0, !height.0].map(u64::to_be_bytes).as_flattened(), 0)?;
+        self.file.sync_data()
     }
 
     fn last_begun(&self) -> Option<Height> {
@@ -94,6 +95,7 @@ impl<'a> Lines<'a> {
         }
         let noted = self.lock.last_begun();
         let begun = noted.map_or(last, |noted| noted.max(last));
+        // The note is on disk first, or a loss of power could keep the lines without it.
         let written = self.lock.note(begun).and_then(|()| self.file.write_all_at(lines, end));
         // On a full disk no line may have gone out, and an empty file then shows no rotation.
         if written.is_err() && self.length()? == end {
@@ -105,7 +107,7 @@ impl<'a> Lines<'a> {
         self.to.blame(written)?;
         // A file that still has its name holds these lines before anyone compresses it.
         let was_moved = self.is_moved();
-        self.to.blame(self.file.sync_data().and_then(|()| self.lock.file.sync_data()))?;
+        self.to.blame(self.file.sync_data())?;
         if was_moved {
             return Err(self.in_doubt(first));
         }

@@ -5,10 +5,12 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
+use keyturn_api::ErrorCode;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use super::{shell, with_bank};
+use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick, until};
 
 const FOLLOW: &str = "account follow bank --cursor cursor";
@@ -72,4 +74,44 @@ fn a_cursor_with_a_second_name_is_never_rewritten_in_place() {
     shell(&sandbox, &format!("{once}; chmod 640 cursor; ln cursor backup; cp cursor copy"));
     receive(&sandbox, 1);
     shell(&sandbox, &format!("{once}; cmp backup copy; test $(stat -c %a cursor) = 640"));
+}
+
+#[test]
+fn lines_are_on_disk_after_their_note_and_before_their_cursor() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    fs::write(sandbox.path("note.c"), include_str!("note_syncs.c")).unwrap();
+    shell(&sandbox, "cc -shared -fPIC -o note.so note.c");
+    // A new cursor is synced under a temporary name.
+    let steps = ["synced /cursor.lock, empty", "synced /in, with lines", "synced /.tmp"];
+    for (out, steps) in [("--out in", &steps[..]), (">> in", &steps[1..])] {
+        let follow = format!("LD_PRELOAD=./note.so keyturn {FOLLOW} --once {out}");
+        let syncs = shell(&sandbox, &format!("rm -f cursor in; {follow}"));
+        let mut later = syncs.lines();
+        for step in steps {
+            assert!(later.any(|sync| sync.starts_with(step)), "{step}: {syncs}");
+        }
+    }
+}
+
+#[test]
+fn a_running_follower_waits_for_a_node_that_lacks_the_blocks() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let url = &net.network.apis()[0];
+    let whole = Relay::new(url, "no route", Fault::Hang);
+    let refilling = Relay::new(url, "statement", Fault::Refuse(ErrorCode::Pruned));
+    let follow = format!("{FOLLOW} --out in --node {},{}", whole.url, refilling.url);
+    let mut follower = sandbox.keyturn(&follow).stderr(Stdio::piped()).spawn().unwrap();
+    // The second payment comes after it has caught up once.
+    for (lines, reference) in [(2, "A"), (3, "B")] {
+        sandbox.ok(&format!("transfer --from test:0 --to bank --amount 1 --reference {reference}"));
+        let written = || fs::read_to_string(sandbox.path("in")).unwrap_or_default().lines().count();
+        until("it has the payment", || written() == lines);
+    }
+    drop(whole);
+    receive(&sandbox, 1);
+    let warnings = BufReader::new(follower.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let count = warnings.filter(|line| line.contains("the relay says so")).take(2).count();
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    assert_eq!(count, 2);
 }
