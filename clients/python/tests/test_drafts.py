@@ -292,6 +292,18 @@ def test_a_draft_that_is_dated_ahead_holds_back_its_payment(client, bank, shop, 
         client.pay_many(bank, rows(shop, 1))
 
 
+def test_a_draft_is_not_half_paid_after_the_balance_has_fallen(client, bank, shop, sign):
+    draft = sign(client.draft(bank, [Payment(shop, 500, "A"), Payment(shop, 500, "B")]), bank)
+    client.pay(bank, shop, 1, "OTHER")
+    with pytest.raises(Invalid, match="balance is 999"):
+        client.submit_draft(draft)
+
+
+def test_saving_a_draft_replaces_no_key(client, bank, shop):
+    with pytest.raises(Invalid, match="no draft"):
+        client.draft(bank, rows(shop, 1)).save(bank.directory / "keys/ed25519.0.key")
+
+
 def test_a_change_of_keys_has_no_total(client, bank, holders):
     with pytest.raises(Invalid, match="other keys"):
         assert client.draft_rekey(bank, holders[0].keys).total == 0

@@ -102,7 +102,10 @@ class Draft:
         return parse_json(text, "the text", _WHAT, cls._from_fields)
 
     def save(self, file: str | Path) -> None:
+        """It replaces only a draft or an empty file, so that a wrong path destroys no key."""
         try:
+            old = Path(file).read_bytes() if Path(file).is_file() else b""
+            require(not old or _KIND.encode() in old, f"{file} is no draft; name another file")
             write_file(Path(file), self.to_text().encode())
         except OSError as error:
             raise Invalid(f"cannot write {file}: {error.strerror}") from error

@@ -10,13 +10,14 @@ from .drafts import Draft, hash_if_settled
 from .errors import NodeError, OrdersPruned, Timeout, Voided, require
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
+from .receivers import require_covered
 from .records import Records
 from .searching import Intent, Search, results_in, results_of
 from .sending import Conflict, Result, judge, require_no_repeat
 from .sent import hash_after
 from .sent_store import Found
 from .tally import Tally
-from .transfers import LONG_WINDOWS, Transfer
+from .transfers import LONG_WINDOWS, Pay, Transfer
 from .wallet import Wallet
 
 # A node gives these for an order that may have its outcome already, or whose turn it has not seen.
@@ -101,6 +102,9 @@ class Submission:
                 if deadline.left() <= 0:
                     raise Timeout(f"no node took the draft in time; {refusal}")
             unsent = self._unsent(turn)
+            if not self._tally.has_sent:
+                due = [it.action for it in self._open() if isinstance(it.action, Pay)]
+                require_covered(account, due)
             try:
                 self._send(unsent, deadline)
                 refusal = None

@@ -23,6 +23,10 @@ class Tally:
         self._sent_after: dict[bytes, int] = {}
         """By transfer id, a height that was committed before this call first sent it."""
 
+    @property
+    def has_sent(self) -> bool:
+        return bool(self._sent)
+
     def take(self, results: Mapping[bytes, Result]) -> None:
         """Marks each as `earlier`, unless it is the outcome of the very order that was sent."""
         for reference, it in dict(results).items():
