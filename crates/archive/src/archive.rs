@@ -76,6 +76,12 @@ impl Archive {
 
     pub fn inventory(&self) -> io::Result<Inventory> {
         let last = |kind| io::Result::Ok(self.numbers(kind)?.pop());
+        // These come first, since a node that uploads meanwhile writes them last.
+        let listed = last(Kind::Headers)?;
+        // The listing of a directory leaves out a file that it cannot look at.
+        let next = self.series(Kind::Headers, listed.map_or(0, |last| last.saturating_add(1)));
+        let is_unlisted = self.bucket.size(&next.name(next.first_key())).is_err();
+        let headers = if is_unlisted { Some(next.number) } else { listed };
         let (certificates, bodies) = (last(Kind::Certificates)?, last(Kind::Bodies)?);
         let handover_epochs = self.numbers(Kind::Handovers)?;
         let handed_over = handover_epochs.last().map(|epoch| epoch.saturating_sub(1));
@@ -83,7 +89,7 @@ impl Archive {
         let is_of_nodes = !self.bucket.list(EPOCH_INDEXES)?.is_empty();
         let shown = certificates.max(bodies).max(handed_over).filter(|_| !is_of_nodes);
         Ok(Inventory {
-            last_epoch: last(Kind::Headers)?.max(shown),
+            last_epoch: headers.max(shown),
             handover_epochs,
             has_certificates: certificates.is_some(),
             has_bodies: bodies.is_some(),

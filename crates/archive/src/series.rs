@@ -15,6 +15,7 @@ use keyturn_store::Preamble;
 use crate::Archive;
 use crate::bucket::{absent, damaged};
 use crate::cursor::Cursor;
+use crate::part::Frame;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Kind {
@@ -134,12 +135,17 @@ impl Series {
         }
     }
 
-    /// Checks the checksums of all that it has, if anything.
-    pub fn check(&self) -> io::Result<()> {
-        let cursor = Some(Cursor::new(self)?);
-        let mut items = Items::<()> { cursor, next: self.first_key(), item: PhantomData };
-        while items.next_payload()?.is_some() {}
-        Ok(())
+    /// Checks the checksums of all that it has, also past holes. Says whether it has every key.
+    pub fn check(&self) -> io::Result<bool> {
+        let (mut cursor, mut key, mut is_whole) = (Cursor::new(self)?, self.first_key(), true);
+        while key < self.end_key() {
+            match cursor.find(key, &mut |_, _| Ok(()))? {
+                Some(Frame { flaw: Some(flaw), .. }) => return Err(flaw),
+                Some(frame) => key = frame.next,
+                None => (key, is_whole) = (cursor.next_start_after(key).unwrap_or(u64::MAX), false),
+            }
+        }
+        Ok(is_whole)
     }
 }
 

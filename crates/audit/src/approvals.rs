@@ -1,5 +1,7 @@
 //! Who approved each change, as the executed blocks show it.
 
+use std::collections::BTreeSet;
+
 use keyturn_chain::control::ProposalId;
 use keyturn_chain::control::view::GovernanceView;
 use keyturn_chain::{Header, Height, ValidatorId, Weight};
@@ -15,9 +17,37 @@ pub struct ApprovedChange {
     pub height: Height,
     pub time: u64,
     pub proposer: ValidatorId,
+    /// Those whose approval stood at some time while the change was pending.
     pub approvers: Vec<Approver>,
     pub approved_weight: Weight,
     pub total_weight: Weight,
+    /// Those who asked to cancel it, and were too few.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cancellers: Vec<Canceller>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Canceller {
+    pub validator: ValidatorId,
+    pub operator: String,
+    pub weight: Weight,
+}
+
+/// An approval that stood while its proposal was pending. A cancellation takes it out of the state,
+/// though the proposal may have got its turn by it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Backing {
+    pub proposal: ProposalId,
+    pub validator: ValidatorId,
+}
+
+impl Backing {
+    pub(crate) fn all_in(view: &GovernanceView) -> impl Iterator<Item = Self> {
+        view.pending.iter().flat_map(|pending| {
+            let proposal = pending.terms.proposal;
+            pending.terms.approvals.iter().map(move |&validator| Self { proposal, validator })
+        })
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +64,10 @@ impl ApprovedChange {
         let approver = |&validator: &ValidatorId| {
             Some(Approver { validator, operator: before.validator(validator)?.operator.clone() })
         };
+        let canceller = |&validator: &ValidatorId| {
+            let member = before.validator(validator)?;
+            Some(Canceller { validator, operator: member.operator.clone(), weight: member.weight })
+        };
         (terms.activation_height == last.height.next()).then(|| Self {
             proposal: terms.proposal,
             action: terms.action.clone(),
@@ -43,6 +77,20 @@ impl ApprovedChange {
             approvers: terms.approvals.iter().filter_map(approver).collect(),
             approved_weight: terms.approved_weight,
             total_weight: before.total_weight,
+            cancellers: terms.cancellations.iter().filter_map(canceller).collect(),
         })
+    }
+
+    /// Counts those of its cancellers among its approvers whose approval is in `backings`.
+    pub(crate) fn with_backings(mut self, backings: &BTreeSet<Backing>) -> Self {
+        for Canceller { validator, operator, weight } in self.cancellers.clone() {
+            if backings.contains(&Backing { proposal: self.proposal, validator })
+                && let Err(at) = self.approvers.binary_search_by_key(&validator, |it| it.validator)
+            {
+                self.approvers.insert(at, Approver { validator, operator });
+                self.approved_weight.0 += weight.0;
+            }
+        }
+        self
     }
 }

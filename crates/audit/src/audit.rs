@@ -138,6 +138,7 @@ impl Audit<'_> {
             parent_hash: self.parent_hash,
             epochs: sealed.map(|(_, roots)| roots).collect(),
             earlier_epochs: head.earlier_epochs,
+            backings: self.replay.as_ref().map(|it| it.backings.clone()).unwrap_or_default(),
         };
         let replay = self.replay.as_ref();
         Report {
@@ -329,7 +330,7 @@ impl Audit<'_> {
         {
             self.load_state(Some(base))?;
         }
-        let uncertified = epoch.uncertified.clone().filter(|it| it.first_bad_height < self.end());
+        let uncertified = epoch.uncertified.clone();
         joined.push(epoch);
         uncertified.map_or(Ok(()), Err)
     }

@@ -17,7 +17,7 @@ pub(crate) struct Epoch {
     pub first_time: u64,
     /// Its whole headers, if the depth, the checkpoint or an end of the range needs them.
     pub headers: Vec<Header>,
-    /// At depth `certificates`, the first block whose own certificate does not commit it.
+    /// At depth `certificates`, the first block of the range whose own certificate does not commit it.
     pub uncertified: Option<Failure>,
 }
 
@@ -50,7 +50,14 @@ impl Epoch {
         };
         let mut uncertified = None;
         if options.depth.includes(Depth::Certificates) {
-            uncertified = first_uncertified(source, schedule, &count_certified, &headers);
+            // The run's certificate is the last block's own.
+            count_certified();
+            let (from, to) = options.range.map_or((Height::GENESIS, None), |it| (it.from, it.to));
+            let others = &headers[..headers.len() - 1];
+            let others = &others[others.partition_point(|it| it.height < from)..];
+            let others =
+                &others[..others.partition_point(|it| to.is_none_or(|to| it.height <= to))];
+            uncertified = first_uncertified(source, schedule, &count_certified, others);
         } else if options.depth == Depth::Seals {
             meter.count(unchecked.headers.len() as u64);
         }
@@ -98,15 +105,13 @@ fn first_uncertified(
     count: &(dyn Fn() + Sync),
     headers: &[Header],
 ) -> Option<Failure> {
-    // The run's certificate is the last block's own.
-    count();
-    let (_, others) = headers.split_last()?;
-    let certificates = source.certificates(others.first()?.height..=others.last()?.height);
-    let failures = paired(others, certificates).par_bridge().filter_map(|(header, certificate)| {
-        let verdict = certificate.and_then(|own| Ok(schedule.verify_commit(header, &own)?));
-        count();
-        let what = format_args!("the certificate of block {}", header.height);
-        Some(verdict.err()?.of(what).at(header.height))
-    });
+    let certificates = source.certificates(headers.first()?.height..=headers.last()?.height);
+    let failures =
+        paired(headers, certificates).par_bridge().filter_map(|(header, certificate)| {
+            let verdict = certificate.and_then(|own| Ok(schedule.verify_commit(header, &own)?));
+            count();
+            let what = format_args!("the certificate of block {}", header.height);
+            Some(verdict.err()?.of(what).at(header.height))
+        });
     failures.min_by_key(|failure| failure.first_bad_height)
 }

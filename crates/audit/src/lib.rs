@@ -16,7 +16,7 @@ mod replay;
 mod report;
 mod source;
 
-pub use approvals::{ApprovedChange, Approver};
+pub use approvals::{ApprovedChange, Approver, Backing, Canceller};
 pub use audit::{Options, audit};
 pub use claims::{Claim, Claimant};
 pub use export::{Exported, Selection, export, has_snapshot, is_whole_snapshot};

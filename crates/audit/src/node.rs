@@ -1,12 +1,14 @@
 //! A running node as a source of history.
 
+use std::cell::Cell;
 use std::iter;
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
-use keyturn_api::{ErrorCode, NetworkStatus, Span, Status, paths};
+use keyturn_api::{ErrorCode, Health, NetworkStatus, Span, Status, paths};
 use keyturn_chain::{Body, Certificate, Genesis, Handover, HeaderRun, Height};
 use keyturn_client::{Error, Node};
 use keyturn_crypto::Hash;
@@ -20,12 +22,16 @@ use crate::{Depth, Fault, Source, Stream};
 const SPAN_BLOCKS: u64 = 8;
 /// Requests in flight. The node may be voting on the same core that answers them.
 const MAX_REQUESTS: usize = 4;
+/// An answer that has brought this much more gets its whole timeout again.
+const PROGRESS_BYTES: usize = 64 << 10;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 pub struct NodeSource {
     client: Client,
     status: Status,
+    /// Whether it says that it sees no commits, as one does that is cut off.
+    is_stalled: bool,
 }
 
 #[derive(Debug)]
@@ -45,6 +51,14 @@ impl Client {
     /// The timeout runs out only once. After that the other requests get one try, or none from a
     /// node that is silent, since hundreds of them may be waiting.
     fn ask<T>(&self, request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+        self.ask_by(async |_| request().await)
+    }
+
+    /// The same, of a request that may move its deadline.
+    fn ask_by<T>(
+        &self,
+        request: impl AsyncFn(&Cell<Instant>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let may_pass = |error: &Error| match error.api_code() {
             Some(ErrorCode::NotFound) => true,
             // Another node may hold it, but this one will not.
@@ -58,12 +72,13 @@ impl Client {
                 if let Some(silence @ Error::Unreachable { .. }) = self.given_up.get() {
                     return Err(silence.clone());
                 }
-                let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.timeout);
-                let error = match self.until(deadline, request()).await {
+                let deadline = deadline.get_or_insert_with(|| Instant::now() + self.timeout);
+                let moved = Cell::new(*deadline);
+                let error = match self.until(&moved, request(&moved)).await {
                     Err(error) if may_pass(&error) => error,
                     result => return result,
                 };
-                if self.given_up.get().is_some() || Instant::now() + RETRY_AFTER >= deadline {
+                if self.given_up.get().is_some() || Instant::now() + RETRY_AFTER >= *deadline {
                     self.given_up.get_or_init(|| error.clone());
                     return Err(error);
                 }
@@ -75,27 +90,44 @@ impl Client {
 
     async fn until<T>(
         &self,
-        deadline: Instant,
+        deadline: &Cell<Instant>,
         request: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        tokio::time::timeout_at(deadline.into(), request).await.unwrap_or_else(|_| {
-            let cause = format!("no answer within {} s", self.timeout.as_secs_f64());
-            Err(Error::Unreachable { node: self.node.url().to_owned(), cause })
-        })
+        let mut request = pin!(request);
+        loop {
+            match tokio::time::timeout_at(deadline.get().into(), &mut request).await {
+                Ok(result) => return result,
+                Err(_) if Instant::now() < deadline.get() => {}
+                Err(_) => {
+                    let cause = format!("no answer within {} s", self.timeout.as_secs_f64());
+                    return Err(Error::Unreachable { node: self.node.url().to_owned(), cause });
+                }
+            }
+        }
     }
 
     fn once<T>(&self, request: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-        self.runtime.block_on(self.until(Instant::now() + self.timeout, request))
+        self.runtime.block_on(self.until(&Cell::new(Instant::now() + self.timeout), request))
     }
 
     /// As much of the span as the node holds, from its start.
     fn span<T: BorshDeserialize>(&self, path: &str, span: Span) -> Result<Vec<T>, Error> {
-        let answer = self.ask(async || {
+        let answer = self.ask_by(async |deadline| {
             let (mut frames, mut items) = (self.node.get_frames(path, &span).await?, Vec::new());
-            while items.len() as u64 <= span.to - span.from
-                && let Some(item) = frames.next().await?
-            {
-                items.push(item);
+            let mut counted = 0;
+            while items.len() as u64 <= span.to - span.from {
+                match tokio::time::timeout(self.timeout / 4, frames.next()).await {
+                    Ok(Ok(Some(item))) => items.push(item),
+                    Ok(Err(error)) if items.is_empty() || !error.is_transient() => {
+                        return Err(error);
+                    }
+                    Ok(_) => break,
+                    Err(_) => {}
+                }
+                if frames.received() >= counted + PROGRESS_BYTES {
+                    counted = frames.received();
+                    deadline.set(Instant::now() + self.timeout);
+                }
             }
             Ok(items)
         });
@@ -122,7 +154,9 @@ impl NodeSource {
             client.ask(async || require_final_height(&client.node).await)?;
             status = client.ask(async || client.node.status().await)?;
         }
-        Ok(Self { client, status })
+        let ready = client.once(client.node.get::<Health>(paths::READY, &()));
+        let is_stalled = ready.is_err_and(|error| error.api_code() == Some(ErrorCode::Stalled));
+        Ok(Self { client, status, is_stalled })
     }
 
     /// The genesis that the node claims.
@@ -196,7 +230,7 @@ impl Source for NodeSource {
     }
 
     fn may_be_behind(&self) -> bool {
-        !self.status.caught_up
+        !self.status.caught_up || self.is_stalled
     }
 
     /// Every node keeps both for its newest blocks.

@@ -1,5 +1,6 @@
 //! Ranges of an audit: how a history is divided between machines, and how their reports are joined.
 
+use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use keyturn_chain::merkle::{self, Frontier};
@@ -7,7 +8,7 @@ use keyturn_chain::{Epochs, Format, Genesis, Height};
 use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{Depth, Failure, Fault, Report, Source};
+use crate::{ApprovedChange, Backing, Depth, Failure, Fault, Report, Source};
 
 /// The most epochs whose lengths are read to divide a history. Each takes up to 150 KB.
 const SAMPLED_EPOCHS: u64 = 256;
@@ -34,6 +35,9 @@ pub struct Seam {
     pub epochs: Vec<EpochRoots>,
     /// The tree of earlier epochs, as its last block has it.
     pub earlier_epochs: Option<Hash>,
+    /// For a change that activates in a later range.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub backings: BTreeSet<Backing>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,7 +139,12 @@ pub fn join(genesis: &Genesis, mut reports: Vec<Report>, last: Height) -> Result
     (whole.tool_version, whole.unchecked) = (first.tool_version, first.unchecked);
     whole.seconds = reports.iter().map(|report| report.seconds).fold(0.0, f64::max);
     let mut sealed = Frontier::default();
+    let seams = reports.iter().filter_map(|report| report.range.as_ref());
+    let backings = BTreeSet::from_iter(seams.flat_map(|seam| &seam.backings).copied());
     let joined = reports.into_iter().try_for_each(|report| whole.append(report, &mut sealed));
+    let credited =
+        |all: Vec<_>| all.into_iter().map(|it| ApprovedChange::with_backings(it, &backings));
+    whole.changes = whole.changes.map(|all| credited(all).collect());
     let (next, wanted) =
         (whole.blocks.next(), first.checkpoint.map_or(last, |it| it.height.max(last)));
     let short = || Fault::missing(format_args!("no report covers block {next}")).at(next);
@@ -153,11 +162,10 @@ impl Report {
     fn append(&mut self, later: Self, sealed: &mut Frontier) -> Result<(), Failure> {
         let (next, seam) = (self.blocks.next(), later.range.expect("it is of a range"));
         if seam.from != next {
-            let fault = match seam.from > next {
-                true => Fault::missing(format_args!("no report covers block {next}")),
-                false => Fault::bad(format_args!("two reports cover block {}", seam.from)),
-            };
-            return Err(fault.at(next));
+            let what = if seam.from > next { "no report covers" } else { "two reports cover" };
+            let block = next.min(seam.from);
+            let cause = format_args!("{what} block {block}; take all parts from one source");
+            return Err(Fault::missing(cause).at(next));
         }
         if later.blocks < next {
             return later.failure.map_or(Ok(()), Err);

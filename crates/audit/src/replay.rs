@@ -3,6 +3,7 @@
 //! Execution is serial, but signatures are most of the work. So while one group of blocks executes,
 //! the next has its signatures verified and the one after that is read.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keyturn_api::Holding;
@@ -13,7 +14,7 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::epoch::{Epoch, blocks};
-use crate::{ApprovedChange, Claim, Failure, Fault, Meter, Source};
+use crate::{ApprovedChange, Backing, Claim, Failure, Fault, Meter, Source};
 
 /// A group ends at either limit. Three groups are in memory at once.
 const GROUP_BYTES: usize = 16 << 20;
@@ -33,14 +34,25 @@ pub(crate) struct Replay {
     pub transfers: u64,
     pub changes: Vec<ApprovedChange>,
     pub claims: Vec<Claim>,
+    pub backings: BTreeSet<Backing>,
 }
 
 impl Replay {
     pub fn new(state: State, epochs: Epochs, counts_from: Height) -> Result<Self, Fault> {
         let pool = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().div_ceil(4));
         let pool = Arc::new(pool.build().map_err(Fault::missing)?);
-        let (changes, claims) = Default::default();
-        Ok(Self { state, pool, epochs, counts_from, due: None, transfers: 0, changes, claims })
+        let (changes, claims, backings) = Default::default();
+        Ok(Self {
+            state,
+            pool,
+            epochs,
+            counts_from,
+            due: None,
+            transfers: 0,
+            changes,
+            claims,
+            backings,
+        })
     }
 
     pub fn holdings(&self) -> Vec<Holding> {
@@ -96,7 +108,11 @@ impl Replay {
                 self.transfers += body.transfers.len() as u64;
                 self.claims.extend(Claim::all_in(header, &body, self.state.governance()));
             }
-            let due = self.due.take().filter(|_| counts);
+            let due = self.due.take().filter(|_| counts).map(|it| it.with_backings(&self.backings));
+            // Only a control message takes an approval back.
+            if !body.controls.is_empty() {
+                self.backings.extend(Backing::all_in(&self.state.governance().view()));
+            }
             if self.epochs.is_last(header.height) {
                 self.due = ApprovedChange::due_after(header, &self.state.governance().view());
             }

@@ -224,7 +224,14 @@ fn describe(f: &mut fmt::Formatter<'_>, change: &ApprovedChange) -> fmt::Result 
     writeln!(f, "  proposal {} by validator {}", change.proposal, change.proposer)?;
     let approvers = change.approvers.iter().map(|by| format!("{} {:?}", by.validator, by.operator));
     let approvers = approvers.collect::<Vec<_>>().join(", ");
-    writeln!(f, "  approved by weight {approved_weight} of {total_weight}: {approvers}")
+    writeln!(f, "  approved by weight {approved_weight} of {total_weight}: {approvers}")?;
+    change.cancellers.iter().try_for_each(|by| {
+        writeln!(
+            f,
+            "  {} {:?}, of weight {}, asked to cancel it",
+            by.validator, by.operator, by.weight
+        )
+    })
 }
 
 /// In UTC. Validators choose a block's time, so it may lie outside any calendar.

@@ -33,7 +33,7 @@ pub trait Source: Sync {
 
     fn run(&self, epoch: u64) -> Result<HeaderRun, Fault>;
 
-    /// Each block's own certificate. `heights` are of one epoch, and start with its first header.
+    /// Each block's own certificate. `heights` are of one epoch.
     fn certificates(&self, heights: RangeInclusive<Height>) -> Stream<'_, Certificate>;
 
     /// `heights` are of one epoch.
@@ -116,9 +116,14 @@ impl Source for ArchiveSource {
     fn run(&self, epoch: u64) -> Result<HeaderRun, Fault> {
         let run = self.archive.run(epoch).map_err(|error| self.fault(error))?;
         if let Location::Directory(_) = self.archive.bucket().location() {
-            let accounts = (epoch == 0).then_some(Kind::Snapshots);
-            for kind in [Kind::Certificates, Kind::Bodies].into_iter().chain(accounts) {
-                self.archive.series(kind, epoch).check().map_err(|error| self.fault(error))?;
+            let check =
+                |kind| self.archive.series(kind, epoch).check().map_err(|it| self.fault(it));
+            check(Kind::Certificates)?;
+            if !check(Kind::Bodies)? {
+                check(Kind::Unsigned)?;
+            }
+            if epoch == 0 {
+                check(Kind::Snapshots)?;
             }
         }
         Ok(run)
@@ -126,7 +131,7 @@ impl Source for ArchiveSource {
 
     fn certificates(&self, heights: RangeInclusive<Height>) -> Stream<'_, Certificate> {
         let epoch = self.archive.epochs().of(*heights.start());
-        self.stream(self.archive.series(Kind::Certificates, epoch).items())
+        self.stream(self.archive.series(Kind::Certificates, epoch).items_from(heights.start().0))
     }
 
     fn bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body> {

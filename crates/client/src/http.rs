@@ -173,7 +173,13 @@ impl Node {
     }
 
     fn frames<T>(&self, response: Response) -> Frames<T> {
-        Frames { node: self.clone(), response, reader: FrameReader::default(), item: PhantomData }
+        Frames {
+            node: self.clone(),
+            response,
+            reader: FrameReader::default(),
+            received: 0,
+            item: PhantomData,
+        }
     }
 
     async fn send(
@@ -277,6 +283,7 @@ pub struct Frames<T> {
     node: Node,
     response: Response,
     reader: FrameReader,
+    received: usize,
     item: PhantomData<fn() -> T>,
 }
 
@@ -287,6 +294,11 @@ impl<T> fmt::Debug for Frames<T> {
 }
 
 impl<T: BorshDeserialize> Frames<T> {
+    /// How many bytes have come so far.
+    pub fn received(&self) -> usize {
+        self.received
+    }
+
     /// The next item, or `None` at the stream's proper end. Cancelling it loses nothing.
     pub async fn next(&mut self) -> Result<Option<T>> {
         loop {
@@ -294,7 +306,10 @@ impl<T: BorshDeserialize> Frames<T> {
                 return Ok(Some(item));
             }
             match self.response.chunk().await.map_err(|e| unreachable(self.node.url(), e))? {
-                Some(chunk) => self.reader.push(&chunk),
+                Some(chunk) => {
+                    self.received += chunk.len();
+                    self.reader.push(&chunk);
+                }
                 None if self.reader.is_empty() => return Ok(None),
                 None => return Err(self.node.unreachable("the answer was cut short")),
             }

@@ -142,3 +142,30 @@ fn credentials_that_expire_are_renewed_and_a_failure_to_renew_them_is_no_loss() 
     // The store revokes credentials that have yet to expire, and quotes them.
     assert_harmless(read_in(DOWN + 2).unwrap_err());
 }
+
+#[test]
+fn an_audit_finds_each_committee_of_the_epochs_that_are_uploaded_as_it_starts() {
+    // A node uploads the handover to epoch 1, and that epoch, just after the handovers are listed.
+    let listings = AtomicU32::new(0);
+    let url = serve(move |head| {
+        let epochs = match head {
+            _ if !head.contains("list-type") => return refusal(404, "NoSuchKey"),
+            _ if head.contains("handovers") => 0..listings.fetch_add(1, SeqCst),
+            _ if head.contains("headers%2f") => 0..1 + listings.load(SeqCst),
+            _ => 0..0,
+        };
+        let object = |epoch| {
+            let key = format!("<Key>main/headers/{epoch:012}.headers</Key><Size>1</Size>");
+            format!("<Contents>{key}<LastModified>2020-01-01T00:00:00Z</LastModified></Contents>")
+        };
+        (
+            200,
+            format!(
+                "<ListBucketResult>{}</ListBucketResult>",
+                String::from_iter(epochs.map(object))
+            ),
+        )
+    });
+    let inventory = open("s3", &settings("s3", &url).concat()).unwrap().inventory().unwrap();
+    assert_eq!((inventory.last_epoch, inventory.handover_epochs), (Some(0), vec![]));
+}

@@ -1,6 +1,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
+use keyturn_archive::{Archive, Kind, Location};
 use keyturn_audit::Depth::{Certificates, Seals, Transfers};
 use keyturn_audit::Problem::{Bad, Missing};
 use keyturn_audit::{Options, audit};
@@ -59,4 +60,32 @@ fn an_empty_archive_or_one_of_another_network_does_not_pass() {
     let mut archive = Network::new(12).export();
     archive.genesis = Genesis { time_ms: 1, ..archive.genesis };
     assert_eq!(archive.verdict(Seals), Some((Bad, 1)));
+}
+
+#[test]
+fn headers_that_cannot_be_looked_at_do_not_shorten_a_passing_audit() {
+    let archive = Network::new(35).export();
+    // So that only the headers tell of their epochs, as in an archive of nodes.
+    for kind in ["bodies", "certificates"] {
+        fs::remove_dir_all(archive.dir.path().join(kind)).unwrap();
+    }
+    let last = archive.path("headers", 3);
+    fs::remove_file(&last).unwrap();
+    // A listing leaves out a socket, and it cannot be opened.
+    std::os::unix::net::UnixListener::bind(&last).unwrap();
+    assert_eq!(archive.verdict(Seals), Some((Missing, 30)));
+}
+
+#[test]
+fn damage_to_the_only_copy_of_unsigned_bodies_is_found_also_past_a_hole() {
+    let network = Network::new(25);
+    let archive = network.export();
+    fs::remove_file(archive.path("bodies", 1)).unwrap();
+    let opened = Archive::open(&Location::Directory(archive.dir.path().into()), &archive.genesis);
+    let supply = |at: u64| Ok((at >= 15).then(|| &network.blocks[at as usize - 1].body));
+    opened.unwrap().series(Kind::Unsigned, 1).fill(10..20, supply, |_, _| Ok(())).unwrap();
+    assert_eq!(archive.verdict(Seals), None);
+    let part = archive.dir.path().join("unsigned/000000000001/000000000015.unsigned");
+    File::options().write(true).open(part).unwrap().write_all_at(b"damage", 80).unwrap();
+    assert_eq!(archive.verdict(Seals), Some((Bad, 10)));
 }

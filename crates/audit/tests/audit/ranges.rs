@@ -74,7 +74,7 @@ fn a_range_that_is_left_out_or_repeated_fails_the_join() {
     assert_eq!(verdict_of(&[(15, 28), (29, 45)]), Some((Missing, 1)));
     assert_eq!(verdict_of(&[(1, 14), (29, 45)]), Some((Missing, 15)));
     assert_eq!(verdict_of(&[(1, 14), (15, 28)]), Some((Missing, 29)));
-    assert_eq!(verdict_of(&[(1, 20), (15, 45)]), Some((Bad, 21)));
+    assert_eq!(verdict_of(&[(1, 20), (15, 45)]), Some((Missing, 21)));
     assert_eq!(verdict_of(&[(1, 14), (15, 50)]), Some((Missing, 46)));
     let mixed = vec![between(&archive, Transfers, 1, 14), between(&archive, Seals, 15, 45)];
     assert!(join(&archive.genesis, mixed, LAST).unwrap_err().contains("depth"));
@@ -186,5 +186,16 @@ fn changes_and_claims_of_a_real_history_are_reported_once_wherever_it_is_cut() {
         let halves = [(Height(1), Some(cut)), (cut.next(), None)];
         let halves = halves.map(|(from, to)| report(Some(Stretch { from, to })));
         assert_eq!(join(&genesis, halves.into(), whole.blocks).unwrap(), whole, "cut at {cut}");
+    }
+}
+
+#[test]
+fn a_range_needs_no_certificate_from_before_it() {
+    let mut network = Network::new(LAST.0);
+    network.block(23).certificate.signers.clear();
+    let archive = network.export();
+    for depth in [Certificates, All] {
+        assert_eq!(verdict(&between(&archive, depth, 24, 39)), None);
+        assert_eq!(verdict(&between(&archive, depth, 15, 39)), Some((Bad, 23)));
     }
 }

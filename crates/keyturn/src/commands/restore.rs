@@ -26,8 +26,10 @@ impl Args {
         let location = self.archive.or(own).ok_or_else(unnamed)?;
         let tell = |what| progress(format_args!("Restoring {what}"));
         let restored = keyturn_node::restore(&home, &location, &tell).code(BAD_INPUT)?;
-        let Restored { height, snapshot, .. } = restored;
-        let text = format!("Restored {height} blocks, with the state at height {snapshot}.");
+        let Restored { height, snapshot, bodies_from } = restored;
+        let text = format!(
+            "Restored {height} blocks, with the state at height {snapshot} and the bodies from height {bodies_from} on."
+        );
         Ok(Report::new(&restored, text))
     }
 }

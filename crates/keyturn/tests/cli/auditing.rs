@@ -10,6 +10,7 @@ use keyturn_chain::control::Change;
 use keyturn_crypto::{ProtocolVersion, Suite};
 use serde_json::{Value, json};
 
+use crate::operators::{activation, pass};
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, height, quick, until, wait_blocks};
 
@@ -213,4 +214,49 @@ fn a_node_that_starts_in_a_halt_is_audited_and_exported_as_far_as_it_holds_block
         let unknown = paths::fill(paths::TRANSFER, "0".repeat(id.len()));
         assert_eq!(code(&unknown), Some(ErrorCode::CatchingUp));
     }
+}
+
+#[test]
+fn a_node_that_has_lost_touch_is_audited_as_one_that_may_be_behind() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(2));
+    let audit = format!("{AUDIT} --node {}", net.node(0).unwrap().url());
+    wait_blocks(&net, 0, 3);
+    net.kill(&[1]).unwrap();
+    until("the report says so", || sandbox.run(&audit).1["may_be_behind"] == true);
+}
+
+#[test]
+fn an_export_waits_for_an_answer_that_keeps_coming() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { block_ms: Some(500), ..quick(1) });
+    sandbox.ok("load --network net/network.json --accounts 50 --bulk 64 --rate 8000 --seconds 1");
+    wait_blocks(&net, 0, 10);
+    let relay = Relay::new(net.node(0).unwrap().url(), paths::BODIES, Fault::Thin);
+    let exported = sandbox.ok(&format!("export --node {} --archive files --timeout 5", relay.url));
+    assert_eq!(exported["bodies"], exported["headers"]);
+}
+
+#[test]
+fn those_who_gave_a_change_its_turn_and_then_asked_to_cancel_are_among_its_approvers() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let at = (height(&net, 0) / 10 + 15) * 10;
+    let id = pass(&sandbox, 1..3, &format!("--reweigh 0=2 --at {at}"));
+    let seated = height(&net, 0);
+    sandbox.ok(&format!("schedule cancel --home net/node1 --home net/node2 --proposal {id}"));
+    let last = activation(&sandbox, &net, &id) + 1;
+    wait_blocks(&net, 0, 3);
+    let audit = format!("{AUDIT} --node {} --depth transfers", net.node(0).unwrap().url());
+    let change = sandbox.ok(&audit)["changes"][0].take();
+    assert_eq!([&change["approved_weight"], &change["total_weight"]], [3, 4]);
+    assert_eq!(change["cancellers"].as_array().unwrap().len(), 2);
+
+    for (name, range) in
+        [("1", format!("--to {seated}")), ("2", format!("--from {} --to {last}", seated + 1))]
+    {
+        fs::write(sandbox.path(name), sandbox.ok(&format!("{audit} {range}")).to_string()).unwrap();
+    }
+    let joined = sandbox.ok(&format!("audit-join --genesis net/genesis.json --to {last} 1 2"));
+    assert_eq!(joined["changes"][0], change);
 }

@@ -27,6 +27,8 @@ pub enum Fault {
     Swallow,
     /// Its answer keeps coming, and never ends.
     Drip,
+    /// The answer comes steadily, at 128 KB a second.
+    Thin,
     Refuse(ErrorCode),
     /// It has pruned what a query asks for `from` a height below this.
     PrunedBelow(u64),
@@ -133,6 +135,16 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
         None | Some(Fault::Times(..) | Fault::PrunedBelow(_) | Fault::NoQuery) => {
             let answer = onward.send().await?;
             (answer.status(), Body::from_stream(answer.bytes_stream())).into_response()
+        }
+        Some(Fault::Thin) => {
+            let answer = onward.send().await?;
+            let (status, bytes) = (answer.status(), answer.bytes().await?);
+            let next = async |mut rest: Bytes| {
+                tokio::time::sleep(std::time::Duration::from_millis(125)).await;
+                let piece = rest.split_to(rest.len().min(16_000));
+                (!piece.is_empty()).then_some((Ok::<_, Infallible>(piece), rest))
+            };
+            (status, Body::from_stream(futures_util::stream::unfold(bytes, next))).into_response()
         }
         Some(Fault::Hang) => std::future::pending().await,
         Some(Fault::Swallow) => {

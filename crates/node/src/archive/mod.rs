@@ -94,6 +94,22 @@ impl ArchiveState {
         self.known.lock().is_in_doubt = true;
     }
 
+    /// What look-ups have found damaged, and is not known to be beyond mending.
+    pub fn suspects(&self) -> Vec<Span> {
+        let known = self.known.lock();
+        known.suspects.iter().copied().filter(|&span| !known.lacks_bodies(span)).collect()
+    }
+
+    pub fn is_yet_to_try(&self, spans: &[Span]) -> bool {
+        let known = self.known.lock();
+        spans.iter().any(|span| known.suspects.contains(span))
+    }
+
+    pub fn lacks_all(&self, spans: &[Span]) -> bool {
+        let known = self.known.lock();
+        spans.iter().all(|&span| known.lacks_bodies(span))
+    }
+
     pub fn health(&self, epochs: Epochs) -> ArchiveHealth {
         let known = self.known.lock();
         let count = known.gaps().count();

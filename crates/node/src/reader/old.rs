@@ -3,6 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_archive::is_loss;
@@ -19,6 +20,9 @@ const THREADS: usize = 8;
 pub const CLIENT_READS: usize = 4;
 /// With this many running or waiting, the next is told that the node is busy.
 const QUEUE: usize = 256;
+/// How long a read that has met damage waits to learn whether that can be mended.
+const MENDING_WAIT: Duration = Duration::from_secs(5);
+const MENDING_POLL: Duration = Duration::from_millis(50);
 
 pub struct OldReads {
     /// Only its blocking pool is used, and only `drop` takes it.
@@ -62,19 +66,30 @@ impl Reader {
         let _turn = self.turn.archive.acquire().await;
         // The permit goes with the work, so that clients who hang up leave no queue behind.
         let (permit, store) = (old.free_threads.clone().acquire_owned().await, node.store.clone());
+        let archive = Arc::clone(&state);
         let result = old.threads.as_ref().expect("it is not dropped").spawn_blocking(move || {
             let _permit = permit;
-            read(Past::new(&store, &state)?)
+            let read = Past::new(&store, &archive).and_then(read);
+            read.map_err(|error| (error, archive.suspects()))
         });
-        result.await.map_err(io::Error::other).flatten().map_err(|error| {
-            tracing::debug!(%error, "a read from the archive failed");
-            match is_loss(&error) {
-                true => lacks.code.because(format!("{}: its archive cannot say", lacks.message)),
-                false => {
-                    node.archive.iter().for_each(|state| state.doubt());
-                    busy("this node cannot reach its archive")
-                }
-            }
+        let (error, suspects) = match result.await {
+            Ok(Ok(found)) => return Ok(found),
+            Ok(Err(failed)) => failed,
+            Err(error) => (io::Error::other(error), Vec::new()),
+        };
+        tracing::debug!(%error, "a read from the archive failed");
+        if !is_loss(&error) {
+            state.doubt();
+            return Err(busy("this node cannot reach its archive"));
+        }
+        // Until the uploader has tried to mend the damage, the node cannot say that it lacks that.
+        let deadline = Instant::now() + MENDING_WAIT;
+        while state.is_yet_to_try(&suspects) && Instant::now() < deadline {
+            tokio::time::sleep(MENDING_POLL).await;
+        }
+        Err(match state.lacks_all(&suspects) {
+            true => lacks.code.because(format!("{}: its archive cannot say", lacks.message)),
+            false => busy("this node is mending its archive"),
         })
     }
 }

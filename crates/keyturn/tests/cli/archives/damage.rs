@@ -65,7 +65,7 @@ fn a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended() {
     for path in &made {
         until("it finds the payment again", || match look_up(&node, path) {
             Ok(height) => height == height_of(&paid),
-            Err(Some(ErrorCode::Pruned)) => false,
+            Err(Some(ErrorCode::Busy)) => false,
             Err(code) => panic!("{path} gave {code:?}"),
         });
     }

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use keyturn_api::frames::FrameReader;
 use keyturn_chain::Body;
 
 use super::*;
@@ -28,6 +29,8 @@ fn signatures_that_the_archive_has_lost_are_a_gap_also_after_a_restart() {
     let sandbox = Sandbox::new();
     let (net, paid) = with_dropped_signatures(&sandbox, Some(directory(&sandbox)));
     let (node, object) = (net.node(0).unwrap(), format!("history/{}", name_of("bodies", &paid)));
+    // The node serves the signatures from its archive.
+    sandbox.ok(&format!("{AUDIT} --node {} --to {}", node.url(), height_of(&paid)));
     restart_with(&sandbox, &net, |_| {
         copy(&sandbox, "history", "replica");
         spoil(&sandbox.path(&object));
@@ -113,4 +116,20 @@ fn a_reference_that_is_found_below_a_gap_is_not_called_the_newest() {
     until("it finds the payment", || look_up(&node, &by_id) == Ok(height_of(&paid)));
     until("it has searched", || look_up(&node, &by_reference) != Err(Some(ErrorCode::Busy)));
     assert_eq!(look_up(&node, &by_reference), Err(Some(ErrorCode::Pruned)));
+}
+
+#[test]
+fn a_range_of_archived_bodies_ends_before_one_that_is_damaged() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let node = net.node(0).unwrap();
+    wait_blocks(&net, 0, 30);
+    load_until_a_snapshot(&sandbox, &net);
+    await_pruning(&node, Height(20));
+    spoil(&sandbox.path("history/bodies/000000000001.bodies"));
+    let url = format!("{}{}?from=7&to=15", node.url(), paths::BODIES);
+    let bytes = block_on(async { Ok(reqwest::get(url).await?.bytes().await?) }).unwrap();
+    let mut reader = FrameReader::default();
+    reader.push(&bytes);
+    assert_eq!(std::iter::from_fn(|| reader.pop::<Body>().unwrap()).count(), 3);
 }

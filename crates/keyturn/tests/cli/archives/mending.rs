@@ -55,7 +55,7 @@ fn a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_ar
     let await_mending = || {
         until("it finds the payment again", || match look_up(&node, &paths_of(&paid)[0][0]) {
             Ok(found) => found == height,
-            Err(Some(ErrorCode::Pruned)) => false,
+            Err(Some(ErrorCode::Busy)) => false,
             Err(code) => panic!("it gave {code:?}"),
         });
         await_status(&node, "it has no gap", |now| now.archive_trouble.is_none());

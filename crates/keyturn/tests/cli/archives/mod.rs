@@ -2,12 +2,18 @@
 
 mod bucket;
 mod damage;
+#[cfg(feature = "protocol-2")]
 mod deleting;
+#[cfg(feature = "protocol-2")]
 mod gaps;
 mod gate;
 #[cfg(feature = "protocol-2")]
 mod long_orders;
 mod mending;
+#[cfg(feature = "protocol-2")]
+mod restoring;
+#[cfg(feature = "protocol-2")]
+mod seeded;
 
 use std::fs;
 

@@ -86,28 +86,35 @@ async fn by_height(
     let (reader, first) = (blocks.up_to(Height(span.to)).await?, Height(span.from));
     reader.require_committed(what, first)?;
     let span = clip(span, reader.tip()?.0)?;
-    let local = app.handle.store.extent().earliest_body(reader.tip()?);
+    let store = &app.handle.store;
+    let local = store.extent().earliest_body(reader.tip()?).max(store.signatures_from());
     if is_body && first < local && app.handle.archive.is_some() {
-        return old_bodies(reader, span, local).await;
+        match old_bodies(&reader, span, local).await {
+            // The disk may hold what the archive lacks.
+            Err(error) if error.code == ErrorCode::Pruned => {}
+            bytes => return Ok(typed(BINARY, bytes?)),
+        }
     }
     stream_of(app, reader, span, read, lacks(what, first)).await
 }
 
-/// The first bodies of `span` that only the archive has. The client asks again for the rest.
-async fn old_bodies(reader: Reader, span: Span, local: Height) -> Answer {
+/// The first bodies of `span` below `local`, from the archive. The client asks again for the rest.
+async fn old_bodies(reader: &Reader, span: Span, local: Height) -> Result<Vec<u8>, ApiError> {
     const MOST_BLOCKS: usize = 32;
     const ENOUGH_BYTES: usize = 8 << 20;
     let heights = (span.from..=span.to.min(local.0 - 1)).map(Height).take(MOST_BLOCKS).collect();
     let read = reader.or_from_archive(Err(lacks("body", Height(span.from))), |past| {
         let (mut bytes, mut bodies) = (Vec::new(), past.bodies(heights));
-        while bytes.len() < ENOUGH_BYTES
-            && let Some(body) = bodies.next()
-        {
-            bytes.extend(frames::frame(&body?.1));
+        while bytes.len() < ENOUGH_BYTES {
+            match bodies.next() {
+                Some(Ok((_, body))) => bytes.extend(frames::frame(&body)),
+                Some(Err(error)) if bytes.is_empty() => return Err(error),
+                _ => break,
+            }
         }
         Ok(bytes)
     });
-    Ok(typed(BINARY, read.await?))
+    read.await
 }
 
 fn clip(Span { from, to }: Span, last: u64) -> Answer<Span> {

@@ -1,0 +1,160 @@
+//! Takes an archive's headers, once they are known to be of the history that the node trusts.
+
+use std::io;
+
+use anyhow::{Context, Result, ensure};
+use keyturn_archive::{Archive, Kind};
+use keyturn_chain::{
+    Checkpoint, Genesis, Handover, Header, HeaderRun, History, Schedule, TrustAnchor,
+};
+use keyturn_crypto::Hash;
+use keyturn_storage::{Append, ChainReader, ChainWriter, EpochStart, Proofs};
+use keyturn_store::ChainStore;
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+/// The epochs whose headers are fetched and verified at once.
+const WINDOW_EPOCHS: u64 = 64;
+
+pub struct Trusted {
+    pub checkpoint: Option<Checkpoint>,
+    pub anchor: Option<TrustAnchor>,
+}
+
+impl Trusted {
+    fn blocks(&self) -> impl Iterator<Item = (Checkpoint, &'static str)> {
+        let anchor = self.anchor.as_ref().map(|it| (it.block(), "this node's anchor"));
+        self.checkpoint.map(|it| (it, "the checkpoint in config.toml")).into_iter().chain(anchor)
+    }
+
+    fn check(&self, found: Checkpoint) -> Result<()> {
+        for (block, source) in self.blocks().filter(|it| it.0.height == found.height) {
+            ensure!(
+                block == found,
+                "the archive holds another history than {source}: it has block {found}, not {block}"
+            );
+        }
+        Ok(())
+    }
+}
+
+struct Walk<'a> {
+    archive: &'a Archive,
+    schedule: &'a Schedule,
+    trusted: &'a Trusted,
+    /// The epoch after the archive's last.
+    end: u64,
+}
+
+impl Walk<'_> {
+    /// Verifies the epochs that follow `history`, up to `last_epoch`, and shows `take` each that has
+    /// ended, with its last header and root. Returns the last header that it has seen.
+    fn run(
+        &self,
+        mut history: History,
+        last_epoch: u64,
+        mut take: impl FnMut(HeaderRun, &Header, Hash) -> Result<()>,
+    ) -> Result<Option<Header>> {
+        let (epochs, end) = (self.archive.epochs(), self.end.min(last_epoch.saturating_add(1)));
+        let mut seen = None;
+        for first in (history.sealed().size()..end).step_by(WINDOW_EPOCHS as usize) {
+            let verify = |epoch| {
+                let run = self.archive.run(epoch)?;
+                anyhow::Ok((run.verify(self.schedule)?, run))
+            };
+            let window = (first..end.min(first + WINDOW_EPOCHS)).into_par_iter();
+            let verify = |it| verify(it).with_context(|| format!("cannot take epoch {it}"));
+            for verified in window.map(verify).collect::<Vec<_>>() {
+                let (checked, run) = verified?;
+                let (root, last) =
+                    (history.extend(&checked)?, seen.insert(Header::clone(checked.last())));
+                if self.trusted.blocks().any(|it| epochs.of(it.0.height) == run.epoch) {
+                    let mut blocks = Vec::new();
+                    run.expand(epochs, last.committee, |header, _| {
+                        blocks.push(Checkpoint::of(&header))
+                    });
+                    blocks.into_iter().try_for_each(|block| self.trusted.check(block))?;
+                }
+                // An export may end with a part of an epoch, or before a handover.
+                let next = self.schedule.committee_at(last.height.next());
+                match root.filter(|_| next.hash() == last.next_committee) {
+                    Some(root) => take(run, last, root)?,
+                    None => ensure!(
+                        run.epoch + 1 == self.end,
+                        "the archive lacks the end of epoch {}, or the handover after it",
+                        run.epoch
+                    ),
+                }
+            }
+        }
+        Ok(seen)
+    }
+
+    /// Follows the history as far as the trusted blocks, and keeps nothing. A checkpoint may lie
+    /// beyond the archive's end, as a fresh one does, and the node then checks it against its peers.
+    fn require_trusted(&self, store: &ChainStore, history: History) -> Result<()> {
+        let Some(highest) = self.trusted.blocks().map(|it| it.0.height).max() else {
+            return Ok(());
+        };
+        for (block, _) in self.trusted.blocks() {
+            store
+                .header(block.height)?
+                .map_or(Ok(()), |it| self.trusted.check(Checkpoint::of(&it)))?;
+        }
+        let seen = self.run(history, self.archive.epochs().of(highest), |_, _, _| Ok(()))?;
+        let last = seen.or(store.header(store.extent().headers)?);
+        // The keys of any earlier committee may be in a forger's hands.
+        if let Some((anchor, last)) = self.trusted.anchor.as_ref().zip(last) {
+            ensure!(
+                last.height >= anchor.block().height || last.committee == anchor.committee.hash(),
+                "the archive ends at block {}, before this node's anchor {}, so nothing shows that it \
+                 holds the same history. Restore from a later archive, or start the node as it is",
+                last.height,
+                store.anchor_name()
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Returns the schedule of the archive's committees.
+pub fn restore_headers(
+    archive: &Archive,
+    genesis: &Genesis,
+    trusted: &Trusted,
+    store: &mut ChainStore,
+    progress: &dyn Fn(String),
+) -> Result<Schedule> {
+    let mut schedule = Schedule::new(genesis)?;
+    let end = archive.numbers(Kind::Headers)?.last().map_or(0, |last| last + 1);
+    for epoch in archive.numbers(Kind::Handovers)?.into_iter().filter(|&epoch| epoch <= end) {
+        let handed_over = archive
+            .handover(epoch)
+            .and_then(|it| schedule.hand_over(&it).map_err(io::Error::other));
+        handed_over.with_context(|| format!("cannot take the handover to epoch {epoch}"))?;
+    }
+    let history: History = store.history(genesis.hash())?.expect("it has no gap");
+    let walk = Walk { archive, schedule: &schedule, trusted, end };
+    walk.require_trusted(store, history.clone())?;
+    walk.run(history, u64::MAX, |run, last, root| {
+        let next = schedule.committee_at(last.height.next());
+        if next.number > store.newest_committee() {
+            let (header, seal, committee) =
+                (last.clone(), run.certificate.clone(), (**next).clone());
+            store.append_handover(&Handover { header, seal, committee })?;
+        }
+        store.append_headers(Append {
+            start: EpochStart { parent: run.parent, earlier_epochs: run.earlier_epochs },
+            headers: &run.headers,
+            last,
+            certificate: &run.certificate,
+            epoch_root: Some(root),
+        })?;
+        if (run.epoch + 1).is_multiple_of(WINDOW_EPOCHS) {
+            store.sync()?;
+            progress(format!("the headers up to height {}", last.height));
+        }
+        Ok(())
+    })?;
+    store.sync()?;
+    Ok(schedule)
+}

@@ -1,0 +1,179 @@
+//! Fills a new node's data directory from an archive, with no peer.
+
+mod headers;
+
+use std::io;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use keyturn_archive::{Archive, Kind, Location};
+use keyturn_chain::{Certificate, Genesis, Height, Schedule, decode};
+use keyturn_ledger::Restore;
+use keyturn_storage::{ChainReader, ChainWriter, Proofs};
+use keyturn_store::ChainStore;
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+use serde::Serialize;
+
+use self::headers::{Trusted, restore_headers};
+use super::verified_body;
+use crate::Home;
+
+#[derive(Debug, Clone, Copy, Serialize)]
+pub struct Restored {
+    /// The last block that the node now has.
+    pub height: Height,
+    /// The snapshot from which it will start.
+    pub snapshot: Height,
+    /// It has every body from this one on.
+    pub bodies_from: Height,
+}
+
+/// Takes every header of the archive's ended epochs, its newest snapshot, and the bodies and
+/// certificates that the node's retention keeps. All is verified, as sync does. It resumes if it
+/// was stopped.
+pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> Result<Restored> {
+    let (config, genesis, _lock) = (home.config()?, home.genesis()?, home.lock()?);
+    let archive = Archive::open(location, &genesis)?;
+    ensure!(
+        archive.claimed_network()? == Some(genesis.hash()),
+        "{location} is no archive of this network"
+    );
+    let mut store = ChainStore::open_in_home(home.dir(), &home.data_dir(), &genesis)?;
+    let (epochs, held) = (genesis.epochs(), store.extent().headers);
+    ensure!(
+        store.gap().is_none() && (held == Height::GENESIS || epochs.is_last(held)),
+        "{} holds a chain already; only a new or wiped node can be restored",
+        home.data_dir().display()
+    );
+    // Its first start would take the bodies of a short chain for a sign that it has kept all.
+    home.require_retention(&store, &config)?;
+    let trusted = Trusted { checkpoint: config.checkpoint, anchor: store.anchor()? };
+    let schedule = restore_headers(&archive, &genesis, &trusted, &mut store, progress)?;
+    let height = store.extent().headers;
+    ensure!(height > Height::GENESIS, "the archive has no whole epoch");
+    let snapshot = restore_state(&archive, &genesis, &mut store, progress)?;
+
+    // The newest come first, so that the node can start even if this is stopped.
+    let first_kept = store.first_kept(config.retention.body_blocks, genesis.window_blocks, height);
+    for epoch in (epochs.of(first_kept.min(snapshot.next()))..=epochs.of(height)).rev() {
+        progress(format!("the bodies from height {}", epochs.first_header(epoch)));
+        let restored = restore_bodies(&archive, &mut store, epoch, snapshot);
+        restored.with_context(|| format!("cannot take the bodies of epoch {epoch}"))?;
+    }
+    for epoch in (0..=epochs.of(height)).rev().filter(|_| config.retention.keep_certificates) {
+        progress(format!("the certificates from height {}", epochs.first_header(epoch)));
+        let restored = restore_certificates(&archive, &schedule, &mut store, epoch);
+        restored.with_context(|| format!("cannot take the certificates of epoch {epoch}"))?;
+    }
+    Ok(Restored { height, snapshot, bodies_from: store.extent().earliest_body(height) })
+}
+
+/// Takes the genesis accounts and the newest snapshot that is intact. Returns the height of that.
+fn restore_state(
+    archive: &Archive,
+    genesis: &Genesis,
+    store: &mut ChainStore,
+    progress: &dyn Fn(String),
+) -> Result<Height> {
+    let mut heights = Vec::from_iter(archive.numbers(Kind::Snapshots)?.into_iter().map(Height));
+    heights.retain(|&it| it <= store.extent().headers);
+    let mut take = |at: Height| {
+        if store.snapshots().contains(&at) {
+            return Ok(at);
+        }
+        progress(format!("the snapshot at height {at}"));
+        let restored = restore_snapshot(archive, genesis, store, at).map(|()| at);
+        restored.with_context(|| format!("cannot take the snapshot at height {at}"))
+    };
+    take(Height::GENESIS)?;
+    for at in heights.into_iter().rev() {
+        match take(at) {
+            Err(error) if error.downcast_ref().is_none_or(keyturn_archive::is_loss) => {
+                progress(format!("an earlier snapshot: {error:#}"));
+            }
+            taken => return taken,
+        }
+    }
+    Ok(Height::GENESIS)
+}
+
+fn restore_snapshot(
+    archive: &Archive,
+    genesis: &Genesis,
+    store: &mut ChainStore,
+    height: Height,
+) -> Result<()> {
+    let header = (height > Height::GENESIS).then(|| store.header(height)).transpose()?.flatten();
+    let (mut parts, mut draft) = (
+        archive.series(Kind::Snapshots, height.0).items::<Vec<u8>>()?,
+        store.draft_snapshot(height)?,
+    );
+    let mut next = || {
+        let part = parts.next().context("a part is lacking")??;
+        draft.append(&part).map(|()| part).map_err(anyhow::Error::from)
+    };
+    let mut state = Restore::new(genesis, decode(&next()?)?, header.as_ref())?;
+    for index in 0..state.manifest().chunks() {
+        state.add(index, &next()?)?;
+    }
+    state.finish()?;
+    Ok(draft.finish()?)
+}
+
+/// Only the bodies after `snapshot` must be there, and have their signatures. The node shows any
+/// other that the archive lacks as a gap.
+fn restore_bodies(
+    archive: &Archive,
+    store: &mut ChainStore,
+    epoch: u64,
+    snapshot: Height,
+) -> Result<()> {
+    let (first, last) = (store.epochs().first_header(epoch), store.epochs().last(epoch));
+    let (heights, headers) = (first.0..last.next().0, store.stored_headers(first..=last)?);
+    let mut damage = None;
+    for kind in [Kind::Bodies, Kind::Unsigned] {
+        if store.stock().signed.gaps(&heights).next().is_none() {
+            break;
+        }
+        let check = |height: u64, bytes: &[u8]| {
+            let contents = &headers[(height - first.0) as usize].contents;
+            let body = verified_body(Height(height), contents, bytes)?;
+            store.put_body(Height(height), &body).map_err(io::Error::other)
+        };
+        let filled =
+            archive.series(kind, epoch).fill(heights.clone(), |_| Ok(None::<()>), check)?;
+        damage = damage.or(filled.damage);
+    }
+    store.sync()?;
+    let needed = first.max(snapshot.next()).0..last.next().0;
+    let lacking = (!needed.is_empty()).then(|| store.stock().signed.gaps(&needed).next());
+    match (lacking.flatten(), damage) {
+        (None, _) => Ok(()),
+        (Some(_), Some(damage)) => Err(damage.into()),
+        (Some(gap), None) => {
+            Err(anyhow!("the archive lacks block {} or its signatures", gap.start))
+        }
+    }
+}
+
+/// Takes those that the archive has, and that verify.
+fn restore_certificates(
+    archive: &Archive,
+    schedule: &Schedule,
+    store: &mut ChainStore,
+    epoch: u64,
+) -> Result<()> {
+    let heights = store.epochs().first_header(epoch).0..store.epochs().last(epoch).0;
+    let mut found = Vec::new();
+    let take = |height: u64, bytes: &[u8]| {
+        if store.certificate(Height(height)).map_err(io::Error::other)?.is_none() {
+            let header = store.header(Height(height)).map_err(io::Error::other)?;
+            found.extend(header.zip(decode::<Certificate>(bytes).ok()));
+        }
+        Ok(())
+    };
+    archive.series(Kind::Certificates, epoch).fill(heights, |_| Ok(None::<()>), take)?;
+    let valid =
+        found.into_par_iter().filter(|(header, own)| schedule.verify_commit(header, own).is_ok());
+    valid.collect::<Vec<_>>().iter().try_for_each(|(_, own)| store.put_certificate(own))?;
+    Ok(store.sync()?)
+}

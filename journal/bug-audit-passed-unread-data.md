@@ -1,0 +1,16 @@
+# An audit passed data that it had not read, and left out approvers
+
+**Found by** testers of history and of the schedule, and one who followed the leads.
+
+**How it showed.** With an I/O error on the last file of headers, an audit passed 99 of 149 blocks and said nothing. Damage in `unsigned/` passed too. And a change whose approvers had later asked to cancel it
+was shown as approved by a twentieth of the weight.
+
+**Cause.** The listing of a directory leaves out a file that it cannot look at. The check of a directory skipped `unsigned/`, and ended at a hole. The approvers were read from the state at the activation, where a cancellation has removed its sender's approval.
+
+**Fix.** The audit asks for the epoch after the last that was listed, and an error there fails it. It checks frames past holes, and `unsigned/` wherever `bodies/` is not whole. It notes the pending proposal's approvals before each block
+that has control messages, and lists cancellers apart. A range's report carries those notes, so that a join gives what one audit gives.
+
+**Tests.** `headers_that_cannot_be_looked_at_do_not_shorten_a_passing_audit`, `damage_to_the_only_copy_of_unsigned_bodies_is_found_also_past_a_hole`,
+`those_who_gave_a_change_its_turn_and_then_asked_to_cancel_are_among_its_approvers`.
+
+**What is left.** An approval that is taken back in the very block in which the proposal gets its turn is not noted. Nor is one that was taken back before a range, until the reports are joined. The canceller is still named.
