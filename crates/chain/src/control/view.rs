@@ -141,6 +141,9 @@ pub struct PendingView {
     #[serde(flatten)]
     pub terms: ProposalView,
     pub state: Stage,
+    /// The height from which nodes report ready. Until then, those of the last cut-off are shown.
+    #[serde(default)]
+    pub reports_from: Height,
     /// The height after which it locks in or is postponed.
     pub cut_off: Height,
     /// These weights are of the committee after the change.

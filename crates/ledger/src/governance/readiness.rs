@@ -12,6 +12,10 @@ pub(super) const TRANSIT_BLOCKS: u64 = 3;
 /// While there is time, only about this many validators report in one block: all at once would
 /// hold that block up with their signatures.
 const REPORTS_A_BLOCK: usize = 24;
+/// No report can be taken back, so nodes wait for this last part of the epoch in which the chain
+/// admits one. It is still long enough for a node to restart, and never under the least.
+const REPORTING_PART: u64 = 16;
+const LEAST_REPORTING_BLOCKS: u64 = 40;
 
 impl Governance {
     pub(super) fn report_ready(&mut self, validator: ValidatorId, report: &Readiness) -> Judgement {
@@ -47,6 +51,13 @@ impl Governance {
     /// The number of blocks over which the validators spread their reports.
     pub(super) fn report_spread(&self) -> u64 {
         self.committee.members.len().div_ceil(REPORTS_A_BLOCK) as u64
+    }
+
+    /// The first block for which nodes report ready for `activation`.
+    pub(super) fn reports_from(&self, activation: Height) -> Height {
+        let epoch = self.epochs.0;
+        let blocks = (epoch / REPORTING_PART).max(LEAST_REPORTING_BLOCKS).min(epoch);
+        self.epochs.cut_off_for(activation).next().back(blocks)
     }
 
     pub(super) fn due_at(&self, activation: Height) -> Option<&Slot> {
@@ -104,7 +115,7 @@ impl Reporter {
         let activation = epochs.next_open_start(height.next());
         let has_time = epochs.cut_off_for(activation).since(*height) > 2 * TRANSIT_BLOCKS;
         let turn = (*height + u64::from(validator.0)).0.is_multiple_of(governance.report_spread());
-        if has_time && !turn {
+        if height.next() < governance.reports_from(activation) || (has_time && !turn) {
             return None;
         }
         let (proposal, coming) = governance.owed_report(validator, keyring, newest, activation)?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::control::Change;
 use keyturn_chain::control::view::{
-    Ending, GovernanceView, KeyState, KeyView, NotReady, OperatorView, ParametersView,
+    Delay, Ending, GovernanceView, KeyState, KeyView, NotReady, OperatorView, ParametersView,
     PastProposal, PendingView, ProposalView, Stage, ValidatorView,
 };
 use keyturn_chain::{Committee, Height, Member, ValidatorId, Weight, encode};
@@ -71,8 +71,8 @@ impl Governance {
         let next =
             if slot.locked { Committee::clone(self.upcoming()) } else { self.plan(Some(slot)) };
         // A postponement asks everyone to report again. Nobody is to be chased until that is due.
-        let postponed_at = self.epochs.cut_off_for(slot.motion.activation).back(self.epochs.0);
-        let renewing = self.height.since(postponed_at) < self.report_spread() + TRANSIT_BLOCKS;
+        let asked_at = self.reports_from(slot.motion.activation).back(1);
+        let renewing = self.height.since(asked_at) < self.report_spread() + TRANSIT_BLOCKS;
         let ready = next.keyed().filter(|member| {
             let stands = (slot.locked || renewing) && slot.counted.contains(&member.id);
             stands || self.is_ready(slot, member.id, &member.keys)
@@ -97,6 +97,7 @@ impl Governance {
                 Slot { postponements: 0, .. } => Stage::Approved,
                 _ => Stage::Postponed,
             },
+            reports_from: self.reports_from(slot.motion.activation),
             cut_off: self.epochs.cut_off_for(slot.motion.activation),
             total_weight,
             registered_weight: next.keyed().map(|member| member.weight).sum(),
@@ -111,13 +112,19 @@ impl Governance {
     }
 
     fn why_not_ready(&self, slot: &Slot, next: &Committee, member: &Member) -> String {
-        let opens = self.epochs.cut_off_for(slot.motion.activation).next().back(self.epochs.0);
+        let opens = self.reports_from(slot.motion.activation);
         match next.suite.schemes().iter().find(|&&scheme| member.keys.get(scheme).is_none()) {
             Some(_) if self.has(Rule::LateKeyWindow) && self.is_keyless(member.id) => {
                 "it has no keys, and needs new ones by proposal".to_owned()
             }
             Some(scheme) => format!("no {scheme} key is registered"),
             None if slot.locked => "its node had not reported ready at the cut-off".to_owned(),
+            None if self.height < opens && matches!(slot.delay, Some(Delay::NotReady { .. })) => {
+                format!(
+                    "its node had not reported ready at the last cut-off, and can again from \
+                     height {opens} on"
+                )
+            }
             None if self.height < opens => format!("nodes report ready from height {opens} on"),
             None => "its node has not reported ready: it may be down, lack a private key, or need \
                      a newer build"

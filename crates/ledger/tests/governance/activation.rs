@@ -2,7 +2,7 @@
 
 use keyturn_chain::control::view::{Ending, Stage};
 use keyturn_chain::control::{Change, Proposal, Refusal, Request, Ruling, Share};
-use keyturn_chain::{Height, Round, ValidatorId, Weight};
+use keyturn_chain::{Epochs, Height, Round, ValidatorId, Weight};
 use keyturn_crypto::{ProtocolVersion, Signer, Suite};
 use keyturn_ledger::Governance;
 
@@ -93,6 +93,54 @@ fn registration_without_a_running_node_that_holds_the_key_is_not_readiness() {
     chain.run_until(30);
     assert_eq!(chain.suite(), Suite::HYBRID);
     assert_eq!(chain.keyed().len(), 10, "those that were down can vote as soon as they return");
+}
+
+/// Four validators whose cut-off for height 400 is at 300.
+fn with_long_epochs() -> Chain {
+    Chain::with_epochs(&[(0, 10), (1, 10), (2, 10), (3, 10)], Epochs(200))
+}
+
+#[test]
+fn keys_that_are_lost_late_in_the_epoch_of_reports_postpone_until_they_are_back() {
+    let mut chain = with_long_epochs();
+    let keys = chain.register(0..4, ML_DSA_65);
+    chain.pass(at(&chain, HYBRID, 400));
+    chain.run_until(259);
+    assert_eq!(chain.pending().not_ready[0].reason, "nodes report ready from height 261 on");
+    chain.nodes[2..].iter_mut().for_each(|node| node.keyring.0.truncate(1));
+    chain.run_until(400);
+    let pending = chain.pending();
+    assert_eq!((chain.suite(), pending.state), (Suite::CLASSICAL, Stage::Postponed));
+    let chased = Vec::from_iter(pending.not_ready.iter().map(|late| late.validator.0));
+    assert_eq!(chased, [2, 3]);
+    assert!(pending.not_ready[0].reason.contains("at the last cut-off"), "{pending:?}");
+
+    (2..4).for_each(|id| chain.nodes[id].keyring.0.push(keys[id].clone()));
+    chain.run_until(600);
+    assert_eq!(chain.suite(), Suite::HYBRID);
+}
+
+#[test]
+fn a_rotated_key_that_is_lost_late_in_the_epoch_of_reports_leaves_the_old_one_in_use() {
+    let mut chain = with_long_epochs();
+    chain.run_until(101);
+    let keys = chain.register(0..2, ED25519);
+    chain.run_until(259);
+    chain.nodes[1].keyring.0.truncate(1);
+    chain.run_until(400);
+    let members = &chain.governance.committee().members;
+    let is_rotated = |id: usize| members[id].keys.get(ED25519) == Some(keys[id].public());
+    assert_eq!([0, 1].map(is_rotated), [true, false]);
+}
+
+#[test]
+fn a_build_that_is_rolled_back_late_in_the_epoch_of_reports_postpones_its_version() {
+    let mut chain = with_long_epochs();
+    chain.pass(at(&chain, VERSION_3, 400));
+    chain.run_until(259);
+    chain.nodes[2..].iter_mut().for_each(|node| node.newest = ProtocolVersion::FIRST);
+    chain.run_until(400);
+    assert_eq!(chain.pending().state, Stage::Postponed);
 }
 
 #[test]

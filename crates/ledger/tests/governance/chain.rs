@@ -63,13 +63,17 @@ impl Chain {
 
     /// One validator for each operator and weight.
     pub fn of(validators: &[(usize, u64)]) -> Self {
+        Self::with_epochs(validators, EPOCHS)
+    }
+
+    pub fn with_epochs(validators: &[(usize, u64)], epochs: Epochs) -> Self {
         let keys: Vec<_> = (0..validators.len()).map(|number| secret(ED25519, number)).collect();
         let founders = validators.iter().zip(&keys).map(|((operator, weight), key)| {
             Founder::sign("test", format!("op{operator}"), Weight(*weight), &key.clone().into())
         });
         let accounts = Allocation { count: 0, supply: Amount(0), root: Hash::default() };
         let genesis = Genesis::new("test".to_owned(), 0, founders.collect(), accounts);
-        let genesis = Genesis { epoch_blocks: EPOCHS.0, ..genesis };
+        let genesis = Genesis { epoch_blocks: epochs.0, ..genesis };
         Self {
             governance: Governance::new(&genesis),
             schedule: Schedule::new(&genesis).unwrap(),
@@ -159,7 +163,8 @@ impl Chain {
 
     /// A proposal for the earliest height, with the least `min_ready`.
     pub fn terms(&self, change: Change) -> Proposal {
-        let proposal = Proposal::new(change, self.view().earliest_activation, EPOCHS);
+        let proposal =
+            Proposal::new(change, self.view().earliest_activation, self.genesis.epochs());
         Proposal { min_ready: Share::LEAST_READY, ..proposal }
     }
 

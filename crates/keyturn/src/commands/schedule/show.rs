@@ -126,6 +126,10 @@ impl Shown<'_> {
         let share = |weight| share(weight, pending.total_weight);
         writeln!(out, "\nPending, {}: {}", pending.state, terms.action)?;
         writeln!(out, "  proposal    {}", terms.proposal)?;
+        let is_early = self.view.height < pending.reports_from;
+        if is_early {
+            writeln!(out, "  reports     from {}", self.when(pending.reports_from))?;
+        }
         writeln!(out, "  cut-off     {}", self.when(pending.cut_off))?;
         writeln!(out, "  activation  {}", self.when(terms.activation_height))?;
         writeln!(out, "  deadline    {}", self.when(terms.deadline))?;
@@ -136,6 +140,7 @@ impl Shown<'_> {
             spare @ 0.. => {
                 writeln!(out, "  spare       weight {spare} could fail after the switch")?
             }
+            _ if is_early && pending.postponements == 0 => {}
             short => writeln!(out, "  spare       none: weight {} short of a quorum", -short)?,
         }
         if !terms.cancellations.is_empty() {

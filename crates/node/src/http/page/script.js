@@ -237,10 +237,14 @@ function bar(label, weight, needed, total) {
   return [element("span", "", label), track, element("span", "", percent(weight, total))];
 }
 
+// After a postponement, the reports of the last cut-off stand until new ones are due.
+const areDue = (pending, height) =>
+  pending.state === "locked" || height >= pending.reports_from || (pending.state === "postponed" && pending.ready_weight > 0);
+
 // Those who must register come first. Before reports are due, a running node has nothing to do.
-function chaseList({ pending, validators, height, epoch_blocks: epochBlocks }, missing) {
+function chaseList({ pending, validators, height }, missing) {
   const registered = new Set(validators.filter((one) => one.registered).map((one) => one.validator));
-  const areReportsDue = pending.state === "locked" || height > pending.cut_off - epochBlocks;
+  const areReportsDue = areDue(pending, height);
   const keyless = pending.not_ready.filter((one) => !registered.has(one.validator));
   const unready = pending.not_ready.filter(
     (one) => registered.has(one.validator) && (areReportsDue || missing.has(one.validator)),
@@ -305,7 +309,9 @@ function showPending(schedule, missing, supply) {
       ...bar("Registered", pending.registered_weight, needed, total),
       ...bar("Ready", pending.ready_weight, needed, total),
     ),
-    element("p", marginClass(spare, total), margin),
+    areDue(pending, height)
+      ? element("p", marginClass(spare, total), margin)
+      : element("p", "faint", `Nodes report ready from ${at(pending.reports_from)}.`),
     freezeCatch(pending, supply),
     cancelRequests(pending, schedule),
     element("p", "faint", `The deadline is ${at(pending.deadline)}.`),
