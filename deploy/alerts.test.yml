@@ -137,6 +137,15 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="KeyturnLinkMissing"}', value: 1}
+  - name: a home that cannot be written
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_home_unwritable{job="keyturn"}', values: 1+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="KeyturnHomeUnwritable"}', value: 1}
   - name: a hung disk
     interval: 5s
     input_series:

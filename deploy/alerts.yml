@@ -197,6 +197,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot sign with a key that it has registered"
           description: "`keyturn key list` names it. Put its file back or mend its passphrase, or the node stops voting at the activation."
+      - alert: KeyturnHomeUnwritable
+        expr: keyturn_home_unwritable == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its home"
+          description: Its log has the cause. Until that is mended it reports ready for no change, its anchor falls behind, and it would not start again.
       - alert: KeyturnUpgradeNeeded
         expr: keyturn_upgrade_needed == 1
         labels: {severity: page}

@@ -1,7 +1,7 @@
 //! The file in which a node or a client remembers its [`TrustAnchor`].
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use keyturn_chain::{Checkpoint, TrustAnchor};
@@ -84,16 +84,32 @@ impl AnchorFile {
         Ok(true)
     }
 
+    /// Fails if [`Self::advance`] would, for want of rights or room. It leaves no file behind.
+    pub fn probe(&self) -> Result<(), AnchorError> {
+        self.read()?;
+        let write = || {
+            match File::options().append(true).open(self.lock_path()) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+            tempfile::tempfile_in(files::directory_of(&self.path))?.write_all(&[0])
+        };
+        write().map_err(|cause| self.io(cause))
+    }
+
     /// The error for a certified block that contradicts the remembered one.
     pub fn conflict(&self, remembered: Checkpoint, offered: Checkpoint) -> AnchorError {
         AnchorError::Conflict { path: self.path.clone(), remembered, offered }
     }
 
     /// The anchor itself is replaced by each write, so the lock is on a file beside it.
+    fn lock_path(&self) -> PathBuf {
+        self.path.with_extension("lock")
+    }
+
     fn lock(&self) -> io::Result<File> {
         files::create_directory(files::directory_of(&self.path), 0o777)?;
-        let file =
-            File::options().append(true).create(true).open(self.path.with_extension("lock"))?;
+        let file = File::options().append(true).create(true).open(self.lock_path())?;
         file.lock().map(|()| file)
     }
 

@@ -56,6 +56,18 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
     replace(path, json_of(value)?.as_bytes())
 }
 
+/// As [`write_json`], but a file of the same length is written in place, which takes no room. A crash
+/// can then leave a mix of the old bytes and the new.
+pub fn overwrite_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let json = json_of(value)?;
+    match File::options().write(true).open(path) {
+        Ok(mut file) if file.metadata()?.len() == json.len() as u64 => {
+            file.write_all(json.as_bytes()).and_then(|()| file.sync_data())
+        }
+        _ => replace(path, json.as_bytes()),
+    }
+}
+
 /// As [`write_json`], but it never replaces a file.
 pub fn create_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
     let mut replacement = Replacement::new(path)?;

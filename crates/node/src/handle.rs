@@ -61,7 +61,7 @@ pub struct Handle {
     pub usable_keys: Arc<RwLock<Vec<Hash>>>,
     /// Whether it is a standby: its signer serves another node.
     pub stands_by: Arc<AtomicBool>,
-    /// Why its signer gives it no keys.
+    /// Why its signer gives it no keys, or no signatures.
     pub signer_trouble: Arc<RwLock<Option<String>>>,
     /// Subscribe to hear the replica's events. A receiver that lags loses the oldest.
     pub events: broadcast::Sender<Event>,

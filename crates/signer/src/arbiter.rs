@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use keyturn_chain::Vote;
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Height, Vote};
 use keyturn_crypto::{Hash, Signatures, Signer};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,11 @@ use crate::{Guard, GuardLog, Guarded, Role, policy};
 
 /// A node asks five times a second. One that is silent for this long gives way to a standby.
 pub const LEASE: Duration = Duration::from_secs(2);
+
+/// How long a node may be silent while it restarts to take over, and again while it starts.
+const FIRST_START_TIME: Duration = Duration::from_secs(4);
+/// How long a node may be stuck while another asks that could take over.
+const FIRST_PATIENCE: Duration = Duration::from_secs(10);
 
 pub type ConnectionId = u64;
 
@@ -24,6 +30,30 @@ pub struct Arbiter<L> {
     holder: Option<ConnectionId>,
     /// Until when no other process may take its place.
     reserved_until: Duration,
+    /// What it last said of itself.
+    claim: Claim,
+    /// While it is stuck: when a node that could take over first asked, and when it last did.
+    contested: Option<(Duration, Duration)>,
+    /// Each of these doubles when it runs out, so two slow nodes do not unseat each other for ever.
+    /// They go back once a node has voted at new heights.
+    start_time: Duration,
+    patience: Duration,
+    /// The newest height of a vote when the last process was taken on.
+    taken_at: Height,
+}
+
+/// What a process says of itself when it asks to be served. Only the guard keeps votes from
+/// conflicting, so a false claim costs no more than time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Claim {
+    /// It can take the guard's votes now. `after` is the process that restarted to become this one.
+    Starting { after: Option<ProcessId> },
+    /// It took them at its start.
+    Serving { is_stuck: bool },
+    /// It would have to restart to take them.
+    Waiting { could_take_over: bool },
+    /// The first protocol has no claims.
+    Unstated,
 }
 
 /// One process of a node.
@@ -45,7 +75,17 @@ pub enum Verdict {
 impl<L: GuardLog> Arbiter<L> {
     /// The node that was served before a restart gets the first chance.
     pub fn new(now: Duration, guard: Guard<L>, last_served: Option<Served>) -> Self {
-        Self { guard, last_served, holder: None, reserved_until: now + LEASE }
+        Self {
+            guard,
+            last_served,
+            holder: None,
+            reserved_until: now + LEASE,
+            claim: Claim::Unstated,
+            contested: None,
+            start_time: FIRST_START_TIME,
+            patience: FIRST_PATIENCE,
+            taken_at: Height::GENESIS,
+        }
     }
 
     /// Gives or renews the lease. `store` makes a change of the process that is served durable.
@@ -53,6 +93,7 @@ impl<L: GuardLog> Arbiter<L> {
         &mut self,
         now: Duration,
         (id, asker): (ConnectionId, Served),
+        claim: Claim,
         store: impl FnOnce() -> Result<()>,
     ) -> Result<Verdict> {
         ensure!(
@@ -61,20 +102,66 @@ impl<L: GuardLog> Arbiter<L> {
         );
         // A node that is served says that it votes.
         self.guard.require_working()?;
-        let verdict = match self.last_served {
-            Some(last) if last == asker => Verdict::Kept,
-            Some(_) if now < self.reserved_until => return Ok(Verdict::Busy),
-            _ => store().map(|()| Verdict::Taken(self.guard.guarded()))?,
+        let is_kept = self.last_served == Some(asker);
+        if !is_kept {
+            let is_heir = |last: Served| claim == Claim::Starting { after: Some(last.process) };
+            let has_rival = self.last_served.is_some_and(|last| !is_heir(last));
+            let is_contest = has_rival && now < self.reserved_until;
+            if is_contest && !self.wins_contest(now, claim) {
+                return Ok(Verdict::Busy);
+            }
+            store()?;
+            if is_contest {
+                self.patience = self.patience.saturating_mul(2);
+            } else if has_rival && self.is_starting() {
+                self.start_time = self.start_time.saturating_mul(2);
+            }
+            (self.last_served, self.contested) = (Some(asker), None);
+            self.taken_at = self.newest_height();
+        }
+        self.claim = match claim {
+            Claim::Serving { .. } if !is_kept => Claim::Waiting { could_take_over: true },
+            claim => claim,
         };
-        (self.last_served, self.holder, self.reserved_until) = (Some(asker), Some(id), now + LEASE);
-        Ok(verdict)
+        if self.claim == (Claim::Serving { is_stuck: false }) {
+            self.contested = None;
+            if self.newest_height() > self.taken_at.next() {
+                (self.start_time, self.patience) = (FIRST_START_TIME, FIRST_PATIENCE);
+            }
+        }
+        // The lease of a process that must restart outlasts its connection.
+        self.holder = (!matches!(self.claim, Claim::Waiting { .. })).then_some(id);
+        self.reserved_until =
+            now.saturating_add(if self.is_starting() { self.start_time } else { LEASE });
+        Ok(if is_kept { Verdict::Kept } else { Verdict::Taken(self.guard.guarded()) })
+    }
+
+    fn is_starting(&self) -> bool {
+        matches!(self.claim, Claim::Starting { .. } | Claim::Waiting { .. })
+    }
+
+    /// Whether the node that is served must give way to one that asks with `claim`.
+    fn wins_contest(&mut self, now: Duration, claim: Claim) -> bool {
+        if self.claim != (Claim::Serving { is_stuck: true })
+            || claim != (Claim::Waiting { could_take_over: true })
+        {
+            return false;
+        }
+        let unbroken = self.contested.filter(|&(_, last)| now < last + LEASE);
+        let since = unbroken.map_or(now, |(since, _)| since);
+        self.contested = Some((since, now));
+        now - since >= self.patience
+    }
+
+    fn newest_height(&self) -> Height {
+        self.votes().iter().map(|vote| vote.statement.height).max().unwrap_or_default()
     }
 
     /// Ends the lease at once if the connection held it, and says whether it did.
     pub fn on_closed(&mut self, now: Duration, id: ConnectionId) -> bool {
         let was_holder = self.holder.take_if(|holder| *holder == id).is_some();
         if was_holder {
-            self.reserved_until = now;
+            (self.reserved_until, self.claim) = (now, Claim::Unstated);
         }
         was_holder
     }

@@ -45,7 +45,12 @@ impl Client {
     }
 
     pub fn ask(&self, request: &Request) -> Result<Reply> {
-        self.0.dial().and_then(|()| self.0.exchange(request)).with_context(|| self.0.name())
+        self.ask_within(request, self.0.timeout)
+    }
+
+    pub fn ask_within(&self, request: &Request, timeout: Duration) -> Result<Reply> {
+        let reply = self.0.dial().and_then(|()| self.0.exchange(request, timeout));
+        reply.with_context(|| self.0.name())
     }
 
     fn key_of(&self, Listed { name, number, key }: Listed) -> KeyFile {
@@ -73,12 +78,11 @@ impl Connection {
         Ok(())
     }
 
-    fn exchange(&self, request: &Request) -> Result<Reply> {
+    fn exchange(&self, request: &Request, timeout: Duration) -> Result<Reply> {
         let mut held = self.link.lock();
         // After a failure the link is dropped, since its reply could still come.
         let mut link = held.take().context("it is not connected")?;
-        let reply =
-            link.send(request).and_then(|()| link.receive()).context("it does not answer")?;
+        let reply = link.ask(request, timeout).context("it does not answer")?;
         *held = Some(link);
         match reply {
             Reply::Refused(why) => bail!(why),
@@ -92,7 +96,7 @@ impl Custodian for Connection {
         let keys = keys.iter().map(|key| key.fingerprint()).collect();
         let sign = || {
             self.dials_to_sign.then(|| self.dial()).transpose()?;
-            match self.exchange(&Request::Sign { keys, message: message.to_vec() })? {
+            match self.exchange(&Request::Sign { keys, message: message.to_vec() }, self.timeout)? {
                 Reply::Signed(signatures) => Ok(signatures),
                 _ => Err(unexpected()),
             }

@@ -88,8 +88,10 @@ struct ServedFile {
     served: Served,
 }
 
+/// Like the guard it is written in place, so that a full disk stops no takeover. Only the process
+/// changes, within the first sector, and a mix of two names neither.
 pub fn note_served(dir: &Path, served: Served) -> std::io::Result<()> {
-    files::write_json(&served_path(dir), &ServedFile { format: Some(Format), served })
+    files::overwrite_json(&served_path(dir), &ServedFile { format: Some(Format), served })
 }
 
 pub fn served_path(dir: &Path) -> PathBuf {

@@ -1,12 +1,18 @@
 //! A node's side of being the one that a signer serves.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Hash, Keyring};
 
 use crate::client::{Client, unexpected};
-use crate::link::{ProcessId, Reply, Request};
-use crate::{Credential, Guarded, KeyStore};
+use crate::link::{Addresses, ProcessId, Reply, Request};
+use crate::{Claim, Credential, Guarded, KeyStore};
+
+/// The answer at a start waits for the signer's disk. A process that misses it has to restart, and no
+/// vote waits meanwhile.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Lease {
     client: Client,
@@ -15,6 +21,8 @@ pub struct Lease {
     process: ProcessId,
     /// The signer's keys when they were last listed, and the hash that it then gave for them.
     keys: Option<(Hash, Keyring)>,
+    /// Left with the signer by each renewal, and replaced when the lease is taken.
+    pub addresses: Addresses,
 }
 
 #[derive(Debug)]
@@ -35,7 +43,12 @@ impl Lease {
             validator,
             process: rand::random(),
             keys: None,
+            addresses: Addresses::new(),
         }
+    }
+
+    pub fn process(&self) -> ProcessId {
+        self.process
     }
 
     /// Whether a signature has failed since the last call.
@@ -44,17 +57,24 @@ impl Lease {
     }
 
     /// Asks to be served. Call it several times a second, or a standby takes this node's place.
-    pub fn renew(&mut self) -> Result<Renewal> {
+    pub fn renew(&mut self, claim: Claim) -> Result<Renewal> {
         let Self { network, process, validator, .. } = *self;
-        let (continues, guarded, hash) =
-            match self.client.ask(&Request::Acquire { network, process })? {
-                Reply::Acquired { continues, guarded, keys } => {
-                    (continues, Guarded::from_wire(guarded), keys)
-                }
-                Reply::Taken { guarded, keys } => (false, guarded, keys),
-                Reply::Busy => return Ok(Renewal::Busy),
-                _ => return Err(unexpected()),
-            };
+        let request = Request::Claim { network, process, claim, addresses: self.addresses.clone() };
+        let reply = match claim {
+            Claim::Starting { .. } => self.client.ask_within(&request, START_TIMEOUT),
+            _ => self.client.ask(&request),
+        };
+        let (continues, guarded, hash) = match reply? {
+            Reply::Acquired { continues, guarded, keys } => {
+                (continues, Guarded::from_wire(guarded), keys)
+            }
+            Reply::Taken { guarded, keys, addresses } => {
+                self.addresses = addresses;
+                (false, guarded, keys)
+            }
+            Reply::Busy => return Ok(Renewal::Busy),
+            _ => return Err(unexpected()),
+        };
         let keyring = match self.keys.take().filter(|(known, _)| *known == hash) {
             Some((_, keyring)) => keyring,
             None => self.client.keyring()?,

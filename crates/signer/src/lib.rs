@@ -13,6 +13,8 @@ mod faults;
 mod fingerprints;
 mod guard;
 mod lease;
+#[cfg(test)]
+mod lease_tests;
 mod link;
 mod mirror;
 mod policy;
@@ -25,12 +27,13 @@ mod tenure;
 mod tests;
 mod token;
 
-pub use arbiter::{Arbiter, Served, Verdict};
+pub use arbiter::{Arbiter, Claim, Served, Verdict};
 pub use credential::{Credential, OPERATOR_CREDENTIAL_VARIABLE, Role};
 pub use guard::{Guard, GuardLog, Guarded};
 pub use keyturn_consensus::Guarding;
 pub use keyturn_store::Coverage;
 pub use lease::{Lease, Renewal};
+pub use link::ProcessId;
 pub use mirror::Mirrored;
 pub use server::Server;
 pub use store::{KeyStore, local_store, store_of_home};

@@ -16,15 +16,18 @@ use keyturn_tls::Tls;
 use rustls::{ConnectionCommon, SideData, StreamOwned};
 use zeroize::Zeroizing;
 
-use crate::{Coverage, Credential, Guarded, Role};
+use crate::{Claim, Coverage, Credential, Guarded, Role};
 
-/// In order of preference. The second lacks [`Reply::Taken`].
+/// In order of preference. The second lacks [`Request::Claim`] and [`Reply::Taken`].
 const PROTOCOLS: [&[u8]; 2] = [b"keyturn-signer/2", b"keyturn-signer/1"];
 /// The longest statement is an answer that shows a peer of release 0.2 all its votes of a long stall.
 const MAX_FRAME_BYTES: usize = 32 << 20;
 
 /// Drawn by a node's process at its start.
 pub type ProcessId = [u8; 16];
+/// Where validators can be reached, as a node has learned it. A standby is told few addresses by its
+/// peers, so the signer hands those of one node on to the next.
+pub type Addresses = Vec<(ValidatorId, String)>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -42,6 +45,21 @@ pub enum Request {
     Generate(Scheme),
     Import(Scheme, Seed),
     Erase(Hash),
+    /// Takes the place of `Acquire`.
+    Claim {
+        network: Hash,
+        process: ProcessId,
+        claim: Claim,
+        addresses: Addresses,
+    },
+}
+
+impl Request {
+    /// What to send in its place to a signer of the first protocol, if that differs.
+    pub fn in_first_protocol(&self) -> Option<Self> {
+        let Self::Claim { network, process, .. } = *self else { return None };
+        Some(Self::Acquire { network, process })
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -64,6 +82,7 @@ pub enum Reply {
     Taken {
         guarded: Guarded,
         keys: Hash,
+        addresses: Addresses,
     },
 }
 
@@ -87,7 +106,7 @@ impl Guarded {
 impl Reply {
     pub fn in_first_protocol(self) -> Self {
         match self {
-            Self::Taken { guarded, keys } => {
+            Self::Taken { guarded, keys, .. } => {
                 Self::Acquired { continues: false, guarded: guarded.into_wire(), keys }
             }
             other => other,
@@ -114,6 +133,8 @@ impl<T: Read + Write + Send> Stream for T {}
 /// An authenticated connection.
 pub struct Link {
     stream: Box<dyn Stream>,
+    /// The stream's, to set its timeout.
+    socket: TcpStream,
     /// Whether the far end knows only the first protocol.
     pub is_first_protocol: bool,
 }
@@ -167,8 +188,16 @@ impl Link {
         let exporter =
             connection.export_keying_material([0; 32], b"EXPORTER-keyturn-signer", None)?;
         let is_first_protocol = connection.alpn_protocol() != Some(PROTOCOLS[0]);
-        let stream = Box::new(StreamOwned::new(connection, socket));
-        Ok((Self { stream, is_first_protocol }, exporter))
+        let stream = Box::new(StreamOwned::new(connection, socket.try_clone()?));
+        Ok((Self { stream, socket, is_first_protocol }, exporter))
+    }
+
+    /// Sends `request`, and waits up to `timeout` for the reply.
+    pub fn ask(&mut self, request: &Request, timeout: Duration) -> Result<Reply> {
+        let older = request.in_first_protocol().filter(|_| self.is_first_protocol);
+        self.socket.set_read_timeout(Some(timeout))?;
+        self.send(older.as_ref().unwrap_or(request))?;
+        self.receive()
     }
 
     fn read_proof(&mut self) -> Result<[u8; 32]> {

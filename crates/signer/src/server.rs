@@ -14,11 +14,11 @@ use keyturn_crypto::{Hash, SecretKey, Signer, Unsigned};
 use keyturn_files::{KeyFile, Purpose, files};
 use parking_lot::{Mutex, RwLock};
 
-use crate::arbiter::{Arbiter, ConnectionId, LEASE, Served, Verdict};
+use crate::arbiter::{Arbiter, Claim, ConnectionId, LEASE, Served, Verdict};
 use crate::faults::Faults;
 use crate::fingerprints::{Fingerprints, RESTORE, last_served, note_served, served_path};
 use crate::guard::Guard;
-use crate::link::{self, Link, Listed, Reply, Request};
+use crate::link::{self, Addresses, Link, Listed, Reply, Request};
 use crate::mirror::Mirrored;
 use crate::store::store_of_signer;
 use crate::token::Token;
@@ -38,6 +38,8 @@ pub struct Server {
     faults: Mutex<Faults>,
     /// Locked while anything is signed for a node, so that no two are ever served at once.
     arbiter: Mutex<Arbiter<Mirrored>>,
+    /// What the last node that was served has left for the next.
+    addresses: Mutex<Addresses>,
     started: Instant,
     /// The connections that have proved nothing yet.
     strangers: Mutex<VecDeque<(ConnectionId, TcpStream)>>,
@@ -91,6 +93,7 @@ impl Server {
             faults: Mutex::default(),
             store: store.into(),
             arbiter: arbiter.into(),
+            addresses: Mutex::default(),
             started: Instant::now(),
             strangers: Mutex::default(),
             _lock: lock,
@@ -171,7 +174,11 @@ impl Server {
         match request {
             Request::Acquire { network, process } => {
                 policy::require(role, Role::Node)?;
-                self.acquire(id, Served { network, process })
+                self.acquire((id, Served { network, process }), Claim::Unstated, Addresses::new())
+            }
+            Request::Claim { network, process, claim, addresses } => {
+                policy::require(role, Role::Node)?;
+                self.acquire((id, Served { network, process }), claim, addresses)
             }
             Request::List => Ok(Reply::Keys(self.list(role))),
             Request::Sign { keys, message } => self.sign(id, role, &keys, &message),
@@ -196,7 +203,12 @@ impl Server {
         }
     }
 
-    fn acquire(&self, id: ConnectionId, asker: Served) -> Result<Reply> {
+    fn acquire(
+        &self,
+        (id, asker): (ConnectionId, Served),
+        claim: Claim,
+        addresses: Addresses,
+    ) -> Result<Reply> {
         let keys = self.keys.read().clone();
         self.faults.lock().check(&keys)?;
         let store = || {
@@ -208,11 +220,19 @@ impl Server {
             tracing::info!(process = hex::encode(asker.process), "serving another node");
             Ok(())
         };
-        let verdict = self.arbiter.lock().acquire(self.started.elapsed(), (id, asker), store)?;
+        let verdict =
+            self.arbiter.lock().acquire(self.started.elapsed(), (id, asker), claim, store)?;
         let keys = Hash::raw(&encode(&self.list(Role::Node)));
         Ok(match verdict {
-            Verdict::Kept => Reply::Acquired { continues: true, guarded: Vec::new(), keys },
-            Verdict::Taken(guarded) => Reply::Taken { guarded, keys },
+            Verdict::Kept => {
+                if !addresses.is_empty() {
+                    *self.addresses.lock() = addresses;
+                }
+                Reply::Acquired { continues: true, guarded: Vec::new(), keys }
+            }
+            Verdict::Taken(guarded) => {
+                Reply::Taken { guarded, keys, addresses: self.addresses.lock().clone() }
+            }
             Verdict::Busy => Reply::Busy,
         })
     }

@@ -7,7 +7,7 @@ use keyturn_consensus::Guarding;
 use keyturn_crypto::{Keyring, PublicKey};
 use keyturn_storage::{Log, Record, Recovered};
 
-use crate::{Coverage, Guarded, Renewal};
+use crate::{Claim, Coverage, Guarded, Renewal};
 
 /// Whether one process of a node is served, and with which keys.
 #[derive(Debug, Default)]
@@ -63,6 +63,11 @@ impl Tenure {
             record.set_lost(lost)?;
         }
         Ok(Self { may_sign: true, guarding, keyring })
+    }
+
+    /// What this process says of itself after its start.
+    pub fn claim(&self, is_stuck: bool, could_take_over: bool) -> Claim {
+        if self.may_sign { Claim::Serving { is_stuck } } else { Claim::Waiting { could_take_over } }
     }
 
     /// Takes a later answer, and says whether [`Self::keyring`] has changed.

@@ -12,12 +12,14 @@ use tempfile::TempDir;
 
 use crate::client::Client;
 use crate::guard::Guard;
-use crate::{Coverage, Credential, Guarded, KeyStore, Lease, Renewal, Role, Server};
+use crate::{Claim, Coverage, Credential, Guarded, KeyStore, Lease, Renewal, Role, Server};
 
-const NETWORK: Hash = Hash([1; 32]);
+pub const NETWORK: Hash = Hash([1; 32]);
 const ME: ValidatorId = ValidatorId(7);
 pub const A: Hash = Hash([0xa; 32]);
 pub const B: Hash = Hash([0xb; 32]);
+pub const STARTING: Claim = Claim::Starting { after: None };
+pub const VOTING: Claim = Claim::Serving { is_stuck: false };
 
 /// A signer with a hybrid pair of keys, which runs until the tests end.
 pub struct Running(pub TempDir);
@@ -56,7 +58,7 @@ impl Running {
 pub fn take(lease: &mut Lease) -> (Keyring, Guarded) {
     let started = Instant::now();
     loop {
-        if let Renewal::Taken(keyring, guarded) = lease.renew().unwrap() {
+        if let Renewal::Taken(keyring, guarded) = lease.renew(STARTING).unwrap() {
             return (keyring, guarded);
         }
         assert!(started.elapsed() < Duration::from_secs(60));
@@ -178,8 +180,8 @@ fn one_node_is_served_at_a_time_and_its_successor_is_given_the_guard() {
     let (mut active, mut standby) = (signer.lease(), signer.lease());
     let keys = of_suite(&take(&mut active).0, Suite::HYBRID);
     let cast = vote(&keys, at(3, 0, Ballot::Prepare(A))).unwrap();
-    assert!(matches!(active.renew().unwrap(), Renewal::Kept(_)));
-    assert!(matches!(standby.renew().unwrap(), Renewal::Busy));
+    assert!(matches!(active.renew(VOTING).unwrap(), Renewal::Kept(_)));
+    assert!(matches!(standby.renew(STARTING).unwrap(), Renewal::Busy));
     let unserved = of_suite(&signer.client(Role::Node).keyring().unwrap(), Suite::HYBRID);
     assert!(
         refusal(vote(&unserved, at(3, 1, Ballot::Skip))).contains("not the node that is served")
@@ -188,7 +190,7 @@ fn one_node_is_served_at_a_time_and_its_successor_is_given_the_guard() {
     // The active one falls silent with its connection open, as when it is paused.
     assert_eq!(take(&mut standby).1.votes, [cast]);
     assert!(refusal(vote(&keys, at(3, 1, Ballot::Skip))).contains("not the node that is served"));
-    assert!(!matches!(active.renew().unwrap(), Renewal::Kept(_)));
+    assert!(!matches!(active.renew(VOTING).unwrap(), Renewal::Kept(_)));
 }
 
 #[test]

@@ -31,6 +31,7 @@ mod paying_once;
 mod peer;
 mod proxied;
 mod purposes;
+mod readiness;
 mod relay;
 mod replaced_keys;
 mod restarts;

@@ -191,6 +191,26 @@ fn a_standby_takes_over_from_a_node_that_is_killed_paused_or_cut_off() {
     }
 }
 
+#[test]
+fn a_standby_whose_only_peer_was_its_active_node_finds_the_others_when_it_takes_over() {
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    let net = sandbox.stopped_network(&quick(4));
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    move_key(&sandbox);
+    let [active, standby] = twins(&sandbox, &net, port);
+    let home = &standby.process.home;
+    let peers = vec![net.home(0).config().unwrap().p2p.into()];
+    home.write_config(&Config { peers, ..home.config().unwrap() }).unwrap();
+    block_on(net.up()).unwrap();
+    until("it has the others' addresses", || net.home(0).learned_addresses().len() >= 3);
+    standby.start();
+    wait_blocks(&net, 1, 20);
+
+    active.process.signal(Signal::KILL).unwrap();
+    until("the standby votes", || standby.is(true));
+}
+
 pub const PIN: &str = "a pin for tests";
 
 /// Makes a token with the label `test`. Returns its library, and the environment that finds it.

@@ -92,3 +92,55 @@ fn a_vote_whose_signature_was_lost_on_its_way_from_the_signer_is_asked_for_again
     network.reconnect_to_signer(3);
     network.run_until(open + 2);
 }
+
+#[test]
+fn a_node_that_reaches_its_signer_but_no_peer_gives_way_to_its_standby() {
+    let mut network = with_standby(4);
+    network.kill(0);
+    network.impose(Rule::partition(3));
+    network.run_for(seconds(20));
+    assert!(is_voting(&network, 4));
+    network.run_until(network.height() + 5);
+    network.run_while(seconds(60), |network| is_voting(network, 4));
+}
+
+#[test]
+fn a_stranded_standby_gives_the_signer_back_to_a_node_that_has_restarted() {
+    let mut network = with_standby(5);
+    network.kill(0);
+    network.impose(Rule::partition(4));
+    network.stop(3);
+    network.run_for(seconds(1));
+    network.start(3);
+    network.run_for(seconds(20));
+    assert!(is_voting(&network, 3));
+    network.run_until(network.height() + 5);
+}
+
+#[test]
+fn a_power_cut_of_all_and_a_long_halt_need_no_operator_whichever_node_is_served() {
+    for halt in [0, 9, 12, 31, 70, 200] {
+        let mut network = with_standby(6);
+        network.set_load(30);
+        network.run_for(Duration::from_millis(halt * 37 % 500));
+        network.cut_power(0..5);
+        network.start(2..5);
+        network.run_for(seconds(halt));
+        network.start(1);
+        network.run_until(network.height() + 5);
+        assert_eq!(network.counts().equivocations, 0);
+    }
+}
+
+/// Its signer could have been restored since, so the standby signs where no earlier process can have.
+#[test]
+fn a_standby_whose_signer_has_signed_at_only_two_heights_waits_for_new_ones() {
+    let mut network = Simulation::found(Seed(7), Setup::new(4));
+    network.add_standby(3);
+    network.start(0..5);
+    network.wait_for(|network| !network.signed_by(3, Height(2)).is_empty());
+    network.kill(3);
+    network.wait_for(|network| matches!(network.status(4).standing, Standing::Waiting(_)));
+    network.run_until(network.height() + 4);
+    assert!(is_voting(&network, 4));
+}

@@ -18,7 +18,7 @@ struct AddressFile {
 }
 
 impl Home {
-    fn addresses_path(&self) -> PathBuf {
+    pub(crate) fn addresses_path(&self) -> PathBuf {
         self.data_dir().join("addresses.json")
     }
 

@@ -153,6 +153,7 @@ impl Scrape {
         let status = app.status();
         let standing = match app.handle.view.borrow().status.standing {
             Standing::MissingKey(_) | Standing::Unregistered(_) if status.standby => "standby",
+            Standing::Voting if app.lacks_signer() => "missing_key",
             Standing::Voting => "voting",
             Standing::CatchingUp => "catching_up",
             Standing::Waiting(_) => "waiting",
@@ -178,6 +179,8 @@ impl Scrape {
             "1 if its disk hangs, or is too slow for it to keep up",
             is_disk_slow,
         );
+        let help = "1 if it cannot write its anchor, and so reports ready for no change";
+        self.gauge("home_unwritable", help, app.handle.store.is_home_unwritable());
         let help = "The kinds of history that it should keep, and that have a gap";
         self.gauge("history_gaps", help, status.history_gaps.len() as u64);
         let help = "Epochs that it would prune if a peer said that it keeps them for good";

@@ -47,6 +47,7 @@ impl App {
             return Some(Absence::SlowDisk);
         }
         Some(match self.handle.view.borrow().status.standing {
+            Standing::Voting if self.lacks_signer() => Absence::NoKey,
             Standing::Voting => return None,
             Standing::CatchingUp => Absence::Behind,
             Standing::Waiting(_) => Absence::Restarting,

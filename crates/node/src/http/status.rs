@@ -15,6 +15,11 @@ impl App {
         self.handle.stands_by.load(Relaxed)
     }
 
+    /// Its replica may still say that it votes, between one failed signature and the next.
+    pub fn lacks_signer(&self) -> bool {
+        self.handle.signer_trouble.read().is_some()
+    }
+
     pub fn status(&self) -> Status {
         let store = &self.handle.store;
         let replica = self.handle.view.borrow().status.clone();
@@ -24,10 +29,11 @@ impl App {
             Some(disk) => Some(disk.to_string()),
             None if never_signs && replica.stranded => Some(STRANDED.to_owned()),
             None if self.stands_by() => Some("standing by: its signer serves another node".into()),
-            None => standing.map(|standing| match &*self.handle.signer_trouble.read() {
-                Some(trouble) => format!("{standing}: {trouble}"),
-                None => standing.to_string(),
-            }),
+            None => match (standing, &*self.handle.signer_trouble.read()) {
+                (Some(standing), Some(trouble)) => Some(format!("{standing}: {trouble}")),
+                (None, Some(trouble)) => Some(format!("missing key: {trouble}")),
+                (standing, None) => standing.map(Standing::to_string),
+            },
         };
         let reason = reason.map(|reason| self.handle.damage().unwrap_or(reason));
         // Before the height, so that it is never an older height that is said to be caught up.

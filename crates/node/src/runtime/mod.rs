@@ -3,6 +3,7 @@
 mod disk;
 mod executor;
 mod inbox;
+mod key_files;
 mod net;
 mod post;
 mod process;
@@ -58,6 +59,7 @@ fn start_and_run(home: &Home) -> Result<()> {
 
     let store = ChainStore::open_in_home(home.dir(), &home.data_dir(), &genesis);
     let store = store.context("cannot open the chain")?;
+    store.check_home().context("the node must be able to write its home, as well as data/")?;
     damage::require_headers(&store, config.validator)?;
     home.require_retention(&store, &config)?;
     let signer = Credential::of_home(home.dir())?.map(|credential| credential.fingerprint());
@@ -148,8 +150,10 @@ fn start_and_run(home: &Home) -> Result<()> {
         (DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?, view.subscribe());
     process::spawn("disk", Priority::Normal, &inbox, move |_| disk.run(&timed, &lagging))?;
     let reload = Reload::new(home.clone(), Config::clone(&config), mesh.board());
-    let own = post.clone();
-    process::spawn("watch", Priority::Normal, &inbox, move |inbox| watch.run(reload, inbox, &own))?;
+    let (own, node) = (post.clone(), (store.clone(), view.subscribe()));
+    process::spawn("watch", Priority::Normal, &inbox, move |inbox| {
+        watch.run(reload, (&node.0, &node.1), inbox, &own)
+    })?;
     let parts =
         Parts { executor, committee, store, record, probe, counters: counters.clone(), origin };
     let head_start = workers::start(parts, (&post, queues), home, &config, &inbox)?;

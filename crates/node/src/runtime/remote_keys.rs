@@ -2,49 +2,122 @@
 
 use std::convert::Infallible;
 use std::env;
-use std::ffi::CString;
+use std::ffi::{CString, OsString};
 use std::os::unix::ffi::OsStringExt;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use keyturn_signer::{Lease, Renewal, Restart, Tenure};
+use anyhow::{Context, Result};
+use hex::FromHex;
+use keyturn_protocol::Status;
+use keyturn_signer::{Claim, Lease, ProcessId, Renewal, Restart, Tenure};
 use keyturn_storage::{Log, Recovered};
 
-use crate::signals;
+use super::watch::{Stamp, stamp};
+use crate::{Home, signals};
+
+/// Names the process that restarted to become this one, for whose heir the signer keeps the lease.
+const RESTARTED_FROM: &str = "KEYTURN_RESTARTED_FROM";
+/// A node whose signatures have failed for this long, with no pause as long, does not vote.
+const FAILING: Duration = Duration::from_secs(5);
 
 pub struct RemoteKeys {
+    home: Home,
     lease: Lease,
     pub tenure: Tenure,
-    /// Why it is not served, as last logged.
+    /// Why it is not served, or gets no signatures, as last logged.
     pub trouble: Option<String>,
     /// Whether the signer last said that it serves another node.
     pub stands_by: bool,
+    failures: Failures,
+    /// That of the file of learned addresses, when the lease was last given them.
+    addresses: Stamp,
+}
+
+/// When the first and the last of the signatures failed that have lately done so.
+#[derive(Default)]
+struct Failures(Option<(Instant, Instant)>);
+
+impl Failures {
+    fn note(&mut self, now: Instant, has_failed: bool) {
+        self.0.take_if(|(_, last)| now > *last + FAILING);
+        if has_failed {
+            self.0 = Some((self.0.map_or(now, |(first, _)| first), now));
+        }
+    }
+
+    fn persist(&self) -> bool {
+        self.0.is_some_and(|(first, last)| last >= first + FAILING)
+    }
 }
 
 impl RemoteKeys {
-    /// Asks to be served, and merges the guard's votes into `record`.
-    pub fn start(lease: Lease, record: &mut impl Log, recovered: &mut Recovered) -> Result<Self> {
-        let mut keys = Self { lease, tenure: Tenure::default(), trouble: None, stands_by: false };
-        keys.tenure = Tenure::start(keys.renew(), record, recovered)?;
+    /// Asks to be served. It merges the guard's votes into `record`, and the addresses that the
+    /// last node had learned into the home's.
+    pub fn start(
+        home: &Home,
+        lease: Lease,
+        record: &mut impl Log,
+        recovered: &mut Recovered,
+    ) -> Result<Self> {
+        let (tenure, trouble, stands_by, failures, addresses) = Default::default();
+        let mut keys =
+            Self { home: home.clone(), lease, tenure, trouble, stands_by, failures, addresses };
+        let after = env::var(RESTARTED_FROM).ok().and_then(|id| ProcessId::from_hex(id).ok());
+        keys.tenure = Tenure::start(keys.renew(Claim::Starting { after }), record, recovered)
+            .context("cannot write the signing record")?;
+        keys.inherit_addresses();
         Ok(keys)
+    }
+
+    fn inherit_addresses(&self) {
+        let own = self.home.learned_addresses();
+        let mut merged = own.clone();
+        let left = self.lease.addresses.iter();
+        merged.extend(left.filter_map(|(id, address)| Some((*id, address.parse().ok()?))));
+        if let Some(Err(error)) =
+            (merged != own).then(|| self.home.write_learned_addresses(&merged))
+        {
+            tracing::warn!(%error, "cannot keep the addresses that the last node had learned");
+        }
+    }
+
+    fn leave_addresses(&mut self) {
+        let now = stamp(&self.home.addresses_path());
+        if std::mem::replace(&mut self.addresses, now) != now {
+            let learned = self.home.learned_addresses().into_iter();
+            self.lease.addresses = learned.map(|(id, address)| (id, address.to_string())).collect();
+        }
     }
 
     /// Renews the lease, and says whether the replica must be given the keys anew: since they have
     /// changed, or so that it tries again after a signature that failed.
-    pub fn look(&mut self, is_stopping: &AtomicBool) -> Result<bool> {
-        let (has_failed, renewal) = (self.lease.take_failure(), self.renew());
+    pub fn look(&mut self, status: &Status, is_stopping: &AtomicBool) -> Result<bool> {
+        let has_failed = self.lease.take_failure();
+        self.failures.note(Instant::now(), has_failed);
+        let is_stuck = status.is_stuck() || self.failures.0.is_some();
+        let claim = self.tenure.claim(is_stuck, status.could_take_over());
+        // The signer would keep the lease for a restart that never comes.
+        if matches!(claim, Claim::Waiting { .. }) && is_stopping.load(SeqCst) {
+            return Ok(false);
+        }
+        self.leave_addresses();
+        let renewal = self.renew(claim);
         match self.tenure.renew(renewal) {
             Ok(has_changed) => Ok(has_changed || has_failed),
-            Err(cause) => restart(cause, is_stopping).map(|()| false),
+            Err(cause) => restart(cause, Some(self.lease.process()), is_stopping).map(|()| false),
         }
     }
 
-    fn renew(&mut self) -> Option<Renewal> {
-        let renewal = self.lease.renew();
+    fn renew(&mut self, claim: Claim) -> Option<Renewal> {
+        let renewal = self.lease.renew(claim);
         let trouble = match &renewal {
             // Without the signer's address, since anyone can read a node's status.
             Err(error) => Some(format!("its signer: {}", error.root_cause())),
             Ok(Renewal::Busy) => Some("it serves another node, so this one stands by".to_owned()),
+            Ok(_) if self.failures.persist() => {
+                Some("its signer takes over a second to sign, or refuses to".to_owned())
+            }
             Ok(_) => None,
         };
         match &trouble {
@@ -63,7 +136,11 @@ impl RemoteKeys {
 
 /// Runs this program anew in this process, which to its files is a kill. It returns only on failure,
 /// or if the node has been told to stop: the new program would know nothing of that.
-pub fn restart(Restart { why }: Restart, is_stopping: &AtomicBool) -> Result<()> {
+pub fn restart(
+    Restart { why }: Restart,
+    process: Option<ProcessId>,
+    is_stopping: &AtomicBool,
+) -> Result<()> {
     if !is_stopping.load(SeqCst) {
         signals::exit_when_stopped()?;
     }
@@ -71,16 +148,39 @@ pub fn restart(Restart { why }: Restart, is_stopping: &AtomicBool) -> Result<()>
         return Ok(());
     }
     tracing::warn!("restarting: {why}");
-    let Err(error) = run_anew();
+    let Err(error) = run_anew(process);
     Err(error.context("cannot restart by itself; start the node again"))
 }
 
 /// Not by `Command::exec`, which first makes SIGPIPE deadly again. Other threads are still writing
 /// then, perhaps to a peer that has gone.
-fn run_anew() -> Result<Infallible> {
-    let words = env::args_os().map(|word| CString::new(word.into_vec()));
-    let words = words.collect::<Result<Vec<_>, _>>()?;
+fn run_anew(process: Option<ProcessId>) -> Result<Infallible> {
+    let words = c_strings(env::args_os())?;
+    let others = env::vars_os().filter(|(name, _)| name != RESTARTED_FROM);
+    let own = process.map(|id| (RESTARTED_FROM.into(), hex::encode(id).into()));
+    let variables =
+        c_strings(others.chain(own).map(|(name, value)| [name, value].join("=".as_ref())))?;
     // By the name that started it, since an upgrade may have replaced the file that is running.
-    let by_name = nix::unistd::execvp(&words[0], &words);
-    Ok(by_name.or_else(|_| nix::unistd::execv(c"/proc/self/exe", &words))?)
+    let by_name = nix::unistd::execvpe(&words[0], &words, &variables);
+    Ok(by_name.or_else(|_| nix::unistd::execve(c"/proc/self/exe", &words, &variables))?)
+}
+
+fn c_strings(words: impl Iterator<Item = OsString>) -> Result<Vec<CString>> {
+    words.map(|word| Ok(CString::new(word.into_vec())?)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn signatures_that_keep_failing_count_between_the_failures_too_and_a_few_do_not() {
+        let (mut failures, origin) = (Failures::default(), Instant::now());
+        let persists = |second: &u64| {
+            let has_failed = [0, 1, 10, 12, 14, 16, 18].contains(second);
+            failures.note(origin + Duration::from_secs(*second), has_failed);
+            failures.persist()
+        };
+        assert_eq!(Vec::from_iter((0..30).filter(persists)), Vec::from_iter(16..=23));
+    }
 }

@@ -1,54 +1,49 @@
 //! The thread that notices what the operator does: signals, edited files, a request to resume.
 
-use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use keyturn_chain::ValidatorId;
-use keyturn_crypto::{Hash, Keyring, SecretKey};
+use keyturn_crypto::{Hash, Keyring};
 use keyturn_protocol::{Input, wiring};
 use keyturn_signer::{Credential, Guarding, Lease, Restart};
 use keyturn_storage::{Log, Recovered};
-use keyturn_store::SigningRecord;
+use keyturn_store::{ChainStore, SigningRecord};
 use parking_lot::RwLock;
 use signal_hook::consts::{SIGINT, SIGTERM};
+use tokio::sync::watch::Receiver;
 
 use super::inbox::{Command, Inbox};
+use super::key_files::KeyFiles;
 use super::post::Post;
 use super::reload::Reload;
 use super::remote_keys::{RemoteKeys, restart};
-use crate::home::KeyDir;
-use crate::{Home, HomeError};
+use crate::{Home, HomeError, View};
 
 /// Listing a small directory this often costs microseconds, and unlike change notifications it
 /// works on every file system, and when the directory itself is replaced.
 const PERIOD: Duration = Duration::from_millis(200);
+const CHECK_HOME_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Watch {
     home: Home,
     signals: UnixStream,
     is_stopping: Arc<AtomicBool>,
-    keys: KeyDir,
-    files: BTreeMap<PathBuf, ReadKey>,
+    files: KeyFiles,
     /// Takes the place of the files, if the home names a signer.
     remote: Option<RemoteKeys>,
     /// The inode of the signing record that this process writes to.
     record: Option<u64>,
+    home_checked: Instant,
     usable: Arc<RwLock<Vec<Hash>>>,
     stands_by: Arc<AtomicBool>,
     signer_trouble: Arc<RwLock<Option<String>>>,
-}
-
-/// A key file as it was last read.
-struct ReadKey {
-    stamp: Stamp,
-    secret: Option<SecretKey>,
 }
 
 /// Changes with a file's contents or mode.
@@ -76,15 +71,15 @@ impl Watch {
             home: home.clone(),
             signals,
             is_stopping,
-            keys: home.keys()?,
-            files: [].into(),
+            files: KeyFiles::new(home.keys()?),
             remote: None,
             record: None,
+            home_checked: Instant::now(),
             usable: Arc::default(),
             stands_by: Arc::default(),
             signer_trouble: Arc::default(),
         };
-        let (_, errors) = watch.scan();
+        let (_, errors) = watch.files.scan(Instant::now());
         watch.publish_usable();
         for error in errors {
             if watch.keyring().0.is_empty() {
@@ -120,10 +115,7 @@ impl Watch {
         }
         let validator = validator.ok_or_else(|| refusal("config.toml names no validator"))?;
         let lease = Lease::new(credential, network, validator);
-        self.remote = Some(
-            RemoteKeys::start(lease, record, recovered)
-                .context("cannot write the signing record")?,
-        );
+        self.remote = Some(RemoteKeys::start(&self.home, lease, record, recovered)?);
         self.publish_usable();
         Ok(())
     }
@@ -133,18 +125,26 @@ impl Watch {
     }
 
     fn publish_usable(&self) {
-        *self.usable.write() =
-            self.keyring().0.iter().map(|it| it.public().fingerprint()).collect();
+        *self.usable.write() = fingerprints(&self.lasting());
     }
 
     pub fn keyring(&self) -> Keyring {
-        if let Some(remote) = &self.remote {
-            return remote.tenure.keyring().clone();
+        match &self.remote {
+            Some(remote) => remote.tenure.keyring().clone(),
+            None => self.files.keyring(),
         }
-        Keyring(self.files.values().filter_map(|seen| seen.secret.clone()).collect())
     }
 
-    /// The fingerprints of the keys that the node can sign with, kept current.
+    /// The keys that sign now, and would after a restart.
+    fn lasting(&self) -> Keyring {
+        match &self.remote {
+            Some(remote) if remote.trouble.is_some() => Keyring::default(),
+            Some(_) => self.keyring(),
+            None => self.files.lasting(),
+        }
+    }
+
+    /// The fingerprints of the keys that the node can rely on, kept current.
     pub fn usable_keys(&self) -> Arc<RwLock<Vec<Hash>>> {
         self.usable.clone()
     }
@@ -154,13 +154,19 @@ impl Watch {
         self.stands_by.clone()
     }
 
-    /// Why the node's signer gives it no keys, kept current.
+    /// Why the node's signer gives it no keys or no signatures, kept current.
     pub fn signer_trouble(&self) -> Arc<RwLock<Option<String>>> {
         self.signer_trouble.clone()
     }
 
-    pub fn run(mut self, mut reload: Reload, inbox: &Inbox, post: &Post) -> Result<()> {
-        let mut last_error = None;
+    pub fn run(
+        mut self,
+        mut reload: Reload,
+        (store, view): (&ChainStore, &Receiver<View>),
+        inbox: &Inbox,
+        post: &Post,
+    ) -> Result<()> {
+        let (mut last_error, mut last_pledged) = (None, fingerprints(&self.keyring()));
         loop {
             self.stands_by.store(self.remote.as_ref().is_some_and(|it| it.stands_by), Relaxed);
             match self.signals.read(&mut [0]) {
@@ -175,12 +181,18 @@ impl Watch {
             }
             // A command that makes a validator's new keys writes a record for them.
             if self.record_on_disk().is_some_and(|now| Some(now) != self.record) {
-                restart(Restart { why: "its signing record was replaced" }, &self.is_stopping)?;
+                restart(
+                    Restart { why: "its signing record was replaced" },
+                    None,
+                    &self.is_stopping,
+                )?;
             }
             reload.look();
+            self.check_home(store);
+            let status = view.borrow().status.clone();
             let (has_changed, errors) = match &mut self.remote {
-                Some(remote) => (remote.look(&self.is_stopping)?, Vec::new()),
-                None => self.scan(),
+                Some(remote) => (remote.look(&status, &self.is_stopping)?, Vec::new()),
+                None => self.files.scan(Instant::now()),
             };
             *self.signer_trouble.write() = self.remote.as_ref().and_then(|it| it.trouble.clone());
             for error in errors.iter().map(|error| Some(error.to_string())) {
@@ -189,36 +201,37 @@ impl Watch {
                     last_error = error;
                 }
             }
-            if has_changed {
+            self.publish_usable();
+            // To report ready is to say that it will sign, and store the handover.
+            let pledged =
+                if store.is_home_unwritable() { Keyring::default() } else { self.lasting() };
+            let before = std::mem::replace(&mut last_pledged, fingerprints(&pledged));
+            if has_changed || before != last_pledged {
                 let keyring = self.keyring();
-                self.publish_usable();
-                tracing::info!(keys = keyring.0.len(), "the keys changed");
-                post.batch(|post| wiring::route_keys(keyring, post));
+                if has_changed {
+                    tracing::info!(keys = keyring.0.len(), "the keys changed");
+                }
+                post.batch(|post| wiring::route_keys(keyring, pledged, post));
             }
         }
     }
 
-    /// Reads the files that are new or changed, and says whether any was, or is gone.
-    fn scan(&mut self) -> (bool, Vec<HomeError>) {
-        let paths = match self.keys.paths() {
-            Ok(paths) => paths,
-            Err(error) => return (false, vec![error]),
-        };
-        let before = self.files.len();
-        self.files.retain(|path, _| paths.contains(path));
-        let (mut has_changed, mut errors) = (self.files.len() < before, Vec::new());
-        for path in paths {
-            let stamp = stamp(&path);
-            if self.files.get(&path).is_some_and(|seen| seen.stamp == stamp) {
-                continue;
-            }
-            let read = self.keys.read(&path).map_err(|error| errors.push(error));
-            // A key in use outlives damage to its file, and goes only when the file does.
-            let old = self.files.remove(&path).and_then(|seen| seen.secret);
-            has_changed |= read.is_ok();
-            self.files
-                .insert(path, ReadKey { stamp, secret: read.ok().map(|it| it.secret).or(old) });
+    fn check_home(&mut self, store: &ChainStore) {
+        if self.home_checked.elapsed() < CHECK_HOME_EVERY {
+            return;
         }
-        (has_changed, errors)
+        self.home_checked = Instant::now();
+        match (store.is_home_unwritable(), store.check_home()) {
+            (false, Err(error)) => tracing::warn!(
+                %error,
+                "until the home can be written, this node reports ready for no change"
+            ),
+            (true, Ok(())) => tracing::info!("the home can be written again"),
+            _ => {}
+        }
     }
+}
+
+fn fingerprints(keyring: &Keyring) -> Vec<Hash> {
+    keyring.0.iter().map(|key| key.public().fingerprint()).collect()
 }

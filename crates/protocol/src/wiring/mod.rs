@@ -5,6 +5,7 @@
 //! decides on which thread a part runs and when, and owns the clock, the sockets and the disks.
 
 pub mod admission;
+mod takeover;
 
 use std::io;
 use std::sync::Arc;
@@ -140,10 +141,11 @@ pub fn route_output(output: Output, mut post: impl FnMut(Mail)) {
 }
 
 /// Gives a changed set of keys to each part that signs.
-pub fn route_keys(keyring: Keyring, mut post: impl FnMut(Mail)) {
+/// The node reports ready only with those of its keys that are `pledged`.
+pub fn route_keys(keyring: Keyring, pledged: Keyring, mut post: impl FnMut(Mail)) {
     post(Mail::Links(LinkNotice::Keys(keyring.clone())));
-    post(Mail::Replica(Input::Keys(keyring.clone())));
-    post(Mail::Executor(executor::Input::Keys(keyring)));
+    post(Mail::Replica(Input::Keys(keyring)));
+    post(Mail::Executor(executor::Input::Keys(pledged)));
 }
 
 pub fn run_checks(checks: Vec<Check>, post: impl FnMut(Mail)) {

@@ -1,5 +1,6 @@
 //! The chain store: a node's committed blocks and snapshots.
 
+mod anchor;
 mod bodies;
 mod cached;
 mod fence;
@@ -34,6 +35,7 @@ use rangemap::RangeSet;
 pub use retention::{Custodian, Retention};
 pub use upkeep::Prunable;
 
+use self::anchor::Anchor;
 pub(crate) use self::bodies::Bodies;
 use self::fence::Fence;
 use self::gap::GapRecord;
@@ -58,7 +60,7 @@ pub(crate) struct Parts {
     pub window_blocks: u64,
     /// Where the anchor and evidence of conflicts are.
     home: PathBuf,
-    anchor: AnchorFile,
+    anchor: Anchor,
     data: PathBuf,
     network: Hash,
     fence: Fence,
@@ -115,7 +117,7 @@ impl ChainStore {
             disk: RoomWatch::new(data),
             index: Index::open(data, network)?,
             home: home.to_owned(),
-            anchor: AnchorFile::new(home, network),
+            anchor: Anchor::new(AnchorFile::new(home, network)),
             data: data.to_owned(),
             network,
             fence,
@@ -301,15 +303,15 @@ impl ChainWriter for ChainStore {
     }
 
     fn anchor(&self) -> io::Result<Option<TrustAnchor>> {
-        self.0.anchor.read().map_err(io::Error::other)
+        self.0.anchor.file.read().map_err(io::Error::other)
     }
 
     fn anchor_name(&self) -> String {
-        self.0.anchor.path().display().to_string()
+        self.0.anchor.file.path().display().to_string()
     }
 
     fn advance_anchor(&mut self, anchor: &TrustAnchor) -> io::Result<()> {
-        self.0.anchor.advance(anchor, |_| true).map(drop).map_err(io::Error::other)
+        self.0.anchor.advance(anchor).map_err(io::Error::other)
     }
 
     fn keep_evidence(&mut self, name: &str, bytes: &[u8]) -> io::Result<String> {

@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use keyturn_crypto::{Custodian, Keyring, PublicKey, SecretKey, Signer, Unsigned};
-use keyturn_signer::{Arbiter, Coverage, Guard, Renewal, Served, Tenure, Verdict};
+use keyturn_signer::{
+    Arbiter, Claim, Coverage, Guard, ProcessId, Renewal, Served, Tenure, Verdict,
+};
 use parking_lot::Mutex;
 
 use super::{Simulation, trace};
@@ -21,6 +23,8 @@ pub struct RemoteSigner {
     keys: Keyring,
     /// The life of the process that it last took on.
     served: u64,
+    /// The process that is restarting by itself.
+    restarting: Option<ProcessId>,
     /// The machines that cannot reach it.
     cut_off: Group,
     /// Those that are cut off as soon as it has signed their next vote, so that its reply is lost.
@@ -42,6 +46,12 @@ struct Connection {
     has_failed: AtomicBool,
     /// Whether the signer has signed a new vote for this process.
     has_voted: AtomicBool,
+}
+
+impl Connection {
+    fn process(&self) -> ProcessId {
+        u128::from(self.life).to_le_bytes()
+    }
 }
 
 impl Custodian for Connection {
@@ -80,7 +90,14 @@ impl Simulation {
         let guard = Guard::new(MemoryLog::default(), Vec::new(), Coverage::All)
             .expect("memory can be written");
         let (arbiter, none) = (Arbiter::new(self.now, guard, None), Group::default());
-        let signer = RemoteSigner { arbiter, keys, served: 0, cut_off: none, loses_reply: none };
+        let signer = RemoteSigner {
+            arbiter,
+            keys,
+            served: 0,
+            restarting: None,
+            cut_off: none,
+            loses_reply: none,
+        };
         let signer = Arc::new(Mutex::new(signer));
         [machine, standby]
             .into_iter()
@@ -118,6 +135,12 @@ impl Simulation {
         remotes.any(|remote| remote.connection.has_voted.load(Relaxed))
     }
 
+    /// Whether the signer of `machine` has signed at three heights, and so vouches for all its votes.
+    pub(in crate::sim) fn has_whole_guard(&self, machine: usize) -> bool {
+        let signer = self.machines[machine].signer.as_ref();
+        signer.is_some_and(|signer| signer.lock().arbiter.guard().guarded().is_whole)
+    }
+
     /// The machines whose keys are in a signer.
     pub(in crate::sim) fn guarded(&self) -> Group {
         self.machines_that(|machine| machine.signer.is_some())
@@ -145,8 +168,9 @@ impl Simulation {
     pub(super) fn connect_signer(&mut self, machine: usize, life: u64) -> Option<Remote> {
         let signer = self.machines[machine].signer.clone()?;
         let (has_failed, has_voted) = Default::default();
+        let claim = Claim::Starting { after: signer.lock().restarting.take() };
         let connection = Arc::new(Connection { signer, machine, life, has_failed, has_voted });
-        let (renewal, host) = (self.ask_signer(&connection), &mut self.machines[machine]);
+        let (renewal, host) = (self.ask_signer(&connection, claim), &mut self.machines[machine]);
         let mut recovered = host.disk.log.held.clone();
         let tear_after = host.disk.log.tear_after.take();
         let before = recovered.votes().count();
@@ -156,7 +180,7 @@ impl Simulation {
         Some(Remote { connection, tenure: tenure.expect("this write does not fail") })
     }
 
-    fn ask_signer(&self, connection: &Arc<Connection>) -> Option<Renewal> {
+    fn ask_signer(&self, connection: &Arc<Connection>, claim: Claim) -> Option<Renewal> {
         let Connection { machine, life, .. } = **connection;
         let (host, signer) = (&self.machines[machine], &mut *connection.signer.lock());
         if signer.cut_off.contains(machine) {
@@ -166,9 +190,8 @@ impl Simulation {
         let in_custody =
             |key: &SecretKey| SecretKey::in_custody(key.public().clone(), connection.clone());
         let keyring = Keyring(host.keyring.0.iter().map(in_custody).collect());
-        let asker =
-            Served { network: *self.judge.network(), process: u128::from(life).to_le_bytes() };
-        Some(match signer.arbiter.acquire(self.now, (life, asker), || Ok(())).ok()? {
+        let asker = Served { network: *self.judge.network(), process: connection.process() };
+        Some(match signer.arbiter.acquire(self.now, (life, asker), claim, || Ok(())).ok()? {
             Verdict::Kept => Renewal::Kept(keyring),
             Verdict::Taken(guarded) => {
                 signer.served = life;
@@ -185,10 +208,12 @@ impl Simulation {
             return;
         }
         for machine in self.guarded() {
-            let remote = self.machines[machine].running().and_then(|it| it.remote.as_ref());
-            let Some(connection) = remote.map(|remote| remote.connection.clone()) else { continue };
+            let Some(process) = self.machines[machine].running() else { continue };
+            let Some(Remote { connection, tenure }) = &process.remote else { continue };
+            let claim = tenure.claim(process.status.is_stuck(), process.status.could_take_over());
+            let connection = connection.clone();
             let (has_failed, renewal) =
-                (connection.has_failed.swap(false, Relaxed), self.ask_signer(&connection));
+                (connection.has_failed.swap(false, Relaxed), self.ask_signer(&connection, claim));
             let tenure = &mut self.live(machine).remote.as_mut().expect("it had one above").tenure;
             match tenure.renew(renewal) {
                 Ok(has_changed) if has_changed || has_failed => {
@@ -198,6 +223,7 @@ impl Simulation {
                 Ok(_) => {}
                 Err(restart) => {
                     self.stop_for(machine, restart.why);
+                    connection.signer.lock().restarting = Some(connection.process());
                     self.start(machine);
                 }
             }

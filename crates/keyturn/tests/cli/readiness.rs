@@ -1,0 +1,69 @@
+//! A node reports ready only while it could sign, and store the handover.
+
+use std::fs;
+use std::path::PathBuf;
+
+use keyturn::localnet::Localnet;
+use keyturn_files::AnchorFile;
+
+use crate::operators::{activation, homes, pass, postponed};
+use crate::support::{BINARY, Sandbox, height, quick, until, wait_blocks};
+
+fn anchor(net: &Localnet, index: usize) -> AnchorFile {
+    AnchorFile::new(net.home(index).dir(), net.genesis().unwrap().hash())
+}
+
+/// Keeps the node from writing its anchor until the directory that it gives is removed. Unlike a
+/// mode, that holds for root too.
+fn block_anchor(net: &Localnet, index: usize) -> PathBuf {
+    let lock = anchor(net, index).path().with_extension("lock");
+    fs::create_dir(&lock).unwrap();
+    lock
+}
+
+fn await_log(net: &Localnet, index: usize, words: &str) {
+    until(words, || fs::read_to_string(net.process(index).log).unwrap().contains(words));
+}
+
+#[test]
+fn a_node_that_cannot_write_its_anchor_does_not_start() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&quick(1));
+    block_anchor(&net, 0);
+    let mut node = net.process(0).spawn(BINARY.as_ref()).unwrap();
+    until("it ends", || node.try_wait().unwrap().is_some());
+    await_log(&net, 0, "must be able to write its home");
+}
+
+#[test]
+fn an_unwritable_home_or_a_damaged_key_file_postpones_a_change_until_it_is_mended() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    sandbox.ok(&format!("key register {} --scheme ml-dsa-65", homes(0..4)));
+    wait_blocks(&net, 0, 10);
+    let (lock, key) = (block_anchor(&net, 2), sandbox.path("net/node3/keys/ml-dsa-65.0.key"));
+    let sound = fs::read(&key).unwrap();
+    fs::write(&key, "damaged").unwrap();
+    await_log(&net, 2, "reports ready for no change");
+    await_log(&net, 3, "ignoring a key file");
+
+    let id = pass(&sandbox, 0..3, "--suite hybrid");
+    postponed(&sandbox, &net, 2);
+    fs::remove_dir(lock).unwrap();
+    fs::write(key, sound).unwrap();
+    activation(&sandbox, &net, &id);
+}
+
+#[test]
+fn nodes_that_cannot_write_their_anchors_pass_a_handover_and_write_them_later() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let locks = [2, 3].map(|index| block_anchor(&net, index));
+    sandbox.ok("key rotate --home net/node0 --scheme ed25519 --wait");
+    let goal = height(&net, 0) + 5;
+    until("they go on", || height(&net, 2) >= goal && height(&net, 3) >= goal);
+
+    assert_eq!(anchor(&net, 2).read().unwrap(), None);
+    locks.into_iter().for_each(|lock| fs::remove_dir(lock).unwrap());
+    until("it writes its anchor", || anchor(&net, 2).read().unwrap().is_some());
+}

@@ -1,0 +1,188 @@
+//! Which of two nodes the signer serves.
+
+use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
+use std::{fs, thread};
+
+use keyturn_chain::{Ballot, ValidatorId};
+use keyturn_crypto::{Scheme, SecretKey, Signer};
+use keyturn_tls::Tls;
+use tempfile::TempDir;
+
+use crate::fingerprints::{last_served, note_served, served_path};
+use crate::link::{Link, Reply, Request};
+use crate::tests::{NETWORK, Running, STARTING, VOTING, at, take};
+use crate::{
+    Arbiter, Claim, Coverage, Credential, Guard, Lease, Mirrored, Renewal, Role, Served, Server,
+    Verdict,
+};
+
+const STUCK: Claim = Claim::Serving { is_stuck: true };
+const ABLE: Claim = Claim::Waiting { could_take_over: true };
+const STRANDED: Claim = Claim::Waiting { could_take_over: false };
+const TICK: Duration = Duration::from_millis(200);
+
+/// An arbiter and its clock. A process has a number, and so has its one connection.
+struct Desk {
+    arbiter: Arbiter<Mirrored>,
+    now: Duration,
+    _dir: TempDir,
+}
+
+fn served(process: u8) -> Served {
+    Served { network: NETWORK, process: [process; 16] }
+}
+
+fn heir_of(process: u8) -> Claim {
+    Claim::Starting { after: Some(served(process).process) }
+}
+
+impl Desk {
+    /// It serves process 1.
+    fn new() -> Self {
+        let (dir, now) = (TempDir::new().unwrap(), Duration::ZERO);
+        Guard::init(dir.path(), Coverage::All).unwrap();
+        let arbiter = Arbiter::new(now, Guard::open(dir.path()).unwrap(), None);
+        let mut desk = Self { arbiter, now, _dir: dir };
+        assert!(desk.serves(1, STARTING) && desk.serves(1, VOTING));
+        desk
+    }
+
+    fn serves(&mut self, process: u8, claim: Claim) -> bool {
+        let asker = (process.into(), served(process));
+        !matches!(self.arbiter.acquire(self.now, asker, claim, || Ok(())).unwrap(), Verdict::Busy)
+    }
+
+    fn close(&mut self, process: u8) {
+        self.arbiter.on_closed(self.now, process.into());
+    }
+
+    /// The seconds until `rival` is served, if that is within an hour. `holder` asks too, if given.
+    fn wait(&mut self, holder: Option<(u8, Claim)>, rival: (u8, Claim)) -> Option<u64> {
+        let began = self.now;
+        while self.now < began + Duration::from_secs(3600) {
+            assert!(holder.is_none_or(|(process, claim)| self.serves(process, claim)));
+            if self.serves(rival.0, rival.1) {
+                return Some((self.now - began).as_secs());
+            }
+            self.now += TICK;
+        }
+        None
+    }
+
+    /// `process` restarts, and gives the number of its heir.
+    fn restart(&mut self, process: u8) -> u8 {
+        self.close(process);
+        assert!(self.serves(process + 1, heir_of(process)));
+        process + 1
+    }
+}
+
+#[test]
+fn the_lease_outlasts_the_restart_that_it_causes() {
+    let mut desk = Desk::new();
+    desk.close(1);
+    assert!(desk.serves(2, ABLE));
+    desk.close(2);
+    desk.now += 10 * TICK;
+    for claim in [STARTING, heir_of(1), ABLE, Claim::Unstated] {
+        assert!(!desk.serves(9, claim), "{claim:?}");
+    }
+    let heir = desk.restart(2);
+    desk.close(heir);
+    assert!(desk.serves(9, ABLE), "a node that ends frees it at once");
+}
+
+#[test]
+fn each_start_that_takes_too_long_doubles_the_time_for_the_next() {
+    let mut desk = Desk::new();
+    desk.close(1);
+    assert!(desk.serves(2, ABLE));
+    assert_eq!([3, 4, 5].map(|rival| desk.wait(None, (rival, ABLE))), [4, 8, 16].map(Some));
+}
+
+#[test]
+fn only_a_stuck_node_gives_way_and_only_to_one_that_could_take_over() {
+    for (holder, rival, seconds) in [
+        (STUCK, ABLE, Some(10)),
+        (VOTING, ABLE, None),
+        (STUCK, STRANDED, None),
+        (STUCK, Claim::Unstated, None),
+        (Claim::Unstated, ABLE, None),
+    ] {
+        assert_eq!(
+            Desk::new().wait(Some((1, holder)), (2, rival)),
+            seconds,
+            "{holder:?} {rival:?}"
+        );
+    }
+}
+
+#[test]
+fn a_long_stall_counts_only_from_when_the_standby_could_take_over() {
+    let mut desk = Desk::new();
+    assert!(desk.serves(1, STUCK) && !desk.serves(2, ABLE));
+    assert_eq!(desk.wait(Some((1, STUCK)), (2, STRANDED)), None);
+    assert_eq!(desk.wait(Some((1, STUCK)), (2, ABLE)), Some(10));
+}
+
+#[test]
+fn two_stuck_nodes_get_ever_longer_turns_until_one_has_voted() {
+    let (mut desk, mut holder) = (Desk::new(), 1);
+    let mut turn = |desk: &mut Desk, has_voted: bool| {
+        assert!(desk.serves(holder, VOTING));
+        if has_voted {
+            let keys = Signer::from(SecretKey::generate(Scheme::ED25519));
+            desk.arbiter.guard().sign(at(5, 0, Ballot::Skip), b"a vote", &keys).unwrap();
+            assert!(desk.serves(holder, VOTING));
+        }
+        let seconds = desk.wait(Some((holder, STUCK)), (holder + 1, ABLE));
+        assert!(!desk.serves(holder, STUCK));
+        holder = desk.restart(holder + 1);
+        seconds.unwrap()
+    };
+    assert_eq!([false, false, false, true].map(|it| turn(&mut desk, it)), [10, 20, 40, 10]);
+}
+
+#[test]
+fn the_next_node_is_given_the_addresses_that_the_last_had_learned() {
+    let signer = Running::new();
+    let (mut active, mut standby) = (signer.lease(), signer.lease());
+    take(&mut active);
+    let learned = vec![(ValidatorId(2), "birch.example:7600".to_owned())];
+    active.addresses.clone_from(&learned);
+    active.renew(VOTING).unwrap();
+    drop(active);
+    take(&mut standby);
+    assert_eq!(standby.addresses, learned);
+}
+
+#[test]
+fn a_takeover_makes_no_new_file_which_a_full_disk_would_refuse() {
+    let dir = TempDir::new().unwrap();
+    note_served(dir.path(), served(1)).unwrap();
+    let first = fs::File::open(served_path(dir.path())).unwrap();
+    note_served(dir.path(), served(2)).unwrap();
+    assert!(last_served(dir.path()).unwrap() == Some(served(2)));
+    assert_eq!(first.metadata().unwrap().nlink(), 1);
+}
+
+#[test]
+fn a_start_waits_for_a_slow_signer_and_speaks_the_first_protocol_to_an_old_one() {
+    let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    Server::init(dir.path(), &listener.local_addr().unwrap().to_string(), None).unwrap();
+    let credential = Credential::read(&Role::Node.file_in(dir.path())).unwrap();
+    let mut lease = Lease::new(credential.clone(), NETWORK, ValidatorId(0));
+    let tls = Tls::new(vec![b"keyturn-signer/1".to_vec()]).unwrap();
+    thread::spawn(move || {
+        let (mut link, _) =
+            Link::accept(&tls, listener.accept().unwrap().0, &[credential]).unwrap();
+        assert!(matches!(link.receive().unwrap(), Request::Acquire { .. }));
+        thread::sleep(Duration::from_millis(1500));
+        link.send(&Reply::Acquired { continues: false, guarded: Vec::new(), keys: NETWORK })?;
+        assert!(matches!(link.receive()?, Request::List));
+        link.send(&Reply::Keys(Vec::new()))
+    });
+    assert!(matches!(lease.renew(STARTING).unwrap(), Renewal::Taken(..)));
+}
