@@ -61,6 +61,9 @@ impl Simulation {
         let Some(active) = active.filter(|_| !self.needs_liars()) else { return Ok(()) };
         // A write that the storm set up to fail would be a second fault.
         self.machines.iter_mut().for_each(|machine| machine.disk.call_off_failures());
+        // Until then a standby must wait for new heights as any node does, which the limit leaves out.
+        let is_whole = self.advance(PATIENCE, |world| world.has_whole_guard(active))?;
+        require!(is_whole, Progress, "m{active} signs at too few heights: {}", self.standings())?;
         self.unseat(active);
         // A node that is to lose a reply is sound, and keeps its lease, until it next votes.
         let has_failed = self.advance(PATIENCE, |world| !world.is_yet_to_lose_reply(active))?;
