@@ -63,6 +63,39 @@ fn a_node_that_has_lost_its_keys_repeats_the_votes_in_its_record() {
     assert_eq!(network.status(leader).standing, Standing::MissingKey(Scheme::ED25519));
 }
 
+/// The story of seed 62043466. The wiped node cannot skip the round in which it signed commit. The
+/// standby has prepared there but lacks the block, and its last holder cannot prove itself to peers.
+#[test]
+fn a_halt_for_a_block_whose_last_holder_has_no_keys_ends_when_they_are_back() {
+    let (absent, wiped, holder, active, standby) = (0, 1, 2, 3, 4);
+    let mut network = Simulation::found(Seed(1), Setup { outliers: false, ..Setup::new(4) });
+    network.add_standby(active);
+    network.start(0..5);
+    network.run_until(Height(5));
+    network.kill(standby);
+    network.wait_for(|network| {
+        let open = network.height().next();
+        network.leader(Round(0)) == wiped && network.signed_by(wiped, open).is_empty()
+    });
+    let open = network.height().next();
+    network.wait_for(|network| (0..4).all(|node| network.status(node).open_height == open));
+    network.impose(Rule::lose(ALL, absent).only(|message| Kind::of(message) != Kind::Commit));
+    network.impose(Rule::lose(ALL, active).of_kinds([Kind::Prepare, Kind::Certificate]));
+    network.wait_for(|network| network.signed_by(wiped, open).iter().any(is_commit));
+    network.run_for(MOMENT);
+    network.withhold_keys(holder, Scheme::ED25519);
+    network.kill([holder, active]);
+    network.wipe(wiped);
+    network.heal();
+    network.start([wiped, holder, standby]);
+    network.resume_once_held_back(wiped);
+    network.run_while(seconds(20), |network| network.height() < open);
+
+    network.return_keys(holder);
+    network.run_until(open + 2);
+    network.audit();
+}
+
 #[test]
 fn the_mark_of_a_node_that_resumed_a_stall_is_gone_three_blocks_later() {
     let setup = Setup { epoch_blocks: 100, outliers: false, ..Setup::new(7) };

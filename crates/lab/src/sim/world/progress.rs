@@ -85,9 +85,9 @@ impl Simulation {
         })
     }
 
-    /// The first of the halts that the guarantees leave: a node has signed commit and lost the certificate,
-    /// in a round with two proposals or with a preparer that has lost its keys since. The judge of votes does not count a record that was
-    /// lost behind a signer, which is faulty for P5 alone. Only runs that pile up faults go so far.
+    /// A halt that the guarantees leave: a standby has signed commit and lacks the certificate, in a
+    /// round with two proposals. The judge of votes does not count it, since it has forgotten no vote.
+    /// Only runs that pile up faults go so far.
     fn is_halted_beyond_the_bound(&self, open: Height) -> bool {
         let (committee, doubtful) = (self.judge.committee(), self.doubtful());
         let votes = self.judge.votes_at(open);
@@ -95,15 +95,9 @@ impl Simulation {
             let said = votes.iter().map(|vote| vote.statement).filter(|it| it.round == round);
             said.filter(|it| matches!(it.ballot, Ballot::Propose { .. })).count() > 1
         };
-        let keyless = self.machines_that(|it| it.signer_in(committee).is_none()) - self.guarded();
-        let has_keyless_preparer = |round| {
-            let said = votes.iter().filter(|vote| vote.statement.round == round);
-            let mut prepares = said.filter(|it| matches!(it.statement.ballot, Ballot::Prepare(_)));
-            prepares.any(|vote| { keyless }.any(|it| self.machines[it].validator == vote.signer))
-        };
         let is_bound = |Vote { signer, statement, .. }: &Vote| {
             matches!(statement.ballot, Ballot::Commit(_))
-                && (has_two_proposals(statement.round) || has_keyless_preparer(statement.round))
+                && has_two_proposals(statement.round)
                 && (doubtful & self.guarded()).any(|it| self.machines[it].validator == *signer)
         };
         self.setup.piles_up
