@@ -12,4 +12,9 @@ The record was built as a cache, so whatever could not be used counted as absent
 
 Two races went with it. The proved hash in `recent` was written after the cache's lock was released, so a slow run could put back an older one. And the removal of unfinished files could take another run's.
 
+A tester's reading gave two more ways to lack an order once it is pruned. A run that was interrupted dropped the receipts that it had, and now writes them as it ends. And another copy's order
+that a short statement had shown went into the runs but not into `recent`, from whose hash the next search starts.
+
+Left: a payment that commits while its client is killed, and is pruned before the next run, is in no record. That wallet needs a node with an archive.
+
 Tests: those of `wallets/kept_record.rs`. Cost: nothing removes what is set aside.

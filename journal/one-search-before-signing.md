@@ -23,8 +23,9 @@ A short order binds no history. Three designs were weighed for a sole owner's sh
 | Carry a certified statement | It needs every change of committee since genesis, at up to 0.6 MB each |
 | Keep `--again` | An option that skips the check is the bug |
 
-So a sole owner with no network and no history refuses every reference in its own `signed/`. What is left: a drafter can get a row signed by an offline *copy* of
-a sole owner's wallet that never saw the first payment. `payment submit` does not send it, but the drafter can post it. The signer is told so, and `checked` is false.
+So a sole owner with no network and no history refuses every reference in its own `signed/` or `sent/`. What is left: a drafter can get a row signed by an offline *copy* of
+a sole owner's wallet that never saw the first payment. `payment submit` does not send it, but the drafter can post it. The signer is told so, and `checked` is false. The test
+`known_limit_an_offline_copy_of_a_sole_wallet_refuses_a_short_draft_of_a_paid_row` shows it.
 
 ## An account whose orders are gone
 

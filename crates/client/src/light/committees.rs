@@ -103,8 +103,8 @@ impl Light {
         }
         // A client that is up to date needs one handover, and cannot wait for a node that hangs.
         let download = match self.newest().is_some_and(|header| self.is_recent(&header)) {
-            true => timeout(self.block_time(), self.pool().downloads.begin()).await.ok(),
-            false => Some(self.pool().downloads.begin().await),
+            true => timeout(self.block_time(), self.pool().downloads.begin(node)).await.ok(),
+            false => Some(self.pool().downloads.begin(node).await),
         };
         self.start_at_checkpoint(node).await?;
         if !holds() {

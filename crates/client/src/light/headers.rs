@@ -93,7 +93,7 @@ impl Light {
 
     pub(super) async fn start(&self, node: &Node) -> Result<()> {
         if self.lacks_start() {
-            let _turn = self.pool().downloads.begin().await;
+            let _turn = self.pool().downloads.begin(node).await;
             self.start_at_checkpoint(node).await?;
         }
         Ok(())

@@ -101,7 +101,7 @@ impl Light {
         numbers: RangeInclusive<u32>,
         height: Height,
     ) -> Result<Vec<Handover>> {
-        let download = self.pool().downloads.begin().await;
+        let download = self.pool().downloads.begin(node).await;
         let mut handovers: Vec<Handover> = Vec::new();
         let (mut wanted, mut bytes) = (numbers.clone(), 0);
         if let count @ MANY_HANDOVERS.. = wanted.clone().count() {

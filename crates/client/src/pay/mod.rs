@@ -1,5 +1,6 @@
 //! Paying exactly once, however long ago an earlier attempt was.
 
+mod flow;
 mod next;
 mod signed;
 mod tally;
@@ -13,6 +14,7 @@ use keyturn_api::ErrorCode;
 use keyturn_chain::{AccountId, Action, Height, Order, Receipt, Reference};
 use keyturn_crypto::{Rule, Signer};
 
+use self::flow::Flow;
 pub use self::next::{Drawn, NextPayment};
 use self::tally::{Tally, Unused};
 use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search, Signed};
@@ -67,7 +69,7 @@ impl Light {
     ) -> Result<(Vec<Option<Paid>>, Height)> {
         let mut tally = Tally::new(self, sender, payments);
         let unused = tally.search_all(None, &mut |_, _| ()).await?;
-        Ok((tally.results, unused.through()))
+        Ok((std::mem::take(&mut tally.results), unused.through()))
     }
 
     /// The most payments that one signature can cover under the newest committee that it knows.
@@ -141,16 +143,19 @@ impl Client {
         let shortening = rand::random_range(0..=window / 16);
         let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
         unsent.retain(|&place| tally.is_open(place));
-        let mut attempts = FuturesUnordered::new();
+        let (mut attempts, mut flow) = (FuturesUnordered::new(), Flow::new(self.copied()));
         loop {
             // New attempts need most of a window to live in, and so a newer proof of absence.
             if !unsent.is_empty() && light.height().since(unused.through()) > window / 4 {
                 unused = tally.search_on(unused, light.height(), &mut on_result).await?;
             }
-            while attempts.len() + Order::MAX_MEMBERS <= IN_FLIGHT && !unsent.is_empty() {
+            while attempts.len() + Order::MAX_MEMBERS <= IN_FLIGHT
+                && flow.has_room()
+                && !unsent.is_empty()
+            {
                 let open =
                     std::iter::from_fn(|| unsent.pop_front()).filter(|&at| tally.is_open(at));
-                let places: Vec<_> = open.take(Order::MAX_MEMBERS).collect();
+                let places: Vec<_> = open.take(light.bulk_size()).collect();
                 let open = places.iter().map(|&at| &payments.list[at]);
                 let last_valid = light.last_valid(unused.through()).back(shortening);
                 let orders = Payment::orders(open, payer.account, last_valid, light.bulk_size());
@@ -158,14 +163,20 @@ impl Client {
                 let signed: Vec<_> = signed.collect();
                 // Signing takes long, and a caller that gave up meanwhile must have nothing more sent.
                 tokio::task::yield_now().await;
-                let pending = signed.into_iter().flat_map(|it| self.submit_bulk(it, None));
-                for (place, pending) in places.into_iter().zip(pending) {
+                let mut pending = Vec::new();
+                for transfer in signed {
+                    let bytes = flow.open(&transfer);
+                    pending
+                        .extend(self.submit_bulk(transfer, None).into_iter().map(|it| (it, bytes)));
+                }
+                for (place, (pending, bytes)) in places.into_iter().zip(pending) {
                     tally.note_sending(place, last_valid);
                     let valid = last_valid.back(window)..=last_valid;
-                    attempts.push(async move { (place, conclude(pending, valid).await) });
+                    attempts.push(async move { (place, bytes, conclude(pending, valid).await) });
                 }
             }
-            let Some((place, ending)) = attempts.next().await else { break };
+            let Some((place, bytes, ending)) = attempts.next().await else { break };
+            flow.close(bytes, self.copied());
             match tally.paid(place, ending) {
                 Some(paid) => tally.note(place, paid, &mut on_result),
                 None => unsent.push_back(place),

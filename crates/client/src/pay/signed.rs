@@ -11,6 +11,7 @@ use keyturn_chain::{Account, AccountId, Action, Height, Order, Transfer};
 use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
+use super::flow::Flow;
 use super::tally::Tally;
 use super::{Ending, Paid, Payment, Payments, conclude};
 use crate::{Client, Error, Light, Point, Record, Result, Search};
@@ -31,7 +32,7 @@ impl Light {
         let (mut tally, to) =
             (Tally::new(self, sender, payments), self.end_of_search(Height::GENESIS).await?);
         tally.search_signed(to, &mut |_, _| ()).await?;
-        Ok((tally.results, to))
+        Ok((std::mem::take(&mut tally.results), to))
     }
 
     /// Whether the proved `account` has sent an order after `point`. Another hash alone does not show
@@ -79,7 +80,7 @@ impl Client {
             |it: &Payment| matches!(it.action, Action::Rekey { .. } | Action::Claim { .. });
         let is_searched = (payments.search.is_none() && payments.list.iter().all(is_rekey))
             || run.tally.search_signed(start, &mut run.on_result).await?;
-        let (mut attempts, mut places, mut row) = (FuturesUnordered::new(), 0..0, Vec::new());
+        let (mut short, mut places, mut row) = (Vec::new(), 0..0, Vec::new());
         for transfer in transfers {
             row.extend(transfer.order.after.as_deref());
             places = places.end..places.end + transfer.order.member_count();
@@ -94,16 +95,10 @@ impl Client {
             }
             match transfer.order.after {
                 Some(_) => run.send_long(transfer, places.clone(), &row, drafted).await?,
-                None => attempts.extend(run.send(transfer, places.clone())),
+                None => short.push((transfer, places.clone())),
             }
         }
-        let mut outdated = Vec::new();
-        while let Some((place, last_valid, ending)) = attempts.next().await {
-            if !run.note(place, ending) {
-                outdated.push((place, last_valid));
-            }
-        }
-        run.end_outdated(outdated).await?;
+        run.send_short(short).await?;
         Ok(run.tally.finish().await)
     }
 }
@@ -158,6 +153,27 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             conclude(pending, first..=last_valid).map(move |ending| (place, last_valid, ending))
         };
         places.zip(self.client.submit_bulk(transfer, None)).map(attempt).collect()
+    }
+
+    /// Sends `transfers`, each with its places, as fast as the uplink allows.
+    async fn send_short(&mut self, transfers: Vec<(Transfer, Range<usize>)>) -> Result<()> {
+        let (mut unsent, mut flow) = (transfers.into_iter(), Flow::new(self.client.copied()));
+        let (mut attempts, mut outdated) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            while flow.has_room()
+                && let Some((transfer, places)) = unsent.next()
+            {
+                let bytes = flow.open(&transfer);
+                let sent = self.send(transfer, places).into_iter();
+                attempts.extend(sent.map(|attempt| attempt.map(move |ended| (bytes, ended))));
+            }
+            let Some((bytes, (place, last_valid, ending))) = attempts.next().await else { break };
+            flow.close(bytes, self.client.copied());
+            if !self.note(place, ending) {
+                outdated.push((place, last_valid));
+            }
+        }
+        self.end_outdated(outdated).await
     }
 
     /// Ends the payments whose signatures, by the nodes' word, are of no more use.

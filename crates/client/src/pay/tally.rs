@@ -72,16 +72,16 @@ impl<'a> Tally<'a> {
     }
 
     /// Keeps the receipts' orders in the account's record.
-    pub async fn finish(self) -> Vec<Paid> {
+    pub async fn finish(mut self) -> Vec<Paid> {
         let acknowledged = self.results.iter().filter_map(|paid| match paid {
             Some(Paid::Now(record) | Paid::Before(record)) => record.proved_height(),
             _ => None,
         });
         acknowledged.max().inspect(|&height| self.light.note_acknowledged(height));
         if let Some(record) = &self.record {
-            self.light.note_sent(self.sender, record, self.recent).await;
+            self.light.note_sent(self.sender, record, std::mem::take(&mut self.recent)).await;
         }
-        self.results.into_iter().map(|paid| paid.expect("each has ended")).collect()
+        self.results.drain(..).map(|paid| paid.expect("each has ended")).collect()
     }
 
     pub fn is_open(&self, place: usize) -> bool {
@@ -248,6 +248,15 @@ impl<'a> Tally<'a> {
         }
         if known.as_ref().is_none_or(|known| known.weight() < paid.weight()) {
             *known = Some(paid);
+        }
+    }
+}
+
+/// A run that fails or is dropped keeps its receipts too.
+impl Drop for Tally<'_> {
+    fn drop(&mut self) {
+        if let Some(record) = &self.record {
+            self.light.keep_receipts(record, &self.recent);
         }
     }
 }

@@ -1,10 +1,12 @@
 //! Searching by the account's sent record, from protocol version 4. A wallet that knows every order
 //! which leads to the proved hash reads no statement, so strangers' payments cost it nothing.
 
+use std::io;
 use std::path::Path;
 
-use keyturn_chain::{Account, AccountId, Height, Receipt};
-use keyturn_crypto::Rule;
+use keyturn_chain::{Account, AccountId, Height, Receipt, Reference};
+use keyturn_crypto::{Hash, Rule};
+use keyturn_files::FileError;
 
 use super::cache::{Cache, Range};
 use super::recent::{Recent, with_retries};
@@ -40,8 +42,10 @@ impl Light {
             self.open_record(top, sender).inspect_err(|error| self.warn_of_record(top, error)).ok()
         };
         let (cache, recent) = top.and_then(open).unzip();
-        let (mut scan, recent) =
-            (Scan { light: self, sender, wanted, cache }, recent.unwrap_or_default());
+        let (mut scan, recent) = (
+            Scan { light: self, sender, wanted, cache, read_orders: None },
+            recent.unwrap_or_default(),
+        );
         let through = scan.range().map_or(since, |it| it.through);
         // A statement that ends with the wallet's last payment needs no new certificate. With no
         // proved hash yet, it would carry the cache past the start of the sent record.
@@ -51,7 +55,13 @@ impl Light {
             Some((account, height)) => {
                 Matching { scan, account, height, recent, since, after }.search().await
             }
-            None => scan.statement(since, to).await,
+            None => {
+                // The proved hash stays behind, so the orders that lead on from it must stay too.
+                scan.read_orders = is_cheap.then(Recent::default);
+                let found = scan.statement(since, to).await;
+                top.zip(scan.read_orders).map(|(top, read)| self.keep_receipts(top, &read));
+                found
+            }
         }
     }
 
@@ -78,18 +88,22 @@ impl Light {
         }
     }
 
-    /// Keeps the `new` orders of `sender` in the record in `top`, since nodes may have pruned them
-    /// by the next search.
+    /// As [`Self::keep_receipts`], and moves the orders into the cache once they are many.
     pub(crate) async fn note_sent(&self, sender: AccountId, top: &Path, new: Recent) {
+        if self.keep_receipts(top, &new) {
+            self.move_into_cache(sender, top).await;
+        }
+    }
+
+    /// Keeps the `new` orders in the record in `top`, since nodes may have pruned them by the next
+    /// search. Says whether they are due to move into the cache.
+    pub(crate) fn keep_receipts(&self, top: &Path, new: &Recent) -> bool {
         if !self.version().has(Rule::SentRecords) || new.orders().next().is_none() {
-            return;
+            return false;
         }
         let dir = with_retries(|| place::of_network(top, self.network()));
-        match dir.and_then(|dir| new.add_to(&dir)) {
-            Ok(true) => self.move_into_cache(sender, top).await,
-            Ok(false) => {}
-            Err(error) => self.warn_of_record(top, &error),
-        }
+        let is_due = dir.and_then(|dir| new.add_to(&dir));
+        is_due.inspect_err(|error| self.warn_of_record(top, error)).unwrap_or(false)
     }
 
     /// If it fails, the orders stay where they are, and the next search moves them.
@@ -97,7 +111,7 @@ impl Light {
         let Ok((cache, recent)) = self.open_record(top, sender) else { return };
         let Ok((account, height)) = self.account(sender).await else { return };
         let wanted = &Wanted::new([].into_iter());
-        let scan = Scan { light: self, sender, wanted, cache: Some(cache) };
+        let scan = Scan { light: self, sender, wanted, cache: Some(cache), read_orders: None };
         Matching { scan, account, height, recent, since: Height::GENESIS, after: None }
             .find()
             .await;
@@ -105,6 +119,27 @@ impl Light {
 }
 
 impl Wallet {
+    /// One of `references` that its record of the account's orders on `network` has. This asks no
+    /// node, so the account may have used others.
+    pub fn recorded_among(
+        &self,
+        network: Hash,
+        references: impl IntoIterator<Item = Reference>,
+    ) -> Result<Option<Reference>> {
+        let (top, references) = (self.cache_dir(), references.into_iter());
+        let wanted = Wanted::new(references.map(|reference| (reference, 0)));
+        let read = || {
+            if !top.try_exists()? {
+                return Ok(None);
+            }
+            let dir = place::of_network(&top, network)?;
+            let recent = Recent::read(&dir)?;
+            let cached = Cache::open(&dir, network, self.id)?.find(&wanted.0)?;
+            io::Result::Ok(cached.into_iter().chain(recent.orders()).find(|sent| wanted.has(sent)))
+        };
+        Ok(read().map_err(FileError::at(&top))?.map(|sent| sent.reference))
+    }
+
     /// Adds to its record of the account's orders one that the program has signed and sent by itself.
     pub async fn note_receipt(&self, light: &Light, receipt: &Receipt) {
         let mut recent = Recent::default();

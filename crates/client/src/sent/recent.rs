@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Format, Height, Receipt};
+use keyturn_chain::{Entry, Format, Height, Receipt};
 use keyturn_files::files;
 
 use super::place::{read_if_present, set_aside};
@@ -60,6 +60,11 @@ impl Recent {
     pub(crate) fn push(&mut self, receipt: &Receipt) {
         let (reference, record) = (receipt.transfer.order.reference, Record::of(receipt));
         self.orders.push((Sent { reference, record }, receipt.position));
+    }
+
+    /// Adds those of `entries` that are the account's own orders.
+    pub(super) fn extend(&mut self, entries: &[Entry]) {
+        self.orders.extend(entries.iter().filter_map(|it| Some((Sent::of(it)?, it.position))));
     }
 
     /// Itself, with the orders of `other` too.

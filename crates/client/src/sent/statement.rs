@@ -8,7 +8,7 @@ use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
 use super::cache::{Cache, Range};
-use super::{Sent, Wanted};
+use super::{Recent, Sent, Wanted};
 use crate::{Light, Result};
 
 /// A long search saves its progress after this many transfers, or this long.
@@ -21,6 +21,8 @@ pub(super) struct Scan<'a> {
     pub sender: AccountId,
     pub wanted: &'a Wanted,
     pub cache: Option<Cache>,
+    /// If it is there, it gets the account's own orders that are read.
+    pub read_orders: Option<Recent>,
 }
 
 impl Scan<'_> {
@@ -104,6 +106,7 @@ impl Scan<'_> {
             }
             let sent = page.entries.iter().filter_map(Sent::of);
             found.extend(sent.clone().filter(|sent| self.wanted.has(sent)));
+            self.read_orders.iter_mut().for_each(|orders| orders.extend(&page.entries));
             let range = Range {
                 from: before.map_or(from, |before| before.from),
                 through: page.through,

@@ -70,6 +70,11 @@ struct Driver {
 }
 
 impl Client {
+    /// As [`Statistics::copied`].
+    pub(crate) fn copied(&self) -> u64 {
+        self.statistics().copied
+    }
+
     /// Starts its tasks on the current Tokio runtime.
     pub fn start(light: Light) -> Self {
         Self::launch(light, Streams::AtOnce)

@@ -38,6 +38,8 @@ pub enum Fault {
     NoQuery,
     /// The fault strikes only the first this many requests.
     Times(usize, Box<Self>),
+    /// The fault spares the first this many requests.
+    After(usize, Box<Self>),
     Edit(Arc<dyn Fn(Bytes) -> Vec<u8> + Send + Sync>),
 }
 
@@ -95,16 +97,21 @@ impl Relay {
         let (upstream, seen) = (upstream.to_owned(), paths.clone());
         let answer = move |request: Request| async move {
             let path = request.uri().path_and_query().unwrap().to_string();
-            seen.lock().push(path.clone());
+            // Requests that arrive together must each get a number of their own.
+            let count = {
+                let mut seen = seen.lock();
+                seen.push(path.clone());
+                seen.iter().filter(|path| is_of(route, path)).count()
+            };
             let (parts, body) = request.into_parts();
             let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
             let drops_query = matches!(fault, Fault::NoQuery) && is_of(route, &path);
             let passed = if drops_query { parts.uri.path() } else { &path };
             let onward =
                 http.request(parts.method, upstream + passed).headers(parts.headers).body(body);
-            let count = seen.lock().iter().filter(|path| is_of(route, path)).count();
             let fault = match fault {
                 Fault::Times(times, fault) => (count <= times).then_some(*fault),
+                Fault::After(times, fault) => (count > times).then_some(*fault),
                 Fault::PrunedBelow(first) => {
                     let from = path.split(['?', '&']).find_map(|it| it.strip_prefix("from="));
                     let is_pruned = from.is_some_and(|from| from.parse::<u64>().unwrap() < first);
@@ -132,7 +139,8 @@ fn is_of(route: &str, path: &str) -> bool {
 
 async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest::Result<Response> {
     Ok(match fault {
-        None | Some(Fault::Times(..) | Fault::PrunedBelow(_) | Fault::NoQuery) => {
+        None
+        | Some(Fault::Times(..) | Fault::After(..) | Fault::PrunedBelow(_) | Fault::NoQuery) => {
             let answer = onward.send().await?;
             (answer.status(), Body::from_stream(answer.bytes_stream())).into_response()
         }

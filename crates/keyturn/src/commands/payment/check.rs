@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use keyturn_chain::{Height, Order, Reference};
-use keyturn_client::{Attempt, History, Light, Search, Signed};
+use keyturn_client::{Attempt, History, Light, Search, Signed, Wallet};
 
 use super::document::Document;
 use crate::commands::pay::file::Payroll;
@@ -34,6 +34,8 @@ pub struct Check<'a> {
     pub window: u64,
     /// What the signer's wallet has signed for the sender. A test account has no wallet.
     pub signed: Option<&'a Signed>,
+    /// The signer's wallet, if it is the sender's own.
+    pub own: Option<&'a Wallet>,
 }
 
 impl Cleared {
@@ -48,7 +50,8 @@ impl Cleared {
 
 impl Check<'_> {
     /// Has the chain prove that the draft is live and unpaid.
-    pub async fn online(&self, light: &Light, search: &Search) -> Result<Cleared> {
+    pub async fn online(&self, light: &Light) -> Result<Cleared> {
+        let search = &self.own.map_or_else(Search::default, |it| it.search(Height::GENESIS));
         let (document, payroll) = (self.document, self.payroll);
         light.recall_record(document.sender, search);
         let height = self.require_live(light).await?;
@@ -86,6 +89,10 @@ impl Check<'_> {
         } else if document.since > Height::GENESIS {
             "its drafter skipped some of the account's orders, so it may be paid"
         } else {
+            let places = self.references();
+            let recorded =
+                self.own.map(|it| it.recorded_among(document.network, places.keys().copied()));
+            self.refuse_used(recorded.transpose()?.flatten().map(|reference| places[&reference]))?;
             // Two short orders with the same life hold the reference against each other.
             let same_life = document.after.is_none().then(|| document.last_valid.back(window));
             self.refuse_signed(|attempt| Some(attempt.after) != same_life)?;

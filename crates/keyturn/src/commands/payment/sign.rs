@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use keyturn_chain::{AccountId, Height};
-use keyturn_client::{Search, Wallet};
+use keyturn_chain::AccountId;
+use keyturn_client::Wallet;
 use keyturn_signer::local_store;
 
 use super::check::Check;
@@ -82,16 +82,15 @@ impl Sign {
         };
         let signed = wallet.as_ref().map(|it| it.signed_for(document.network, sender));
         let (payroll, window, signed) = (&payroll, genesis.window_blocks, signed.as_ref());
-        let check = Check { document: &document, payroll, window, signed };
+        let own = wallet.as_ref().filter(|wallet| wallet.id == sender);
+        let check = Check { document: &document, payroll, window, signed, own };
         let cleared = if self.offline || !self.source.has_nodes() {
             check.offline()?
         } else {
-            let own = wallet.filter(|wallet| wallet.id == sender);
-            let search = own.map_or_else(Search::default, |it| it.search(Height::GENESIS));
-            self.source.run("the account", async |light| check.online(&light, &search).await)?
+            self.source.run("the account", async |light| check.online(&light).await)?
         };
         document.sign(payroll, &keyring, cleared)?;
-        Check { document: &document, payroll, window, signed }.record(cleared)?;
+        Check { document: &document, payroll, window, signed, own }.record(cleared)?;
         out.write_json(&document)?;
         Summary { document: &document, payroll, cleared: Some(cleared) }
             .report("signed", LISTED_ROWS)

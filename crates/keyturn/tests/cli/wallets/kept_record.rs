@@ -1,14 +1,17 @@
 //! A wallet's record may be the last copy of its orders, so nothing but damage takes it away.
 
+use std::sync::Arc;
+
 use keyturn::localnet::Localnet;
 use keyturn_api::ErrorCode;
+use rustix::process::{Pid, Signal, kill_process};
 
-use super::{shell, with_bank};
+use super::{balance, shell, with_bank};
 use crate::current_state::frozen;
 use crate::operators::api;
 use crate::paying::write_payments;
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{Sandbox, quick};
+use crate::support::{Sandbox, quick, until, wait_blocks};
 
 const PAY: &str = "transfer --from bank --to test:1 --amount 1 --reference";
 
@@ -101,4 +104,50 @@ fn a_short_draft_is_submitted_and_found_again_on_pruning_nodes() {
     let submit = format!("payment submit draft --node {}", pruned.url);
     assert_eq!(sandbox.ok(&submit)["paid_now"], "1");
     assert_eq!(sandbox.ok(&submit)["earlier"], 1);
+}
+
+#[test]
+fn an_order_of_another_copy_that_a_statement_showed_is_not_needed_from_nodes_again() {
+    let (sandbox, _net, pruned) = with_last_copy();
+    shell(&sandbox, "cp -a bank copy");
+    sandbox.ok(&format!("{} other", PAY.replace("bank", "copy")));
+    sandbox.ok("transfer --from bank --to test:1 --amount 1");
+    sandbox.ok(&format!("{PAY} fourth"));
+    shell(&sandbox, "rm bank/last-payment");
+    sandbox.ok(&format!("{PAY} fifth --node {}", pruned.url));
+}
+
+#[test]
+fn a_run_that_is_interrupted_keeps_the_receipts_that_it_has() {
+    let (sandbox, net, pruned) = with_last_copy();
+    sandbox.ok("transfer --from test:0 --to bank --amount 9000");
+    write_payments(&sandbox, 5000);
+    let deaf = Fault::After(1, Fault::Swallow.into());
+    let deaf = Relay::new(api(&net, 0), "/v1/transfers", deaf);
+    let pay = |relay: &Relay| format!("pay day.csv --from bank --node {}", relay.url);
+    let mut run = sandbox.keyturn(&pay(&deaf)).spawn().unwrap();
+    let recent = || std::fs::metadata(sandbox.path("bank/sent/recent")).unwrap().len();
+    until("its first request is paid", || balance(&sandbox) < 9997);
+    until("it has sent more", || deaf.requests("/transfers").len() > 3);
+    wait_blocks(&net, 0, 20);
+    let before = recent();
+    kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
+    run.wait().unwrap();
+    assert!(recent() > before);
+    assert_eq!(sandbox.ok(&pay(&pruned))["settled"], 5000);
+}
+
+#[test]
+fn a_long_file_is_not_all_sent_before_any_of_it_is_answered() {
+    let (sandbox, net) = with_bank(&quick(1));
+    sandbox.ok("transfer --from test:0 --to bank --amount 9000");
+    write_payments(&sandbox, 10_000);
+    let mute = Relay::new(api(&net, 0), "/v1/transfers", Fault::Edit(Arc::new(|_| Vec::new())));
+    let mut run = sandbox.keyturn(&format!("pay day.csv --from bank --node {}", mute.url));
+    let mut run = run.spawn().unwrap();
+    until("it has begun", || balance(&sandbox) < 10_000);
+    wait_blocks(&net, 0, 30);
+    assert!(balance(&sandbox) > 7000);
+    run.kill().unwrap();
+    run.wait().unwrap();
 }

@@ -5,7 +5,7 @@ use std::fs;
 use keyturn::commands::block_on;
 use keyturn::localnet::Init;
 use keyturn_api::{ErrorCode, paths};
-use keyturn_chain::{Action, Amount, Height, Reference};
+use keyturn_chain::{Action, Amount, Height, Order, Reference};
 use keyturn_client::{Client, Paid, Payment, Wallet};
 use keyturn_crypto::Hash;
 
@@ -97,6 +97,25 @@ fn no_call_of_the_library_pays_a_reference_twice() {
     let next =
         async { Ok(wallet.next_payment(&light()).await?.send(rent[0].clone(), &[], None).await?) };
     assert_eq!(block_on(next).unwrap(), Paid::Before(first));
+}
+
+#[test]
+#[should_panic(expected = "the chain takes it again")]
+fn known_limit_the_chain_refuses_a_reference_that_a_program_signs_again_after_the_window() {
+    let (sandbox, net) = with_bank(&short_window(1));
+    let wallet = Wallet::open(&sandbox.path("bank")).unwrap();
+    let sign_and_submit = async || {
+        let client = Client::start(sandbox.light(&net));
+        let (light, sender) = (client.light(), wallet.id);
+        let signer = wallet.payer(light).await?.signer;
+        let (reference, last_valid) = (Reference([7; 16]), light.last_valid(light.height()));
+        let action = Action::Pay { receiver: sender, amount: Amount(1) };
+        let order = Order { sender, reference, last_valid, after: None, action };
+        Ok(client.submit(order.sign(&light.network(), &signer), None).answer().await)
+    };
+    let first = block_on(sign_and_submit()).unwrap();
+    wait_blocks(&net, 0, 45);
+    assert!(block_on(sign_and_submit()).unwrap() == first, "the chain takes it again");
 }
 
 #[test]

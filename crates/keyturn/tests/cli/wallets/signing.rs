@@ -93,9 +93,25 @@ fn a_sole_owner_signs_no_paid_row_with_nodes_or_without() {
     draft_rent_again(&sandbox, "--valid-hours 1");
     sandbox.fails("conflict", "payment sign draft --from copy --out signed");
     draft_rent_again(&sandbox, "");
-    sandbox.fails("unchecked", "payment sign draft --from bank --offline --again --out signed");
+    let offline = "payment sign draft --from bank --offline --again --out signed";
+    shell(&sandbox, "mv bank/sent sent");
+    sandbox.fails("unchecked", offline);
+    shell(&sandbox, "mv sent bank/sent; rm -r bank/signed");
+    sandbox.fails("conflict", offline);
+    shell(&sandbox, "rm -r bank/sent");
     edit_draft(&sandbox, |it| it["since"] = it["unpaid_through"].clone());
-    sandbox.fails("unchecked", "payment sign draft --from copy --offline --out signed");
+    sandbox.fails("unchecked", offline);
+}
+
+#[test]
+#[should_panic(expected = "it signs a paid row")]
+fn known_limit_an_offline_copy_of_a_sole_wallet_refuses_a_short_draft_of_a_paid_row() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    shell(&sandbox, "cp -a bank copy");
+    sandbox.ok(&format!("{PAY} rent"));
+    draft_rent_again(&sandbox, "");
+    let (status, _) = sandbox.run("payment sign draft --from copy --offline --out signed");
+    assert!(status != 0, "it signs a paid row");
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! "Void", "expired", "refused" and "paid now" are said only of what is proved.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use keyturn::localnet::Localnet;
 use keyturn_api::{ErrorCode, paths};
 use keyturn_chain::{Action, Amount, Order, Outcome, SentOrder};
 use keyturn_client::ReferenceText;
@@ -13,7 +14,7 @@ use super::{balance, edit_draft, shell, with_bank};
 use crate::operators::api;
 use crate::paying::write_payments;
 use crate::relay::{Fault, Relay};
-use crate::support::quick;
+use crate::support::{Sandbox, quick};
 
 const DRAFT: &str = "payment draft --from bank --to test:1 --amount 1 --out draft --reference";
 
@@ -82,29 +83,32 @@ fn a_node_that_refuses_is_not_believed_while_another_is_only_busy() {
     assert_eq!(sandbox.ok(&pay)["settled"], 2);
 }
 
+/// Runs `command` through a node whose answers about the sender are from just before `meanwhile`,
+/// which another machine runs.
+fn run_behind(sandbox: &Sandbox, net: &Localnet, command: &str, meanwhile: &str) -> Value {
+    let mut other = sandbox.command("bash");
+    other.env("KEYTURN_NETWORK", "net/network.json").env("XDG_STATE_HOME", sandbox.path("other"));
+    other.args(["-euc", meanwhile]);
+    let (other, first) = (Mutex::new(other), OnceLock::new());
+    let lag = Fault::Edit(Arc::new(move |answer| {
+        let pay_meanwhile = || other.lock().output().map(|_| answer.to_vec()).unwrap();
+        first.get_or_init(pay_meanwhile).clone()
+    }));
+    let bank = sandbox.ok("account show bank")["id"].as_str().unwrap().to_owned();
+    let relay = Relay::new(api(net, 0), bank.leak(), Fault::Times(2, lag.into()));
+    sandbox.ok(&format!("{command} --node {}", relay.url))
+}
+
 #[test]
 fn a_payment_that_another_run_makes_after_the_search_is_not_claimed_by_this_one() {
     let (sandbox, net) = with_bank(&quick(1));
     write_payments(&sandbox, 1);
     shell(&sandbox, "cp -a bank copy");
-    let mut other = sandbox.command("bash");
-    other.env("KEYTURN_NETWORK", "net/network.json").env("XDG_STATE_HOME", sandbox.path("other"));
-    other.args([
-        "-euc",
-        "keyturn transfer --from test:0 --to test:2 --amount 1
-         keyturn payment draft day.csv --from copy --out draft
-         keyturn payment sign draft --from copy --out draft
-         keyturn payment submit draft",
-    ]);
-    // A run asks about its receivers between its search and its signature.
-    let other = Mutex::new(Some(other));
-    let pay_meanwhile = Fault::Edit(Arc::new(move |answer| {
-        other.lock().take().map(|mut other| other.output().unwrap());
-        answer.to_vec()
-    }));
-    let receiver = sandbox.ok("account show test:1")["id"].as_str().unwrap().to_owned();
-    let relay = Relay::new(api(&net, 0), receiver.leak(), pay_meanwhile);
-    let report = sandbox.ok(&format!("pay day.csv --from bank --node {}", relay.url));
+    let meanwhile = "keyturn transfer --from test:0 --to test:2 --amount 1
+                     keyturn payment draft day.csv --from copy --out draft
+                     keyturn payment sign draft --from copy --out draft
+                     keyturn payment submit draft";
+    let report = run_behind(&sandbox, &net, "pay day.csv --from bank", meanwhile);
     assert_eq!((&report["paid_now"], &report["earlier"]), (&json!("0"), &json!(1)));
     assert_eq!(balance(&sandbox), 999);
 }
