@@ -15,6 +15,7 @@ use futures_util::{StreamExt, stream};
 use object_store::{ListResult, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
 use tracing::subscriber::{NoSubscriber, with_default};
 
 use crate::claim::{GENESIS, ID};
@@ -79,6 +80,8 @@ pub struct Traffic {
 pub struct Bucket {
     shared: Arc<Shared>,
     pace: Option<Arc<Pace>>,
+    /// One for each request that may be under way.
+    turns: Arc<Semaphore>,
     repairs: bool,
 }
 
@@ -118,13 +121,20 @@ impl Bucket {
         let mut runtime = Builder::new_multi_thread();
         let runtime = Some(runtime.worker_threads(2).thread_name("bucket").enable_all().build()?);
         let shared = Shared { location: location.clone(), store, secrets, traffic, runtime };
-        Ok(Self { shared: Arc::new(shared), pace: None, repairs: false })
+        let turns = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
+        Ok(Self { shared: Arc::new(shared), pace: None, turns, repairs: false })
     }
 
     /// A handle whose clones together stay under this rate, once they are `burst` ahead of it.
     pub fn paced(&self, bytes_a_second: u64, burst: Duration) -> Self {
         let pace = Pace { bytes_a_second, burst, through_at: Mutex::new(Instant::now()) };
         Self { pace: Some(Arc::new(pace)), ..self.clone() }
+    }
+
+    /// A handle whose clones together have this many requests under way at most. Each takes a socket
+    /// or a file.
+    pub fn limited(&self, requests: usize) -> Self {
+        Self { turns: Arc::new(Semaphore::new(requests)), ..self.clone() }
     }
 
     /// A handle for a writer. It takes an unreadable object for a lost one, and mends flaws unasked.
@@ -165,6 +175,7 @@ impl Bucket {
         name: &str,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> io::Result<T> {
+        let _turn = self.turns.acquire().await.expect("it is never closed");
         self.shared.traffic.requests.fetch_add(1, Relaxed);
         request.await.map_err(|error| self.explain(name, &error))
     }

@@ -2,7 +2,7 @@
 
 use rustix::process::{Resource, getrlimit};
 
-/// The most sockets that each kind of caller may hold. Together they get under half of the limit.
+/// The most sockets that each kind of caller may hold. Together they get at most half of the limit.
 /// The rest is for the disk and for links to peers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Descriptors {
@@ -11,6 +11,8 @@ pub struct Descriptors {
     /// Callers on the mesh's port that have not said hello.
     pub handshakes: usize,
     pub guests: usize,
+    /// For the look-ups in an archive, and again for the uploads to it.
+    pub archive_requests: usize,
 }
 
 impl Descriptors {
@@ -25,6 +27,7 @@ impl Descriptors {
             operators: part(32, 64),
             handshakes: part(8, 512),
             guests: part(16, 64),
+            archive_requests: part(64, 512),
         }
     }
 }

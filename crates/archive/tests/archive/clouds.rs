@@ -169,3 +169,26 @@ fn an_audit_finds_each_committee_of_the_epochs_that_are_uploaded_as_it_starts() 
     let inventory = open("s3", &settings("s3", &url).concat()).unwrap().inventory().unwrap();
     assert_eq!((inventory.last_epoch, inventory.handover_epochs), (Some(0), vec![]));
 }
+
+#[test]
+fn readers_together_hold_no_more_sockets_than_their_limit() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let bucket = open("s3", &settings("s3", &url).concat()).unwrap().bucket().limited(4);
+    let archive = Archive::new(bucket, &genesis());
+    thread::scope(|scope| {
+        (0..8).for_each(|_| _ = scope.spawn(|| archive.handover(0).unwrap_err()));
+        for _ in 0..2 {
+            listener.set_nonblocking(false).unwrap();
+            let open = Vec::from_iter(listener.incoming().flatten().take(4));
+            thread::sleep(std::time::Duration::from_millis(200));
+            listener.set_nonblocking(true).unwrap();
+            assert_eq!(listener.accept().unwrap_err().kind(), io::ErrorKind::WouldBlock);
+            for mut client in open.into_iter().map(BufReader::new) {
+                client.by_ref().lines().map_while(Result::ok).find(String::is_empty);
+                let answer = "HTTP/1.1 404 -\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+                client.get_mut().write_all(answer.as_bytes()).unwrap();
+            }
+        }
+    });
+}

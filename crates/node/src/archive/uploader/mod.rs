@@ -117,10 +117,12 @@ fn open(
     let schedule = Schedule::new(&node.genesis).map_err(io::Error::other)?;
     let bucket = Bucket::open(location, state.traffic.clone())?;
     let rate = u64::from(node.config.sync_rate().get()) * 1_000_000 / 8;
-    let lookups = Archive::new(bucket.paced(rate, LOOKUP_BURST), &node.genesis);
+    let requests = crate::descriptors::Descriptors::of_this_process().archive_requests;
+    let paced = |burst| bucket.paced(rate, burst).limited(requests);
+    let lookups = Archive::new(paced(LOOKUP_BURST), &node.genesis);
     state.readers.get_or_init(|| (Finder::new(lookups.clone()), Tables::new(lookups)));
     let copier = Copier {
-        archive: Archive::new(bucket.paced(rate, Duration::ZERO).for_repairs(), &node.genesis),
+        archive: Archive::new(paced(Duration::ZERO).for_repairs(), &node.genesis),
         store: node.store.clone(),
         genesis: Genesis::clone(&node.genesis),
         schedule,
