@@ -237,7 +237,10 @@ impl FrameFile {
     /// Copies a tail that may be the only place where some frame is.
     fn keep_tail(&self) -> io::Result<()> {
         let (path, tail_bytes) = (self.file.path(), self.file.metadata()?.len() - self.end);
-        // A crash tears little, so a long tail is damage. Only then is the whole file worth its room.
+        if self.tail_is_one_cut_frame(tail_bytes)? {
+            return Ok(());
+        }
+        // A crash tears little else, so a long tail is damage. Only then is the whole file worth its room.
         let from = if tail_bytes > 2 * MAX_UNSYNCED_BYTES {
             0
         } else if self.tail_has_whole_frame(tail_bytes)? {
@@ -249,8 +252,17 @@ impl FrameFile {
         tracing::warn!(copy = %name.display(), from, "keeping a copy of a torn or damaged tail");
         let (mut source, mut copy) = (File::open(path)?, File::create(&name)?);
         source.seek(SeekFrom::Start(from))?;
-        io::copy(source.file_mut(), copy.file_mut())?;
-        copy.sync_data().and_then(|()| durable::sync_name(&name))
+        let copied = io::copy(&mut source, &mut copy).and_then(|_| copy.sync_data());
+        // The tail is still in its place, and a part of a copy would only fill the disk.
+        copied.inspect_err(|_| drop(fs_err::remove_file(&name)))?;
+        durable::sync_name(&name)
+    }
+
+    /// Whether the file ends inside the frame whose intact head begins the tail.
+    fn tail_is_one_cut_frame(&self, tail_bytes: u64) -> io::Result<bool> {
+        let mut head = vec![0; tail_bytes.min(Head::BYTES as u64) as usize];
+        self.file.read_exact_at(&mut head, self.end)?;
+        Ok(self.preamble.framing().head(&head).is_some_and(|head| head.frame_bytes() > tail_bytes))
     }
 
     /// Such a frame is only kept, and never used: its bytes could be a stranger's, in a payload.

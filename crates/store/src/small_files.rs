@@ -99,7 +99,7 @@ impl<T: BorshSerialize + BorshDeserialize> Cache<T> {
     }
 }
 
-/// One short value that says how far another file was synced. It is never synced itself, so a crash
+/// One short value that says how far another file was synced. A plain write does not sync it, so a crash
 /// may leave an earlier value, or none.
 #[derive(Debug)]
 pub(crate) struct Mark<T>(Cache<T>);
@@ -114,5 +114,10 @@ impl<T: BorshSerialize + BorshDeserialize> Mark<T> {
 
     pub fn write(&self, value: &T) -> io::Result<()> {
         self.0.write(0, value)
+    }
+
+    pub fn write_durably(&self, value: &T) -> io::Result<()> {
+        self.write(value)?;
+        self.0.file.sync_data().and_then(|()| durable::sync_name(self.0.file.path()))
     }
 }

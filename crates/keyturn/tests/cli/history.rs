@@ -205,3 +205,43 @@ fn a_client_finds_the_archive_for_what_the_validators_have_pruned() {
     let later = sandbox.ok(&format!("{} {both}", pay.replace("rent", "power")));
     assert_eq!(later["outcome"], "settled");
 }
+
+#[test]
+fn a_node_that_once_skipped_mends_a_damaged_epoch_that_its_start_needs() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    block_on(net.migrate(Suite::HYBRID, Terms::default())).unwrap();
+    wait_blocks(&net, 3, 100);
+    let data = net.home(3).data_dir();
+    net.stop(&[3]).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    start_until_voting(&net);
+    let node = net.node(3).unwrap();
+    until("it has its past", || status(&node).is_some_and(|it| it.history_gaps.is_empty()));
+    wait_blocks(&net, 3, 25);
+    net.stop(&[3]).unwrap();
+    let sealed = data.join("sealed/000000000000.sealed");
+    let mut bytes = fs::read(&sealed).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(sealed, bytes).unwrap();
+
+    start_until_voting(&net);
+}
+
+/// A directory with certificates and no mark is taken for one of release 0.2, and a power cut in its
+/// first sync would then pass for damage.
+#[test]
+#[ignore = "needs strace, and the right to trace a process"]
+fn the_mark_of_a_new_data_directory_is_made_durable() {
+    let sandbox = Sandbox::new();
+    sandbox.ok("localnet init --dir net --validators 1");
+    let net = Localnet::open(&sandbox.path("net")).unwrap();
+    let mut strace = sandbox.command("strace");
+    strace.args("-f -y -e trace=fdatasync -o syncs".split(' '));
+    let mut traced = strace.args([BINARY, "node", "--home", "net/node0"]).spawn().unwrap();
+    until("it answers", || status(&net.node(0).unwrap()).is_some());
+    net.stop(&[0]).unwrap();
+    traced.wait().unwrap();
+    assert!(fs::read_to_string(sandbox.path("syncs")).unwrap().contains("synced.mark"));
+}

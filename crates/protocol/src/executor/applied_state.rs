@@ -21,6 +21,8 @@ pub(crate) struct AppliedState {
     /// After the state's block. It trails the chain's while the node catches up.
     position: Option<EpochCursor>,
     loading: Option<Loading>,
+    /// Whether a load has met damage that peers can mend, and is to begin again once they have.
+    pub awaits_mending: bool,
     /// Blocks that are applied, and not yet known to be durable.
     unsettled: Vec<Arc<Committed>>,
     /// The highest run of bodies that was on disk at the load. Lower ones may be there too.
@@ -38,6 +40,7 @@ impl AppliedState {
             reached: Arc::new(RwLock::new(Reached::genesis(genesis))),
             position: None,
             loading: None,
+            awaits_mending: false,
             unsettled: Vec::new(),
             stored: Range::default(),
             not_stored: Height::GENESIS,
@@ -71,6 +74,7 @@ impl AppliedState {
         let is_start = self.reached.read().height == Height::GENESIS;
         let reach = if is_start { Reach::Missed } else { Reach::Stored };
         self.loading = Loading::start(chain, reach(self.stored.end));
+        self.awaits_mending = false;
     }
 
     /// Whether a load has work that needs no answer of a peer.
@@ -96,7 +100,7 @@ impl AppliedState {
 
     pub fn load_some(&mut self, chain: &mut Chain) -> Result<(), Stop> {
         let Some(loading) = self.loading.take() else { return Ok(()) };
-        let step = loading.step(&self.genesis, chain, &mut self.snapshots)?;
+        let step = loading.step(&self.genesis, chain, &mut self.snapshots);
         self.go_on(chain, step)
     }
 
@@ -110,18 +114,28 @@ impl AppliedState {
     ) -> Result<u64, Failure> {
         let header = chain.add_body(height, &body, certificate)?;
         let loading = self.loading.take().expect("a load awaits the body");
-        let step = loading.add_missed(chain, &mut self.snapshots, (&header, &body))?;
+        let step = loading.add_missed(chain, &mut self.snapshots, (&header, &body));
         self.go_on(chain, step)?;
         Ok(snapshots::work(&body))
     }
 
-    fn go_on(&mut self, chain: &mut Chain, step: LoadStep) -> Result<(), Stop> {
-        match step {
-            LoadStep::Going(loading) => self.loading = Some(loading),
-            LoadStep::Loaded(state) => self.show(chain, *state)?,
-            LoadStep::NoSnapshot => {}
+    fn go_on(&mut self, chain: &mut Chain, step: Result<LoadStep, Stop>) -> Result<(), Stop> {
+        let result = match step {
+            Ok(LoadStep::Going(loading)) => {
+                self.loading = Some(loading);
+                Ok(())
+            }
+            Ok(LoadStep::Loaded(state)) => self.show(chain, *state),
+            other => other.map(drop),
+        };
+        match result {
+            Err(stop) if chain.can_mend(&stop) => {
+                tracing::warn!("the state is loaded once a peer has mended this: {stop}");
+                self.awaits_mending = true;
+                Ok(())
+            }
+            result => result,
         }
-        Ok(())
     }
 
     /// Frees the state, to make room for another. [`Self::load`] brings it back.

@@ -1,6 +1,6 @@
 //! Tells damage from a crash, by a mark of how far the chain was synced.
 //!
-//! The mark is written after each sync, and is never synced itself. So it may lag, but a crash can
+//! The mark is written after each sync, and is synced itself only when it is made. So it may lag, but a crash can
 //! take nothing that it names.
 
 use std::io;
@@ -41,11 +41,13 @@ impl SyncMark {
     }
 
     /// Release 0.2 kept no mark. The certificates of a later epoch then show how far it had got.
+    /// They do not once this build has written, so the first mark is durable before that.
     pub fn infer_if_absent(&mut self, headers: &Headers, epochs: Epochs) -> io::Result<()> {
         if self.at_start.is_none() {
             let newest = headers.certified_epochs()?.pop().unwrap_or(0);
             let headers = epochs.start(newest).back(1);
-            self.at_start = Some(Synced { headers, ..Synced::default() });
+            self.file
+                .write_durably(self.at_start.insert(Synced { headers, ..Synced::default() }))?;
         }
         Ok(())
     }

@@ -192,3 +192,19 @@ fn the_bodies_after_a_damaged_head_are_kept_in_a_copy() {
     chain.open(data.path()).put_body(Height(1), &large).unwrap();
     assert!(fs::read(path.with_added_extension("damaged")).unwrap() == damaged);
 }
+
+#[test]
+fn a_long_body_that_a_full_disk_has_cut_is_not_worth_a_copy() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(2));
+    let mut store = chain.open(data.path());
+    chain.append(&mut store, 2);
+    let large = Body { postings: vec![body(1).postings[0]; 100_000], ..body(1) };
+    (1..=2).for_each(|height| store.put_body(Height(height), &large).unwrap());
+    drop(store);
+    let path = data.path().join("bodies/000000000000.bodies");
+    let whole = fs::read(&path).unwrap();
+    assert!(whole.len() > 10 << 20);
+    fs::write(&path, &whole[..whole.len() - 1]).unwrap();
+    chain.open(data.path()).put_body(Height(2), &large).unwrap();
+    assert!(fs::read(&path).unwrap() == whole && !path.with_added_extension("damaged").exists());
+}

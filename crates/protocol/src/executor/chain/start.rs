@@ -141,6 +141,12 @@ impl Chain {
         self.is_usable() && is_held && height <= self.height
     }
 
+    /// Whether `stop` comes from damage of which peers can give another copy.
+    pub fn can_mend(&self, stop: &Stop) -> bool {
+        matches!(stop, Stop::Storage(error) if error.kind() == std::io::ErrorKind::InvalidData)
+            && self.storage.damage().is_some()
+    }
+
     /// Leaves a gap up to `landing`. `anchor` is of the schedule that has verified the way there.
     pub fn skip(&mut self, landing: Landing, anchor: Option<TrustAnchor>) -> Result<(), Stop> {
         let Landing { last, history, committee } = landing;

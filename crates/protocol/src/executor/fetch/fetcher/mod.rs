@@ -3,7 +3,6 @@
 mod replies;
 mod state;
 
-use std::io;
 use std::time::Duration;
 
 use keyturn_chain::{Genesis, Height};
@@ -161,7 +160,7 @@ impl Fetcher {
         self.headers.plan(chain, &self.trail, &mut self.peers, with_headers);
         self.bodies
             .retain(|height| is_ahead(chain, applied_state, height) || self.backfill.wants(height));
-        if !applied_state.is_reading_disk() {
+        if !applied_state.is_reading_disk() && !applied_state.awaits_mending {
             let is_wanted =
                 self.is_stuck(chain, applied_state) || self.is_far(chain, applied_state);
             let is_wanted = is_wanted && chain.is_usable() && !self.trail.is_far(chain);
@@ -192,11 +191,7 @@ fn is_ahead(chain: &Chain, applied_state: &AppliedState, height: Height) -> bool
 /// Work on the past that meets damage is done again once peers have mended that.
 fn unless_mendable<T: Default>(chain: &Chain, result: Result<T, Stop>) -> Result<T, Stop> {
     match result {
-        Err(Stop::Storage(error))
-            if error.kind() == io::ErrorKind::InvalidData && chain.storage.damage().is_some() =>
-        {
-            Ok(T::default())
-        }
+        Err(stop) if chain.can_mend(&stop) => Ok(T::default()),
         result => result,
     }
 }

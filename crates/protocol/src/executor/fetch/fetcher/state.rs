@@ -37,6 +37,10 @@ impl Fetcher {
                 applied_state.unload();
                 self.load_tried_from = None;
             }
+        } else if applied_state.awaits_mending {
+            if chain.storage.damage().is_none() {
+                applied_state.load(chain);
+            }
         } else if applied_state.base().is_none() && chain.is_usable() {
             let headers_from = Some(chain.storage.headers_from());
             if std::mem::replace(&mut self.load_tried_from, headers_from) != headers_from {
