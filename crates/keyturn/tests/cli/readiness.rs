@@ -46,6 +46,7 @@ fn an_unwritable_home_or_a_damaged_key_file_postpones_a_change_until_it_is_mende
     fs::write(&key, "damaged").unwrap();
     await_log(&net, 2, "reports ready for no change");
     await_log(&net, 3, "ignoring a key file");
+    wait_blocks(&net, 0, 5);
 
     let id = pass(&sandbox, 0..3, "--suite hybrid");
     postponed(&sandbox, &net, 2);

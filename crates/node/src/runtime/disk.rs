@@ -1,9 +1,10 @@
-//! Tells whether a node that does not keep up is waiting for its disk.
+//! Tells whether a node that does not keep up is waiting for its disk, and whether it can write its
+//! home.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keyturn_store::DiskProbe;
+use keyturn_store::{ChainStore, DiskProbe};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -13,6 +14,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// A block needs three synced writes in turn, so at this pace a node cannot keep up.
 const SLOW: Duration = Duration::from_millis(150);
 const HUNG: Duration = Duration::from_secs(2);
+const CHECK_HOME_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum DiskTrouble {
@@ -58,6 +60,21 @@ impl DiskWatch {
             }
             let mut tests = self.0.lock();
             *tests = Tests { running_since: None, last: [tests.last[1], started.elapsed()] };
+        }
+    }
+}
+
+/// Needs a thread of its own, since a busy disk can hold it up for longer than a signer's lease.
+pub fn watch_home(store: &ChainStore) -> ! {
+    loop {
+        std::thread::sleep(CHECK_HOME_EVERY);
+        match (store.is_home_unwritable(), store.check_home()) {
+            (false, Err(error)) => tracing::warn!(
+                %error,
+                "until the home can be written, this node reports ready for no change"
+            ),
+            (true, Ok(())) => tracing::info!("the home can be written again"),
+            _ => {}
         }
     }
 }

@@ -149,6 +149,8 @@ fn start_and_run(home: &Home) -> Result<()> {
     let (timed, lagging) =
         (DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?, view.subscribe());
     process::spawn("disk", Priority::Normal, &inbox, move |_| disk.run(&timed, &lagging))?;
+    let watched = store.clone();
+    process::spawn("home", Priority::Normal, &inbox, move |_| disk::watch_home(&watched))?;
     let reload = Reload::new(home.clone(), Config::clone(&config), mesh.board());
     let (own, node) = (post.clone(), (store.clone(), view.subscribe()));
     process::spawn("watch", Priority::Normal, &inbox, move |inbox| {

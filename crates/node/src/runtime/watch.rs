@@ -29,7 +29,6 @@ use crate::{Home, HomeError, View};
 /// Listing a small directory this often costs microseconds, and unlike change notifications it
 /// works on every file system, and when the directory itself is replaced.
 const PERIOD: Duration = Duration::from_millis(200);
-const CHECK_HOME_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Watch {
     home: Home,
@@ -40,7 +39,6 @@ pub struct Watch {
     remote: Option<RemoteKeys>,
     /// The inode of the signing record that this process writes to.
     record: Option<u64>,
-    home_checked: Instant,
     usable: Arc<RwLock<Vec<Hash>>>,
     stands_by: Arc<AtomicBool>,
     signer_trouble: Arc<RwLock<Option<String>>>,
@@ -74,7 +72,6 @@ impl Watch {
             files: KeyFiles::new(home.keys()?),
             remote: None,
             record: None,
-            home_checked: Instant::now(),
             usable: Arc::default(),
             stands_by: Arc::default(),
             signer_trouble: Arc::default(),
@@ -188,7 +185,6 @@ impl Watch {
                 )?;
             }
             reload.look();
-            self.check_home(store);
             let status = view.borrow().status.clone();
             let (has_changed, errors) = match &mut self.remote {
                 Some(remote) => (remote.look(&status, &self.is_stopping)?, Vec::new()),
@@ -213,21 +209,6 @@ impl Watch {
                 }
                 post.batch(|post| wiring::route_keys(keyring, pledged, post));
             }
-        }
-    }
-
-    fn check_home(&mut self, store: &ChainStore) {
-        if self.home_checked.elapsed() < CHECK_HOME_EVERY {
-            return;
-        }
-        self.home_checked = Instant::now();
-        match (store.is_home_unwritable(), store.check_home()) {
-            (false, Err(error)) => tracing::warn!(
-                %error,
-                "until the home can be written, this node reports ready for no change"
-            ),
-            (true, Ok(())) => tracing::info!("the home can be written again"),
-            _ => {}
         }
     }
 }
