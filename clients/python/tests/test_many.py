@@ -90,7 +90,8 @@ def test_many_receivers_are_checked_in_few_requests(network, bank, has_route):
             client.pay_many(bank, [*payments, Payment(bytes(32), 1, "TYPO")])
         counter.asked.clear()
         assert all(receipt.settled for receipt in client.pay_many(bank, payments))
-    assert (counter.count("/v1/accounts") < 20) == has_route
+    of_receivers = counter.count("/v1/accounts") - counter.count(bank.account.hex())
+    assert (of_receivers < 20) == has_route
 
 
 def test_a_repeated_list_fetches_no_receipt_until_its_proof_is_used(network, client, bank, shop):

@@ -134,6 +134,20 @@ def test_a_cursor_is_followed_from_a_node_that_is_behind_it(network, client, ban
         assert next(resumed).entry.amount == 2
 
 
+def test_one_node_that_vouches_for_an_unknown_receiver_gets_no_list_half_paid(network, bank, shop):
+    def lie(request, answer):
+        is_asked = request.url.path in ("/v1/accounts", f"/v1/accounts/{bytes(32).hex()}")
+        if str(request.url).startswith(network.urls[0]):
+            return {"unknown": [], "frozen": []} if is_asked else answer
+        return answer | {"height": 0} if request.url.path == "/v1/status" else answer
+
+    with (
+        network.client(transport=Meddler(lie), patience_s=60) as deceived,
+        pytest.raises(Invalid, match="has no account"),
+    ):
+        deceived.pay_many(bank, [Payment(shop, 1, "A"), Payment(bytes(32), 1, "B")])
+
+
 def test_one_node_that_calls_an_account_frozen_stops_no_draft(network, bank, shop):
     def lie(request, answer):
         is_first = str(request.url).startswith(network.urls[0])

@@ -21,7 +21,7 @@ RETRY_PAUSE_S = 0.1
 MAX_RETRY_PAUSE_S = 1.0
 # A node that holds this many abandoned attempts open gets no more, which bounds threads and sockets.
 MAX_ABANDONED = 16
-# A node that missed the last poll of heights gets this share of the usual time for the next.
+# A node that missed the last question to all gets this share of the usual time for the next.
 SILENT_NODE_PATIENCE = 1 / 8
 
 # Once a node has had time to catch up, asking it again will not change these.
@@ -160,7 +160,7 @@ class Nodes:
 
         `question` takes the height that the node has claimed, and must refuse an older answer.
         """
-        claims = self._poll_heights(deadline) if len(self._addresses) > 1 else {}
+        claims = self.ask_each(_claimed_height, deadline) if len(self._addresses) > 1 else {}
         for index in sorted(claims, key=lambda i: (-claims[i], i != self._first)):
             # One failed try must not let an older state win. A balancer may also pass the question
             # to a node that is a little behind the claim.
@@ -177,28 +177,24 @@ class Nodes:
                     return answer
         return self.ask(partial(question, 0), deadline)
 
-    def _poll_heights(self, deadline: Deadline) -> dict[int, int]:
-        """Each node's own word on its height, from all at once."""
-
-        def height(node: Node) -> int:
-            return field(node.get("/v1/status"), "height", int)
-
+    def ask_each(self, question: Callable[[Node], T], deadline: Deadline) -> dict[int, T]:
+        """Asks all nodes at once, and gives the answer of each that has one in time."""
         brief = Deadline(self.patience_s * SILENT_NODE_PATIENCE)
         # The rest of the call needs time too.
         patience_s = min(self.patience_s, deadline.left() / 2)
         attempts = [
-            self._start(index, height, deadline, patience_s)
+            self._start(index, question, deadline, patience_s)
             for index in range(len(self._addresses))
         ]
-        claims = {}
+        answers = {}
         for index, attempt in enumerate(attempts):
             try:
-                claims[index] = attempt.result(brief if index in self._silent else None)
+                answers[index] = attempt.result(brief if index in self._silent else None)
                 self._silent.discard(index)
             except NodeError as error:
                 if error.code in ("timeout", "unreachable"):
                     self._silent.add(index)
-        return claims
+        return answers
 
     def _start(
         self, index: int, question: Callable[[Node], T], deadline: Deadline, patience_s: float
@@ -213,3 +209,7 @@ class Nodes:
             return None
         counts = Counter(error.code for error in lasting)
         return max(lasting, key=lambda error: counts[error.code])
+
+
+def _claimed_height(node: Node) -> int:
+    return field(node.get("/v1/status"), "height", int)

@@ -1,4 +1,4 @@
-"""Foresees rejections before a payment is signed. What nodes say of receivers has no proof."""
+"""Foresees rejections before a payment is signed. That a receiver is unknown or frozen has no proof."""
 
 import logging
 from collections.abc import Collection
@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from .deadline import Deadline
 from .errors import Invalid, NodeError, Timeout, require
-from .node import field
+from .node import Node, field
 from .parallel import THREADS, for_each
 from .queries import Queries
 from .reader import Account, Reader
@@ -16,8 +16,6 @@ from .transfers import Pay
 _PATIENCE_S = 5
 # nginx refuses a first line of more than 8 KB unless it is told otherwise.
 _IDS_A_REQUEST = 100
-# From a node of release 0.2, or from a proxy that takes no long request.
-_NO_SUCH_ROUTE = ("not_found", "unreachable", "unauthorized", "too_large")
 
 _log = logging.getLogger("keyturn")
 
@@ -44,7 +42,7 @@ def require_known(queries: Queries, receivers: Collection[bytes]) -> None:
         def look_up_rest(reader: Reader) -> None:
             for receiver in share:
                 if receiver not in known:
-                    _look_up(reader, receiver)
+                    _warn(receiver, reader.account(receiver, stale=True).frozen)
                     known.add(receiver)
                     reader.node.note_progress()
 
@@ -61,21 +59,21 @@ def require_known(queries: Queries, receivers: Collection[bytes]) -> None:
 
 
 def _doubtful(queries: Queries, receivers: list[bytes], deadline: Deadline) -> list[bytes]:
-    """Those that the first node to answer calls unknown or frozen. All, if it has no such route."""
+    """Those that any node calls unknown or frozen. All, if none answers, as those of release 0.2."""
     parts = [receivers[at : at + _IDS_A_REQUEST] for at in range(0, len(receivers), _IDS_A_REQUEST)]
 
     def screen(place: int) -> None:
-        def ask(reader: Reader) -> list[object]:
-            answer = reader.node.get(f"/v1/accounts?ids={','.join(map(bytes.hex, parts[place]))}")
+        def ask(node: Node) -> list[object]:
+            answer = node.get(f"/v1/accounts?ids={','.join(map(bytes.hex, parts[place]))}")
             return field(answer, "unknown", list) + field(answer, "frozen", list)
 
-        named = queries.ask(ask, deadline, _NO_SUCH_ROUTE)
-        parts[place] = [receiver for receiver in parts[place] if receiver.hex() in named]
-        deadline.restart()
+        if answers := queries.nodes.ask_each(ask, deadline).values():
+            parts[place] = [
+                it for it in parts[place] if any(it.hex() in named for named in answers)
+            ]
+            deadline.restart()
 
-    if len(receivers) > 1:
-        with suppress(NodeError):
-            for_each(range(len(parts)), screen, deadline)
+    for_each(range(len(parts)), screen, deadline)
     return [receiver for part in parts for receiver in part]
 
 
@@ -87,6 +85,10 @@ def warn_if_frozen(queries: Queries, sender: Account, receiver: bytes) -> None:
 
 
 def _look_up(reader: Reader, receiver: bytes) -> None:
-    if reader.node.get(f"/v1/accounts/{receiver.hex()}").get("frozen"):
+    _warn(receiver, bool(reader.node.get(f"/v1/accounts/{receiver.hex()}").get("frozen")))
+
+
+def _warn(receiver: bytes, is_frozen: bool) -> None:
+    if is_frozen:
         cost = "its owner cannot spend this payment before it has claimed new keys"
         _log.warning("the receiver %s is frozen: %s", receiver.hex(), cost)
