@@ -14,7 +14,9 @@ def says_it_is_cut_off(facts: Facts, tally: Tally) -> None:
     for fault in facts.timeline.of_kind("partition"):
         routes = ("account", "supply", "transfer", "reference", "ready", "status")
         for exchange in _during(facts, fault, facts.timeline.cut_off(fault), *routes):
-            if exchange.status and exchange.sent > fault.sure_from + NOTICE_S:
+            # Its word on itself rests on a timer. Its word on the chain rests on its peers.
+            notice_s = NOTICE_S if exchange.route in ("ready", "status") else 0
+            if exchange.status and exchange.sent > fault.sure_from + notice_s:
                 with tally.case(exchange):
                     require(not _claims_the_present(exchange), f"it answers as usual in {fault}")
 

@@ -50,15 +50,16 @@ pub struct StatementQuery {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[param(value_type = Option<String>)]
     pub hash_before: Option<Hash>,
-    /// Answer also if the node is cut off from its peers, and so may be behind.
+    /// Answer also if the node cannot confirm that it has the newest block, as in a halt.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stale: Option<bool>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct StateQuery {
-    /// Answer also if the node is cut off from its peers, and so may be behind.
+    /// Answer also if the node cannot confirm that it has the newest block, as in a halt.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stale: Option<bool>,
 }

@@ -23,7 +23,7 @@ pub struct SentQuery {
     Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
 )]
 pub struct SentPage {
-    /// The first height that the node knows to be of protocol version 4.
+    /// The first height of protocol version 4.
     pub activation: Height,
     /// The next page starts after this height.
     pub through: Height,

@@ -21,6 +21,7 @@ pub struct Submission {
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct SubmissionQuery {
     /// In binary: give one proof for the receipts of a frame, in place of a path for each.

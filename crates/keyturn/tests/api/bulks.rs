@@ -3,7 +3,7 @@
 use keyturn::localnet::Init;
 use keyturn_api::frames::FrameReader;
 use keyturn_api::{BINARY, JointProgress, paths};
-use keyturn_chain::{Order, Outcome, Transfer, encode};
+use keyturn_chain::{Action, Amount, Order, Outcome, Transfer, encode};
 use keyturn_crypto::ProtocolVersion;
 use serde_json::{Value, json};
 
@@ -88,4 +88,13 @@ async fn a_joint_proof_gives_the_same_receipts_in_a_dozen_bytes_each() {
     let Some(JointProgress::Joint(joint)) = reader.pop().unwrap() else { panic!("another frame") };
     let joint = joint.check(members).unwrap();
     assert_eq!(joint, Vec::from_iter((0..).zip(plain)));
+}
+
+#[tokio::test]
+async fn a_bulk_of_one_gets_a_list_of_results_too() {
+    let net = network(ProtocolVersion::V3).await;
+    let (receiver, amount) = (net.accounts.id(1), Amount(1));
+    let action = Action::Bulk { receiver, amount, rest: Vec::new().into() };
+    let answer = net.submit(0, &net.sign(0, Order { action, ..net.order(0, 1, 1, 1) })).await.ok();
+    assert_eq!(answer["results"].as_array().map(Vec::len), Some(1), "{answer}");
 }

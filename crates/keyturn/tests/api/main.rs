@@ -4,6 +4,7 @@ mod abuse;
 mod browser;
 mod bulks;
 mod crowds;
+mod current;
 mod deploy;
 mod floods;
 mod followers;
@@ -15,6 +16,7 @@ mod page_of_proposals;
 mod reading;
 #[path = "../shared/scratch.rs"]
 mod scratch;
+mod sent;
 mod sickness;
 mod signatures;
 mod statements;

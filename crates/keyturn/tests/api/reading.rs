@@ -237,3 +237,23 @@ async fn a_failed_read_names_its_file_in_the_log_and_not_to_the_client() {
     let log = fs::read_to_string(net.localnet.process(0).log).unwrap();
     assert!(log.contains(file.to_str().unwrap()), "{log}");
 }
+
+#[tokio::test]
+async fn every_route_refuses_an_unknown_parameter() {
+    let net = Net::up(&settings(1)).await;
+    let sent = net.pay(0, 1, 1, 1);
+    for (route, methods) in net.description().await["paths"].as_object().unwrap() {
+        let is_of_account = route.starts_with(paths::STANDINGS);
+        let id =
+            if is_of_account { sent.order.sender.to_string() } else { sent.order.id().to_string() };
+        let path = (route.replace("{id}", &id).replace("{height}", "1"))
+            .replace("{reference}", &sent.order.reference.to_string());
+        let path = format!("{path}?height=1");
+        let refusal = match methods.get("post") {
+            Some(_) => net.post(0, &path, json!({ "transfers": [] })).await,
+            None => net.get(0, &path).await,
+        };
+        refusal.assert_error(400, "malformed");
+        assert!(refusal.body["error"]["message"].to_string().contains("height"), "{refusal:?}");
+    }
+}

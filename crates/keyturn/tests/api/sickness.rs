@@ -47,8 +47,10 @@ async fn a_halt_is_reported_with_its_length_and_the_missing_also_by_a_node_that_
         r#"keyturn_validator_missing{{validator="3",operator="{operator}",reason="no_link"}}"#
     );
     assert_eq!(net.metric(0, &series).await, 1.0);
-    // Nobody can be committing without these two, so their state is the chain's.
-    assert_eq!(net.balance(0, 0).await, crate::harness::BALANCE);
+    let account = paths::fill(paths::ACCOUNT, net.accounts.id(0));
+    net.get(0, &account).await.assert_error(503, "stalled");
+    let stale = net.get(0, &format!("{account}?stale=true")).await.ok();
+    assert_eq!(stale["balance"], crate::harness::BALANCE.to_string());
 
     let before = status_json(&net, 0).await["quiet_ms"].as_u64().unwrap();
     net.localnet.kill(&[1]).unwrap();

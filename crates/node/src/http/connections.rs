@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -13,7 +14,7 @@ use keyturn_api::limits::IDLE_TIMEOUT;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::admission::Client;
 use crate::reader::Turn;
@@ -166,6 +167,14 @@ impl Connection {
         Bytes::from_owner(Charged { charge, bytes })
     }
 
+    /// Waits for something that the node owes the client. The connection is not idle meanwhile.
+    pub async fn keep_open(&self, owed: impl Future<Output = ()>) {
+        let mut owed = pin!(owed);
+        while timeout(IDLE_TIMEOUT / 2, &mut owed).await.is_err() {
+            *self.active_at.lock() = Instant::now();
+        }
+    }
+
     /// Runs `serve` until it ends, or the connection is evicted or has been idle for too long.
     pub async fn supervise(&self, serve: impl Future) {
         let idle = async {
@@ -278,6 +287,14 @@ mod tests {
         let others: Vec<_> = (1..MAX_CONNECTIONS).map(|_| all.accept(client())).collect();
         assert!(is_closed(&quietest) && !is_closed(&oldest));
         assert!(!others.iter().any(|connection| is_closed(connection)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_that_waits_for_a_block_is_not_idle() {
+        let connection = Connections::new(MAX_CONNECTIONS).accept(client());
+        let (start, halt) = (Instant::now(), 10 * IDLE_TIMEOUT);
+        connection.supervise(connection.keep_open(tokio::time::sleep(halt))).await;
+        assert_eq!(start.elapsed(), halt);
     }
 
     #[tokio::test(start_paused = true)]

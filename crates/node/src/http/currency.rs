@@ -1,17 +1,24 @@
 //! When a node may answer as if its state were the chain's present one.
 //!
-//! It never does below a height that it knows of. Every node is a block behind for a moment, so
-//! such an answer first waits for the block.
+//! It never does below a height that it knows of, and only once its peers have confirmed that there
+//! is no higher one. Every node is a block behind for a moment, so such an answer first waits.
+
+use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::Height;
 use keyturn_protocol::{Status, admission};
 use keyturn_storage::ChainReader;
+use tokio::sync::oneshot;
 
 use super::App;
+use crate::runtime::Command;
 
 /// A block that is no further ahead than this is waited for, for as many block times.
 const NEAR_BLOCKS: u32 = 2;
+/// A read waits for the barrier for as many block times and this long, but not beyond the most.
+const BARRIER_PATIENCE: Duration = Duration::from_secs(2);
+const MOST_BARRIER_PATIENCE: Duration = Duration::from_secs(10);
 
 impl App {
     /// The highest block that is committed, by a verified header or its peers' word.
@@ -56,11 +63,40 @@ impl App {
     }
 
     /// For an answer that claims to be the chain's present state, unless the client accepts less.
-    pub fn require_current(&self, accepts_stale: Option<bool>) -> Result<(), ApiError> {
+    pub async fn require_current(&self, accepts_stale: Option<bool>) -> Result<(), ApiError> {
         match accepts_stale {
             Some(true) => Ok(()),
-            _ => admission::require_in_touch(&self.handle.view.borrow().status),
+            _ => self.await_present().await.map(drop),
         }
+    }
+
+    /// Passes once the ledger has every block that was committed anywhere at the call, and returns
+    /// a height that none of those is above.
+    pub async fn await_present(&self) -> Result<Height, ApiError> {
+        self.require_moving()?;
+        let (passed, barrier) = oneshot::channel();
+        self.handle.inbox.push(Command::Read(passed));
+        let patience = BARRIER_PATIENCE + NEAR_BLOCKS * self.block_time();
+        match tokio::time::timeout(patience.min(MOST_BARRIER_PATIENCE), barrier).await {
+            Ok(Ok(present)) if self.reader.tip()? >= present => Ok(present),
+            // Sync has put the ledger back to an older snapshot.
+            Ok(Ok(present)) => Err(self.lacks(present)),
+            _ if self.reader.tip()? < self.known_height() => Err(self.lacks(self.known_height())),
+            _ => {
+                self.require_moving()?;
+                let cause = "too few validators have confirmed that this node has the newest block";
+                Err(ErrorCode::Stalled.because(cause))
+            }
+        }
+    }
+
+    /// Whomever a node still hears in a stall, their validators may be voting elsewhere.
+    fn require_moving(&self) -> Result<(), ApiError> {
+        let status = &self.handle.view.borrow().status;
+        admission::require_in_touch(status)?;
+        let cause =
+            "the node sees no commits, and cannot tell whether the chain has gone on without it";
+        if status.stalled { Err(ErrorCode::Stalled.because(cause)) } else { Ok(()) }
     }
 
     /// Gives a block that is about to commit a moment. Behind a balancer, the client may have heard

@@ -4,13 +4,14 @@ use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use keyturn_chain::{Format, ValidatorId, decode};
+use keyturn_chain::{Format, Height, ValidatorId, decode};
 use keyturn_crypto::Hash;
 use keyturn_protocol::{Cargo, Consensus, Item, Message, Want};
 
 use super::board::Condition;
 use super::directory::Announcement;
 use super::fault::Fault;
+use super::heights::Question;
 use super::identity::Proof;
 use super::limits::{Allowance, MAX_SIGNAL_BYTES, PIECE_BYTES};
 use super::process::{Dialect, ProcessProof};
@@ -36,6 +37,12 @@ pub enum Signal {
     WantAddresses(Vec<(ValidatorId, u64)>) = 8,
     /// The sender, which was loading its state at its hello, now wants votes and batches.
     Loaded = 9,
+    /// These two are from [`Dialect::Fourth`] on.
+    AskHeight(Question) = 10,
+    Height {
+        nonce: u64,
+        height: Height,
+    } = 11,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -74,6 +81,8 @@ pub enum Precedence {
     InTurn,
     /// The same, in a frame of its own kind.
     Signal,
+    /// A signal that goes before transfers where a vote would, and makes no vote wait for them.
+    QuickSignal,
     /// Goes before transfers.
     Vote,
     /// A batch, or a bundle for one. A draft that names it must not come first.
@@ -134,7 +143,8 @@ impl Encoded {
     }
 
     pub(super) fn signal(signal: &Signal) -> Self {
-        Self::with(signal, Precedence::Signal)
+        let is_quick = matches!(signal, Signal::AskHeight(_) | Signal::Height { .. });
+        Self::with(signal, if is_quick { Precedence::QuickSignal } else { Precedence::Signal })
     }
 
     pub(super) fn with(value: &impl BorshSerialize, precedence: Precedence) -> Self {

@@ -1,6 +1,7 @@
 //! One link: its channel, and all that is known of its far end.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Instant;
 
@@ -59,6 +60,8 @@ pub struct Session {
     /// The fingerprint of the keys that this node last proved itself with.
     pub own_keys: Option<Hash>,
     pub pulse: Pulse,
+    /// The pings that await their pongs, oldest first. One that stands for a question has its nonce.
+    pub pings: VecDeque<Option<u64>>,
     pub identity: Identity,
     pub loaders: Loaders,
     /// Set by the peer's hello.
@@ -144,6 +147,13 @@ impl Link {
         }
     }
 
+    pub fn ping(&mut self, nonce: Option<u64>) {
+        if let Some(session) = &mut self.session {
+            session.pings.push_back(nonce);
+            self.signal(&Signal::Ping);
+        }
+    }
+
     pub fn tick(&mut self, credentials: &Credentials) -> Result<(), Fault> {
         self.age_ticks = self.age_ticks.saturating_add(1);
         if self.age_ticks.is_multiple_of(RETELL_TICKS) {
@@ -161,7 +171,7 @@ impl Link {
             session.pulse.heard();
         }
         if session.pulse.tick(!session.loaders.any())? {
-            self.signal(&Signal::Ping);
+            self.ping(None);
         }
         Ok(())
     }

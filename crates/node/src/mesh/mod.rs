@@ -11,6 +11,7 @@ mod directory;
 mod fault;
 mod frame;
 mod gossip;
+mod heights;
 mod identity;
 mod limits;
 mod link;
@@ -45,6 +46,7 @@ use fault::Fault;
 pub use frame::Encoded;
 use frame::Incoming;
 use gossip::Discovery;
+pub use heights::{Bound, HeightNews, Question};
 pub use identity::Credentials;
 use identity::Prover;
 use keyturn_chain::{Committee, Genesis, ValidatorId};
@@ -75,6 +77,7 @@ pub enum News {
     Unlinked(Peer),
     /// With the length of its encoding.
     Message(Peer, Message, usize),
+    Height(HeightNews),
 }
 
 pub struct Mesh {

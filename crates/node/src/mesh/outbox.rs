@@ -19,7 +19,7 @@ const GROUP_BYTES: usize = 2 * (HEAD_BYTES + PIECE_BYTES);
 /// message at a time, so while one is half sent, any other leaves as a single frame.
 #[derive(Default)]
 pub struct Outbox {
-    /// Votes that found only transfers waiting.
+    /// Votes and quick signals that found only transfers waiting.
     votes: Queue,
     in_turn: Queue,
     /// How many messages in `in_turn` no vote may overtake.
@@ -39,7 +39,7 @@ impl Outbox {
     /// Takes the message unless its queue already holds `limit` bytes.
     pub fn push(&mut self, message: &Encoded, limit: usize) -> bool {
         let queue = match message.precedence {
-            Precedence::Vote if self.fixed == 0 => &mut self.votes,
+            Precedence::Vote | Precedence::QuickSignal if self.fixed == 0 => &mut self.votes,
             Precedence::Bulk => &mut self.bulk,
             _ => &mut self.in_turn,
         };
@@ -101,7 +101,7 @@ impl Queue {
     fn pop(&mut self, may_split: bool, most: usize) -> Option<(Kind, Bytes)> {
         let (rest, precedence) = self.items.front_mut()?;
         let (kind, length) = match precedence {
-            Precedence::Signal => (Kind::Signal, rest.len()),
+            Precedence::Signal | Precedence::QuickSignal => (Kind::Signal, rest.len()),
             _ if may_split && rest.len() > PIECE_BYTES => (Kind::Piece, PIECE_BYTES),
             _ if self.is_half_sent => (Kind::LastPiece, rest.len()),
             _ => (Kind::Message, rest.len()),

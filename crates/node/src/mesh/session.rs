@@ -1,5 +1,6 @@
 //! What the mesh does with the bytes that a link brings.
 
+use std::collections::VecDeque;
 use std::mem;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,6 +11,7 @@ use keyturn_protocol::Peer;
 use super::dialer::TargetId;
 use super::fault::Fault;
 use super::frame::{Hello, Incoming, Signal};
+use super::heights::HeightNews;
 use super::identity::{End, Identity, Side};
 use super::limits::MESSAGE_COST_BYTES;
 use super::link::{Greeting, Link, LinkId, Session};
@@ -69,6 +71,7 @@ impl Mesh {
             own_end,
             own_keys: proof.as_ref().map(|proof| proof.keys),
             pulse: Pulse::new(link.first_write.map(|at| at.elapsed()).unwrap_or_default()),
+            pings: VecDeque::new(),
             identity: Identity::default(),
             loaders: Loaders::new(self.is_loading),
             greeting: None,
@@ -107,10 +110,19 @@ impl Mesh {
             Incoming::Signal(Signal::Proof(proof)) => session.identity.keep(proof),
             Incoming::Signal(Signal::Loaded) => link.on_peer_loaded()?,
             Incoming::Signal(Signal::Ping) => link.signal(&Signal::Pong),
-            Incoming::Signal(Signal::Pong) => {
-                if session.pulse.ponged() && is_linked {
-                    self.news.push(News::Linked(peer, session.pulse.round_trip()));
+            Incoming::Signal(Signal::Pong) => match (session.pings.pop_front().flatten(), peer) {
+                (None, _) => {
+                    if session.pulse.ponged() && is_linked {
+                        self.news.push(News::Linked(peer, session.pulse.round_trip()));
+                    }
                 }
+                (Some(nonce), Peer::Validator(from)) => {
+                    self.news.push(News::Height(HeightNews::Drained(from, nonce)));
+                }
+                (Some(_), Peer::Guest(_)) => {}
+            },
+            Incoming::Signal(Signal::AskHeight(question)) => {
+                self.news.push(News::Height(HeightNews::Asked(peer, question)));
             }
             Incoming::Signal(Signal::Done) => {
                 if mem::replace(&mut session.done_received, true) {
@@ -124,6 +136,9 @@ impl Mesh {
                 }
                 (Signal::Address(announcement), Peer::Validator(from)) => {
                     self.take_address(id, from, announcement)?;
+                }
+                (Signal::Height { nonce, height }, Peer::Validator(from)) => {
+                    self.news.push(News::Height(HeightNews::Answered(from, nonce, height)));
                 }
                 (Signal::WantAddresses(wanted), Peer::Validator(_)) => {
                     self.give_addresses(id, wanted)?;

@@ -3,11 +3,12 @@
 use std::mem;
 use std::sync::Arc;
 
-use keyturn_chain::Committee;
+use keyturn_chain::{Committee, Height};
 use keyturn_protocol::wiring::LinkNotice;
 use keyturn_protocol::{Input, To};
 use mio::Waker;
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use crate::mesh::Encoded;
 
@@ -20,6 +21,8 @@ pub enum Command {
     Committees(Vec<Committee>),
     /// The executor has taken all that a start takes from the disk and, for that, from peers.
     Loaded,
+    /// A read waits for the barrier, which sends it the height that the ledger must have.
+    Read(oneshot::Sender<Height>),
     /// Say goodbye and end.
     Stop,
     /// Another thread cannot go on.

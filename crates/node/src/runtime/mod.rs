@@ -1,5 +1,6 @@
 //! Runs a node: the threads around the replica and the executor.
 
+mod barrier;
 mod disk;
 mod executor;
 mod inbox;
@@ -169,6 +170,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         counters,
         origin,
         collects_at,
+        barrier: Default::default(),
         timeline: Default::default(),
         stopping_since: None,
     }

@@ -11,10 +11,11 @@ use keyturn_protocol::wiring::{self, LinkNotice, Mail};
 use keyturn_protocol::{Consensus, Event, Input, Message, Outgoing, Replica, Standing};
 use tokio::sync::watch;
 
+use super::barrier::{Barrier, Word};
 use super::inbox::{Command, Inbox};
 use super::post::Post;
 use super::timeline::Timeline;
-use crate::mesh::{Encoded, Mesh, News};
+use crate::mesh::{Bound, Encoded, HeightNews, Mesh, News};
 use crate::{Counters, View};
 
 /// After a goodbye, votes that are on their way to the disk get this long to leave.
@@ -35,6 +36,7 @@ pub struct Net {
     pub origin: Instant,
     /// For admission: [`Replica::collects_at`], in microseconds.
     pub collects_at: Arc<AtomicU64>,
+    pub barrier: Barrier,
     pub timeline: Timeline,
     pub stopping_since: Option<Instant>,
 }
@@ -45,7 +47,9 @@ impl Net {
         let mut news = Vec::new();
         self.mesh.begin_loading();
         loop {
-            let mut patience = self.replica.wake_at().saturating_sub(self.origin.elapsed());
+            let wake_at =
+                self.replica.wake_at().min(self.barrier.wake_at().unwrap_or(Duration::MAX));
+            let mut patience = wake_at.saturating_sub(self.origin.elapsed());
             if let Some(since) = self.stopping_since.map(|since| since.elapsed()) {
                 if since > MAX_FAREWELL || (since > LINGER && self.mesh.is_flushed()) {
                     return Ok(());
@@ -62,6 +66,7 @@ impl Net {
             let now = self.origin.elapsed();
             wiring::route_ready(ready, |mail| self.carry(now, mail));
             self.publish();
+            self.run_barrier(now);
         }
     }
 
@@ -69,6 +74,7 @@ impl Net {
         match news {
             News::Linked(peer, trip) => self.carry(now, Mail::Replica(Input::Linked(peer, trip))),
             News::Unlinked(peer) => self.carry(now, Mail::Replica(Input::Unlinked(peer))),
+            News::Height(news) => self.hear_of_height(now, news),
             News::Message(peer, message, bytes) => {
                 wiring::route_message(peer, message, |mail| match mail {
                     Mail::Executor(input) => {
@@ -77,6 +83,46 @@ impl Net {
                     }
                     mail => self.carry(now, mail),
                 });
+            }
+        }
+    }
+
+    fn hear_of_height(&mut self, now: Duration, news: HeightNews) {
+        match news {
+            HeightNews::Asked(peer, question) => match question.wanted {
+                Bound::Chain => self.barrier.add_peer(peer, question.nonce, now),
+                Bound::OwnCommits => {
+                    if let Some(bound) = self.replica.commit_bound() {
+                        self.mesh.tell_height(peer, question.nonce, bound);
+                    }
+                }
+            },
+            HeightNews::Answered(from, nonce, bound) => {
+                self.barrier.note_answer(from, nonce, bound)
+            }
+            // Its claim leaves out the block that it is deciding. But to count it for nothing would
+            // leave the first nodes of a rolling upgrade with no reads at all.
+            HeightNews::Drained(from, nonce) => {
+                if let Some(claim) = self.replica.claim_of_voter(from) {
+                    self.barrier.note_answer(from, nonce, claim);
+                }
+            }
+        }
+    }
+
+    fn run_barrier(&mut self, now: Duration) {
+        if self.barrier.wake_at().is_none() {
+            return;
+        }
+        let Some(outlook) = self.replica.outlook() else {
+            // A node with no ledger can vouch for nothing.
+            self.barrier = Barrier::default();
+            return;
+        };
+        for word in self.barrier.act(now, &outlook) {
+            match word {
+                Word::Ask(validator, question) => self.mesh.ask_height(validator, question),
+                Word::Tell(peer, nonce, height) => self.mesh.tell_height(peer, nonce, height),
             }
         }
     }
@@ -91,6 +137,7 @@ impl Net {
             Command::Send(to, message) => self.mesh.send(to, &message),
             Command::Committees(committees) => self.mesh.extend_schedule(committees),
             Command::Loaded => self.mesh.end_loading(),
+            Command::Read(passed) => self.barrier.add_read(passed),
             Command::Stop => {
                 self.stopping_since.get_or_insert_with(Instant::now);
                 self.replica.handle(now, Input::Goodbye);

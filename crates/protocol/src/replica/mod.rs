@@ -12,6 +12,7 @@ mod inquiries;
 mod interface;
 mod last_votes;
 mod opening;
+mod outlook;
 mod pacemaker;
 mod peers;
 mod receive;
@@ -38,6 +39,7 @@ pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, Standing};
 use keyturn_consensus::{Core, Input as CoreInput, Start, Unused, VoteSet};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
+pub use outlook::Outlook;
 pub use tuning::Tuning;
 
 use self::attendance::RollCall;

@@ -108,6 +108,8 @@ impl Lookups {
         {
             match place {
                 Ok((height, position)) => self.repeat(member, height, position),
+                // That error leaves open whether the order has an outcome, so it needs no whole search.
+                Err(_) if expired.code == ErrorCode::OutOfTurn => refused.push((member, expired)),
                 Err(error) if error.code == ErrorCode::NotFound => refused.push((member, expired)),
                 Err(error) => refused.push((member, error)),
             }

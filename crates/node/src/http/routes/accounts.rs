@@ -28,7 +28,7 @@ pub async fn account(
     State(app): State<Arc<App>>,
     reader: Reader,
 ) -> Answer<Json<AccountRecord>> {
-    app.require_current(query.stale)?;
+    app.require_current(query.stale).await?;
     let (proof, header) = prove(&reader, &id)?;
     let suite = proof.account.keys.suite().expect("every account has keys");
     let classical = reader.ledger(|ledger| ledger.state.governance().account_rules().classical)?;
@@ -54,7 +54,7 @@ pub async fn standings(
     State(app): State<Arc<App>>,
     reader: Reader,
 ) -> Answer<Json<Standings>> {
-    app.require_current(None)?;
+    app.require_current(None).await?;
     let ids = query.ids.split(',').take(StandingsQuery::MAX_IDS + 1).map(str::parse);
     let ids: Vec<AccountId> = ids.collect::<Result<_, _>>().map_err(malformed)?;
     if ids.len() > StandingsQuery::MAX_IDS {
@@ -95,7 +95,7 @@ pub async fn supply(
     State(app): State<Arc<App>>,
     reader: Reader,
 ) -> Answer<Json<Supply>> {
-    app.require_current(query.stale)?;
+    app.require_current(query.stale).await?;
     let (height, holdings) = reader.ledger(|at| (at.height, at.state.holdings()))?;
     let suites: Vec<_> = (holdings.into_iter())
         .map(|(suite, held)| Holding { suite, accounts: held.accounts, balance: held.money })

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use bytes::Bytes;
@@ -21,6 +22,7 @@ use tokio::sync::OnceCell;
 
 use super::blocks::{block_record, decode_evidence};
 use crate::http::App;
+use crate::http::connections::Connection;
 use crate::http::extract::{Answer, Form, Query, streamed};
 use crate::reader::Reader;
 
@@ -44,6 +46,7 @@ type Rendered = Arc<OnceCell<Bytes>>;
 #[derive(Clone)]
 struct Subscription {
     app: Arc<App>,
+    connection: Arc<Connection>,
     reader: Reader,
     shape: Shape,
 }
@@ -61,6 +64,7 @@ struct Subscription {
 pub async fn commits(
     Query(query): Query<CommitQuery>,
     State(app): State<Arc<App>>,
+    Extension(connection): Extension<Arc<Connection>>,
     form: Form,
     reader: Reader,
 ) -> Answer {
@@ -68,7 +72,8 @@ pub async fn commits(
     let from = query.from.unwrap_or(tip).max(Height(1));
     let certificates = query.certificates.unwrap_or(true);
     let transfers = query.transfers.unwrap_or(false);
-    let subscription = Subscription { app, reader, shape: Shape { form, certificates, transfers } };
+    let shape = Shape { form, certificates, transfers };
+    let subscription = Subscription { app, connection, reader, shape };
     // A first block that the node lacks gets a proper error. A later one can only end the stream.
     let first = if from <= tip { Some(subscription.clone().next(from).await?) } else { None };
     let later = stream::iter(from.0 + u64::from(first.is_some())..=u64::MAX)
@@ -88,7 +93,7 @@ impl Subscription {
     /// Waits for the block at `height`, and gives the bytes to send for it. They are one piece, since
     /// HTTP/2 clients take many tiny frames for an attack.
     async fn next(self, height: Height) -> Result<Bytes, ApiError> {
-        self.reader.wait_for(height).await;
+        self.connection.keep_open(self.reader.wait_for(height)).await;
         if height + SHARED_BLOCKS > self.reader.tip()? {
             let cell =
                 self.app.shared_commits.0.lock().entry((height, self.shape)).or_default().clone();

@@ -13,19 +13,22 @@ mod transfers;
 
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
+use axum::body::Body;
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::{Method, StatusCode, Uri};
-use axum::response::{IntoResponse, Response};
+use axum::middleware::Next;
+use axum::response::Response;
 use axum::{Extension, Router, middleware};
 use keyturn_api::{ErrorBody, ErrorCode, paths};
 use utoipa::OpenApi;
+use utoipa::openapi::path::ParameterIn;
 use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use self::commits::SharedCommits;
 use super::App;
-use super::extract::Failure;
+use super::extract::{Answer, Failure, malformed};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -74,7 +77,8 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(archive::genesis_snapshot))
         .split_for_parts();
     router
-        .route_layer(middleware::map_response_with_state(app.clone(), doubt_absence))
+        .route_layer(middleware::from_fn_with_state(app.clone(), doubt_absence))
+        .route_layer(middleware::map_request(refuse_stray_query))
         .fallback(unknown_route)
         .method_not_allowed_fallback(wrong_method)
         .layer(Extension(Arc::new(with_errors(description))))
@@ -94,12 +98,32 @@ pub fn for_clients(router: Router) -> Router {
     }))
 }
 
-/// A node that is cut off never answers "not found": the thing may exist, and the client might pay again.
-async fn doubt_absence(State(app): State<Arc<App>>, response: Response) -> Response {
-    match app.require_current(None) {
-        Err(error) if response.status() == StatusCode::NOT_FOUND => Failure(error).into_response(),
-        _ => response,
+/// "Not found" stands only if the search saw every block that was committed when the request came,
+/// since the client might pay again on that word. What is found needs no such proof.
+async fn doubt_absence(State(app): State<Arc<App>>, request: Request, next: Next) -> Answer {
+    let (searched, (head, body)) = (app.reader.tip().ok(), request.into_parts());
+    let response = next.clone().run(Request::from_parts(head.clone(), body)).await;
+    if response.status() != StatusCode::NOT_FOUND || Some(app.await_present().await?) <= searched {
+        return Ok(response);
     }
+    // No route with a body says "not found".
+    Ok(next.run(Request::from_parts(head, Body::empty())).await)
+}
+
+/// A route with parameters refuses unknown ones as it reads them. This does so for the other routes.
+async fn refuse_stray_query(
+    route: MatchedPath,
+    Extension(description): Extension<Arc<utoipa::openapi::OpenApi>>,
+    request: Request,
+) -> Answer<Request> {
+    let Some(query) = request.uri().query().filter(|it| !it.is_empty()) else { return Ok(request) };
+    let item = description.paths.get_path_item(route.as_str());
+    let operations = item.into_iter().flat_map(|item| item.get.iter().chain(&item.post));
+    let mut parameters = operations.flat_map(|operation| operation.parameters.iter().flatten());
+    if parameters.any(|it| matches!(it, RefOr::T(it) if it.parameter_in == ParameterIn::Query)) {
+        return Ok(request);
+    }
+    Err(malformed(format_args!("{} takes no parameters, but got {query}", route.as_str())))
 }
 
 /// Any route can fail, and all fail in the same way.

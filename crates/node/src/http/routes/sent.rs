@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use keyturn_api::{Encoded, ErrorCode, OwnOrder, SentPage, SentQuery, paths};
-use keyturn_chain::{AccountId, Height};
+use keyturn_chain::{AccountId, Committee, Genesis, Height};
 use keyturn_crypto::Rule;
-use keyturn_storage::Proofs;
+use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 
 use super::handovers::in_form;
@@ -39,17 +39,43 @@ pub async fn sent(
     }
     app.await_block(to).await;
     reader.require_committed("orders", to)?;
-    let activation = reader.ledger(|ledger| {
-        let mut committees = ledger.schedule.committees().iter();
-        committees.find(|it| it.version.has(Rule::SentRecords)).map(|it| it.first_height)
-    })?;
+    let newest = reader.ledger(|ledger| ledger.schedule.committees().last().cloned())?;
     let too_early = || ErrorCode::NeedsVersion4.because("accounts have no sent record yet");
-    let activation = activation.ok_or_else(too_early)?;
+    let newest = newest.filter(|it| it.version.has(Rule::SentRecords)).ok_or_else(too_early)?;
+    let genesis = app.handle.genesis.clone();
     let read = move |store: &ChainStore| {
+        let Some(activation) = activation(store, &genesis, &newest)? else { return Ok(None) };
         let (through, orders) = page(store, account, from.max(activation), to)?;
-        Ok(in_form(form, SentPage { activation, through, orders }))
+        Ok(Some(in_form(form, SentPage { activation, through, orders })))
     };
-    Ok(reader.slowly(read).await?)
+    let lacks = "this node has yet to check when protocol version 4 began; ask another";
+    Ok(reader.slowly(read).await?.ok_or_else(|| ErrorCode::Pruned.because(lacks))?)
+}
+
+/// The first height with sent records, which `later` has, unless the committee before that height
+/// is not held. The ledger's schedule cannot tell, since a start cuts off its past.
+fn activation(
+    store: &ChainStore,
+    genesis: &Genesis,
+    later: &Committee,
+) -> io::Result<Option<Height>> {
+    let first = genesis.committee();
+    if first.version.has(Rule::SentRecords) {
+        return Ok(Some(first.first_height));
+    }
+    // Versions only rise, and the committees that a store lacks are its oldest.
+    let (mut below, mut is_below_known) = (first.number, true);
+    let (mut above, mut height) = (later.number, later.first_height);
+    while below + 1 < above {
+        let middle = below.midpoint(above);
+        match store.committee(middle)? {
+            Some(it) if it.version.has(Rule::SentRecords) => {
+                (above, height) = (middle, it.first_height)
+            }
+            held => (below, is_below_known) = (middle, held.is_some()),
+        }
+    }
+    Ok(is_below_known.then_some(height))
 }
 
 /// The first of the orders from `from` through `to`, and the height at which those end.

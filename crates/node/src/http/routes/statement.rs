@@ -59,7 +59,7 @@ pub async fn statement(
     app.await_block(last).await;
     // A range that has ended is history, which any node that holds it can tell.
     if query.to.is_none_or(|to| reader.tip().is_ok_and(|tip| tip < to)) {
-        app.require_current(query.stale)?;
+        app.require_current(query.stale).await?;
     }
     reader.require_committed("statement", last.max(Height(1)))?;
     let (proof, tip) = prove(&reader, &account)?;

@@ -12,8 +12,8 @@ use futures_util::stream;
 use keyturn_api::frames::frame;
 use keyturn_api::limits::{MAX_JSON_PAYMENTS, MAX_TRANSFERS};
 use keyturn_api::{
-    ApiError, BINARY, ErrorCode, Progress, Receipts, ReferenceQuery, Submission, SubmissionAnswer,
-    SubmissionQuery, TransferRecord, TransferResult, paths,
+    ApiError, BINARY, ErrorCode, OutcomeKind, Progress, Receipts, ReferenceQuery, Submission,
+    SubmissionAnswer, SubmissionQuery, TransferRecord, TransferResult, paths,
 };
 use keyturn_chain::{
     AccountId, Action, Height, Order, Receipt, Reference, Transfer, TransferId, decode,
@@ -98,9 +98,10 @@ async fn submit_json(app: &App, payload: Payload) -> Answer {
         Submission { transfer: None, transfers: Some(many) } => (many, false),
         _ => return Err(malformed("the body needs exactly one of `transfer` and `transfers`")),
     };
+    let is_bulk = |it: Transfer| matches!(it.order.action, Action::Bulk { .. });
+    let gets_no_list = is_alone && !parse(&texts[0]).is_ok_and(is_bulk);
     let mut results = settle(app, &payload, &texts).await?;
-    let only = is_alone && results.len() == 1;
-    Ok(match results.pop_if(|_| only) {
+    Ok(match results.pop_if(|_| gets_no_list) {
         Some(result) => match &result {
             TransferResult::Failed { error, .. } => failed(error.code, &result),
             TransferResult::Committed(_) => Json(SubmissionAnswer::One(result)).into_response(),
@@ -208,15 +209,22 @@ pub async fn transfer(
 pub async fn reference(
     Path((sender, reference)): Path<(AccountId, Reference)>,
     Query(query): Query<ReferenceQuery>,
+    State(app): State<Arc<App>>,
     reader: Reader,
 ) -> Answer<Json<TransferRecord>> {
+    let current = app.require_current(None).await;
     let from = query.from.unwrap_or_default();
     let (tip, held) = reader.ledger(|at| (at.height, at.state.find(&sender, &reference)))?;
     let (height, position) = match held.filter(|place| place.height >= from) {
         Some(place) => (place.height, place.position),
         None => reader.find_reference(sender, reference, from..=tip).await?,
     };
-    record(&reader, height, position).await
+    let newest = record(&reader, height, position).await?;
+    // A receipt shows for good that the reference is paid. A rejection may have been made good since.
+    if newest.summary.outcome != OutcomeKind::Settled {
+        current?;
+    }
+    Ok(newest)
 }
 
 async fn record(reader: &Reader, height: Height, position: u32) -> Answer<Json<TransferRecord>> {

@@ -48,9 +48,9 @@ pub enum Output {
     /// The reference of this payment is held by the transfer at that place. Give its block to
     /// [`Admission::repeat`], or the reason why it cannot be had to [`Admission::refuse`].
     Repeat(Member, Place),
-    /// The ledger calls this payment expired. It forgets a reference in time, so it also says that
-    /// of a committed one, and a client that believed it would pay again. Look the id up in the
-    /// index: go on as for a repeat if it is there, and else refuse with this error.
+    /// The ledger calls this payment expired or out of turn. It forgets a reference in time, so it
+    /// also says that of a committed one, and a client that believed it would pay again. Look the id
+    /// up in the index: go on as for a repeat if it is there, and else refuse with this error.
     Expired(Member, TransferId, ApiError),
 }
 
@@ -161,7 +161,9 @@ impl Admission {
                     Admissibility::Repeat(held) => {
                         self.waiting.outputs.push(Output::Repeat(member, *held))
                     }
-                    Admissibility::Refused(refusal @ Refusal::Expired { .. }) => {
+                    Admissibility::Refused(
+                        refusal @ (Refusal::Expired { .. } | Refusal::OutOfTurn),
+                    ) => {
                         let id = transfer.order.member(place as usize).id();
                         self.waiting.outputs.push(Output::Expired(member, id, explain(refusal)));
                     }

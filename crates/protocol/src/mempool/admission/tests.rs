@@ -328,6 +328,20 @@ fn a_node_whose_offers_reach_no_block_hands_them_back_and_takes_none_for_a_while
 }
 
 #[test]
+fn an_opening_that_reaches_no_block_is_handed_back_unless_blocks_are_full_of_openings() {
+    let mut entry = Entry::new();
+    entry.commit(&[]);
+    let call = entry.send(&[&opening(0)]);
+    assert_eq!(entry.admit_all(), 1);
+    entry.census.capacity.openings = 8;
+    let others = Vec::from_iter((1..=8).map(opening));
+    (0..6).for_each(|_| _ = entry.commit(&Vec::from_iter(&others)));
+    assert_eq!(entry.results(call), []);
+    (0..5).for_each(|_| _ = entry.commit(&[]));
+    assert_eq!(entry.results(call), [(0, Err(ErrorCode::Undecided))]);
+}
+
+#[test]
 fn a_node_that_is_cut_off_hands_transfers_back_and_one_in_a_plain_halt_keeps_them() {
     let mut entry = Entry::new();
     let call = entry.send(&[&pay(1, 5)]);

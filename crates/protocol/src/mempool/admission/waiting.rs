@@ -227,10 +227,9 @@ impl Waiting {
     }
 
     /// Hands back the attempts that are stuck, by their first offers, and says whether any was.
-    /// Openings are left, since a block has room for only so many.
     pub fn hand_back(&mut self, is_stuck: impl Fn(Moment) -> bool, cause: &str) -> bool {
         let stuck: Vec<_> = (self.attempts.iter())
-            .filter(|(_, it)| it.offered_at.is_some() && !is_opening(&it.transfer))
+            .filter(|(_, it)| it.offered_at.is_some())
             .filter(|(_, it)| it.first_offer.is_some_and(&is_stuck))
             .map(|(&attempt, it)| (Ticket { attempt, check: it.check }, undecided(cause)))
             .collect();

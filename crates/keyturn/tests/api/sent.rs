@@ -1,0 +1,42 @@
+//! An account's own orders, and the long orders that rest on them.
+
+use keyturn::localnet::Init;
+use keyturn::operator::Terms;
+use keyturn_api::paths;
+use keyturn_chain::{Height, Order};
+use keyturn_crypto::{ProtocolVersion, Suite};
+
+use crate::harness::{Net, settings};
+
+fn version_4() -> Init {
+    Init { protocol_version: Some(ProtocolVersion::V4), ..settings(1) }
+}
+
+#[tokio::test]
+async fn orders_from_before_a_change_of_committee_are_listed_after_a_restart() {
+    let net = Net::up(&version_4()).await;
+    let paid_at = net.submit(0, &net.pay(0, 1, 1, 1)).await.ok()["height"].clone();
+    let path = format!("{}?from=0&to={paid_at}", paths::fill(paths::SENT, net.accounts.id(0)));
+    let before = net.get(0, &path).await.ok();
+    assert_eq!(before["orders"].as_array().unwrap().len(), 1);
+
+    let changed_at = net.localnet.migrate(Suite::HYBRID, Terms::default()).await.unwrap();
+    net.reach(0, changed_at + 30).await;
+    net.localnet.stop(&[0]).unwrap();
+    net.localnet.up().await.unwrap();
+    assert_eq!(net.get(0, &path).await.ok(), before);
+}
+
+#[tokio::test]
+async fn a_long_order_that_is_sent_again_after_the_window_gets_its_receipt() {
+    let net = Net::up(&Init { window_blocks: Some(20), ..version_4() }).await;
+    let sender = net.node(0).account(net.accounts.id(0)).await.unwrap().proof.0.account;
+    let (after, last_valid) = (Some(sender.sent().hash.into()), Height(1500));
+    let long = |reference| {
+        net.sign(0, Order { after: after.clone(), last_valid, ..net.order(0, 1, 1, reference) })
+    };
+    let first = net.submit(0, &long(1)).await.ok();
+    net.reach(0, Height(first["height"].as_u64().unwrap() + 45)).await;
+    assert_eq!(net.submit(0, &long(1)).await.ok(), first);
+    net.submit(0, &long(2)).await.assert_error(400, "out_of_turn");
+}
