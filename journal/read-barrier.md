@@ -37,4 +37,5 @@ That covers cuts and pauses, but not the block that such a peer is deciding. To 
 
 A read of the present takes a round trip to a quorum, or two if it meets a running inquiry, and waits for a block that is in its last phase. A follower adds its own round trip.
 One client's reads in sequence are limited by the gap between inquiries, to 125 a second with four validators and 7 with 150. Reads in parallel share inquiries.
-A node sends at most 1,000 questions a second. A validator that reaches no quorum directly gives no current state. Nothing was measured on a large network, and the simulator does not run the barrier.
+A node sends at most 1,000 questions a second. A validator that reaches no quorum directly gives no current state. With four validators on one busy machine, a debug build answered `/v1/supply` in 2.5 ms at the median, and a follower in 3.1 ms (150 reads each).
+Nothing was measured on a large network or over long links, and the simulator does not run the barrier.
