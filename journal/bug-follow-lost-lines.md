@@ -12,10 +12,12 @@ The note of a line that has begun stayed although its write had failed.
 that takes it has used up the others. That line is kept in the cursor, and is sent again unless the run ends by itself. A standard output that is a file is synced first.
 The cursor is always replaced by a rename. A failed write that left nothing takes its note back.
 
+A later tester lost lines in a socket, which is what Node.js gives a child as its pipe. The command cannot see how full that is, so the cursor keeps the last 320 KB of lines, and those are sent again.
+
 Holding the cursor one page back would have spared the extra field, but a quiet account's cursor would then have stayed at a block that nodes prune.
 
 **Tests.** `crates/keyturn/tests/cli/wallets/pipes.rs`.
 
-**Cost.** A program must read the pipe while the command runs, and not only after it has ended. A stop by a signal repeats one line. A cursor that is mounted by itself cannot be replaced, so its folder must be mounted.
+**Cost.** A program must read the pipe while the command runs, and not only after it has ended. A stop by a signal repeats one line, or up to 320 KB into a socket. A cursor that is mounted by itself cannot be replaced, so its folder must be mounted.
 
-**Left.** A pipe carries no acknowledgement. A reader that reads ahead of its bookings, or dies with the last line of a run with `--once`, still loses what it had taken. So does the reader of a socket, whose buffer the command cannot see. `--out FILE` has neither limit.
+**Left.** A pipe carries no acknowledgement. A reader that reads ahead of its bookings, or dies with the last line of a run with `--once`, still loses what it had taken. So does the reader of a socket with buffers of over 320 KB. `--out FILE` has neither limit.

@@ -277,12 +277,23 @@ def test_a_sole_signer_signs_no_paid_row_and_none_is_sent(
     ):
         with pytest.raises(Unchecked):
             sign(unsigned, wallet)
+    informed = Wallet.load(shutil.copytree(restored.directory, tmp_path / "informed"))
     with pytest.raises(Invalid, match="have had an outcome"):
-        client.sign_draft(forged, restored)
+        client.sign_draft(forged, informed)
+    with pytest.raises(Invalid, match="record shows"):
+        sign(forged, informed)
     # Offline, the restored copy cannot know. Whoever submits does.
     with pytest.raises(NodeError, match="would be paid again"):
         client.submit_draft(sign(forged, restored))
     assert client.account(bank.account).balance == 999
+
+
+def test_no_date_gets_a_reference_signed_twice_offline(network, client, bank, shop, sign):
+    long = replace(client.draft(bank, rows(shop, 1), valid_hours=1), history=None)
+    sign(long, bank)
+    last_valid = long.last_valid + network.genesis.window_blocks
+    with pytest.raises(Unchecked):
+        sign(replace(long, after=None, unpaid_through=long.last_valid, last_valid=last_valid), bank)
 
 
 def test_a_draft_that_is_dated_ahead_holds_back_its_payment(client, bank, shop, sign):

@@ -7,7 +7,10 @@ from .attempts import Attempts
 from .errors import Unchecked
 from .genesis import Genesis
 from .owners import Joint
+from .record_files import RecordFiles
+from .sent_store import Coverage
 from .transfers import LONG_WINDOWS
+from .wallet import Wallet
 
 if TYPE_CHECKING:
     from .drafts import Draft
@@ -32,7 +35,9 @@ def approve_checked(draft: "Draft", genesis: Genesis) -> Approval:
     return Approval(0 if is_long else max(0, draft.last_valid - genesis.window_blocks))
 
 
-def approve_offline(draft: "Draft", genesis: Genesis, attempts: Attempts) -> Approval:
+def approve_offline(
+    draft: "Draft", genesis: Genesis, wallet: Wallet, attempts: Attempts
+) -> Approval:
     """Goes by what the draft proves of itself, and by what the wallet has signed before."""
     checked, is_joint = approve_checked(draft, genesis), isinstance(draft.keys, Joint)
     if not draft.payments:
@@ -50,10 +55,23 @@ def approve_offline(draft: "Draft", genesis: Genesis, attempts: Attempts) -> App
         raise Unchecked(f"its drafter searched only from height {draft.since}. Draft it again")
     if not attempts.is_kept():
         raise Unchecked(f"the wallet cannot keep a record of what it signs. {_REMEDY}")
-    if any(draft.after is not None or height != checked.after for _, height in signed):
+    if signed:
         raise _signed_before()
+    if _is_in_record(draft, wallet):
+        raise Invalid("the wallet's record shows that one of the references has had an outcome")
     # Its `after` may be a hash that is still to come.
     return checked if draft.after is None else Approval(draft.last_valid)
+
+
+def _is_in_record(draft: "Draft", wallet: Wallet) -> bool:
+    """The record also has what the wallet has read of another copy's orders."""
+    if wallet.directory is None or wallet.account != draft.sender:
+        return False
+    files = RecordFiles(wallet.directory, Coverage(draft.network, draft.sender, 0, 0, None, 0))
+    while True:
+        store, held = files.open()
+        if (found := store.find(held, draft.all_references)) is not None:
+            return bool(found)
 
 
 def _signed_before() -> Unchecked:

@@ -191,7 +191,7 @@ class Draft:
         It asks no node, and raises `Unchecked` if the payments may be paid already. `again` has no
         effect.
         """
-        return self._sign(wallet, genesis, partial(approve_offline, self, genesis))
+        return self._sign(wallet, genesis, partial(approve_offline, self, genesis, wallet))
 
     def _sign(
         self, wallet: Wallet, genesis: Genesis, approve: Callable[[Attempts], Approval]

@@ -69,10 +69,10 @@ struct Saved {
     cursor: Cursor,
     /// The length of `--out` up to the cursor. Any more was written by a run that then crashed.
     out_bytes: u64,
-    /// The last line that a pipe's reader took. It may have died before it used that, so the line is
-    /// sent again unless the run ended by itself.
+    /// The last lines that went to another program. It may have died before it used them, so they
+    /// are sent again unless the run ended by itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    last_line: Option<String>,
+    in_doubt: Option<String>,
 }
 
 /// Where the lines go.
@@ -149,7 +149,7 @@ impl Args {
     ) -> Result<Report> {
         match &mut out {
             Out::File(lines) => saved.find_place(lines, cursor)?,
-            Out::Stream(stream) => self.print(stream, saved.last_line.as_slice()).await?,
+            Out::Stream(stream) => self.print(stream, saved.in_doubt.as_slice()).await?,
         }
         let (mut count, mut has_caught_up) = (0, false);
         loop {
@@ -178,7 +178,7 @@ impl Args {
                 Err(error) => return Err(error),
             }
         }
-        if saved.last_line.take().is_some() {
+        if saved.in_doubt.take().is_some() {
             saved.write(cursor)?;
         }
         let through = saved.cursor.next.back(1);
@@ -213,7 +213,7 @@ impl Args {
             Start::Now => light.cursor_now(id).await?,
         };
         lock.clear()?;
-        let saved = Saved { cursor: start, out_bytes: 0, last_line: None };
+        let saved = Saved { cursor: start, out_bytes: 0, in_doubt: None };
         saved.write(cursor).map(|()| saved)
     }
 
@@ -233,7 +233,7 @@ impl Args {
         while let Some(Incoming { payments, cursor }) = light.incoming(saved.cursor, tip).await? {
             let line =
                 |(entry, time): &(_, u64)| format!("{}\n", describe_entry(entry, json!(time)));
-            let mut lines: Vec<_> = payments.iter().map(line).collect();
+            let lines: Vec<_> = payments.iter().map(line).collect();
             match out {
                 Out::File(file) => {
                     saved.find_place(file, cursor_file)?;
@@ -250,9 +250,7 @@ impl Args {
                 }
                 Out::Stream(stream) => {
                     self.print(stream, &lines).await?;
-                    if !lines.is_empty() && stream.has_reader()? {
-                        saved.last_line = lines.pop();
-                    }
+                    saved.in_doubt = stream.in_doubt(saved.in_doubt.take(), &lines)?;
                 }
             }
             (saved.cursor, *count) = (cursor, *count + payments.len());

@@ -10,6 +10,8 @@ use tokio::net::unix::pipe;
 
 /// An empty pipe takes this much at once, without blocking.
 const PIPE_BYTES: usize = 4096;
+/// What a local socket and its reader's buffer hold by default. Its writer cannot see how full it is.
+const SOCKET_BYTES: usize = 320 << 10;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 
@@ -20,10 +22,16 @@ impl Stream {
         Self(file)
     }
 
-    /// Whether lines go to another program, which may die with one in its hands.
-    pub fn has_reader(&self) -> io::Result<bool> {
+    /// Of the lines that were in doubt `before` and the new ones, those that a reader may not have used.
+    pub fn in_doubt(&self, before: Option<String>, lines: &[String]) -> io::Result<Option<String>> {
         let kind = self.0.metadata()?.file_type();
-        Ok(kind.is_fifo() || kind.is_socket())
+        if kind.is_fifo() {
+            return Ok(lines.last().cloned().or(before));
+        }
+        let all = before.unwrap_or_default() + &lines.concat();
+        let older = &all.as_bytes()[..all.len().saturating_sub(SOCKET_BYTES)];
+        let start = older.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1);
+        Ok((kind.is_socket() && !all.is_empty()).then(|| all[start..].to_owned()))
     }
 
     /// Returns once the lines are on disk, or a pipe's reader has taken them. It calls `waiting`

@@ -3,6 +3,8 @@
 use std::collections::HashSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
 use keyturn_api::ErrorCode;
@@ -48,6 +50,22 @@ fn a_reader_that_dies_with_any_line_in_its_hands_misses_no_payment() {
         assert_eq!(booked.len(), 31, "after {booked_before} lines");
         assert_eq!(sandbox.ok(&format!("{FOLLOW} --once"))["count"], 0);
     }
+}
+
+#[test]
+fn lines_that_were_left_in_a_socket_are_sent_again() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    receive(&sandbox, 10);
+    let (_unread, socket) = UnixStream::pair().unwrap();
+    let mut follower = sandbox.keyturn(FOLLOW).stdout(OwnedFd::from(socket)).spawn().unwrap();
+    let cursor = || fs::read_to_string(sandbox.path("cursor")).unwrap_or_default();
+    let next =
+        || serde_json::from_str::<Value>(&cursor()).unwrap_or_default()["cursor"]["next"].take();
+    until("the cursor moves", || next().as_u64() > Some(0));
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    let again = sandbox.keyturn(&format!("{FOLLOW} --once")).output().unwrap().stdout;
+    assert_eq!(String::from_utf8(again).unwrap().lines().filter_map(id_in).count(), 11);
 }
 
 #[test]
