@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from .attempts import Attempts
-from .errors import Unchecked
+from .errors import Invalid, Unchecked
 from .genesis import Genesis
 from .owners import Joint
 from .record_files import RecordFiles
