@@ -241,7 +241,7 @@ fn an_export_waits_for_an_answer_that_keeps_coming() {
 fn those_who_gave_a_change_its_turn_and_then_asked_to_cancel_are_among_its_approvers() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(4));
-    let at = (height(&net, 0) / 10 + 15) * 10;
+    let at = (height(&net, 0) / 10 + 30) * 10;
     let id = pass(&sandbox, 1..3, &format!("--reweigh 0=2 --at {at}"));
     let seated = height(&net, 0);
     sandbox.ok(&format!("schedule cancel --home net/node1 --home net/node2 --proposal {id}"));
