@@ -199,3 +199,23 @@ fn a_range_needs_no_certificate_from_before_it() {
         assert_eq!(verdict(&between(&archive, depth, 15, 39)), Some((Bad, 23)));
     }
 }
+
+/// A known issue: `--part` cuts by the bodies' lengths, which a node does not give.
+#[test]
+#[should_panic(expected = "take all parts from one source")]
+fn parts_of_a_source_with_tables_and_of_one_without_join() {
+    let network = Network::new(LAST.0);
+    let (with, without) = (network.export(), network.export());
+    (0..4).for_each(|epoch| {
+        fs::remove_file(without.path("bodies", epoch).with_extension("").join("table")).unwrap();
+    });
+    // One long body moves the cut of a source that can tell.
+    let long = Network::with(LAST.0, |height, body| {
+        body.transfers = vec![body.transfers[0].clone(); if height.0 == 5 { 50 } else { 1 }];
+    });
+    let table = |archive: &Exported| archive.path("bodies", 0).with_extension("").join("table");
+    fs::copy(table(&long.export()), table(&with)).unwrap();
+    let options = Options { depth: Transfers, ..Options::default() };
+    let halves = vec![parts(&with, options, 2).remove(0), parts(&without, options, 2).remove(1)];
+    assert_eq!(joined(&with, halves).failure, None);
+}
