@@ -9,6 +9,8 @@
 **Fix.** Such a node asks its peers what they keep for good: what they hold with no limit in their retention, and what is whole in their archive. It prunes an epoch when an answer covers all that it holds of it,
 signatures included. Two nodes cannot each rely on the other, since a node that prunes claims only its archive. Otherwise the epoch stays, and `KeyturnHistoryHasNoKeeper` fires. `discard_last_copy` gives the old behaviour.
 
+At first any linked peer counted. Anyone may link as a guest, so a stranger could have had the last copy deleted. The mesh now drops the promise of a guest that `peers` does not name.
+
 Removing pruning without an archive was weighed, and dropped because operators use it.
 
 **Tests.** `with_no_archive_only_what_a_peer_keeps_for_good_is_pruned`, `with_no_archive_a_node_prunes_only_once_a_peer_keeps_all_for_good`.

@@ -8,6 +8,6 @@
 
 **Fix.** A look-up that meets damage waits up to five seconds for the uploader. It says 410 only if that could not mend it, and otherwise "busy", so the client asks again. A range ends before the damaged body, and a node whose archive lacks a body looks on its disk.
 
-**Tests.** `a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_archive`, which no longer lets 410 pass while a copy exists, and `a_range_of_archived_bodies_ends_before_one_that_is_damaged`.
+**Tests.** `a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended`, which no longer lets 410 pass for a lost index, and `a_range_of_archived_bodies_ends_before_one_that_is_damaged`.
 
 **Cost.** While a damaged archive cannot be written, such look-ups stay "busy".

@@ -191,6 +191,13 @@ impl Message {
         !matches!(self, Self::Request(sync::Request { ask: Stock | AnyBodies { .. }, .. }))
     }
 
+    /// What its sender says that it keeps for good, if it says so.
+    pub fn kept_for_good_mut(&mut self) -> Option<&mut keyturn_storage::Stock> {
+        let Self::Response(response) = self else { return None };
+        let sync::Reply::Stock { kept_for_good, .. } = &mut response.reply else { return None };
+        Some(kept_for_good)
+    }
+
     /// Whether it is large and can wait, so that a link lets votes overtake it.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Response(_) | Self::Consensus(Consensus::Certificate(_)))

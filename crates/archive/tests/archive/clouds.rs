@@ -192,3 +192,13 @@ fn readers_together_hold_no_more_sockets_than_their_limit() {
         }
     });
 }
+
+#[test]
+fn headers_that_cannot_be_looked_at_do_not_shorten_a_passing_audit() {
+    let url = serve(|head| match head.contains("list-type") {
+        true => (200, "<ListBucketResult></ListBucketResult>".to_owned()),
+        false => (403, String::new()),
+    });
+    let inventory = open("s3", &settings("s3", &url).concat()).unwrap().inventory().unwrap();
+    assert_eq!(inventory.last_epoch, Some(0), "an epoch that the listing leaves out is claimed");
+}

@@ -63,20 +63,6 @@ fn an_empty_archive_or_one_of_another_network_does_not_pass() {
 }
 
 #[test]
-fn headers_that_cannot_be_looked_at_do_not_shorten_a_passing_audit() {
-    let archive = Network::new(35).export();
-    // So that only the headers tell of their epochs, as in an archive of nodes.
-    for kind in ["bodies", "certificates"] {
-        fs::remove_dir_all(archive.dir.path().join(kind)).unwrap();
-    }
-    let last = archive.path("headers", 3);
-    fs::remove_file(&last).unwrap();
-    // A listing leaves out a socket, and it cannot be opened.
-    std::os::unix::net::UnixListener::bind(&last).unwrap();
-    assert_eq!(archive.verdict(Seals), Some((Missing, 30)));
-}
-
-#[test]
 fn damage_to_the_only_copy_of_unsigned_bodies_is_found_also_past_a_hole() {
     let network = Network::new(25);
     let archive = network.export();

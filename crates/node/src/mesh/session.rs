@@ -101,7 +101,14 @@ impl Mesh {
         };
         let is_linked = self.routes.contains_key(&peer);
         match incoming {
-            Incoming::Message(message, cargo, bytes) => {
+            Incoming::Message(mut message, cargo, bytes) => {
+                // Anyone may link as a guest, and this node deletes history on that promise.
+                if let Some(promise) = message.kept_for_good_mut()
+                    && matches!(peer, Peer::Guest(_))
+                    && !self.dialer.is_configured(session.instance)
+                {
+                    *promise = Default::default();
+                }
                 link.allowance.check(cargo, bytes)?;
                 self.counters.received_messages.fetch_add(1, Relaxed);
                 self.news.extend(is_linked.then_some(News::Message(peer, message, bytes)));

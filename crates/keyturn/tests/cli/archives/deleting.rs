@@ -94,13 +94,21 @@ fn with_no_archive_a_node_prunes_only_once_a_peer_keeps_all_for_good() {
     restart_with(&sandbox, &net, |config| config.retention.discard_last_copy = false);
     follower(&sandbox, &net, "pruner", |config| config.retention.body_blocks = Some(1_000_000));
     follower(&sandbox, &net, "stripper", |config| config.retention.signature_blocks = Some(1));
+    let keeper = follower(&sandbox, &net, "keeper", |_| ());
+    let list = |names: &[&str]| {
+        let address = |name: &&str| Home::new(sandbox.path(name)).config().unwrap().p2p.into();
+        let peers = names.iter().map(address).collect();
+        net.home(0).write_config(&Config { peers, ..net.home(0).config().unwrap() }).unwrap();
+    };
+    // The keeper is linked too, but as a stranger.
+    list(&["pruner", "stripper"]);
     wait_blocks(&net, 0, 40);
     load_until_a_snapshot(&sandbox, &net);
     until("it would prune", || metric(&node, "epochs_without_keeper") > 2.0);
     wait_blocks(&net, 0, 30);
     assert_eq!(status(&node).unwrap().earliest.local_bodies, Height(1));
 
-    let keeper = follower(&sandbox, &net, "keeper", |_| ());
+    list(&["keeper"]);
     let file = format!("bodies/{:012}.bodies", height_of(&paid).0 / 10);
     until("it prunes the payment", || !net.home(0).data_dir().join(&file).exists());
     until("the keeper serves it", || {

@@ -138,6 +138,12 @@ impl Dialer {
         })
     }
 
+    /// Whether `instance` was found at an address that the operator has listed.
+    pub fn is_configured(&self, instance: Instance) -> bool {
+        let mut listed = self.targets.values().filter(|it| it.origin == Origin::Configured);
+        listed.any(|target| target.found == Found::Process(instance))
+    }
+
     pub fn tick(&mut self, registry: &Registry, linked: &Linked) {
         self.ticks += 1;
         self.take_answers();
