@@ -31,3 +31,16 @@ In each, two runs look alike to the node that would have to act, and acting fork
 | A second stall soon after a resume | It is now the general case above. One node's mark no longer holds others back, and a resumed node's own mark lasts about three blocks: it cannot know sooner that it is past its forgotten votes |
 | A standby takes over, and no peer holds the blocks that its signer voted on | The failed node may or may not have given receipts for them, and the standby cannot make them again from their hashes. Copying each block to the standby first would make the failure of either machine a halt |
 | A third of the weight loses its new keys after a lock-in, or liars reported them ready | Lost keys look like a partition whose other side commits under the new suite. Falling back to the old one would fork that run, and is the downgrade that the brief forbids. Only a `min_ready` of 1 tolerates a full third of liars, and that gives every validator a veto |
+
+## What a tester of these fixes found
+
+| Find | Cause | Outcome |
+|---|---|---|
+| A fork: a signer was restored from a backup taken just after `key import` | A copy of an empty guard still left the decision to the node's record, which lacked a standby's votes | Fixed. Such a copy is trusted at height 1 only: `a_backup_of_a_guard_that_had_not_signed_yet_does_not_leave_it_to_the_nodes_record` |
+| A fork: a copy of a new home cleared its mark at the handover that seated its keys | That shortcut was meant for wiped newcomers, but the original signs from that very height | Fixed. A record that was lost at the start waits for rule R7 |
+| A halt: a newcomer's home that was copied to its machine is held back, if the first block after its activation needs it. So is a copied founder that starts late | It finds just what the copy in the fork above finds | No rule parts the two, so the halt stays. The status shows the mark before the activation, and `resume` is safe for keys that have never voted |
+| A fork: a wiped home went back to a signer that its validator had left for key files | That signer finds what it would after a power cut | No fix in the rules. The manual and the node's log say to reset its guard on leaving |
+| A halt: with imported keys, a standby that started first was held back and kept the signer | Its record is lost, and the new guard does not vouch | It is a case of a stuck node that must give way, which the lease decides |
+
+The simulator's new check that no intact node is held back also fired, for newcomers. That was the simulator's own mistake: it gave them an empty disk, where `join` writes a record.
+That check still spares a machine for the whole run once its disk was damaged.

@@ -93,7 +93,7 @@ impl<L: GuardLog> Guard<L> {
 
     /// The signer is about to take a key that may have signed elsewhere.
     pub fn on_import(&mut self) -> io::Result<()> {
-        let is_unused = self.votes.is_empty() && self.coverage != Coverage::Unknown;
+        let is_unused = self.votes.is_empty() && self.coverage == Coverage::All;
         if is_unused { self.cover(Coverage::SinceMade) } else { Ok(()) }
     }
 
@@ -126,6 +126,11 @@ impl<L: GuardLog> Guard<L> {
         let mut repeats = self.votes.iter().filter(|held| held.statement == statement);
         if let Some(held) = repeats.find(|held| is_by(keys, message, &held.signatures)) {
             return Ok(held.signatures.clone());
+        }
+        if self.coverage == Coverage::UnusedCopy {
+            // Rule R12 trusts such a copy at the first block, and nowhere else.
+            let is_first = height == Height::GENESIS.next();
+            self.cover(if is_first { Coverage::All } else { Coverage::Unknown })?;
         }
         let signatures = keys.sign_encoded(message)?;
         let vote = Vote { signer: ValidatorId(0), statement, signatures: signatures.clone() };

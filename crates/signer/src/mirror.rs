@@ -55,8 +55,7 @@ impl Mirrored {
         let unlabelled = if held.is_empty() { Coverage::SinceMade } else { Coverage::All };
         let coverage = match label.map_or(unlabelled, |label| label.coverage) {
             coverage if !is_copy => coverage,
-            Coverage::All if held.is_empty() => Coverage::UnusedCopy,
-            coverage if held.is_empty() => coverage,
+            coverage if held.is_empty() && coverage != Coverage::Unknown => Coverage::UnusedCopy,
             _ => Coverage::Unknown,
         };
         if is_copy {

@@ -228,3 +228,13 @@ fn an_empty_guard_vouches_only_for_keys_that_its_signer_has_made() {
     signer.client(Role::Operator).generate(Scheme::ED25519).unwrap();
     assert_eq!(coverage(), Coverage::SinceMade);
 }
+
+#[test]
+fn a_backup_of_a_guard_that_had_not_signed_yet_does_not_leave_it_to_the_nodes_record() {
+    let backup = copy_of(&guard_of(Coverage::SinceMade, Height::GENESIS).0);
+    let mut guard = Guard::open(backup.path()).unwrap();
+    assert_eq!(Node::served_by(&guard).in_a_stall(), Standing::HeldBack);
+    guard.on_import().unwrap();
+    prepare(&mut guard, OPEN);
+    assert_eq!(Node::served_by(&guard).in_a_stall(), Standing::HeldBack);
+}

@@ -107,7 +107,6 @@ fn coverage_beside(guarded: &Guarded, record: &Recovered) -> Coverage {
         // The record's votes are by keys that the validator had before this signer.
         (Coverage::All, None) if lacks_votes => Coverage::SinceMade,
         (Coverage::All, Some(_)) if lacks_votes => Coverage::Unknown,
-        (Coverage::UnusedCopy, Some(_)) => Coverage::SinceMade,
         (coverage, _) => coverage,
     }
 }

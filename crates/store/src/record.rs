@@ -150,9 +150,9 @@ impl SigningRecord {
         let was_sound = !recovered.lost || label.coverage == Coverage::UnusedCopy;
         let doubt = match keeper {
             Keeper { validator: None, .. } => Some("is a follower's"),
-            _ if label.signer.is_some_and(|last| Some(last) != keeper.signer) => {
-                Some("was kept beside another signer")
-            }
+            _ if label.signer.is_some_and(|last| Some(last) != keeper.signer) => Some(
+                "was kept beside another signer (reset that one's guard, and stop its standbys)",
+            ),
             _ => None,
         };
         if let Some(why) = doubt.or(is_copy.then_some("is a copy")) {

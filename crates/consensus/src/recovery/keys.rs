@@ -39,7 +39,11 @@ impl Recovery {
             }
             _ => false,
         };
-        if has_new_seat && self.fresh_from.is_some_and(|from| open.height >= from) {
+        // A copy keeps its mark, since the home that made the keys signs from this very height.
+        if has_new_seat
+            && !self.began_lost
+            && self.fresh_from.is_some_and(|from| open.height >= from)
+        {
             own.mark_lost(false, actions);
         }
         let goes_on = match (before, seating) {

@@ -147,6 +147,12 @@ async fn every_error_has_the_standard_shape() {
 async fn until_it_has_caught_up_a_node_answers_only_about_itself() {
     let net = Net::stopped(&settings(4));
     net.localnet.start(&[0]).unwrap();
+    // A node locks its home before it listens.
+    let started = std::time::Instant::now();
+    while net.node(0).status().await.is_err() {
+        assert!(started.elapsed().as_secs() < 60, "it never listens");
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
     let status = net.get(0, paths::STATUS).await.ok();
     assert_eq!((&status["voting"], &status["reason"]), (&json!(false), &json!("catching up")));
     net.get(0, paths::HEALTH).await.ok();

@@ -3,7 +3,9 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
-use crate::support::{Sandbox, quick, reason, start_until_voting, until, wait_blocks};
+use crate::support::{
+    Sandbox, quick, reason, relabel_records, start_until_voting, until, wait_blocks,
+};
 
 const MOUNT: &str = "mkdir -p small && mount -t tmpfs -o size=8m tmpfs small";
 /// Runs the node on the small disk, fills that when its input ends, and then saves what is left.
@@ -43,6 +45,8 @@ fn a_full_disk_stops_the_node_with_the_cause_and_loses_no_acknowledged_transfer(
     let stop = fs::read_to_string(sandbox.path("stop.json")).unwrap();
     assert_eq!(stop.matches("No space left on device").count(), 1, "{stop}");
 
+    // The home was copied out only since the small disk goes with the script.
+    relabel_records(net.home(0).dir());
     start_until_voting(&net);
     for receipt in receipts {
         let found = sandbox.ok(&format!("receipt get {}", receipt["id"].as_str().unwrap()));

@@ -190,6 +190,19 @@ fn homes_that_were_copied_before_their_first_start_need_no_operator() {
 }
 
 #[test]
+fn a_lone_validator_that_is_moved_by_copying_goes_on_once_it_is_resumed() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    net.down().unwrap();
+    fs::rename(sandbox.path("net/node0"), sandbox.path("old")).unwrap();
+    assert!(sandbox.command("cp").args(["-a", "old", "net/node0"]).status().unwrap().success());
+    net.start(&[0]).unwrap();
+    until("it is held back", || reason(&net, 0).is_some_and(|it| it.starts_with("held back")));
+    sandbox.ok("resume --home net/node0");
+    wait_blocks(&net, 0, 3);
+}
+
+#[test]
 fn resuming_a_node_that_turns_out_to_need_no_decision_succeeds() {
     survives(|sandbox, net| {
         net.kill(&[3]).unwrap();

@@ -142,7 +142,8 @@ impl Drop for Sandbox {
     }
 }
 
-fn relabel_records(directory: &Path) {
+/// Makes each copy of a signing record under `directory` pass for the original.
+pub fn relabel_records(directory: &Path) {
     if SigningRecord::path(directory).exists() {
         let found = SigningRecord::find(directory).unwrap();
         if let Some(label) = found.label.filter(|_| found.is_copy) {

@@ -23,6 +23,8 @@ pub struct MemoryLog {
     pub fresh: Vec<Vote>,
     /// What it was given by a signer's guard, which holds no blocks or certificates.
     pub merged: Vec<Statement>,
+    /// What the other node of its signer had written down first.
+    pub adopted: Vec<Statement>,
 }
 
 impl Disk {
@@ -41,6 +43,7 @@ impl Disk {
         let log = MemoryLog {
             held: self.log.held.clone(),
             merged: self.log.merged.clone(),
+            adopted: self.log.adopted.clone(),
             ..MemoryLog::default()
         };
         Self { log, chain: self.chain.backup() }

@@ -57,7 +57,9 @@ impl App {
             standby: self.stands_by(),
             validator: self.handle.config.validator,
             round: replica.round,
-            record_lost: replica.record_lost && !never_signs,
+            record_lost: replica.record_lost
+                && !self.stands_by()
+                && self.handle.config.validator.is_some(),
             disk_free_bytes: room.map(|room| room.free_bytes),
             disk_days_left: room.and_then(|room| Some(room.days_left? as u64)),
             history_gaps: self.history_gaps(height),

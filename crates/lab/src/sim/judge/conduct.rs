@@ -84,7 +84,7 @@ impl Judge {
         }
     }
 
-    fn is_signed(&self, vote: &Vote) -> bool {
+    pub fn is_signed(&self, vote: &Vote) -> bool {
         let mut votes = self.votes_at(vote.statement.height).iter();
         votes.any(|known| known.signer == vote.signer && known.statement == vote.statement)
     }
@@ -174,7 +174,9 @@ impl Judge {
         require!(log.holds(statement), Voting, "{} before it is on disk", words())?;
         let has_forgotten = self.conduct.forgotten.get(&validator) >= Some(&statement.height);
         let has_taken_over = self.conduct.guarded.contains_key(&validator)
-            && (log.merged.contains(statement) || statement.height <= self.height());
+            && (log.merged.contains(statement)
+                || log.adopted.contains(statement)
+                || statement.height <= self.height());
         let is_backed = has_forgotten || has_taken_over || log.backs(statement);
         require!(is_backed, Voting, "{} before what it rests on is on disk", words())
     }

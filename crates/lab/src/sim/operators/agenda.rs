@@ -129,6 +129,8 @@ impl Simulation {
             }
             if let Some((validator, keyring)) = newcomer {
                 let machine = self.add_machine(validator, keyring);
+                // As `join` does, with the keys that it makes.
+                self.machines[machine].disk.log.held.lost = false;
                 self.start(machine);
             }
         }
