@@ -37,7 +37,7 @@ In each, two runs look alike to the node that would have to act, and acting fork
 | Find | Cause | Outcome |
 |---|---|---|
 | A fork: a signer was restored from a backup taken just after `key import` | A copy of an empty guard still left the decision to the node's record, which lacked a standby's votes | Fixed. Such a copy is trusted at height 1 only: `a_backup_of_a_guard_that_had_not_signed_yet_does_not_leave_it_to_the_nodes_record` |
-| A fork: a copy of a new home cleared its mark at the handover that seated its keys | That shortcut was meant for wiped newcomers, but the original signs from that very height | Fixed. A record that was lost at the start waits for rule R7 |
+| A fork: a copy of a new home cleared its mark at the handover that seated its keys | That shortcut was meant for wiped newcomers, but the original signs from that very height | Fixed. A record that was lost at the start waits for rule R7: `at_the_handover_that_seats_its_keys_a_home_votes_and_its_copy_keeps_its_mark` |
 | A halt: a newcomer's home that was copied to its machine is held back, if the first block after its activation needs it. So is a copied founder that starts late | It finds just what the copy in the fork above finds | No rule parts the two, so the halt stays. The status shows the mark before the activation, and `resume` is safe for keys that have never voted |
 | A fork: a wiped home went back to a signer that its validator had left for key files | That signer finds what it would after a power cut | No fix in the rules. The manual and the node's log say to reset its guard on leaving |
 | A halt: with imported keys, a standby that started first was held back and kept the signer | Its record is lost, and the new guard does not vouch | It is a case of a stuck node that must give way, which the lease decides |

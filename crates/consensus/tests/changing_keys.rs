@@ -75,3 +75,27 @@ fn a_copy_of_a_home_that_has_never_signed_resumes_only_at_the_first_block() {
         assert!(process.core.is_voting());
     }
 }
+
+#[test]
+fn at_the_handover_that_seats_its_keys_a_home_votes_and_its_copy_keeps_its_mark() {
+    for is_copy in [false, true] {
+        let mut process =
+            Process::start(Process::before_handover(4), |start| start.record_lost = is_copy);
+        process.give_keys([OTHER_KEY]);
+        process.pass(4, true);
+        process.hand_over_to_key(OTHER_KEY);
+        assert_eq!((process.core.is_voting(), process.core.is_record_lost()), (!is_copy, is_copy));
+    }
+}
+
+#[test]
+fn new_keys_end_the_stop_for_a_thief_of_the_old_ones() {
+    let mut process = Process::start(Process::before_handover(4), |_| {});
+    process.give_keys([ME, OTHER_KEY]);
+    process.pass(3, false);
+    process.pass(1, true);
+    assert_eq!(process.core.standing(), Standing::Twin);
+    process.hand_over_to_key(OTHER_KEY);
+    process.stall([(0, false), (1, false)]);
+    assert!(process.core.is_voting());
+}

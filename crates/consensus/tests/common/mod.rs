@@ -5,21 +5,25 @@
 use std::sync::Arc;
 
 use keyturn_chain::{
-    Allocation, Amount, Ballot, Founder, Genesis, Height, Round, Schedule, Statement, ValidatorId,
-    Vote, Weight,
+    Allocation, Amount, Ballot, Committee, Founder, Genesis, Header, Height, Roster, Round,
+    Schedule, Statement, ValidatorId, Vote, Weight,
 };
 use keyturn_consensus::{Core, Guarding, Input, Report, Start, Unused};
-use keyturn_crypto::{Hash, Keyring, Scheme, SecretKey};
+use keyturn_crypto::{Hash, Keyring, Keys, Scheme, SecretKey};
 
 pub fn key(id: u32) -> SecretKey {
     SecretKey::from_seed(Scheme::ED25519, &[id as u8 + 1; 32])
 }
 
 pub fn schedule(validators: u32) -> Arc<Schedule> {
+    Arc::new(Schedule::new(&genesis(validators)).unwrap())
+}
+
+fn genesis(validators: u32) -> Genesis {
     let founder = |id| Founder::sign("test", format!("operator-{id}"), Weight(1), &key(id).into());
     let accounts = Allocation { count: 0, supply: Amount(0), root: Hash::default() };
     let founders = (0..validators).map(founder).collect();
-    Arc::new(Schedule::new(&Genesis::new("test".to_owned(), 0, founders, accounts)).unwrap())
+    Genesis::new("test".to_owned(), 0, founders, accounts)
 }
 
 pub const ME: u32 = 3;
@@ -50,6 +54,33 @@ impl Process {
 
     pub fn give_keys(&mut self, ids: impl IntoIterator<Item = u32>) {
         self.core.step(Input::Keys(Arc::new(Keyring(ids.into_iter().map(key).collect()))));
+    }
+
+    /// The first epoch ends, and the next committee has the key `id` in the place of this validator's.
+    pub fn hand_over_to_key(&mut self, id: u32) {
+        let (old, height) = (self.schedule.newest(), self.core.height());
+        let mut roster = Roster { number: 1, first_height: height.next(), ..Roster::clone(old) };
+        roster.members[ME as usize].keys = Keys::new([key(id).public().clone()]).unwrap();
+        let (new, none) = (Committee::new(roster), Hash::default());
+        let header = Header {
+            height,
+            parent: none,
+            round: Round(0),
+            time_ms: 0,
+            committee: old.hash(),
+            next_committee: new.hash(),
+            contents: none,
+            state: none,
+            earlier_epochs: none,
+            earlier_blocks: none,
+        };
+        self.schedule = Arc::new(self.schedule.starting_at(&header, &new).unwrap());
+        self.core.step(Input::Open(height.next(), self.schedule.clone()));
+    }
+
+    /// The open height from which `blocks` lead to the first epoch's last.
+    pub fn before_handover(blocks: u64) -> Height {
+        Height(genesis(4).epoch_blocks - 1 - blocks)
     }
 
     pub fn hear(&mut self, peer: u32, voting: bool, record_lost: bool, shown: Vec<Vote>) {
