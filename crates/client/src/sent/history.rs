@@ -32,12 +32,22 @@ impl History {
         early.chain(self.orders.iter().copied()).map(|order| order.reference)
     }
 
-    /// A reference that no history of `after` can hold, since that hash would have to cover itself.
-    /// So a long order may use it with no search.
+    /// A new reference that no history of `after` can hold, since that hash would have to cover
+    /// itself. So a long order may use it with no search.
     pub fn fresh_reference(after: Hash) -> Reference {
-        let hash = Hash::raw(&[b"keyturn/1/fresh-reference".as_slice(), &after.0].concat());
-        Reference(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+        salted(after, rand::random())
     }
+
+    /// Whether [`Self::fresh_reference`] can give `reference` for `after`.
+    pub fn is_fresh(reference: Reference, after: Hash) -> bool {
+        reference == salted(after, *reference.0.first_chunk().expect("a reference has 16 bytes"))
+    }
+}
+
+/// The salt keeps two drafts that follow the same order from being one payment.
+fn salted(after: Hash, salt: [u8; 4]) -> Reference {
+    let hash = Hash::raw(&[b"keyturn/1/fresh-reference".as_slice(), &after.0, &salt].concat());
+    Reference(*[salt.as_slice(), &hash.0].concat().first_chunk().expect("a hash has 32 bytes"))
 }
 
 impl Light {

@@ -93,9 +93,7 @@ impl Check<'_> {
             let recorded =
                 self.own.map(|it| it.recorded_among(document.network, places.keys().copied()));
             self.refuse_used(recorded.transpose()?.flatten().map(|reference| places[&reference]))?;
-            // Two short orders with the same life hold the reference against each other.
-            let same_life = document.after.is_none().then(|| document.last_valid.back(window));
-            self.refuse_signed(|attempt| Some(attempt.after) != same_life)?;
+            self.refuse_signed(|_| true)?;
             return Ok(Cleared(Ground::OwnRecord));
         };
         let remedy =

@@ -150,8 +150,7 @@ impl Document {
 
     /// Whether it is one payment, under a reference that the account cannot have used.
     pub fn is_fresh(&self, payroll: &Payroll) -> bool {
-        let fresh = self.after.map(History::fresh_reference);
-        matches!(&payroll.payments[..], [only] if Some(only.reference) == fresh)
+        matches!((&payroll.payments[..], self.after), ([only], Some(after)) if History::is_fresh(only.reference, after))
     }
 
     /// A change of keys moves all the money, whatever figures are expected.

@@ -120,7 +120,6 @@ fn an_expired_draft_is_signed_anew_offline_once_its_history_proves_it_unpaid() {
     let offline = "payment sign draft --from bank --offline --out signed";
     let last_valid = sandbox.ok(&format!("{DRAFT} --reference rent"))["last_valid"].as_u64();
     sandbox.ok(offline);
-    sandbox.ok(offline);
     until("it has expired", || Some(height(&net, 0)) > last_valid.map(|it| it + 1));
     sandbox.ok(&format!("{DRAFT} --reference rent"));
     let advice = sandbox.fails("unchecked", offline);
@@ -144,6 +143,32 @@ fn a_reference_whose_signature_lies_dormant_is_not_signed_again() {
     sandbox.fails("unchecked", offline);
     sandbox.fails("undecided", "payment sign draft --from bank --out signed");
     assert_eq!(balance(&sandbox), 1000);
+}
+
+#[test]
+fn a_short_draft_that_starts_where_a_signed_long_one_ends_is_not_signed() {
+    let (sandbox, _net) = with_bank(&short_window(1));
+    let offline = "payment sign draft --from bank --offline --out signed";
+    sandbox.ok(&format!("{DRAFT} --reference rent --valid-hours 1"));
+    let end = edit_draft(&sandbox, drop_history)["last_valid"].as_u64().unwrap();
+    sandbox.ok(offline);
+    edit_draft(&sandbox, |it| {
+        it.as_object_mut().unwrap().remove("after");
+        (it["unpaid_through"], it["last_valid"]) = (json!(end), json!(end + 40));
+    });
+    sandbox.fails("unchecked", offline);
+}
+
+#[test]
+fn two_drafts_with_no_reference_are_two_payments_and_one_voids_the_other() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for name in ["first", "second"] {
+        sandbox.ok(DRAFT);
+        sandbox.ok(&format!("payment sign draft --from bank --offline --out {name}"));
+    }
+    sandbox.ok("payment submit first");
+    let (status, report) = sandbox.run("payment submit second");
+    assert!(status == 1 && report.to_string().contains("it is void"), "{report}");
 }
 
 #[test]

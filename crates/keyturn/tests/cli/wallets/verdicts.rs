@@ -95,7 +95,8 @@ fn run_behind(sandbox: &Sandbox, net: &Localnet, command: &str, meanwhile: &str)
         first.get_or_init(pay_meanwhile).clone()
     }));
     let bank = sandbox.ok("account show bank")["id"].as_str().unwrap().to_owned();
-    let relay = Relay::new(api(net, 0), bank.leak(), Fault::Times(2, lag.into()));
+    // A run asks for its balance, whether it is frozen, and for its keys.
+    let relay = Relay::new(api(net, 0), bank.leak(), Fault::Times(3, lag.into()));
     sandbox.ok(&format!("{command} --node {}", relay.url))
 }
 
