@@ -151,7 +151,11 @@ fn the_differences_lead_from_genesis_to_the_committee_of_each_anchor() {
 #[test]
 fn the_draft_is_signed_to_the_same_bytes() {
     let sandbox = scratch_copy();
-    ok(&sandbox, "payment sign draft.json --genesis genesis.json --from bank --out again.json");
+    let sign = "payment sign draft.json --genesis genesis.json --from bank --out again.json";
+    // The wallet's record is from after the draft was paid.
+    sandbox.fails("conflict", &format!("{sign} --offline"));
+    std::fs::remove_dir_all(sandbox.path("bank/sent")).unwrap();
+    ok(&sandbox, sign);
     assert_eq!(read(&sandbox, "again.json"), read(&sandbox, "signed.json"));
 }
 
