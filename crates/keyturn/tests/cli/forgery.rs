@@ -204,3 +204,14 @@ fn no_changed_or_missing_byte_of_a_proof_goes_unnoticed() {
         sandbox.fails("bad_input", "receipt verify later").contains("format version 2 is unknown")
     );
 }
+
+#[test]
+#[should_panic(expected = "the forged receipt passes")]
+fn known_limit_a_verifier_with_no_anchor_refuses_a_forgers_receipt() {
+    let sandbox = Sandbox::new();
+    let [_honest, forged] = fork(&sandbox);
+    let node = &forged.network.validators[0].api;
+    sandbox.ok(&format!("{PAY} --amount 999 --receipt false --node {node}"));
+    sandbox.forget_anchors();
+    assert_ne!(sandbox.run("receipt verify false").0, 0, "the forged receipt passes");
+}

@@ -46,3 +46,21 @@ fn known_limit_a_backup_from_before_a_rekey_reaches_the_money() {
     let (status, json) = sandbox.run("transfer --from backup --to test:1 --amount 1 --reference a");
     assert!(status == 0 || json["error"]["code"] != "missing_key", "the backup cannot pay");
 }
+
+#[test]
+#[cfg(feature = "protocol-2")]
+#[should_panic(expected = "the replaced keys hold the money")]
+fn known_limit_keys_that_were_replaced_on_another_network_get_no_account() {
+    let [first, second] = [Sandbox::new(), Sandbox::new()];
+    first.network(&quick(1));
+    first.ok("account new ann --suite classical");
+    first.ok("account open ann --from test:0 --amount 10");
+    first.ok("account rekey ann --suite lattice");
+    std::fs::copy(first.path("ann/account.json"), second.path("ann.json")).unwrap();
+
+    second.network(&quick(1));
+    second.ok("account new bob --suite classical");
+    let (_, made) = second.run("account new joint --threshold 2 --holder bob ann.json");
+    let (status, opened) = second.run("account open joint --from test:0 --amount 5000");
+    assert!(status != 0, "the replaced keys hold the money: {made} {opened}");
+}

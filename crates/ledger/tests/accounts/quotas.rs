@@ -86,3 +86,32 @@ fn by_default_each_of_forty_banks_keeps_room_for_300_000_customers() {
     let quotas = Bank::of_version_3(funded(40)).state.governance().quotas_view().unwrap();
     assert_eq!((quotas.common_until - 40, quotas.count, quotas.each), (4_194_296, 40, 314_572));
 }
+
+#[test]
+#[should_panic(expected = "another bank has used up its quota")]
+fn known_limit_openings_before_a_lower_limit_activates_leave_each_bank_its_quota() {
+    let mut bank = Bank::of_version_3(funded(3));
+    let activation = bank.pass(set(Parameter::MaxAccounts(43)));
+    assert_eq!(opened(&mut bank, 0, 100..125), 25);
+    bank.idle_until_open(activation);
+    let quota = bank.state.governance().quotas_view().unwrap().each.min(10);
+    assert_eq!(opened(&mut bank, 0, 200..200 + quota), quota as usize);
+
+    let order = |who| bank.transfer(1, who, open(&signer(who), 0));
+    let orders = Vec::from_iter((300..300 + quota).map(order));
+    let outcomes = bank.commit(&orders);
+    assert_eq!(
+        outcomes,
+        vec![Outcome::Settled; orders.len()],
+        "another bank has used up its quota"
+    );
+}
+
+#[test]
+#[should_panic(expected = "one account has used up the common room")]
+fn known_limit_a_bank_that_is_not_in_genesis_can_open_accounts_whatever_others_open() {
+    let mut bank = bank();
+    assert_eq!(opened(&mut bank, 1, 100..101), 1);
+    opened(&mut bank, 0, 200..230);
+    assert_eq!(opened(&mut bank, 100, 300..301), 1, "one account has used up the common room");
+}

@@ -198,3 +198,40 @@ fn the_view_does_not_doom_new_keys_that_go_before_a_migration() {
     chain.all(0..10, Request::Approve(id));
     assert_eq!(chain.pending().terms.proposal, id);
 }
+
+/// Whether a claim still holds after a step that is approved `blocks` later.
+fn claim_outlasts_a_step(blocks: u64) -> bool {
+    let mut chain = hybrid_with_window(0);
+    chain.register(0..7, ML_DSA_87);
+    let signer = chain.new_signer();
+    let granted = Grant::of_seat(ValidatorId(7), signer.keys().fingerprint());
+    let grants = Grants::new([granted]);
+    chain.enact(Change::Grants(grants.tree()));
+    chain.run_until(chain.view().next_cut_off.0);
+    chain.nodes[7].keyring.0.extend_from_slice(signer.secrets());
+    assert_eq!(chain.send(&claim(&chain, 7, &signer, &grants, granted)), Ruling::Applied);
+
+    chain.run_for(blocks);
+    chain.enact(Change::Suite(Suite::new([ED25519, ML_DSA_65, ML_DSA_87]).unwrap()));
+    keys(&chain, 7) == signer.keys()
+}
+
+#[test]
+#[should_panic(expected = "the step has erased the claim")]
+fn known_limit_a_claim_outlasts_a_step_that_is_approved_before_the_same_cut_off() {
+    assert!(claim_outlasts_a_step(EPOCHS.0));
+    assert!(claim_outlasts_a_step(0), "the step has erased the claim");
+}
+
+/// The forger is played by using the laggard's own private key.
+#[test]
+#[should_panic(expected = "the forger has the seat")]
+fn known_limit_before_version_3_a_forger_of_ed25519_cannot_take_a_laggards_seat() {
+    let mut chain = Chain::hybrid(9);
+    chain.run_for(300);
+    assert!(!chain.keyed().contains(&9));
+    let forged = late_registration(&mut chain, 9);
+    chain.block(&[forged]);
+    chain.run_for(20);
+    assert!(!chain.keyed().contains(&9), "the forger has the seat");
+}

@@ -106,3 +106,19 @@ fn from_version_4_a_long_proposal_is_signed_by_its_digest_or_whole() {
         assert_eq!(chain.governance.dry_run(&short), expected);
     }
 }
+
+/// Some tokens sign at most 16,000 bytes, and so can sign such a proposal only by its digest.
+#[test]
+#[should_panic(expected = "the proposal must be signed whole")]
+fn known_limit_before_version_4_a_token_can_propose_several_applicants() {
+    let mut chain = Chain::hybrid(10);
+    chain.enact(VERSION_3);
+    let add = (0..4).map(|_| chain.applicant(1)).collect();
+    let request =
+        Request::Propose(chain.terms(Change::Members(Membership { add, ..Membership::default() })));
+    assert!(encode(&request).len() > 16_000);
+    let whole = chain.author(0).sign(request.clone());
+    assert_eq!(chain.governance.dry_run(&whole), Ok(Ruling::Applied));
+    let short = chain.author(0).sign_in(ProtocolVersion::V4, request);
+    assert!(chain.governance.dry_run(&short).is_ok(), "the proposal must be signed whole");
+}

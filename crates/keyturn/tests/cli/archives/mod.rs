@@ -10,6 +10,7 @@ mod gate;
 #[cfg(feature = "protocol-2")]
 mod long_orders;
 mod mending;
+mod merging;
 #[cfg(feature = "protocol-2")]
 mod restoring;
 #[cfg(feature = "protocol-2")]

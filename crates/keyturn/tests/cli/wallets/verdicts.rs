@@ -113,3 +113,17 @@ fn a_payment_that_another_run_makes_after_the_search_is_not_claimed_by_this_one(
     assert_eq!((&report["paid_now"], &report["earlier"]), (&json!("0"), &json!(1)));
     assert_eq!(balance(&sandbox), 999);
 }
+
+#[test]
+#[should_panic(expected = "both runs claim the payment")]
+fn known_limit_of_two_runs_that_submit_one_draft_only_one_has_paid_now() {
+    let (sandbox, net) = with_bank(&quick(1));
+    sandbox.ok(&format!("{DRAFT} rent"));
+    sandbox.ok("payment sign draft --from bank --out draft");
+    let meanwhile = "keyturn payment submit draft --json >first.json";
+    let second = run_behind(&sandbox, &net, "payment submit draft", meanwhile);
+    let first: Value =
+        serde_json::from_slice(&std::fs::read(sandbox.path("first.json")).unwrap()).unwrap();
+    assert_eq!((&first["paid_now"], balance(&sandbox)), (&json!("1"), 999));
+    assert_eq!(second["paid_now"], "0", "both runs claim the payment");
+}

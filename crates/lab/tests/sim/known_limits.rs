@@ -1,0 +1,224 @@
+//! Forks, halts and delays that are still open. Each story asserts what would be right, and is
+//! expected to fail at just that assertion.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keyturn_chain::control::view::Stage;
+use keyturn_chain::{Height, Round};
+use keyturn_crypto::{Scheme, Suite};
+use keyturn_lab::sim::{Effect, Kind, Rule, Run, Seed, Setup, Simulation, Trace};
+use keyturn_protocol::{Consensus, Feed, Message, Standing, Tuning};
+
+use crate::lost_records::with_a_keyless_last_holder;
+use crate::{ALL, running_with, seconds, steady};
+
+/// Whether `height` commits before the judge would end the run for a halt.
+fn reaches(network: &mut Simulation, height: Height) -> bool {
+    network.run_for(seconds(20));
+    network.height() >= height
+}
+
+/// Here the assertion is the judge's: no height has two blocks.
+fn roll_back_a_quorum(put_back: fn(&mut Simulation, usize)) {
+    let mut network = steady(1, 4);
+    (1..4).for_each(|node| network.back_up(node));
+    network.run_until(Height(15));
+    network.kill(0..4);
+    for node in 1..4 {
+        put_back(&mut network, node);
+        // It runs as before. The judge would end the run at an honest node's first forgetful vote.
+        network.corrupt(node, []);
+    }
+    network.start(1..4);
+    network.run_for(seconds(20));
+}
+
+#[test]
+fn a_quorum_whose_backups_are_copied_back_does_not_fork() {
+    roll_back_a_quorum(Simulation::copy_back);
+}
+
+#[test]
+#[should_panic(expected = "P1: height 6 is both")]
+fn known_limit_a_quorum_that_is_rolled_back_with_no_trace_does_not_fork() {
+    roll_back_a_quorum(Simulation::restore);
+}
+
+#[test]
+#[should_panic(expected = "both copies sign")]
+fn known_limit_of_two_copies_that_start_together_with_no_link_only_one_signs() {
+    let mut network = steady(1, 4);
+    network.kill(3);
+    let copy = network.add_twin(3);
+    network.impose(Rule::lose(3, copy).both_ways());
+    network.run_until(network.height() + 10);
+    network.start([3, copy]);
+
+    let end = network.height() + 30;
+    let both_sign = |network: &Simulation| {
+        [3, copy].into_iter().all(|node| {
+            network.status(node).standing == Standing::Voting
+                && network.record_of(node).iter().any(|it| it.height > network.height())
+        })
+    };
+    network.wait_for(|network| both_sign(network) || network.height() >= end);
+    assert!(!both_sign(&network), "both copies sign");
+}
+
+#[test]
+#[should_panic(expected = "the round of the lost certificate never ends")]
+fn known_limit_a_quorum_goes_on_without_the_last_holder_of_a_prepared_block() {
+    let (mut network, open, _) = with_a_keyless_last_holder();
+    assert!(reaches(&mut network, open), "the round of the lost certificate never ends");
+}
+
+/// Validator 0 is dead, and validator 3 has started with an empty disk.
+fn with_one_dead_and_one_wiped() -> Simulation {
+    let mut network = steady(1, 4);
+    network.kill(0);
+    network.wipe(3);
+    network.start(3);
+    network
+}
+
+#[test]
+#[should_panic(expected = "the stall needs an operator")]
+fn known_limit_a_quorum_with_one_lost_record_goes_on_by_itself() {
+    let mut network = with_one_dead_and_one_wiped();
+    let goal = network.height() + 2;
+    assert!(reaches(&mut network, goal), "the stall needs an operator");
+}
+
+#[test]
+#[should_panic(expected = "the second stall needs an operator too")]
+fn known_limit_a_restart_just_after_a_resume_needs_no_second_one() {
+    let mut network = with_one_dead_and_one_wiped();
+    network.resume_once_held_back(3);
+    network.run_until(network.height().next());
+    network.kill(3);
+    network.start(3);
+    let goal = network.height() + 2;
+    assert!(reaches(&mut network, goal), "the second stall needs an operator too");
+}
+
+#[test]
+#[should_panic(expected = "the standby waits for the failed node")]
+fn known_limit_a_standby_that_lacks_the_blocks_of_a_lone_validator_takes_over() {
+    let mut network = Simulation::found(Seed(1), Setup::new(1));
+    let standby = network.add_standby(0);
+    network.start(0);
+    network.run_until(Height(5));
+    network.kill(0);
+    network.start(standby);
+    assert!(reaches(&mut network, Height(7)), "the standby waits for the failed node");
+}
+
+const ACTIVATION: Height = Height(30);
+
+/// Ten validators, of which the first `keyed` have reported ready for a switch that is at `stage`.
+fn before_a_switch(keyed: usize, stage: Stage) -> Simulation {
+    let mut network = steady(1, 10);
+    network.register_keys(0..keyed, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, ACTIVATION);
+    network.wait_for(|network| {
+        let pending = network.governance().pending;
+        pending.is_some_and(|it| it.state == stage && it.ready_weight.0 == keyed as u64)
+    });
+    network
+}
+
+#[test]
+#[should_panic(expected = "the chain locks in on keys that are gone")]
+fn known_limit_keys_that_are_lost_between_their_report_and_the_cut_off_postpone_the_switch() {
+    let mut network = before_a_switch(10, Stage::Approved);
+    network.withhold_keys(0..4, Scheme::ML_DSA_65);
+    network.run_until(ACTIVATION.back(1));
+    assert!(reaches(&mut network, ACTIVATION), "the chain locks in on keys that are gone");
+}
+
+#[test]
+#[should_panic(expected = "the switch has no fallback")]
+fn known_limit_keys_that_are_lost_after_the_lock_in_do_not_halt_the_chain() {
+    let mut network = before_a_switch(10, Stage::Locked);
+    network.withhold_keys(0..4, Scheme::ML_DSA_65);
+    network.run_until(ACTIVATION.back(1));
+    assert!(reaches(&mut network, ACTIVATION), "the switch has no fallback");
+}
+
+#[test]
+#[should_panic(expected = "one of ten halts the chain")]
+fn known_limit_a_switch_at_the_least_min_ready_outlasts_the_failure_of_one_in_ten() {
+    let mut network = before_a_switch(7, Stage::Locked);
+    network.kill(0);
+    network.run_until(ACTIVATION.back(1));
+    assert!(reaches(&mut network, ACTIVATION), "one of ten halts the chain");
+}
+
+#[test]
+#[should_panic(expected = "more than three honest blocks")]
+fn known_limit_a_transfer_waits_for_at_most_three_blocks_of_honest_leaders() {
+    for seed in 0..300 {
+        let waits = Run::of(Seed(seed), Trace::Nothing).trial.transfer_waits;
+        assert!(waits.keys().all(|it| *it <= 3), "more than three honest blocks: seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the slow leader keeps its turns")]
+fn known_limit_a_leader_that_always_proposes_just_within_the_timeout_is_passed_over() {
+    let mut network = steady(1, 4);
+    let late = Effect::Delay(Duration::from_millis(200));
+    network.impose(Rule::new(0, ALL, late).of_kinds([Kind::Proposal]));
+    network.run_until(network.height() + 60);
+    let leads = |_: &u32| {
+        let leader = network.leader(Round(0));
+        network.run_until(network.height().next());
+        leader == 0
+    };
+    let turns = (0..40).filter(leads).count();
+    assert_eq!(network.counts().timeouts, 0);
+    assert!(turns < 5, "the slow leader keeps its turns: {turns} of 40");
+}
+
+/// How often node 0 still passes transfers to a lane that has long kept its batches from it.
+fn passes_to_a_lane_that_withholds(relay_lies: bool) -> usize {
+    // The lane shares the node's column, and the relay is alone in its own.
+    let (node, relay, lane) = (0, 3, 4);
+    let (columns, reach) = (Some(4), Some(Duration::MAX));
+    let tuning = Tuning { columns, reach, keeps: Some(400), ..Tuning::default() };
+    let latency = Duration::from_millis(2);
+    let mut network = running_with(1, Setup { tuning, latency, outliers: false, ..Setup::new(7) });
+    network.run_until(Height(30));
+    network.corrupt(relay, []);
+    let withholding = network.impose(Rule::lose(lane, node).of_kinds([Kind::Batch]));
+    for _ in 0..16 {
+        network.run_for(Duration::from_millis(50));
+        if relay_lies {
+            // It claims to have started anew, so the node takes it for lost and then asks it again.
+            network.transmit(relay, node, &Message::Consensus(Consensus::Feed(Feed::Start)));
+        }
+        network.pay_at(lane);
+        network.run_until(network.height().next());
+    }
+    network.lift(withholding);
+
+    let passes = Rc::new(Cell::new(0));
+    let counted = passes.clone();
+    network.impose(Rule::lose(node, lane).only(move |message| {
+        let is_pass = matches!(message, Message::Consensus(Consensus::Forward(_)));
+        counted.set(counted.get() + usize::from(is_pass));
+        false
+    }));
+    (0..60).for_each(|_| _ = network.pay_at(node));
+    network.run_until(network.height() + 3);
+    passes.get()
+}
+
+#[test]
+#[should_panic(expected = "the relay has kept the lane from blame")]
+fn known_limit_a_lane_that_withholds_is_distrusted_whatever_a_relay_says() {
+    assert_eq!(passes_to_a_lane_that_withholds(false), 0);
+    assert_eq!(passes_to_a_lane_that_withholds(true), 0, "the relay has kept the lane from blame");
+}
