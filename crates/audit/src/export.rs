@@ -200,8 +200,8 @@ fn copy_bodies(
     Ok(places)
 }
 
-/// Adds each value of `heights` that a series lacks, if it is wanted and `fits`, until the node lacks
-/// one too. Returns the places of all that the series then has.
+/// Adds each value of `heights` that a series lacks, if it is wanted and `fits`. It passes over those
+/// that the node lacks too, unless that seems to have pruned them all. Returns the places of all that the series then has.
 fn copy<'a, T: BorshSerialize>(
     series: &Series,
     heights: RangeInclusive<Height>,
@@ -210,17 +210,21 @@ fn copy<'a, T: BorshSerialize>(
     fits: impl Fn(&T) -> bool,
 ) -> io::Result<Vec<Option<Place>>> {
     let (first, last) = heights.into_inner();
-    let (mut stream, mut next, mut has_failed) = (None, 0, false);
+    let (mut stream, mut next, mut holds_any) = (None, 0, None);
+    let holds = |at: Height| fetch(at..=at).is_some_and(|mut it| it.next().is_some());
     let supply = |height: u64| {
         // A part that has just ended at a height asks for it once more.
-        if has_failed || height + 1 == next || !is_wanted(Height(height)) {
+        if holds_any == Some(false) || height + 1 == next || !is_wanted(Height(height)) {
             return Ok(None);
         }
-        if std::mem::replace(&mut next, height + 1) != height {
+        if std::mem::replace(&mut next, height + 1) != height || stream.is_none() {
             stream = fetch(Height(height)..=last);
         }
         let value = stream.as_mut().and_then(Iterator::next);
-        has_failed = value.is_none();
+        holds_any.get_or_insert_with(|| {
+            value.is_some() || holds(last) || holds(Height(height + 1).min(last))
+        });
+        stream.take_if(|_| value.is_none());
         Ok(value.transpose().map_err(io::Error::other)?.filter(&fits))
     };
     Ok(series.fill(first.0..last.next().0, supply, |_, _| Ok(()))?.places)

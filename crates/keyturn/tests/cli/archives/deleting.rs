@@ -124,3 +124,18 @@ fn a_node_takes_the_lock_that_an_export_of_release_0_2_needs() {
     await_status(&net.node(0).unwrap(), "it has begun", |now| now.archived > Some(Height(1)));
     assert!(File::open(sandbox.path("history")).unwrap().try_lock().is_err());
 }
+
+#[test]
+fn a_node_whose_archive_is_gone_lets_no_peer_prune() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let node = net.node(0).unwrap();
+    let peer = follower(&sandbox, &net, "peer", |config| config.retention.body_blocks = Some(1));
+    await_status(&node, "it has begun", |now| now.archived > Some(Height(50)));
+    fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
+    await_status(&node, "it shows the loss", is_troubled("is not the one"));
+    load_until_a_snapshot(&sandbox, &net);
+    until("the peer would prune", || metric(&peer, "epochs_without_keeper") > 0.0);
+    wait_blocks(&net, 0, 30);
+    assert_eq!(status(&peer).unwrap().earliest.local_bodies, Height(1));
+}

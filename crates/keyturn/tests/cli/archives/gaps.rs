@@ -133,3 +133,35 @@ fn a_range_of_archived_bodies_ends_before_one_that_is_damaged() {
     reader.push(&bytes);
     assert_eq!(std::iter::from_fn(|| reader.pop::<Body>().unwrap()).count(), 3);
 }
+
+#[test]
+fn an_export_passes_over_a_body_that_the_node_has_lost() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 30);
+    load_until_a_snapshot(&sandbox, &net);
+    let file = net.home(0).data_dir().join("bodies/000000000001.bodies");
+    restart_with(&sandbox, &net, |_| spoil(&file));
+    let export = format!("export --node {} --archive files --to 19", net.node(0).unwrap().url());
+    // The first read of the damage may fail.
+    sandbox.run(&export);
+    assert_eq!(sandbox.ok(&export)["bodies"], 18);
+}
+
+#[test]
+fn another_archive_gets_the_epochs_of_which_the_first_lacked_certificates() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
+    let node = net.node(0).unwrap();
+    wait_blocks(&net, 0, 150);
+    restart_with(&sandbox, &net, |config| config.retention.keep_certificates = true);
+    until("it notes what is lacking", || net.home(0).data_dir().join("archive.gaps").exists());
+    restart_with(&sandbox, &net, |config| {
+        config.archive = Some(Location::Directory(sandbox.path("second")));
+        for name in ["archive.id", "data/archive.roots"] {
+            fs::remove_file(net.home(0).dir().join(name)).unwrap();
+        }
+    });
+    await_status(&node, "it is archived", |now| now.archived >= Some(Height(149)));
+    sandbox.ok(&format!("{AUDIT} --archive second --to 149"));
+}

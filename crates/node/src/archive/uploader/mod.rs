@@ -13,7 +13,7 @@ use anyhow::Context;
 use keyturn_archive::index::{Finder, Span};
 use keyturn_archive::{Archive, Bucket, Kind, Location, Tables};
 use keyturn_chain::{Genesis, Height, Schedule};
-use keyturn_storage::{ChainReader, without};
+use keyturn_storage::{ChainReader, Stock, without};
 use rangemap::RangeSet;
 
 use super::epoch::Copier;
@@ -70,6 +70,8 @@ pub fn upload(node: &Handle, state: &ArchiveState, location: &Location) -> anyho
         forgoes_signatures: node.config.retention.discard_last_copy,
         ..Known::default()
     };
+    // With its root gone, as for another archive, an epoch is tried anew.
+    known.lacking.retain(|span, lack| lack.bodies.is_some() || known.roots.contains_key(span));
     let rooted = known.roots.keys().filter(|span| span.tier == 0);
     known.whole = rooted.filter(|&&it| !known.lacks_bodies(it)).map(|it| it.epochs()).collect();
     let lacking = known.lacking.keys().filter(|span| span.tier == 0);
@@ -99,7 +101,11 @@ pub fn upload(node: &Handle, state: &ArchiveState, location: &Location) -> anyho
     loop {
         let step = uploader.step();
         let away = step.as_ref().err().map(ToString::to_string);
-        uploader.is_surveyed &= away.is_none();
+        if away.is_some() {
+            // Until the next survey, no peer may prune on the strength of this archive.
+            node.store.note_archived(Stock::default());
+            uploader.is_surveyed = false;
+        }
         state.note_failure(away.or_else(|| uploader.failed.cause()));
         rest(step.unwrap_or(Step::Failed));
     }
