@@ -315,6 +315,17 @@ def test_saving_a_draft_replaces_no_key(client, bank, shop):
         client.draft(bank, rows(shop, 1)).save(bank.directory / "keys/ed25519.0.key")
 
 
+def test_two_moves_are_two_payments_that_either_client_signs(
+    network, client, treasury, holders, shop, sign, tmp_path
+):
+    first, second = (client.draft_move(treasury, shop, 1) for _ in range(2))
+    sign(first, holders[0]).save(file := tmp_path / "draft.json")
+    network.run_offline("payment", "sign", file, "--from", holders[1].directory, "--out", file)
+    assert client.submit_draft(Draft.load(file))[0].settled
+    with pytest.raises(Voided):
+        client.submit_draft(sign(second, *holders[:2]))
+
+
 def test_a_change_of_keys_has_no_total(client, bank, holders):
     with pytest.raises(Invalid, match="other keys"):
         assert client.draft_rekey(bank, holders[0].keys).total == 0

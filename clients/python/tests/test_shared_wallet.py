@@ -1,10 +1,12 @@
 """One wallet, used by the command line and by Python in turn."""
 
+import shutil
 import time
+from dataclasses import replace
 
 import pytest
 
-from keyturn import Wallet
+from keyturn import Draft, Payment, Unchecked, Wallet
 from local_network import LocalNetwork
 
 
@@ -16,7 +18,7 @@ def network(tmp_path_factory):
 
 
 @pytest.mark.parametrize("first", ["python", "command line"])
-def test_neither_client_repeats_what_the_other_has_signed(network, client, bank, shop, first):
+def test_neither_client_repeats_what_the_other_has_paid(network, client, bank, shop, first):
     def by_python(name):
         wallet = Wallet.load(bank.directory)
         return client.pay(wallet, shop, 1, name, since=client.tip().height).height
@@ -32,3 +34,28 @@ def test_neither_client_repeats_what_the_other_has_signed(network, client, bank,
         time.sleep(0.1)
     assert retry("INV-1") == height
     assert client.account(bank.account).balance == 999
+
+
+@pytest.mark.parametrize("first", ["python", "command line"])
+def test_offline_neither_client_signs_what_the_other_has_signed(
+    network, client, bank, shop, tmp_path, first
+):
+    """Nothing is sent, so only `signed/` can stop the second."""
+
+    def by_python():
+        Draft.load(file).sign(bank, network.genesis)
+
+    def by_command_line():
+        network.run_offline(
+            "payment", "sign", file, "--from", bank.directory, "--out", tmp_path / "out"
+        )
+
+    sign, sign_again = (by_python, by_command_line)[:: 1 if first == "python" else -1]
+    draft = client.draft(bank, [Payment(shop, 1, "INV-1")])
+    draft.save(file := tmp_path / "draft.json")
+    sign()
+    replace(draft, last_valid=draft.last_valid + 1).save(file)
+    with pytest.raises((AssertionError, Unchecked), match="this wallet has signed"):
+        sign_again()
+    shutil.rmtree(bank.directory / "signed")
+    sign_again()

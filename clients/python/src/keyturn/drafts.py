@@ -27,7 +27,7 @@ from .holders import Approvals, Signing
 from .owners import Joint, Owner, owner_from_json
 from .references import Reference, known_as, make_reference
 from .sent import link
-from .sent_history import SentHistory, fresh_reference
+from .sent_history import SentHistory, is_fresh
 from .transfers import MAX_BULK_PAYMENTS, Action, Claim, Order, Outcome, Pay, Rekey, Transfer
 from .wallet import Wallet
 
@@ -215,8 +215,10 @@ class Draft:
         if set(wallet.holders_among(self.keys)) <= self.approvals.keys():
             return signed
         after = approve(attempts).after
+        # A token that fails to sign must not use up the references.
+        approvals = {**self.approvals, **signed._approving.sign(wallet)}
         attempts.add((reference, after) for reference in self.references)
-        return replace(signed, approvals={**self.approvals, **signed._approving.sign(wallet)})
+        return replace(signed, approvals=approvals)
 
     def transfers(self) -> list[Transfer]:
         """The signed orders, in the order in which they are sent."""
@@ -254,7 +256,7 @@ class Draft:
         if self.after is None:
             return False
         if self.history is None:
-            return self.references == [fresh_reference(self.after)]
+            return len(self.references) == 1 and is_fresh(self.references[0], self.after)
         self._check_history()
         for line in self.payments:
             is_unused = self.history.references.isdisjoint(known_as(line.reference))

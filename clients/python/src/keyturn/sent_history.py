@@ -1,6 +1,7 @@
 """All of an account's own orders, in the form that proves itself against its sent record's hash."""
 
 import logging
+import secrets
 from collections.abc import Iterator
 from dataclasses import dataclass
 from hashlib import sha256
@@ -18,6 +19,7 @@ from .transfers import Outcome
 
 # A draft carries no longer one.
 MAX_LENGTH = 1 << 20
+_SALT_BYTES = 4
 
 _log = logging.getLogger("keyturn")
 
@@ -56,8 +58,16 @@ class SentHistory:
 
 
 def fresh_reference(after: bytes) -> bytes:
-    """A reference that none of the orders which lead to the hash `after` can have."""
-    return sha256(b"keyturn/1/fresh-reference" + after).digest()[:16]
+    """A new reference that none of the orders which lead to the hash `after` can have."""
+    return _salted(after, secrets.token_bytes(_SALT_BYTES))
+
+
+def is_fresh(reference: bytes, after: bytes) -> bool:
+    return reference == _salted(after, reference[:_SALT_BYTES])
+
+
+def _salted(after: bytes, salt: bytes) -> bytes:
+    return (salt + sha256(b"keyturn/1/fresh-reference" + after + salt).digest())[:16]
 
 
 def fetch_history(queries: Queries, account: Account) -> SentHistory | None:
