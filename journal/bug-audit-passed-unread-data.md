@@ -7,7 +7,7 @@ was shown as approved by a twentieth of the weight.
 
 **Cause.** The listing of a directory leaves out a file that it cannot look at. The check of a directory skipped `unsigned/`, and ended at a hole. The approvers were read from the state at the activation, where a cancellation has removed its sender's approval.
 
-**Fix.** The audit asks for the epoch after the last that was listed, and an error there fails it. It checks frames past holes, and `unsigned/` wherever `bodies/` is not whole. It notes the pending proposal's approvals before each block
+**Fix.** The audit asks for the epoch after the last that was listed, and for the part after the last of an epoch that ends early. An error there fails it. The first fix missed the second case, which the tester of the fixes found; only that tester's script, with `strace`, shows it. It checks frames past holes, and `unsigned/` wherever `bodies/` is not whole. It notes the pending proposal's approvals before each block
 that has control messages, and lists cancellers apart. A range's report carries those notes, so that a join gives what one audit gives.
 
 **Tests.** `headers_that_cannot_be_looked_at_do_not_shorten_a_passing_audit`, `damage_to_the_only_copy_of_unsigned_bodies_is_found_also_past_a_hole`,

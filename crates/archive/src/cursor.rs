@@ -97,6 +97,17 @@ impl Cursor {
             Some(start) => self.part(start)?.map_or(Ok(None), |part| part.checked(key, check)),
             None => Ok(None),
         };
+        // A directory's listing leaves out a file that it cannot look at, and an epoch's headers may
+        // rightly end early. So only a read can tell that no part goes on.
+        let may_go_on = self.series.kind == Kind::Headers
+            && (self.series.first_key() + 1..self.series.end_key()).contains(&key);
+        if may_go_on
+            && matches!(first, Ok(None))
+            && self.starts.insert(key)
+            && self.part(key)?.is_some()
+        {
+            return self.find(key, check);
+        }
         // The parts of the other kinds are not cut alike by all writers, or are written whole.
         let has_stand_ins =
             matches!(self.series.kind, Kind::Bodies | Kind::Unsigned | Kind::Certificates);
