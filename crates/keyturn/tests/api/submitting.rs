@@ -213,11 +213,17 @@ async fn a_stalled_node_takes_transfers_at_once_until_it_is_busy_and_then_takes_
     net.get(0, paths::READY).await.assert_error(503, "stalled");
     net.get(0, paths::HEALTH).await.ok();
 
-    let mut taken = Vec::new();
+    // The window shrinks once the lanes have a backlog, which may be at any point of this.
+    let (mut taken, mut count) = (Vec::new(), 0);
     for request in transfers.chunks(MAX_TRANSFERS) {
-        let frames = net.node(0).submit(&request.iter().collect::<Vec<_>>()).await.unwrap();
-        taken.push(receipts(frames, request));
+        let answer = net.node(0).submit(&request.iter().collect::<Vec<_>>()).await;
+        if net.metric(0, "keyturn_outstanding_transfers").await as usize == count {
+            break;
+        }
+        count += request.len();
+        taken.push(receipts(answer.unwrap(), request));
     }
+    assert!(count >= net.metric(0, "keyturn_admission_window").await as usize);
     let turned_away = net.pay(2, 3, 1, 0);
     net.submit(0, &turned_away).await.assert_error(429, "busy");
     let forged = net.sign(5, net.order(2, 3, 1, 1));
@@ -227,7 +233,7 @@ async fn a_stalled_node_takes_transfers_at_once_until_it_is_busy_and_then_takes_
     net.localnet.resume(&[2, 3]).unwrap();
     join_all(taken).await;
     net.reach(0, net.height(0).await + 5).await;
-    assert_eq!(net.balance(0, 1).await, BALANCE + window as u64);
+    assert_eq!(net.balance(0, 1).await, BALANCE + count as u64);
     assert_eq!(net.balance(0, 3).await, BALANCE);
     assert_eq!(net.submit(0, &turned_away).await.ok()["outcome"], "settled");
 }
