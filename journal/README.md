@@ -1,6 +1,6 @@
 # The journal
 
-Each entry records one design decision: the problem, the options with their numbers, the choice, and what failed. Its figures are those of the
+Each entry records one [bug](#bugs) or one design decision: the problem, the options with their numbers, the choice, and what failed. Its figures are those of the
 build that it was written on. [The docs](../README.md#documentation) describe the product as it is today.
 
 ## Decisions that stand
@@ -11,6 +11,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [consensus-core](consensus-core.md) | The voting rules are one crate, which is model-checked as it is |
 | [votes](votes.md), [half-certified](half-certified.md) | Votes travel, and a node fetches a certificate only if it lacks one |
 | [restarts](restarts.md) | No start trusts its own disk |
+| [forgetting-votes](forgetting-votes.md) | A process that may have forgotten a vote never resumes a halt by itself |
 | [leaders](leaders.md), [pace](pace.md) | The order of leaders follows from headers, and dead ones are skipped in idle time |
 | [inclusion](inclusion.md) | No rule trusts a count, cost or complaint that liars control |
 | [signer](signer.md) | Keys can live in another process, behind a guard |
@@ -43,6 +44,8 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | Clients | Decision |
 |---|---|
 | [paying-once](paying-once.md) | The chain proves what a wallet has paid. Under protocol version 4, the [sent record](version-4.md) replaces reading the whole statement |
+| [one-search-before-signing](one-search-before-signing.md) | A reference is signed only after a search of all the account's orders |
+| [read-barrier](read-barrier.md) | A quorum confirms each read of the present |
 | [current-state](current-state.md), [known-height](known-height.md) | Neither a client nor a node passes an old state off as the present one |
 | [python-client](python-client.md), [second-verifier](second-verifier.md) | A second implementation, from the specification |
 | [far-nodes](far-nodes.md) | Commands take few round trips |
@@ -74,3 +77,108 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [separate-machines](separate-machines.md) | Early migration runs on 150 machines |
 | [timeline](timeline.md), [whole-machine](whole-machine.md) | Where a block's time goes, and a machine's |
 | [throughput](throughput.md), [capacity](capacity.md) | What real nodes carry, and how they take an overload |
+
+## Bugs
+
+Each says who found the bug, how it showed, its cause, the fix and the test. The README lists [those that are open](../README.md#known-issues).
+
+- [A node took another validator's signing record for its own](bug-anothers-signing-record.md)
+- [The API differed from its page in four ways](bug-api-differs-from-its-page.md)
+- [Operators approved what a lying node described](bug-approval-of-a-liars-description.md)
+- [Readers of old statements use up a node's open files](bug-archive-reads-use-up-files.md)
+- [An audit failed a true history](bug-audit-failed-true-history.md)
+- [An audit passed data that it had not read, and left out approvers](bug-audit-passed-unread-data.md)
+- [A balance without the payment that had just been acknowledged](bug-balance-before-a-receipt.md)
+- [Operators' commands reported failure though they had worked](bug-commands-report-false-failure.md)
+- [Damage was never mended, though a good copy existed](bug-damage-never-mended.md)
+- [A row of dead leaders halts a live quorum](bug-dead-leaders.md)
+- [A drafter got a paid row signed](bug-drafter-gets-a-paid-row-signed.md)
+- [A dry run passed without the keys, and a signer was told a wrong life](bug-dry-run-without-keys.md)
+- [Any error turned a holder's check off](bug-error-turns-check-off.md)
+- [An export left out bodies without signatures](bug-export-left-out-unsigned-bodies.md)
+- [An export misjudged a stranded node, and a slow one](bug-export-misjudged-its-node.md)
+- [`account follow` lost or repeated lines in a power cut](bug-follow-and-a-power-cut.md)
+- [Both clients' `follow` ended when their node came back by a snapshot](bug-follow-ended-when-its-node-refilled.md)
+- [`account follow` lost payments in a pipe, and a kill emptied its cursor](bug-follow-lost-lines.md)
+- [`account forget` let a payment be made again](bug-forget-pays-again.md)
+- [A signer with a full disk voted on, and then served nobody](bug-full-signer-disk-stopped-takeover.md)
+- [Seed 62043466: a halt for a block whose last holder has no keys](bug-halt-for-a-keyless-holder.md)
+- [Nodes with lost records vouched for an old height](bug-held-back-nodes-vouch.md)
+- [`init` hid a lost signing record](bug-init-hides-a-lost-record.md)
+- [A joint account got its holders' replaced keys](bug-joint-account-takes-retired-keys.md)
+- [In JSON, a draft that gave the account away looked empty](bug-json-hides-new-keys.md)
+- [`key register` and `key claim` reported success, and the validator got no vote](bug-key-commands-report-false-success.md)
+- [A key file whose first read failed was never read again](bug-key-file-never-read-again.md)
+- [A flipped bit made a key file another key](bug-key-file-without-checksum.md)
+- [A process that got its keys signed at once, beside a voting copy](bug-keyless-process-signs-beside-a-copy.md)
+- [Keys stayed in the clear after `key encrypt` and `key retire`](bug-keys-left-in-the-clear.md)
+- [New keys were sealed under a mistyped passphrase](bug-keys-sealed-under-a-typo.md)
+- [Every node could prune the last copy](bug-last-copy-pruned.md)
+- [A late `since` paid twice](bug-late-since.md)
+- [One liar and one lost disk forked the chain](bug-liar-and-lost-disk-fork.md)
+- [One node chose a payment's block and time, and a checkpoint's age](bug-liar-chooses-heights.md)
+- [Verdicts that rested on one node, or on an old state](bug-live-draft-called-void.md)
+- [One lost certificate kept out all older ones](bug-lost-certificate-kept-out-older.md)
+- [Lost history showed no gap](bug-lost-history-showed-no-gap.md)
+- [Keys that were lost long before the cut-off still counted as ready](bug-lost-keys-counted-as-ready.md)
+- [A rehearsal with `--network` paid on the real network](bug-network-option-lost-to-variables.md)
+- [A validator never catches up under a load that it carried before](bug-never-catches-up.md)
+- [A new or reset guard counted as intact after one vote](bug-new-guard-counts-as-intact.md)
+- [An old outcome was given as a reference's newest](bug-old-outcome-below-a-gap.md)
+- [One liar among four nodes stopped every command](bug-one-liar-stops-a-client.md)
+- [An output lost its access control list](bug-output-drops-an-acl.md)
+- [`pay` flooded a thin uplink with its own resends](bug-pay-floods-its-uplink.md)
+- [A payer ignored its timeout, and ended under `nohup`](bug-payer-hangs-or-hangs-up.md)
+- [A node answered 410 for what it held or could get](bug-pruned-for-what-a-node-could-get.md)
+- [A node pruned into a place that was not its archive](bug-pruned-into-another-place.md)
+- [Python printed a node's control codes, and one rejection was false in an `if`](bug-python-control-codes-and-false-reason.md)
+- [Python's statement of a day covered the wrong hours with a zone of `pytz`](bug-python-day-with-pytz.md)
+- [Python's drafts lacked two guards of the command line](bug-python-drafts-lacked-two-guards.md)
+- [Python gave an account keys that were in no file](bug-python-gave-an-account-unsaved-keys.md)
+- [The Python client hung in the child of a `fork`](bug-python-hung-after-a-fork.md)
+- [The Python client deleted a wallet's record of orders](bug-python-lost-its-record.md)
+- [A power cut lost or tore a Python wallet's record](bug-python-record-lost-in-a-power-cut.md)
+- [`pay_many` half paid a list with a row to the sender itself](bug-python-row-to-the-sender.md)
+- [The Python client signed references that it had not looked for everywhere](bug-python-signed-without-a-whole-search.md)
+- [With no fault, a Python wallet stopped with `pruned`, and a draft was called altered](bug-python-stopped-with-no-fault.md)
+- [`pay_many` never got anywhere on a thin uplink](bug-python-thin-uplink.md)
+- [The Python client took a node that was behind for the present](bug-python-took-an-old-block-for-the-present.md)
+- [One lying node stopped or misled the Python client](bug-python-took-one-nodes-word.md)
+- [The Python client called a live draft void, and an earlier payment new](bug-python-verdicts-from-an-old-state.md)
+- [A lower limit let one bank use up another's quota](bug-quotas-overbooked.md)
+- [A record that began above genesis paid twice](bug-record-above-genesis.md)
+- [The Rust client destroyed a wallet's only record](bug-record-deleted.md)
+- [A reference changed on its way, and was paid again](bug-references-changed-on-their-way.md)
+- [A node refuses every start after a fault that it could get over](bug-refused-starts.md)
+- [`key register` erased its key on one node's word](bug-register-erases-on-a-refusal.md)
+- [Repairs destroyed or hid intact bodies](bug-repairs-destroyed-bodies.md)
+- [After a key's replacement the new node never voted](bug-replaced-validator-never-votes.md)
+- [A restart hid an account's orders](bug-restart-hides-sent-orders.md)
+- [`restore` took a forged history, and refused true ones](bug-restore-trusted-and-refused-wrongly.md)
+- [Backups that were restored in a stall forked the chain](bug-restored-backups-fork.md)
+- [A slip in the settings deleted history unasked](bug-retention-slips.md)
+- [`key retire` erased a key before the handover was safe](bug-retire-before-the-handover-is-safe.md)
+- [`key retire` erased keys that were needed](bug-retire-erases-a-needed-key.md)
+- [Rows were dropped, or paid against their columns, and a list was half paid](bug-rows-dropped-or-misread.md)
+- [`schedule check`, `show` and `wait` told what would not happen](bug-schedule-tells-what-will-not-happen.md)
+- [A slip in `config.toml` printed a password](bug-settings-error-shows-a-password.md)
+- [Signatures were dropped before their upload](bug-signatures-dropped-before-upload.md)
+- [Commands replaced files that a signer needs](bug-signers-files-replaced.md)
+- [A validator with a slow signer cast no votes, and said that it voted](bug-slow-signer-raised-no-alert.md)
+- [Nodes denied payments that had receipts](bug-stale-answers.md)
+- [The Rust client's check of a list's balance could be stale](bug-stale-balance-rust.md)
+- [A node that could not vote kept the signer](bug-stuck-node-kept-the-signer.md)
+- [Two seeds missed the limit for a takeover](bug-takeover-judged-too-early.md)
+- [A node and its standby restarted each other for ever](bug-takeover-lost-its-lease.md)
+- [A thief could hold up the replacement of the keys it had stolen](bug-thief-keeps-the-report-out.md)
+- [Overlapping rekeys destroyed a token wallet's key](bug-token-rekey-destroys-the-new-key.md)
+- [A true chain was reported as a fork](bug-true-chain-called-a-fork.md)
+- [Two copies of a home could both sign](bug-two-copies-both-sign.md)
+- [A wallet that held all its orders could not pay through the other client](bug-two-records-in-one-wallet.md)
+- [One client freezes the API, or makes a node take gigabytes](bug-unbounded-requests.md)
+- [A node that nobody heard kept openings for 30 s](bug-unheard-node-keeps-openings.md)
+- [A key file that a node did not need stopped its start](bug-unneeded-key-stops-the-start.md)
+- [Nodes that could not write their home all ended at the next handover](bug-unwritable-home-halted-a-handover.md)
+- [A wallet or a draft stopped with `pruned`, with no fault](bug-wallet-stops-with-no-fault.md)
+- [A wiped node fetched less than it should keep](bug-wiped-node-fetched-too-little.md)
+- [Wallets used up a shared token's tries](bug-wrong-pins-lock-the-token.md)
