@@ -8,6 +8,6 @@
 
 **Fix.** That erasure is deleted. `key register` uses the key again at its next run.
 
-**Test.** `a_nodes_refusal_erases_no_key`. The test that a refused rotation leaves no key now asserts that it keeps it.
+**Test.** `a_nodes_refusal_erases_no_key_and_that_key_is_never_registered_later`. The test that a refused rotation leaves no key now asserts that it keeps it.
 
 **Cost.** Each refused rotation leaves an unused key.

@@ -21,7 +21,7 @@ use crate::output::{Report, progress};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Make a key of a scheme if there is none, and register it with its proof of possession
+    /// Make a key of a scheme and register it with its proof of possession, unless one is registered
     Register(Enrol),
     /// Register a new key, which replaces the present one once the running node has shown it
     Rotate(Enrol),

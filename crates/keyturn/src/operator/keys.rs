@@ -1,11 +1,9 @@
 //! The life of a validator's keys: registration, rotation and replacement.
 
-use keyturn_chain::Committee;
+use keyturn_chain::control::Replacement;
 use keyturn_chain::control::view::{GovernanceView, KeyState};
-use keyturn_chain::control::{Refusal, Replacement};
 use keyturn_crypto::{PublicKey, Scheme, Signer};
 use keyturn_node::home::KeyFile;
-use keyturn_signer::has_known_owner;
 
 use super::link::PAUSE;
 use super::{OperatorClient, Outcome, REFUSED, signed};
@@ -15,25 +13,14 @@ use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 const VOTES_WITHIN_BLOCKS: u64 = 20;
 
 impl OperatorClient {
-    /// Registers a key of `scheme`, unless one that this home holds is registered.
+    /// Registers a new key of `scheme`, unless one that this home holds is registered.
     pub async fn register(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
         let view = self.view().await?;
-        let mut files = self.files(scheme)?;
+        let files = self.files(scheme)?;
         if let Some(file) = files.iter().rfind(|file| self.state(&view, file).is_some()) {
             return Ok((file.clone(), self.unchanged(&view)));
         }
-        // Where a key may repeat, the chain would not refuse one that has been retired.
-        let may_be_spent =
-            |file: &KeyFile| Committee::may_repeat(file.secret.public(), view.version, view.suite);
-        files.retain(|file| has_known_owner(file) && !may_be_spent(file));
-        if let Some(file) = files.pop() {
-            let registered = self.send_registration(view, &file).await;
-            // The key of a scheme that was once dropped never counts again.
-            let spent = Refusal::DuplicateKey.to_string();
-            if !registered.as_ref().is_err_and(|error| error.to_string().contains(&spent)) {
-                return Ok((file, registered?));
-            }
-        }
+        // A key that the chain has never seen may have been stolen, and no replacement voids it.
         self.rotate(scheme).await
     }
 

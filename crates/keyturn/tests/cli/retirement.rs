@@ -62,15 +62,16 @@ fn a_requested_key_stays_though_a_later_one_is_active() {
 }
 
 #[test]
-fn a_nodes_refusal_erases_no_key() {
+fn a_nodes_refusal_erases_no_key_and_that_key_is_never_registered_later() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
     let liar = Relay::new(api(&net, 0), "/v1/controls", Fault::Refuse(ErrorCode::Refused));
     let register = "key register --home net/node0 --scheme ml-dsa-65";
     sandbox.fails("refused", &format!("{register} --node {}", liar.url));
     assert_eq!(key_files(&sandbox), ["ed25519.0.key", "ml-dsa-65.0.key"]);
+    // That key may have been stolen since, and no replacement of the seat's keys would void it.
     sandbox.ok(register);
-    assert_eq!(key_files(&sandbox).len(), 2);
+    assert_eq!(key_files(&sandbox), ["ed25519.0.key", "ml-dsa-65.0.key", "ml-dsa-65.1.key"]);
 }
 
 #[test]
