@@ -4,6 +4,7 @@
 use std::collections::HashSet;
 use std::time::{Duration, SystemTime};
 
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keyturn_api::paths::{self, fill};
@@ -217,6 +218,7 @@ impl Light {
         // Nodes that were down are waited for only once the others' best is old.
         let (mut awaited, mut grace) = (Some(HashSet::<usize>::from_iter(up)), GRACE);
         let (mut best, mut failure) = (None::<Proved<T>>, Error::NoNodes);
+        let mut stalled = Vec::new();
         let mut note = |error| failure = failure.clone().and(error);
         while !asked.is_empty() {
             let mut claims = Vec::new();
@@ -231,7 +233,11 @@ impl Light {
                         deadline.get_or_insert_with(|| Instant::now() + grace);
                         claims.push(claim);
                     }
-                    Err(error) => note(error),
+                    Err(error) => {
+                        let is_stalled = error.api_code() == Some(ErrorCode::Stalled);
+                        stalled.extend(is_stalled.then_some(&pool.nodes[index]));
+                        note(error);
+                    }
                 }
             }
             let was_last_chance = best.is_some();
@@ -246,8 +252,13 @@ impl Light {
             }
         }
         let Proved { node, header, value } = best.ok_or(failure)?;
-        // This machine's clock may be wrong, so the node has the last word.
-        let is_ready = async || matches!(timeout(STALE_GRACE, node.ready()).await, Ok(Ok(())));
+        // This machine's clock may be wrong, so the node has the last word. But in a halt only a liar
+        // gives a state at all, and the others can then say that they are further on.
+        let is_further = async |other: &&Node| matches!(timeout(STALE_GRACE, other.status()).await, Ok(Ok(it)) if it.height > header.height);
+        let is_ready = async || {
+            matches!(timeout(STALE_GRACE, node.ready()).await, Ok(Ok(())))
+                && !join_all(stalled.iter().map(is_further)).await.contains(&true)
+        };
         if self.0.options.allow_stale || self.is_recent(&header) || is_ready().await {
             return Ok((header, value));
         }

@@ -143,3 +143,15 @@ fn an_older_anchor_that_another_run_stores_meanwhile_is_no_fork() {
     assert!(checkpoint.is_some());
     block_on(async { Ok(light?.tip().await?) }).unwrap();
 }
+
+#[test]
+fn beside_a_stalled_node_with_later_blocks_no_node_passes_an_old_state_off_as_the_present_one() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let liar = Relay::new(api(&net, 0), "/accounts/", frozen());
+    let stalled = Relay::new(api(&net, 0), "/accounts/", Fault::Refuse(ErrorCode::Stalled));
+    sandbox.ok(&format!("account show test:1 --node {}", liar.url));
+    std::thread::sleep(Duration::from_secs(6));
+    let show = format!("account show test:1 --timeout 3 --node {},{}", stalled.url, liar.url);
+    sandbox.fails("stalled", &show);
+}
