@@ -125,12 +125,13 @@ async fn peak_memory(net: &Net) -> usize {
     net.metric(0, "keyturn_peak_resident_bytes").await as usize
 }
 
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
 /// Opens `count` requests on one HTTP/2 connection, with these fields and no body yet.
 async fn open_streams(net: &Net, count: u32, fields: &[(&str, &str)]) -> TcpStream {
-    let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
-        let length = (payload.len() as u32).to_be_bytes();
-        [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
-    };
     let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
     let target = [(":path", paths::TRANSFERS), (":authority", "node")];
     let literals = target.iter().chain(fields).flat_map(|it| [vec![0], text(it.0), text(it.1)]);
@@ -164,4 +165,17 @@ async fn a_refused_request_counts_as_held_while_its_body_is_awaited() {
         assert!(socket.read_buf(&mut answers).await.unwrap() > 0);
     }
     assert!(net.metric(0, "keyturn_http_held_bytes").await >= 100.0 * 4096.0);
+}
+
+#[tokio::test]
+async fn an_idle_connection_counts_for_the_most_requests_that_it_has_had_open() {
+    let net = Net::up(&settings(1)).await;
+    let held = async || net.metric(0, "keyturn_http_held_bytes").await as usize;
+    let mut socket = open_streams(&net, 1000, &[]).await;
+    until("all to be open", async || (held().await > 4_000_000).then_some(())).await;
+    let resets = (0..1000).flat_map(|n| frame(3, 0, 1 + 2 * n, &8u32.to_be_bytes()));
+    socket.write_all(&Vec::from_iter(resets)).await.unwrap();
+    until("all to end", async || (held().await < 800_000).then_some(())).await;
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    assert!(held().await > 700_000);
 }

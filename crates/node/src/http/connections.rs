@@ -23,7 +23,10 @@ use crate::reader::Turn;
 const MAX_HELD_BYTES: usize = 96 << 20;
 
 /// About what a request costs in tasks and buffers, whatever its size.
-pub const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
+const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
+/// The tables of an HTTP/2 connection never shrink, and keep about this much of each request that was
+/// open at their peak.
+const KEPT_REQUEST_BYTES: usize = 700;
 
 /// Answers from this size on are worth recognising when several connections hold the same bytes.
 const SHAREABLE_BYTES: usize = 4 << 10;
@@ -53,6 +56,9 @@ pub struct Connection {
     pub client: Client,
     all: Arc<Connections>,
     held: AtomicUsize,
+    /// How many requests are open, and the most that have been.
+    requests: AtomicUsize,
+    most_requests: AtomicUsize,
     active_at: Mutex<Instant>,
     evict: Notify,
     /// Held during a slow read, so that connections take turns however many requests each has.
@@ -64,6 +70,9 @@ pub struct Charge {
     connection: Arc<Connection>,
     bytes: usize,
 }
+
+/// A request that counts against a connection until this is dropped.
+pub struct OpenRequest(Charge);
 
 struct Charged {
     bytes: Bytes,
@@ -93,6 +102,8 @@ impl Connections {
             client,
             all: self.clone(),
             held: AtomicUsize::new(0),
+            requests: AtomicUsize::new(0),
+            most_requests: AtomicUsize::new(0),
             active_at: Mutex::new(Instant::now()),
             evict: Notify::new(),
             turn: Turn::default(),
@@ -145,6 +156,15 @@ impl Connection {
         let mut charge = Charge { connection: self.clone(), bytes: 0 };
         charge.add(bytes);
         charge
+    }
+
+    pub fn open_request(self: &Arc<Self>, head_bytes: usize) -> OpenRequest {
+        let open = self.requests.fetch_add(1, Relaxed) + 1;
+        if self.most_requests.fetch_max(open, Relaxed) < open {
+            self.held.fetch_add(KEPT_REQUEST_BYTES, Relaxed);
+            self.all.held.fetch_add(KEPT_REQUEST_BYTES, Relaxed);
+        }
+        OpenRequest(self.charge(REQUEST_OVERHEAD_BYTES + head_bytes))
     }
 
     /// Makes room for `bytes` that do not exist yet. `None` if this connection is closed, for them or
@@ -201,6 +221,18 @@ impl Charge {
         held.fetch_add(bytes, Relaxed);
         all.held.fetch_add(bytes, Relaxed);
         *active_at.lock() = Instant::now();
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.all.held.fetch_sub(*self.held.get_mut(), Relaxed);
+    }
+}
+
+impl Drop for OpenRequest {
+    fn drop(&mut self) {
+        self.0.connection.requests.fetch_sub(1, Relaxed);
     }
 }
 

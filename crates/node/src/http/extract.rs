@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
 use super::App;
-use super::connections::{Charge, Connection, REQUEST_OVERHEAD_BYTES};
+use super::connections::{Charge, Connection};
 use crate::reader::Reader;
 
 pub type Answer<T = Response> = Result<T, Failure>;
@@ -196,7 +196,7 @@ impl<S: Sync> FromRequest<S> for Payload {
         loop {
             if declared.max(bytes.len() as u64) > MAX_REQUEST_BYTES as u64 {
                 // Many clients read no answer until they have sent all, and closing would lose it.
-                let until_discarded = connection.charge(REQUEST_OVERHEAD_BYTES);
+                let until_discarded = connection.open_request(0);
                 tokio::spawn(async move {
                     drop(timeout_at(deadline, chunks.try_for_each(async |_| Ok(()))).await);
                     drop(until_discarded);

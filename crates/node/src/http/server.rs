@@ -19,7 +19,7 @@ use hyper_util::service::TowerToHyperService;
 use keyturn_api::limits::MAX_REQUEST_BYTES;
 use tokio::net::{TcpListener, TcpStream};
 
-use super::connections::{Connection, Connections, REQUEST_OVERHEAD_BYTES};
+use super::connections::{Connection, Connections};
 use crate::admission::Client;
 
 const MAX_HEAD_BYTES: u32 = 16 << 10;
@@ -105,7 +105,7 @@ fn answer(
     connection: Arc<Connection>,
     mut request: Request<Incoming>,
 ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
-    let overhead = connection.charge(REQUEST_OVERHEAD_BYTES + head_bytes(&request));
+    let overhead = connection.open_request(head_bytes(&request));
     request.extensions_mut().insert(connection.clone());
     router.call(request).map_ok(|response| {
         response.map(|body| {
