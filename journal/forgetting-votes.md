@@ -44,3 +44,6 @@ In each, two runs look alike to the node that would have to act, and acting fork
 
 The simulator's new check that no intact node is held back also fired, for newcomers. That was the simulator's own mistake: it gave them an empty disk, where `join` writes a record.
 That check still spares a machine for the whole run once its disk was damaged.
+
+Seed 342 then ended in a halt that needs liars who had signed commit, which the judge lets end a run. It missed this one, since it wanted every honest
+process to have stood for 40 s, and a node and its standby now take turns in a halt. It now asks that of one process at the newest height.

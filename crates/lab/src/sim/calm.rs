@@ -141,7 +141,9 @@ impl Simulation {
     fn halted_by_liars(&self) -> Option<Height> {
         let open = self.honest_height().next();
         let mut processes = self.honest().filter_map(|machine| self.process(machine));
-        let stands = processes.all(|process| self.now > process.advanced_at + SEARCH_AFTER);
+        // Not every process has stood that long: in a halt, a node and its standby restart in turn.
+        let stands = processes
+            .any(|it| it.height.next() == open && self.now > it.advanced_at + SEARCH_AFTER);
         let commits = |machine: &Machine| {
             let mut own =
                 self.judge.votes_at(open).iter().filter(|vote| vote.signer == machine.validator);
