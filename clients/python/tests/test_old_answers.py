@@ -123,6 +123,28 @@ def test_an_old_block_of_a_node_that_is_not_ready_is_not_the_present(network, ba
         assert cut.tip(stale=True).height > 0
 
 
+def test_in_a_halt_no_liar_gives_a_block_below_the_stalled_nodes(
+    network, client, bank, shop, monkeypatch
+):
+    class Halt(Replayer):
+        def handle_request(self, request):
+            is_honest = not str(request.url).startswith(network.urls[0])
+            if is_honest and request.url.path == f"/v1/accounts/{bank.account.hex()}":
+                return httpx.Response(503, json={"error": {"code": "stalled", "message": ""}})
+            return super().handle_request(request)
+
+    halt, paid = Halt(network, bank.account), client.pay(bank, shop, 1, "A")
+    for url in network.urls[1:]:
+        wait_for(Client(network.genesis, [url]), paid.height)
+    monkeypatch.setattr(reader, "STALE_S", -60)
+    monkeypatch.setattr(reader, "STALE_BLOCKS", -600)
+    with (
+        network.client(transport=halt, remember=False, timeout_s=6) as fresh,
+        pytest.raises(Timeout),
+    ):
+        fresh.account(bank.account)
+
+
 def test_a_cursor_is_followed_from_a_node_that_is_behind_it(network, client, bank):
     behind, incoming = Replayer(network, bank.account), client.follow(bank.account, since="now")
     payer = Wallet.load_test(network.directory / "net", 4)

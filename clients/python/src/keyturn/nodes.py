@@ -155,19 +155,30 @@ class Nodes:
                     raise failure
             patience_s, pause_s = patience_s * 1.5, min(pause_s * 2, MAX_RETRY_PAUSE_S)
 
-    def ask_newest(self, question: Callable[[int, Node], T], deadline: Deadline) -> T:
+    def ask_newest(self, question: Callable[[int, int, Node], T], deadline: Deadline) -> T:
         """Asks the nodes that claim the highest block first.
 
-        `question` takes the height that the node has claimed, and must refuse an older answer.
+        `question` takes the height that the node has claimed, and must refuse an older answer. Then
+        it takes the highest claim of any node that has said `stalled`.
         """
         claims = self.ask_each(_claimed_height, deadline) if len(self._addresses) > 1 else {}
+        stalled_at = {0}
+
+        def ask(claim: int, node: Node) -> T:
+            try:
+                return question(claim, max(set(stalled_at)), node)
+            except NodeError as error:
+                if error.code == "stalled":
+                    stalled_at.add(claims.get(self._addresses.index(node.address), 0))
+                raise
+
         for index in sorted(claims, key=lambda i: (-claims[i], i != self._first)):
             # One failed try must not let an older state win. A balancer may also pass the question
             # to a node that is a little behind the claim.
             for pause_s in (0, self._block_s() / 4, self._block_s()):
                 deadline.sleep(pause_s)
                 try:
-                    asked = partial(question, claims[index])
+                    asked = partial(ask, claims[index])
                     answer = self._start(index, asked, deadline, self.patience_s).result()
                 except NodeError as error:
                     if error.code in _LASTING_CODES or error.code in ("timeout", "stalled"):
@@ -175,7 +186,7 @@ class Nodes:
                 else:
                     self._first = index
                     return answer
-        return self.ask(partial(question, 0), deadline)
+        return self.ask(partial(ask, 0), deadline)
 
     def ask_each(self, question: Callable[[Node], T], deadline: Deadline) -> dict[int, T]:
         """Asks all nodes at once, and gives the answer of each that has one in time."""

@@ -47,7 +47,9 @@ class Queries:
         """For a question about the present, to which a node that is cut off has an old answer."""
         floor = max(self._floor(), at_least)
         return self.nodes.ask_newest(
-            lambda claim, node: question(self._reader(node, max(floor, claim))),
+            lambda claim, stalled_at, node: question(
+                self._reader(node, max(floor, claim), stalled_at)
+            ),
             deadline or self.deadline(),
         )
 
@@ -108,8 +110,8 @@ class Queries:
         """A caller must see its own payments, whichever node answers."""
         return max(1, self.trust.height)
 
-    def _reader(self, node: Node, floor: int) -> Reader:
-        return Reader(self.trust, self._write_proof, node, floor)
+    def _reader(self, node: Node, floor: int, stalled_at: int = 0) -> Reader:
+        return Reader(self.trust, self._write_proof, node, floor, stalled_at)
 
     def _write_proof(self, receipt: Receipt, evidence: Evidence | None) -> ProofFile:
         return self.ask(lambda reader: self._writer.write(reader.node, receipt, evidence))

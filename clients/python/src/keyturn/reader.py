@@ -143,6 +143,8 @@ class Reader:
     node: Node
     floor: int
     """The lowest height that may pass as the present."""
+    stalled_at: int
+    """The highest at which another node says that it is stalled."""
 
     def tip(self, stale: bool = False) -> Header:
         height = field(self.node.get("/v1/status"), "height", int)
@@ -233,7 +235,7 @@ class Reader:
         """An old block is the present only if our clock is wrong, so the node has to confirm it."""
         age_s = time.time() - header.time_ms / 1000
         is_old = age_s > max(STALE_S, STALE_BLOCKS * self.trust.block_s)
-        if is_old and not self.node.is_ready():
+        if is_old and (header.height < self.stalled_at or not self.node.is_ready()):
             raise NodeError("stalled", f"its newest block, {header.height}, is {age_s:.0f} s old")
 
     def _check_network(self) -> None:
