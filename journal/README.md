@@ -87,19 +87,25 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Operators approved what a lying node described](bug-approval-of-a-liars-description.md)
 - [Readers of old statements use up a node's open files](bug-archive-reads-use-up-files.md)
 - [An audit failed a true history](bug-audit-failed-true-history.md)
+- [`audit` and `export` fail in a halt if the node has an `admin` address](bug-audit-in-a-halt.md)
 - [An audit passed data that it had not read, and left out approvers](bug-audit-passed-unread-data.md)
 - [A balance without the payment that had just been acknowledged](bug-balance-before-a-receipt.md)
+- [One burst all but stops the chain on slow links](bug-burst-halts-slow-links.md)
 - [Operators' commands reported failure though they had worked](bug-commands-report-false-failure.md)
 - [Damage was never mended, though a good copy existed](bug-damage-never-mended.md)
 - [A row of dead leaders halts a live quorum](bug-dead-leaders.md)
 - [A drafter got a paid row signed](bug-drafter-gets-a-paid-row-signed.md)
+- [Two drafts with no reference were one payment](bug-drafts-share-a-fresh-reference.md)
+- [One node that drips handovers stops a command](bug-dripped-handovers.md)
 - [A dry run passed without the keys, and a signer was told a wrong life](bug-dry-run-without-keys.md)
 - [Any error turned a holder's check off](bug-error-turns-check-off.md)
 - [An export left out bodies without signatures](bug-export-left-out-unsigned-bodies.md)
 - [An export misjudged a stranded node, and a slow one](bug-export-misjudged-its-node.md)
+- [An export stopped at a lost body](bug-export-stopped-at-a-lost-body.md)
 - [`account follow` lost or repeated lines in a power cut](bug-follow-and-a-power-cut.md)
 - [Both clients' `follow` ended when their node came back by a snapshot](bug-follow-ended-when-its-node-refilled.md)
 - [`account follow` lost payments in a pipe, and a kill emptied its cursor](bug-follow-lost-lines.md)
+- [A follower falls behind under its own clients' load](bug-follower-chokes.md)
 - [`account forget` let a payment be made again](bug-forget-pays-again.md)
 - [A signer with a full disk voted on, and then served nobody](bug-full-signer-disk-stopped-takeover.md)
 - [Seed 62043466: a halt for a block whose last holder has no keys](bug-halt-for-a-keyless-holder.md)
@@ -107,16 +113,21 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`init` hid a lost signing record](bug-init-hides-a-lost-record.md)
 - [A joint account got its holders' replaced keys](bug-joint-account-takes-retired-keys.md)
 - [In JSON, a draft that gave the account away looked empty](bug-json-hides-new-keys.md)
+- [The JSON stream cannot pass a very large block](bug-json-stream-cut-at-a-large-block.md)
 - [`key register` and `key claim` reported success, and the validator got no vote](bug-key-commands-report-false-success.md)
 - [A key file whose first read failed was never read again](bug-key-file-never-read-again.md)
 - [A flipped bit made a key file another key](bug-key-file-without-checksum.md)
 - [A process that got its keys signed at once, beside a voting copy](bug-keyless-process-signs-beside-a-copy.md)
 - [Keys stayed in the clear after `key encrypt` and `key retire`](bug-keys-left-in-the-clear.md)
 - [New keys were sealed under a mistyped passphrase](bug-keys-sealed-under-a-typo.md)
+- [Under version 4 a key still signs over 5,000 bytes](bug-keys-sign-over-5000-bytes.md)
+- [A node that lags refuses the resend of a settled payment](bug-lagging-node-refuses-a-resend.md)
 - [Every node could prune the last copy](bug-last-copy-pruned.md)
+- [An equivocation is not reported if its second vote comes late](bug-late-equivocation.md)
 - [A late `since` paid twice](bug-late-since.md)
 - [One liar and one lost disk forked the chain](bug-liar-and-lost-disk-fork.md)
 - [One node chose a payment's block and time, and a checkpoint's age](bug-liar-chooses-heights.md)
+- [In a halt, one liar chooses the balance that a client shows](bug-liar-chooses-the-balance-in-a-halt.md)
 - [Verdicts that rested on one node, or on an old state](bug-live-draft-called-void.md)
 - [One lost certificate kept out all older ones](bug-lost-certificate-kept-out-older.md)
 - [Lost history showed no gap](bug-lost-history-showed-no-gap.md)
@@ -124,6 +135,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A rehearsal with `--network` paid on the real network](bug-network-option-lost-to-variables.md)
 - [A validator never catches up under a load that it carried before](bug-never-catches-up.md)
 - [A new or reset guard counted as intact after one vote](bug-new-guard-counts-as-intact.md)
+- [An offline owner signed a long draft, and then a short one of the same reference](bug-offline-long-then-short.md)
 - [An old outcome was given as a reference's newest](bug-old-outcome-below-a-gap.md)
 - [One liar among four nodes stopped every command](bug-one-liar-stops-a-client.md)
 - [An output lost its access control list](bug-output-drops-an-acl.md)
@@ -151,6 +163,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A reference changed on its way, and was paid again](bug-references-changed-on-their-way.md)
 - [A node refuses every start after a fault that it could get over](bug-refused-starts.md)
 - [`key register` erased its key on one node's word](bug-register-erases-on-a-refusal.md)
+- [`key register` gives the seat a key that was stolen](bug-register-takes-a-stolen-key.md)
 - [Repairs destroyed or hid intact bodies](bug-repairs-destroyed-bodies.md)
 - [After a key's replacement the new node never voted](bug-replaced-validator-never-votes.md)
 - [A restart hid an account's orders](bug-restart-hides-sent-orders.md)
@@ -161,10 +174,12 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`key retire` erased keys that were needed](bug-retire-erases-a-needed-key.md)
 - [Rows were dropped, or paid against their columns, and a list was half paid](bug-rows-dropped-or-misread.md)
 - [`schedule check`, `show` and `wait` told what would not happen](bug-schedule-tells-what-will-not-happen.md)
+- [A second archive was called whole with epochs left out](bug-second-archive-skipped-epochs.md)
 - [A slip in `config.toml` printed a password](bug-settings-error-shows-a-password.md)
 - [Signatures were dropped before their upload](bug-signatures-dropped-before-upload.md)
 - [Commands replaced files that a signer needs](bug-signers-files-replaced.md)
 - [A validator with a slow signer cast no votes, and said that it voted](bug-slow-signer-raised-no-alert.md)
+- [A snapshot never arrives on a thin link](bug-snapshot-on-a-thin-link.md)
 - [Nodes denied payments that had receipts](bug-stale-answers.md)
 - [The Rust client's check of a list's balance could be stale](bug-stale-balance-rust.md)
 - [A node that could not vote kept the signer](bug-stuck-node-kept-the-signer.md)
@@ -173,12 +188,15 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A thief could hold up the replacement of the keys it had stolen](bug-thief-keeps-the-report-out.md)
 - [Overlapping rekeys destroyed a token wallet's key](bug-token-rekey-destroys-the-new-key.md)
 - [A true chain was reported as a fork](bug-true-chain-called-a-fork.md)
+- [In a long halt, all validators move to standbys that do not know each other](bug-turns-strand-the-standbys.md)
 - [Two copies of a home could both sign](bug-two-copies-both-sign.md)
 - [A wallet that held all its orders could not pay through the other client](bug-two-records-in-one-wallet.md)
 - [One client freezes the API, or makes a node take gigabytes](bug-unbounded-requests.md)
 - [A node that nobody heard kept openings for 30 s](bug-unheard-node-keeps-openings.md)
 - [A key file that a node did not need stopped its start](bug-unneeded-key-stops-the-start.md)
 - [Nodes that could not write their home all ended at the next handover](bug-unwritable-home-halted-a-handover.md)
+- [A node vouched for an archive that it knew to be gone](bug-vouched-for-a-lost-archive.md)
 - [A wallet or a draft stopped with `pruned`, with no fault](bug-wallet-stops-with-no-fault.md)
 - [A wiped node fetched less than it should keep](bug-wiped-node-fetched-too-little.md)
+- [Blocks' times run ahead or behind](bug-wrong-dates.md)
 - [Wallets used up a shared token's tries](bug-wrong-pins-lock-the-token.md)

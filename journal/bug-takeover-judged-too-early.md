@@ -11,4 +11,7 @@ was restored from a snapshot, so the standby waits for two new heights as any no
 
 **Test.** `a_standby_whose_signer_has_signed_at_only_two_heights_waits_for_new_ones`.
 
+**Still open.** A second reader held that this narrows the promise and does not mend a wrong test: the manual had no such condition, and on real processes that takeover took 5.0 to 5.3 s.
+So it stays a known issue, which `known_limit_a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed` shows.
+
 **What lost.** To spare the standby that wait. It cannot know whether the first node had waited for new heights, or had resumed in a stall on a restored guard.

@@ -218,12 +218,14 @@ async fn a_stalled_node_takes_transfers_at_once_until_it_is_busy_and_then_takes_
     for request in transfers.chunks(MAX_TRANSFERS) {
         let answer = net.node(0).submit(&request.iter().collect::<Vec<_>>()).await;
         if net.metric(0, "keyturn_outstanding_transfers").await as usize == count {
+            assert_eq!(answer.err().and_then(|error| error.api_code()), Some(ErrorCode::Busy));
             break;
         }
         count += request.len();
         taken.push(receipts(answer.unwrap(), request));
     }
-    assert!(count >= net.metric(0, "keyturn_admission_window").await as usize);
+    let shrunk = net.metric(0, "keyturn_admission_window").await as usize;
+    assert!(count >= shrunk && shrunk >= 4 * MAX_TRANSFERS, "{count} {shrunk}");
     let turned_away = net.pay(2, 3, 1, 0);
     net.submit(0, &turned_away).await.assert_error(429, "busy");
     let forged = net.sign(5, net.order(2, 3, 1, 1));
