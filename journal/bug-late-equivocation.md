@@ -6,4 +6,4 @@
 
 **Open.** No fix has been tried. An idea: hold such a vote against those of the previous height, and verify the pair if they conflict.
 
-**Test,** expected to fail: `late-equivocation-is-not-reported` in `known_issues/`.
+**Test,** expected to fail: `known_limit_an_equivocation_is_reported_though_its_second_vote_comes_after_the_commit`.

@@ -59,8 +59,22 @@ U C_GetFunctionList(void **out) { void *i; U r = C_GetInterface(0, 0, &i, 0); *o
 """
 
 
+def token(r):
+    """Makes a Kryoptic token with the label `test`, and gives the options that name it."""
+    module = os.environ["KEYTURN_PKCS11_MODULE"]
+    conf, pin = r.dir / "token.conf", r.dir / "pin"
+    conf.write_text(f'[[slots]]\nslot = 1\ndbtype = "sqlite"\ndbargs = "{r.dir}/token.sql"\n')
+    pin.write_text("a made-up pin")
+    r.env |= {"KRYOPTIC_CONF": str(conf), "KEYTURN_PASSPHRASE_FILE": str(pin)}
+    libraries = {"LD_LIBRARY_PATH": f"{os.path.dirname(module)}/env/lib"}
+    officer = "--module", module, "--so-pin", "a made-up officer pin"
+    for step in ("--init-token", "--label=test"), ("--init-pin", "--pin=a made-up pin"):
+        r.run(*officer, *step, build="pkcs11-tool", env=libraries)
+    return ["--pkcs11", module, "--token", "test"]
+
+
 def strict_token(r, limit):
-    options = r.token()
+    options = token(r)
     (r.dir / "shim.c").write_text(SHIM)
     r.run(
         "-w",

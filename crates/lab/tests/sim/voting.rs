@@ -223,3 +223,19 @@ fn lose_half_a_proposal(mut network: Simulation) {
     let took = network.now() - began;
     assert!(took < Duration::from_millis(1050), "{took:?}");
 }
+
+#[test]
+#[should_panic(expected = "nobody reports the two votes")]
+fn known_limit_an_equivocation_is_reported_though_its_second_vote_comes_after_the_commit() {
+    let mut network = steady(4, 4);
+    let (open, liar) = (network.height().next(), network.leader(Round(0)));
+    network.corrupt(liar, []);
+    let ballot = Ballot::Prepare(Hash([1; 32]));
+    let second =
+        network.sign_as(liar, Statement { height: open, round: Round(0), ballot }).unwrap();
+    network.run_until(open);
+    assert_eq!(network.header_at(open).round, Round(0));
+    network.transmit(liar, 0..4, &Message::Consensus(Consensus::Vote(second)));
+    network.run_for(seconds(2));
+    assert!(network.counts().equivocations > 0, "nobody reports the two votes");
+}
