@@ -132,17 +132,39 @@ fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
 
 /// Opens `count` requests on one HTTP/2 connection, with these fields and no body yet.
 async fn open_streams(net: &Net, count: u32, fields: &[(&str, &str)]) -> TcpStream {
+    send_heads(net, ("POST", paths::TRANSFERS), count, fields).await
+}
+
+async fn send_heads(
+    net: &Net,
+    (method, path): (&str, &str),
+    count: u32,
+    fields: &[(&str, &str)],
+) -> TcpStream {
     let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
-    let target = [(":path", paths::TRANSFERS), (":authority", "node")];
+    let target =
+        [(":method", method), (":scheme", "http"), (":path", path), (":authority", "node")];
     let literals = target.iter().chain(fields).flat_map(|it| [vec![0], text(it.0), text(it.1)]);
-    // The first two bytes say POST and http.
-    let head = Vec::from_iter([0x83, 0x86].into_iter().chain(literals.flatten()));
+    let head = Vec::from_iter(literals.flatten());
     let (settings, headers) = (frame(4, 0, 0, &[]), |n| frame(1, 4, 1 + 2 * n, &head));
     let frames = Vec::from_iter(settings.into_iter().chain((0..count).flat_map(headers)));
     let mut socket = connect(net, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await;
     // It fails if the connection is evicted meanwhile.
     let _ = socket.write_all(&frames).await;
     socket
+}
+
+#[tokio::test]
+async fn a_burst_of_reads_makes_no_answers_for_closed_connections() {
+    let net = Net::up(&settings(1)).await;
+    let before = peak_memory(&net).await;
+    let burst = |_| send_heads(&net, ("GET", paths::OPENAPI), 7000, &[]);
+    let _sockets = join_all((0..10).map(burst)).await;
+    let evictions = async || net.metric(0, "keyturn_http_evictions_total").await;
+    until("most to be evicted", async || (evictions().await >= 8.0).then_some(())).await;
+    assert_still_serving(&net).await;
+    let taken = peak_memory(&net).await - before;
+    assert!(taken < 4 * MOST_HELD, "{} MiB", taken / MIB);
 }
 
 #[tokio::test]

@@ -5,9 +5,11 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
 
 use bytes::Bytes;
 use keyturn_api::limits::IDLE_TIMEOUT;
@@ -28,6 +30,11 @@ const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 /// open at their peak.
 const KEPT_REQUEST_BYTES: usize = 700;
 
+/// How many requests of one connection may start before all other waiting tasks have run.
+const STARTS_A_ROUND: usize = 16;
+/// The same for all connections. An evicted one keeps its answers until its task has run.
+const ALL_STARTS_A_ROUND: usize = 128;
+
 /// Answers from this size on are worth recognising when several connections hold the same bytes.
 const SHAREABLE_BYTES: usize = 4 << 10;
 
@@ -35,6 +42,7 @@ pub struct Connections {
     most: usize,
     /// One for each socket, which an evicted connection keeps until its task has closed it.
     sockets: Arc<Semaphore>,
+    starts: Arc<Semaphore>,
     shared: Mutex<SharedBlocks>,
     open: Mutex<HashMap<u64, Arc<Connection>>>,
     held: AtomicUsize,
@@ -61,6 +69,7 @@ pub struct Connection {
     most_requests: AtomicUsize,
     active_at: Mutex<Instant>,
     evict: Notify,
+    starts: Arc<Semaphore>,
     /// Held during a slow read, so that connections take turns however many requests each has.
     pub turn: Turn,
 }
@@ -84,7 +93,8 @@ impl Connections {
         let (shared, open, held, accepted, evicted) = Default::default();
         // The one more is for the newcomer that takes another's place.
         let sockets = Arc::new(Semaphore::new(most + 1));
-        Arc::new(Self { most, sockets, shared, open, held, accepted, evicted })
+        let starts = Arc::new(Semaphore::new(ALL_STARTS_A_ROUND));
+        Arc::new(Self { most, sockets, starts, shared, open, held, accepted, evicted })
     }
 
     /// Waits until one more socket may be opened. Keep the permit until that is closed.
@@ -106,6 +116,7 @@ impl Connections {
             most_requests: AtomicUsize::new(0),
             active_at: Mutex::new(Instant::now()),
             evict: Notify::new(),
+            starts: Arc::new(Semaphore::new(STARTS_A_ROUND)),
             turn: Turn::default(),
         });
         open.insert(connection.id, connection.clone());
@@ -172,7 +183,26 @@ impl Connection {
     pub fn reserve(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
         let charge = self.charge(bytes);
         self.all.make_room();
-        self.all.open.lock().contains_key(&self.id).then_some(charge)
+        self.is_open().then_some(charge)
+    }
+
+    fn is_open(&self) -> bool {
+        self.all.open.lock().contains_key(&self.id)
+    }
+
+    /// Runs a request's handler, in turn with those of other connections. `None` once this connection
+    /// is closed: an HTTP/2 request has a task that outlives it, and no bound covers what that makes.
+    pub async fn handle<T>(&self, handler: impl Future<Output = T>) -> Option<T> {
+        let own = self.starts.clone().acquire_owned().await;
+        let start = (own, self.all.starts.clone().acquire_owned().await);
+        // A new task runs after all that are waiting, and this request need not wait for it.
+        tokio::spawn(async move { drop(start) });
+        let mut handler = pin!(handler);
+        poll_fn(|context| match self.is_open() {
+            true => handler.as_mut().poll(context).map(Some),
+            false => Poll::Ready(None),
+        })
+        .await
     }
 
     /// The same bytes, which count against this connection until they have been written.
@@ -296,6 +326,47 @@ mod tests {
         assert!(is_closed(&stalled) && !is_closed(&honest));
         drop(unread);
         assert_eq!(all.held_bytes(), 3000);
+    }
+
+    #[tokio::test]
+    async fn a_burst_of_requests_lets_another_connection_go_first() {
+        let all = Connections::new(MAX_CONNECTIONS);
+        let (bursting, served) = (all.accept(client()), Arc::new(AtomicUsize::new(0)));
+        let request = |connection: Arc<Connection>| {
+            let served = served.clone();
+            tokio::spawn(
+                async move { connection.handle(async { served.fetch_add(1, Relaxed) }).await },
+            )
+        };
+        let burst = Vec::from_iter((0..1000).map(|_| request(bursting.clone())));
+        assert_eq!(request(all.accept(client())).await.unwrap(), Some(STARTS_A_ROUND));
+        for request in burst {
+            assert!(request.await.unwrap().is_some());
+        }
+    }
+
+    #[tokio::test]
+    async fn requests_on_many_connections_let_other_tasks_run() {
+        let (all, served) = (Connections::new(1000), Arc::new(AtomicUsize::new(0)));
+        for _ in 0..1000 {
+            let (connection, served) = (all.accept(client()), served.clone());
+            tokio::spawn(
+                async move { connection.handle(async { served.fetch_add(1, Relaxed) }).await },
+            );
+        }
+        let other = tokio::spawn(async move { served.load(Relaxed) });
+        assert_eq!(other.await.unwrap(), ALL_STARTS_A_ROUND);
+    }
+
+    #[tokio::test]
+    async fn a_handler_goes_no_further_once_its_connection_is_closed() {
+        let all = Connections::new(MAX_CONNECTIONS);
+        let connection = all.accept(client());
+        let handler = async {
+            all.evict_quietest();
+            tokio::task::yield_now().await;
+        };
+        assert_eq!(connection.handle(handler).await, None);
     }
 
     #[tokio::test]

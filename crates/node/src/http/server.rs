@@ -1,6 +1,5 @@
 //! Accepts connections and speaks HTTP/1.1 and h2c on them.
 
-use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +8,6 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::response::Response;
-use futures_util::TryFutureExt;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
@@ -104,15 +102,18 @@ fn answer(
     router: &TowerToHyperService<Router>,
     connection: Arc<Connection>,
     mut request: Request<Incoming>,
-) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+) -> impl Future<Output = io::Result<Response>> + use<> {
     let overhead = connection.open_request(head_bytes(&request));
     request.extensions_mut().insert(connection.clone());
-    router.call(request).map_ok(|response| {
-        response.map(|body| {
+    let handler = router.call(request);
+    async move {
+        let Ok(response) =
+            connection.handle(handler).await.ok_or(io::ErrorKind::ConnectionAborted)?;
+        Ok(response.map(|body| {
             Body::new(body.map_frame(move |frame| {
                 let _until_the_answer_ends = &overhead;
                 frame.map_data(|bytes| connection.hold(bytes))
             }))
-        })
-    })
+        }))
+    }
 }
