@@ -9,6 +9,7 @@
 | Open HTTP/2 requests with 450 fields each | 1.6 GB | A head counted as 4 KiB | It counts by its fields |
 | Requests that declare 5 MB and send nothing | 1.2 GB | The task that discards a refused body counted as nothing | It counts as a request |
 | Idle HTTP/2 connections, each after a burst of 8,000 requests. A tester of this fix found it | 5 MB each | The library's tables never shrink | A connection counts for its peak of open requests until it closes |
+| A burst of reads on a few HTTP/2 connections. A tester of this fix found it | 870 MiB, and other clients waited | Each request has a task that outlives its connection, and all ran before any other | Requests start in turns, and those of a closed connection are dropped |
 
 **Weighed and dropped.** Answering conflicts beyond a budget with an error and no receipt. That needs a budget for all requests together, since one block answers
 thousands, and it would give clients a verdict with no proof. Closing the connection that holds most was the documented rule already.
@@ -17,4 +18,4 @@ thousands, and it would give clients a verdict with no proof. Closing the connec
 do not have that assertion, so the test profile turns it off too.
 
 **Tests.** `a_bulk_of_too_many_payments_is_refused_before_it_takes_a_place`, `conflicts_with_a_long_transfer_are_counted_before_they_take_memory`,
-`the_heads_of_open_requests_count_as_held`, `an_idle_connection_counts_for_the_most_requests_that_it_has_had_open`, and `a_refused_request_counts_as_held_while_its_body_is_awaited`.
+`the_heads_of_open_requests_count_as_held`, `a_burst_of_reads_makes_no_answers_for_closed_connections`, `an_idle_connection_counts_for_the_most_requests_that_it_has_had_open`, and `a_refused_request_counts_as_held_while_its_body_is_awaited`.

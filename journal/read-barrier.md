@@ -14,6 +14,7 @@ The test is repeated as `h` rises, so a liar's high number only takes the liar o
 
 - One inquiry runs at a time, and serves all reads that came before it began. Inquiries begin at least 8 ms apart, and 1 ms for each peer.
 - A 404 is checked after the search, which is repeated if the barrier passes at a later block. So a look-up that finds its transfer pays nothing.
+- A refusal of a transfer is checked in the same way, and the transfer is then judged again.
 - A follower cannot reach a quorum. It asks its peers, each runs its own barrier, and it needs a third of the weight or half of its peers.
   A majority would let one dead peer of two stop its reads. The price is that one lying peer of two can keep it a moment behind.
 - A process that its standby has replaced may still answer as a voter. It then counts as faulty, like any twin, and two quorums share more than a third of the weight.

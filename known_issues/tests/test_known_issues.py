@@ -36,8 +36,6 @@ def issue(name, *, depends_on_timing=False):
         issue("leads2/dripped-handovers-stop-a-client", depends_on_timing=True),
         issue("leads2/light-passes-a-node-that-is-behind"),
         issue("core/follower-chokes-on-its-own-clients", depends_on_timing=True),
-        issue("leads2/lagging-node-refuses-a-settled-payment", depends_on_timing=True),
-        issue("core/json-stream-cannot-pass-a-large-block", depends_on_timing=True),
         issue("history/replay-exits-on-a-mendable-epoch", depends_on_timing=True),
         issue("leads/version-4-signs-over-5000-bytes"),
         issue("leads/audit-in-a-halt-needs-admin-route"),

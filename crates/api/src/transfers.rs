@@ -58,6 +58,9 @@ pub enum SubmissionAnswer {
 pub struct ReferenceQuery {
     /// The first height to search. The default is 0.
     pub from: Option<Height>,
+    /// Answer also if the node cannot confirm that it has the newest block, as in a halt.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stale: Option<bool>,
 }
 
 /// A committed transfer with its receipt.

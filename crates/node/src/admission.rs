@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use keyturn_chain::Transfer;
 pub use keyturn_protocol::admission::Client;
-use keyturn_protocol::admission::{Admission, Reply, RequestId};
+use keyturn_protocol::admission::{Admission, Reply, RequestId, Ticket};
 use keyturn_protocol::executor::Committed;
 use keyturn_protocol::wiring::admission::{self as wiring, CHECKED_AT_ONCE, Dispatch, Lookups};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime;
+use tokio::sync::mpsc::UnboundedSender;
 
 use crate::Handle;
 use crate::reader::Reader;
@@ -24,6 +25,8 @@ pub struct AdmissionShell {
     reader: Reader,
     /// That of the API's thread, on which look-ups run.
     runtime: runtime::Handle,
+    /// For the attempts whose refusals wait for the barrier. The window bounds their number.
+    doubted: UnboundedSender<Vec<Ticket>>,
     inner: Mutex<Inner>,
     has_work: Condvar,
 }
@@ -36,10 +39,22 @@ struct Inner {
 }
 
 impl AdmissionShell {
-    pub fn new(handle: Handle, reader: Reader, runtime: runtime::Handle) -> Self {
+    pub fn new(
+        handle: Handle,
+        reader: Reader,
+        runtime: runtime::Handle,
+        doubted: UnboundedSender<Vec<Ticket>>,
+    ) -> Self {
         let admission = Admission::new(&handle.genesis);
         let inner = Inner { admission, replies: HashMap::new(), wakes_at: Duration::ZERO };
-        Self { handle, reader, runtime, inner: Mutex::new(inner), has_work: Condvar::new() }
+        Self {
+            handle,
+            reader,
+            runtime,
+            doubted,
+            inner: Mutex::new(inner),
+            has_work: Condvar::new(),
+        }
     }
 
     pub fn look<T>(&self, look: impl FnOnce(&Admission) -> T) -> T {
@@ -105,6 +120,7 @@ impl AdmissionShell {
             Dispatch::Reply(request, reply) => replies[&request](reply),
             Dispatch::Finished(request) => drop(replies.remove(&request)),
             Dispatch::Replica(input) => self.handle.inbox.push(Command::Input(input)),
+            Dispatch::Confirm(tickets) => drop(self.doubted.send(tickets)),
         });
         if !lookups.is_empty() {
             self.runtime.spawn(self.clone().look_up(lookups));

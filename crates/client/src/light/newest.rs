@@ -172,7 +172,7 @@ impl Light {
         }
     }
 
-    async fn current<T: DeserializeOwned>(&self, node: &Node, path: &str) -> Result<T> {
+    pub(super) async fn current<T: DeserializeOwned>(&self, node: &Node, path: &str) -> Result<T> {
         self.stale_if_allowed(async |stale| node.get(path, &StateQuery { stale }).await).await
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keyturn_api::paths::{self, fill};
 use keyturn_api::{ErrorCode, TransferRecord};
 use keyturn_chain::{AccountId, Height, Order, Outcome, Receipt, Reference, TransferId};
 
@@ -87,7 +88,8 @@ impl Light {
     async fn holder(&self, sender: AccountId, reference: Reference) -> Result<Receipt> {
         let is_wanted = |order: &Order| (order.sender, order.reference) == (sender, reference);
         let read = async |node: Node| {
-            self.verify_record(&node, node.reference(sender, reference).await?, is_wanted).await
+            let path = fill(&fill(paths::REFERENCE, sender), reference);
+            self.verify_record(&node, self.current(&node, &path).await?, is_wanted).await
         };
         self.pool().ask(read).await
     }

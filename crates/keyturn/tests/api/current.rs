@@ -2,10 +2,11 @@
 
 use keyturn_api::paths;
 use keyturn_chain::Transfer;
+use keyturn_chain::control::{Author, ProposalId, Request};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::harness::{BALANCE, Net, settings, until};
+use crate::harness::{ACCOUNTS, BALANCE, Net, settings, until};
 
 /// The routes that must know of account 0's payment `sent` once that has a receipt.
 fn witnesses(net: &Net, sent: &Transfer) -> [String; 5] {
@@ -33,10 +34,12 @@ async fn in_a_plain_halt_only_final_and_stale_answers_are_given() {
         net.get(0, &path).await.assert_error(503, "stalled");
     }
     let [by_reference, by_id, of_the_present @ ..] = witnesses(&net, &paid);
-    for path in of_the_present {
+    // A later payment with this reference may have settled too.
+    net.get(0, &by_reference).await.assert_error(503, "stalled");
+    for path in of_the_present.iter().chain([&by_reference]) {
         net.get(0, &format!("{path}?stale=true")).await.ok();
     }
-    for path in [&by_reference, &by_id, paths::SCHEDULE, paths::VALIDATORS, paths::STATUS] {
+    for path in [&by_id, paths::SCHEDULE, paths::VALIDATORS, paths::STATUS] {
         net.get(0, path).await.ok();
     }
     // A rejection is final, but a later payment with its reference may have settled.
@@ -82,6 +85,21 @@ async fn a_node_that_has_just_lost_its_peers_gives_no_state_and_denies_nothing()
     let unknown = paths::fill(paths::TRANSFER, net.pay(0, 1, 1, 1).order.id());
     let (held, found) = tokio::join!(net.get(0, &account), net.get(0, &unknown));
     assert_eq!((held.status, found.status), (503, 503), "{held:?}, {found:?}");
+}
+
+#[tokio::test]
+async fn a_node_that_has_just_lost_its_peers_refuses_nothing_that_a_later_state_may_have_taken() {
+    let net = Net::up(&settings(4)).await;
+    let stranger = net.pay(ACCOUNTS, 1, 1, 1);
+    let ahead = Author { sequence: 1, ..net.author() }.sign(Request::Approve(ProposalId([1; 32])));
+    let refusals = async || {
+        let (transfer, control) = tokio::join!(net.submit(0, &stranger), net.control(&ahead));
+        (transfer.status, control.status)
+    };
+    assert_eq!(refusals().await, (400, 409));
+    net.localnet.pause(&[1, 2, 3]).unwrap();
+    let statuses = refusals().await;
+    assert!(matches!(statuses, (503 | 504, 503)), "{statuses:?}");
 }
 
 #[tokio::test]

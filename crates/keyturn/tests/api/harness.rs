@@ -5,10 +5,13 @@ use std::time::{Duration, Instant};
 use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::test_accounts::TestAccounts;
 use keyturn_api::{Progress, Receipts, paths};
+use keyturn_chain::control::{Author, Control};
 use keyturn_chain::{
-    Action, Amount, Genesis, Height, Order, Receipt, Reference, Schedule, Transfer, encode,
+    Action, Amount, Genesis, Height, Order, Receipt, Reference, Schedule, Transfer, ValidatorId,
+    encode,
 };
 use keyturn_client::{Frames, Node};
+use keyturn_crypto::Suite;
 use reqwest::{Client, RequestBuilder};
 use serde_json::{Value, json};
 use tokio::sync::OnceCell;
@@ -172,6 +175,22 @@ impl Net {
     }
 
     /// Sends a request whose answer is JSON, and checks that against the description.
+    /// Validator 0, before its first control message.
+    pub fn author(&self) -> Author {
+        let keyring = self.localnet.home(0).keys().unwrap().keyring().unwrap();
+        Author {
+            network: self.genesis.hash(),
+            validator: ValidatorId(0),
+            sequence: 0,
+            suite: Suite::CLASSICAL,
+            signer: keyring.signer(&self.genesis.validators[0].keys).unwrap(),
+        }
+    }
+
+    pub async fn control(&self, control: &Control) -> Reply {
+        self.post(0, paths::CONTROLS, json!({ "control": hex::encode(encode(control)) })).await
+    }
+
     pub async fn call(&self, request: RequestBuilder) -> Reply {
         let request = request.build().unwrap();
         let (method, url) = (request.method().as_str().to_lowercase(), request.url().clone());

@@ -6,7 +6,7 @@ use keyturn_api::limits::MAX_TRANSFERS;
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{ErrorCode, TransferRecord};
 use keyturn_chain::control::{Author, Change, Control, Proposal, ProposalId, Request};
-use keyturn_chain::{AccountId, Height, Order, Reference, Transfer, ValidatorId, encode};
+use keyturn_chain::{AccountId, Height, Order, Reference, Transfer};
 use keyturn_crypto::{Signatures, Suite};
 use serde_json::json;
 
@@ -255,17 +255,8 @@ async fn with_no_commit_in_time_the_answer_is_undecided_and_a_resend_is_safe() {
 #[tokio::test]
 async fn a_control_message_gets_its_ruling_or_the_reason_why_not() {
     let net = Net::up(&settings(2)).await;
-    let keyring = net.localnet.home(0).keys().unwrap().keyring().unwrap();
-    let author = Author {
-        network: net.genesis.hash(),
-        validator: ValidatorId(0),
-        sequence: 0,
-        suite: Suite::CLASSICAL,
-        signer: keyring.signer(&net.genesis.validators[0].keys).unwrap(),
-    };
-    let post = async |control: Control| {
-        net.post(0, paths::CONTROLS, json!({ "control": hex::encode(encode(&control)) })).await
-    };
+    let author = net.author();
+    let post = async |control: Control| net.control(&control).await;
     let propose = |suite| {
         Request::Propose(Proposal::new(Change::Suite(suite), Height(100_000), net.genesis.epochs()))
     };

@@ -72,6 +72,7 @@ impl<T: Clone> AdmissionShell<T> {
     pub fn take_outcomes(&mut self) -> Vec<Outcome<T>> {
         let mut outcomes = Vec::new();
         loop {
+            let mut doubted = Vec::new();
             let lookups = wiring::route(&mut self.admission, |dispatch| {
                 outcomes.extend(match dispatch {
                     Dispatch::Reply(request, reply) => {
@@ -79,8 +80,14 @@ impl<T: Clone> AdmissionShell<T> {
                     }
                     Dispatch::Finished(it) => self.requests.remove(&it).map(Outcome::Finished),
                     Dispatch::Replica(input) => Some(Outcome::Offer(input)),
+                    Dispatch::Confirm(tickets) => {
+                        doubted.extend(tickets);
+                        None
+                    }
                 });
             });
+            // The simulator has no barrier for reads, so a node takes its own ledger for current.
+            self.admission.confirmed(doubted, Ok(()));
             if lookups.is_empty() {
                 return outcomes;
             }

@@ -4,7 +4,7 @@
 //! instead would let one stalled client lock all others out.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -23,6 +23,9 @@ use crate::reader::Turn;
 
 /// Requests that are being read or served, and answers that have not been written yet.
 const MAX_HELD_BYTES: usize = 96 << 20;
+
+/// The most that the longest answer counts for, so that a block of any size can be sent beside others.
+const LONGEST_COUNTS_FOR: usize = MAX_HELD_BYTES / 2;
 
 /// About what a request costs in tasks and buffers, whatever its size.
 const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
@@ -53,10 +56,18 @@ pub struct Connections {
 /// A new block goes to every subscriber, but takes its memory once.
 #[derive(Default)]
 struct SharedBlocks {
-    /// By address and length.
-    holders: HashMap<(usize, usize), usize>,
+    /// By length and address.
+    holders: BTreeMap<(usize, usize), usize>,
     /// What the connections' charges count more than once.
     repeated_bytes: usize,
+}
+
+impl SharedBlocks {
+    /// What the connections' charges may add up to.
+    fn bound(&self) -> usize {
+        let longest = self.holders.last_key_value().map_or(0, |((length, _), _)| *length);
+        MAX_HELD_BYTES + self.repeated_bytes + longest.saturating_sub(LONGEST_COUNTS_FOR)
+    }
 }
 
 pub struct Connection {
@@ -143,9 +154,10 @@ impl Connections {
         }
         let mut open = self.open.lock();
         let held = |connection: &Arc<Connection>| connection.held.load(Relaxed);
-        let most = MAX_HELD_BYTES + self.shared.lock().repeated_bytes;
+        let most = self.shared.lock().bound();
         while open.values().map(held).sum::<usize>() > most {
-            self.evict(&mut open, held);
+            // Of two that read one long block, the first gets to its end.
+            self.evict(&mut open, |connection| (held(connection), connection.id));
         }
     }
 
@@ -221,8 +233,13 @@ impl Connection {
     pub async fn keep_open(&self, owed: impl Future<Output = ()>) {
         let mut owed = pin!(owed);
         while timeout(IDLE_TIMEOUT / 2, &mut owed).await.is_err() {
-            *self.active_at.lock() = Instant::now();
+            self.note_progress();
         }
+    }
+
+    /// Puts off the idle timeout.
+    pub fn note_progress(&self) {
+        *self.active_at.lock() = Instant::now();
     }
 
     /// Runs `serve` until it ends, or the connection is evicted or has been idle for too long.
@@ -244,13 +261,13 @@ impl Connection {
 
 impl Charge {
     pub fn add(&mut self, bytes: usize) {
-        let Connection { all, held, active_at, .. } = &*self.connection;
+        let Connection { all, held, .. } = &*self.connection;
         // Room is made first, so that one answer above the bound can still be sent.
         all.make_room();
         self.bytes += bytes;
         held.fetch_add(bytes, Relaxed);
         all.held.fetch_add(bytes, Relaxed);
-        *active_at.lock() = Instant::now();
+        self.connection.note_progress();
     }
 }
 
@@ -274,7 +291,7 @@ impl Drop for Charge {
 }
 
 fn sharing_key(bytes: &Bytes) -> Option<(usize, usize)> {
-    (bytes.len() >= SHAREABLE_BYTES).then(|| (bytes.as_ptr().addr(), bytes.len()))
+    (bytes.len() >= SHAREABLE_BYTES).then(|| (bytes.len(), bytes.as_ptr().addr()))
 }
 
 impl Drop for Charged {
@@ -367,6 +384,17 @@ mod tests {
             tokio::task::yield_now().await;
         };
         assert_eq!(connection.handle(handler).await, None);
+    }
+
+    #[tokio::test]
+    async fn one_answer_above_the_bound_is_sent_beside_others_and_a_second_is_not() {
+        let all = Connections::new(MAX_CONNECTIONS);
+        let [first, second, probe] = [(); 3].map(|()| all.accept(client()));
+        let long = || Bytes::from(vec![0; 2 * MAX_HELD_BYTES]);
+        let _held = (first.hold(long()), probe.charge(1000), probe.charge(1000));
+        assert!(!is_closed(&first) && !is_closed(&probe));
+        let _more = (second.hold(long()), probe.charge(1000));
+        assert!(is_closed(&second) && !is_closed(&first) && !is_closed(&probe));
     }
 
     #[tokio::test]

@@ -3,12 +3,15 @@
 //! It never does below a height that it knows of, and only once its peers have confirmed that there
 //! is no higher one. Every node is a block behind for a moment, so such an answer first waits.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::Height;
-use keyturn_protocol::{Status, admission};
+use keyturn_protocol::Status;
+use keyturn_protocol::admission::{self, Ticket};
 use keyturn_storage::ChainReader;
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::oneshot;
 
 use super::App;
@@ -87,6 +90,17 @@ impl App {
                 let cause = "too few validators have confirmed that this node has the newest block";
                 Err(ErrorCode::Stalled.because(cause))
             }
+        }
+    }
+
+    /// Has admission refuse a transfer only on the present state, since it may have a receipt in that.
+    pub async fn confirm_refusals(self: Arc<Self>, mut doubted: UnboundedReceiver<Vec<Ticket>>) {
+        while let Some(tickets) = doubted.recv().await {
+            let app = self.clone();
+            tokio::spawn(async move {
+                let confirmation = app.require_current(None).await;
+                app.admission.drive(|admission, _| admission.confirmed(tickets, confirmation));
+            });
         }
     }
 

@@ -5,6 +5,7 @@ mod currency;
 mod extract;
 mod feed;
 mod gaps;
+mod held_body;
 mod metrics;
 mod milestones;
 mod network;
@@ -20,6 +21,7 @@ use keyturn_crypto::Hash;
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::sync::Semaphore;
+use tokio::sync::mpsc::unbounded_channel;
 
 use self::connections::Connections;
 use self::feed::Seen;
@@ -54,6 +56,7 @@ pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> an
     let threads = read_threads()?;
     let reader = Reader::new(handle.clone(), &threads)?;
     let descriptors = Descriptors::of_this_process();
+    let (doubted, to_confirm) = unbounded_channel();
     let app = Arc::new(App {
         started: Instant::now(),
         network: handle.genesis.hash(),
@@ -61,6 +64,7 @@ pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> an
             handle.clone(),
             reader.clone(),
             runtime.handle().clone(),
+            doubted,
         )),
         handle,
         reader,
@@ -72,6 +76,7 @@ pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> an
     });
     let admission = app.admission.clone();
     std::thread::Builder::new().name("api-check".into()).spawn(move || admission.run_checks())?;
+    runtime.spawn(app.clone().confirm_refusals(to_confirm));
     runtime.block_on(async {
         let everything = routes::router(app.clone());
         let public = if admin.is_some() {

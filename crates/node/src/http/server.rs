@@ -5,10 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Body;
 use axum::extract::Request;
 use axum::response::Response;
-use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -18,6 +16,7 @@ use keyturn_api::limits::MAX_REQUEST_BYTES;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::connections::{Connection, Connections};
+use super::held_body::HeldBody;
 use crate::admission::Client;
 
 const MAX_HEAD_BYTES: u32 = 16 << 10;
@@ -102,18 +101,13 @@ fn answer(
     router: &TowerToHyperService<Router>,
     connection: Arc<Connection>,
     mut request: Request<Incoming>,
-) -> impl Future<Output = io::Result<Response>> + use<> {
+) -> impl Future<Output = io::Result<Response<HeldBody>>> + use<> {
     let overhead = connection.open_request(head_bytes(&request));
     request.extensions_mut().insert(connection.clone());
     let handler = router.call(request);
     async move {
         let Ok(response) =
             connection.handle(handler).await.ok_or(io::ErrorKind::ConnectionAborted)?;
-        Ok(response.map(|body| {
-            Body::new(body.map_frame(move |frame| {
-                let _until_the_answer_ends = &overhead;
-                frame.map_data(|bytes| connection.hold(bytes))
-            }))
-        }))
+        Ok(response.map(|body| HeldBody::new(body, connection, overhead)))
     }
 }

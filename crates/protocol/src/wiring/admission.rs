@@ -9,7 +9,7 @@ use keyturn_chain::{Height, TransferId};
 use keyturn_ledger::{Admissibility, Bundle};
 
 use crate::Input;
-use crate::admission::{Admission, Census, Check, Member, Output, Reply, RequestId};
+use crate::admission::{Admission, Census, Check, Member, Output, Reply, RequestId, Ticket};
 use crate::executor::{Applied, Committed, Shared};
 
 /// How often to call [`Admission::tick`], which is how closely admission keeps its deadlines.
@@ -42,6 +42,8 @@ pub enum Dispatch {
     /// Every payment of the request has had its result.
     Finished(RequestId),
     Replica(Input),
+    /// See [`Output::Confirm`].
+    Confirm(Vec<Ticket>),
 }
 
 /// Routes admission's outputs. Call it after every call of admission, and do the look-ups that it returns.
@@ -56,6 +58,7 @@ pub fn route(admission: &mut Admission, mut post: impl FnMut(Dispatch)) -> Looku
                 post(Dispatch::Replica(Input::Offer { bundle, again }));
             }
             Output::Withdraw(names) => post(Dispatch::Replica(Input::Withdraw(names))),
+            Output::Confirm(tickets) => post(Dispatch::Confirm(tickets)),
             Output::Repeat(member, place) => lookups.repeat(member, place.height, place.position),
             Output::Expired(member, id, error) => lookups.expired.push((member, id, error)),
         }

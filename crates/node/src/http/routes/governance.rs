@@ -55,8 +55,13 @@ async fn await_ruling(
 ) -> Result<ControlRecord, ApiError> {
     let (id, mut again) = (control.id(), false);
     let mut searched = reader.tip()?;
-    // The proposal may have come through a node that committed a moment sooner.
-    if dry_run(reader, &control).await?.1 == Ok(Ruling::Refused(Refusal::UnknownProposal)) {
+    let (_, first) = dry_run(reader, &control).await?;
+    // A later state may have taken a message that this one refuses.
+    if matches!(first, Err(_) | Ok(Ruling::Refused(_))) {
+        app.require_current(None).await?;
+    }
+    // Peers of an earlier release confirm a state that lacks the proposal's block.
+    if first == Ok(Ruling::Refused(Refusal::UnknownProposal)) {
         reader.wait_for(searched.next()).await;
     }
     if let Some(dead_end) = reader.ledger(|at| at.state.governance().dead_end(&control.request))? {

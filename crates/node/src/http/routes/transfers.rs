@@ -12,8 +12,8 @@ use futures_util::stream;
 use keyturn_api::frames::frame;
 use keyturn_api::limits::{MAX_JSON_PAYMENTS, MAX_TRANSFERS};
 use keyturn_api::{
-    ApiError, BINARY, ErrorCode, OutcomeKind, Progress, Receipts, ReferenceQuery, Submission,
-    SubmissionAnswer, SubmissionQuery, TransferRecord, TransferResult, paths,
+    ApiError, BINARY, ErrorCode, Progress, Receipts, ReferenceQuery, Submission, SubmissionAnswer,
+    SubmissionQuery, TransferRecord, TransferResult, paths,
 };
 use keyturn_chain::{
     AccountId, Action, Height, Order, Receipt, Reference, Transfer, TransferId, decode,
@@ -212,19 +212,14 @@ pub async fn reference(
     State(app): State<Arc<App>>,
     reader: Reader,
 ) -> Answer<Json<TransferRecord>> {
-    let current = app.require_current(None).await;
+    app.require_current(query.stale).await?;
     let from = query.from.unwrap_or_default();
     let (tip, held) = reader.ledger(|at| (at.height, at.state.find(&sender, &reference)))?;
     let (height, position) = match held.filter(|place| place.height >= from) {
         Some(place) => (place.height, place.position),
         None => reader.find_reference(sender, reference, from..=tip).await?,
     };
-    let newest = record(&reader, height, position).await?;
-    // A receipt shows for good that the reference is paid. A rejection may have been made good since.
-    if newest.summary.outcome != OutcomeKind::Settled {
-        current?;
-    }
-    Ok(newest)
+    record(&reader, height, position).await
 }
 
 async fn record(reader: &Reader, height: Height, position: u32) -> Answer<Json<TransferRecord>> {

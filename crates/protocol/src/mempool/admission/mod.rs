@@ -29,7 +29,7 @@ use self::gathering::Gathering;
 pub use self::openings::{Census, OpeningRation};
 pub use self::reply::Reply;
 pub use self::shares::{Client, Places};
-use self::waiting::Waiting;
+use self::waiting::{Doubt, Waiting};
 pub use self::waiting::{Member, RequestId, Ticket};
 use crate::mempool::OfferName;
 use crate::task::Committed;
@@ -52,6 +52,9 @@ pub enum Output {
     /// also says that of a committed one, and a client that believed it would pay again. Look the id
     /// up in the index: go on as for a repeat if it is there, and else refuse with this error.
     Expired(Member, TransferId, ApiError),
+    /// The ledger refuses these attempts, but a later state may have taken them. Call
+    /// [`Admission::confirmed`] once it has every block that is committed anywhere by now.
+    Confirm(Vec<Ticket>),
 }
 
 /// Transfers that wait for the ledger's verdicts, which go to [`Admission::checked`].
@@ -149,11 +152,22 @@ impl Admission {
             }
         };
         let (mut fit, mut refused, mut verdicts) = (Vec::new(), Vec::new(), &verdicts[..]);
+        let mut doubted = Vec::new();
         for (ticket, transfer) in tickets.into_iter().zip(transfers) {
             let own = verdicts
                 .split_off(..transfer.order.member_count())
                 .expect("each payment has a verdict");
             let Some(was_offered) = self.waiting.was_offered(ticket) else { continue };
+            if own.iter().any(may_be_outdated) {
+                match self.waiting.doubt(ticket) {
+                    Doubt::Unasked => {
+                        doubted.push(ticket);
+                        continue;
+                    }
+                    Doubt::Asked => continue,
+                    Doubt::Confirmed => {}
+                }
+            }
             for (place, verdict) in (0..).zip(own) {
                 let member = Member { ticket, place };
                 match verdict {
@@ -185,6 +199,13 @@ impl Admission {
         }
         self.waiting.offer(fit, false);
         self.waiting.refuse(refused);
+        self.waiting.outputs.extend((!doubted.is_empty()).then_some(Output::Confirm(doubted)));
+    }
+
+    /// Answers [`Output::Confirm`]. The attempts are judged again, or get the reason why the node
+    /// cannot tell that its ledger is current.
+    pub fn confirmed(&mut self, tickets: Vec<Ticket>, confirmation: Result<(), ApiError>) {
+        self.waiting.confirmed(tickets, confirmation);
     }
 
     /// Answers payments whose references are held by the transfers at these positions of `block`.
@@ -270,6 +291,11 @@ fn unfitness(status: &Status) -> Option<ApiError> {
 
 fn catching_up() -> ApiError {
     ErrorCode::CatchingUp.because("the node is catching up")
+}
+
+/// A payment that has expired at one height has expired at all later ones. Other refusals can lapse.
+fn may_be_outdated(verdict: &Admissibility) -> bool {
+    matches!(verdict, Admissibility::Refused(why) if !matches!(why, Refusal::Expired { .. }))
 }
 
 fn is_opening(transfer: &Transfer) -> bool {

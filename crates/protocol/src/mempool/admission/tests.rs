@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use keyturn_api::{Progress, Receipts};
 use keyturn_chain::{
@@ -23,6 +24,7 @@ struct Entry {
     calls: BTreeMap<RequestId, Call>,
     offered: Vec<Transfer>,
     repeats: Vec<Member>,
+    doubted: Vec<Ticket>,
     withdrawn: Vec<OfferName>,
 }
 
@@ -99,8 +101,8 @@ impl Entry {
             block_time: Duration::from_millis(500),
             capacity: keyturn_ledger::Capacity::UNLIMITED,
         };
-        let (now, calls, offered, repeats, withdrawn) = Default::default();
-        Self { admission, now, census, calls, offered, repeats, withdrawn }
+        let (now, calls, offered, repeats, doubted, withdrawn) = Default::default();
+        Self { admission, now, census, calls, offered, repeats, doubted, withdrawn }
     }
 
     fn send(&mut self, transfers: &[&Transfer]) -> RequestId {
@@ -114,6 +116,12 @@ impl Entry {
     fn judge(&mut self, check: Check, verdicts: Vec<Admissibility>) -> usize {
         self.admission.checked(self.now, check, Ok(verdicts));
         self.take_offers()
+    }
+
+    /// Confirms the ledger for the attempts in doubt, and returns the check that follows.
+    fn confirm(&mut self) -> Check {
+        self.admission.confirmed(std::mem::take(&mut self.doubted), Ok(()));
+        self.unchecked()
     }
 
     fn unchecked(&mut self) -> Check {
@@ -154,6 +162,7 @@ impl Entry {
                 Output::Finished(id) => self.calls.get_mut(&id).unwrap().has_ended = true,
                 Output::Offer { transfers, .. } => self.offered.extend(transfers),
                 Output::Withdraw(names) => self.withdrawn.extend(names),
+                Output::Confirm(tickets) => self.doubted.extend(tickets),
                 Output::Repeat(member, _) | Output::Expired(member, ..) => {
                     self.repeats.push(member)
                 }
@@ -234,11 +243,62 @@ fn a_forgery_under_the_same_reference_harms_no_one_else() {
     let (mut entry, honest) = (Entry::new(), pay(1, 5));
     let forged = Transfer { signatures: Signatures(vec![0; 64]), ..honest.clone() };
     let (forger, sender) = (entry.send(&[&forged]), entry.send(&[&honest]));
-    let (check, refused) = (entry.unchecked(), Refusal::Signature(SignatureError::NoKeys));
-    assert_eq!(entry.judge(check, vec![Admissibility::Refused(refused), Admissibility::Fit]), 1);
+    let refused = Admissibility::Refused(Refusal::Signature(SignatureError::NoKeys));
+    let check = entry.unchecked();
+    assert_eq!(entry.judge(check, vec![refused, Admissibility::Fit]), 1);
+    let check = entry.confirm();
+    entry.judge(check, vec![refused]);
     entry.commit(&[&honest]);
     assert_eq!(entry.results(forger), [(0, Err(ErrorCode::Forged))]);
     assert_eq!(entry.results(sender), [(0, Ok(honest))]);
+}
+
+const UNKNOWN: Admissibility = Admissibility::Refused(Refusal::UnknownSender);
+
+#[test]
+fn a_refusal_waits_for_the_present_state_which_may_take_the_transfer() {
+    let (mut entry, transfer) = (Entry::new(), pay(1, 5));
+    let call = entry.send(&[&transfer]);
+    let check = entry.unchecked();
+    entry.judge(check, vec![UNKNOWN]);
+    assert_eq!(entry.results(call), []);
+    let check = entry.confirm();
+    assert_eq!(entry.judge(check, vec![Admissibility::Fit]), 1);
+    entry.commit(&[&transfer]);
+    assert_eq!(entry.results(call), [(0, Ok(transfer))]);
+}
+
+#[test]
+fn a_confirmation_serves_no_resend_that_came_after_it_was_asked_for() {
+    let (mut entry, transfer) = (Entry::new(), pay(1, 5));
+    let first = entry.send(&[&transfer]);
+    let check = entry.unchecked();
+    entry.judge(check, vec![UNKNOWN]);
+    let resend = entry.send(&[&transfer]);
+    let check = entry.confirm();
+    entry.judge(check, vec![UNKNOWN, UNKNOWN]);
+    assert_eq!(entry.results(first), [(0, Err(ErrorCode::UnknownSender))]);
+    assert_eq!(entry.results(resend), []);
+    let doubted = std::mem::take(&mut entry.doubted);
+    entry.admission.confirmed(doubted, Err(ErrorCode::Stalled.because("no quorum answers")));
+    assert_eq!(entry.results(resend), [(0, Err(ErrorCode::Stalled))]);
+    assert_eq!(entry.admission.occupancy().0, 0);
+}
+
+#[test]
+fn blocks_that_void_a_verdict_do_not_void_its_confirmation() {
+    let (mut entry, mut long) = (Entry::new(), pay(1, 5));
+    long.order.after = Some(Arc::default());
+    let (call, out_of_turn) = (entry.send(&[&long]), Admissibility::Refused(Refusal::OutOfTurn));
+    for other in 2..5 {
+        let check = entry.unchecked();
+        entry.judge(check, vec![out_of_turn]);
+        entry.commit(&[&pay(other, 5)]);
+    }
+    assert_eq!((entry.doubted.len(), entry.repeats.len()), (1, 0));
+    let check = entry.confirm();
+    entry.judge(check, vec![out_of_turn]);
+    assert_eq!((entry.results(call), entry.repeats.len()), (vec![], 1));
 }
 
 #[test]
@@ -445,6 +505,8 @@ fn a_freeze_has_every_waiting_transfer_checked_again() {
     entry.census.classical = ClassicalAccounts::Frozen;
     entry.commit(&[]);
     let check = entry.unchecked();
+    entry.judge(check, vec![Admissibility::Refused(Refusal::Frozen)]);
+    let check = entry.confirm();
     entry.judge(check, vec![Admissibility::Refused(Refusal::Frozen)]);
     assert_eq!(entry.results(call), [(0, Err(ErrorCode::Frozen))]);
 }

@@ -58,6 +58,15 @@ struct Waiter {
     first_index: u32,
 }
 
+/// Whether the ledger is known to have every block that was committed when an attempt's requests came.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Doubt {
+    #[default]
+    Unasked,
+    Asked,
+    Confirmed,
+}
+
 /// One signed transfer, and all who sent exactly those bytes. Attempts that share a reference are
 /// judged apart, so a forged one harms no other.
 struct Attempt {
@@ -68,6 +77,7 @@ struct Attempt {
     open: SmallVec<[Option<Reference>; 1]>,
     open_count: usize,
     check: u32,
+    doubt: Doubt,
     first_offer: Option<Moment>,
     /// The last committed height when it was last offered. `None` while it needs a verdict.
     offered_at: Option<Height>,
@@ -139,13 +149,16 @@ impl Waiting {
         self.outputs.push(Output::Reply(request, failed));
     }
 
-    /// The attempt that holds these very bytes and has had no result, or else a new one.
+    /// The attempt that holds these very bytes and has had no result, or else a new one. A
+    /// confirmation says nothing to a request that comes after it was asked for.
     fn attempt_at(&mut self, transfer: Transfer) -> &mut Attempt {
         let sender = transfer.order.sender;
         let first = (sender, transfer.order.reference);
         let same = self.holders.of(&first).take(COMPARED_ATTEMPTS).map(|(id, _)| id).find(|id| {
             let attempt = &self.attempts[id];
-            attempt.open_count == attempt.open.len() && attempt.transfer == transfer
+            let is_fresh =
+                attempt.open_count == attempt.open.len() && attempt.doubt == Doubt::Unasked;
+            is_fresh && attempt.transfer == transfer
         });
         let id = same.unwrap_or(self.last_number + 1);
         self.attempts.entry(id).or_insert_with(|| {
@@ -158,13 +171,14 @@ impl Waiting {
             let bytes = borsh::object_length(&transfer).expect("counting takes every write");
             let (open_count, openings) = (open.len(), is_opening(&transfer).into());
             let places = Places { transfers: open_count, bytes, openings };
-            let (check, first_offer, offered_at, waiters) = Default::default();
+            let (check, doubt, first_offer, offered_at, waiters) = Default::default();
             Box::new(Attempt {
                 transfer,
                 places,
                 open,
                 open_count,
                 check,
+                doubt,
                 first_offer,
                 offered_at,
                 waiters,
@@ -198,10 +212,39 @@ impl Waiting {
         self.current(ticket).map(|attempt| attempt.first_offer.is_some())
     }
 
+    /// Notes that the ledger refuses an attempt, and returns how far its doubt had got.
+    pub fn doubt(&mut self, ticket: Ticket) -> Doubt {
+        let attempt = self.attempts.get_mut(&ticket.attempt).expect("its verdict is wanted");
+        let before = attempt.doubt;
+        if before == Doubt::Unasked {
+            attempt.doubt = Doubt::Asked;
+        }
+        before
+    }
+
+    /// A block may have voided these tickets meanwhile, but the confirmation holds for their attempts.
+    pub fn confirmed(&mut self, tickets: Vec<Ticket>, confirmation: Result<(), ApiError>) {
+        let mut unconfirmed = Vec::new();
+        for Ticket { attempt: id, .. } in tickets {
+            let Some(attempt) = self.attempts.get_mut(&id) else { continue };
+            match &confirmation {
+                _ if attempt.doubt != Doubt::Asked => {}
+                Ok(()) => {
+                    attempt.doubt = Doubt::Confirmed;
+                    self.unchecked.push_back(attempt.void_verdict(id));
+                }
+                Err(error) => {
+                    unconfirmed.push((Ticket { attempt: id, check: attempt.check }, error.clone()))
+                }
+            }
+        }
+        self.refuse_whole(unconfirmed);
+    }
+
     /// Notes that an attempt is fit, and is offered now.
     pub fn admit(&mut self, ticket: Ticket, time: Duration) {
         let attempt = self.attempts.get_mut(&ticket.attempt).expect("its verdict is wanted");
-        attempt.offered_at = Some(self.height);
+        (attempt.offered_at, attempt.doubt) = (Some(self.height), Doubt::Unasked);
         attempt.first_offer.get_or_insert(Moment { time, height: self.height });
     }
 
@@ -344,8 +387,7 @@ impl Waiting {
     fn check_again(&mut self, is_in_doubt: impl Fn(&Attempt) -> bool) {
         for (&id, attempt) in &mut self.attempts {
             if is_in_doubt(attempt) {
-                (attempt.check, attempt.offered_at) = (attempt.check + 1, None);
-                self.unchecked.push_back(Ticket { attempt: id, check: attempt.check });
+                self.unchecked.push_back(attempt.void_verdict(id));
             }
         }
     }
@@ -416,6 +458,12 @@ impl Waiting {
 }
 
 impl Attempt {
+    /// Returns the ticket for its next verdict.
+    fn void_verdict(&mut self, id: AttemptId) -> Ticket {
+        (self.check, self.offered_at) = (self.check + 1, None);
+        Ticket { attempt: id, check: self.check }
+    }
+
     fn open_places(&self) -> impl Iterator<Item = u32> {
         (0..).zip(&self.open).filter_map(|(place, open)| open.map(|_| place))
     }
