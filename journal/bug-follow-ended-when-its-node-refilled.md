@@ -8,6 +8,6 @@
 
 **Fix.** A follower that has once caught up warns and tries again. One that meets `pruned` at its start still ends, since its cursor is then most likely too old.
 
-**Test.** `a_running_follower_waits_for_a_node_that_lacks_the_blocks`, and Python's `test_following_waits_for_a_node_that_fetches_its_blocks_again`.
+**Test.** `no_refusal_ends_a_running_follower`, in Rust and in Python.
 
 **Cost.** If the blocks are gone for good, a running follower warns until it is stopped.

@@ -106,14 +106,13 @@ def test_the_command_line_follows_from_now_and_pays_from_its_cache(network, clie
     assert json.loads(out.read_text())["amount"] == "6"
 
 
-def test_following_waits_for_a_node_that_fetches_its_blocks_again(
-    network, client, tmp_path, caplog
-):
+@pytest.mark.parametrize("code", ["pruned", "not_found"])
+def test_no_refusal_ends_a_running_follower(network, client, tmp_path, caplog, code):
     class Refilling(httpx.HTTPTransport):
         def handle_request(self, request):
             is_statement = request.url.path.endswith("/statement")
             if is_statement and has_begun and "still following" not in caplog.text:
-                return httpx.Response(410, json={"error": {"code": "pruned", "message": ""}})
+                return httpx.Response(410, json={"error": {"code": code, "message": ""}})
             return super().handle_request(request)
 
     bank, has_begun = new_wallet(network, client, tmp_path / "bank"), False

@@ -21,7 +21,8 @@ pub enum Error {
     Api { node: String, error: ApiError },
     #[error("{node} gave a wrong answer: {cause}")]
     BadAnswer { node: String, cause: String },
-    /// One node gave a wrong answer, and another, which may be honest, could not answer for now.
+    /// One node gave a wrong answer or a refusal, and another, which may be honest, could not answer
+    /// for now.
     #[error("{wrong}; and {transient}")]
     Mixed { wrong: Box<Self>, transient: Box<Self> },
     #[error("two certified histories disagree: {node} has {block}, which contradicts {rival}")]
@@ -96,6 +97,7 @@ impl Error {
     pub fn api_code(&self) -> Option<ErrorCode> {
         match self {
             Self::Api { error, .. } => Some(error.code),
+            Self::Mixed { wrong, .. } => wrong.api_code(),
             _ => None,
         }
     }
@@ -104,6 +106,12 @@ impl Error {
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unreachable { .. } | Self::Mixed { .. })
             || self.api_code().is_some_and(ErrorCode::is_transient)
+    }
+
+    /// Whether it rests only on what nodes have said, or on their silence.
+    pub fn is_unproved(&self) -> bool {
+        matches!(self, Self::Unreachable { .. } | Self::Unauthorized { .. } | Self::Api { .. })
+            || matches!(self, Self::BadAnswer { .. } | Self::Mixed { .. } | Self::Stale { .. })
     }
 
     /// Whether a payment that was refused with it is proved never to take effect as it was signed.
@@ -129,6 +137,9 @@ impl Error {
 
     /// For a read of something that is known to be committed: a node that lacks it is behind.
     pub(crate) fn if_absent_behind(mut self) -> Self {
+        if let Self::Mixed { wrong, transient } = self {
+            return wrong.if_absent_behind().and(*transient);
+        }
         if let Self::Api { error, .. } = &mut self
             && error.code == ErrorCode::NotFound
         {
@@ -139,8 +150,10 @@ impl Error {
 
     /// Whether the node will soon be able to answer.
     pub(crate) fn is_passing(&self) -> bool {
-        if let Self::Mixed { transient, .. } = self {
-            return transient.is_passing();
+        if let Self::Mixed { wrong, transient } = self {
+            // A halted node would otherwise delay every refusal.
+            let is_halted = transient.api_code() == Some(ErrorCode::Stalled);
+            return transient.is_passing() && !(is_halted && wrong.api_code().is_some());
         }
         matches!(
             self.api_code(),
@@ -148,21 +161,26 @@ impl Error {
         )
     }
 
-    /// The failure of a read that one node failed with this, and another with `other`. A wrong answer
-    /// does not hide that the read is worth another try.
+    /// The failure of a read that one node failed with this, and another with `other`. No node's
+    /// answer hides that the read is worth another try.
     pub(crate) fn and(self, other: Self) -> Self {
-        let [lesser, graver] =
-            if other.gravity() > self.gravity() { [self, other] } else { [other, self] };
-        let may_pass = lesser.is_transient() && !lesser.is_pruned();
-        match (graver, lesser) {
-            (Self::BadAnswer { .. }, mixed @ Self::Mixed { .. }) => mixed,
-            (Self::Mixed { wrong, .. }, lesser) if lesser.is_passing() => {
-                Self::Mixed { wrong, transient: lesser.into() }
+        let parts = [self, other].into_iter().flat_map(|error| match error {
+            Self::Mixed { wrong, transient } => vec![*wrong, *transient],
+            error => vec![error],
+        });
+        let (transient, lasting): (Vec<_>, Vec<_>) =
+            parts.partition(|error| error.is_transient() && !error.is_pruned());
+        let transient =
+            transient.into_iter().rev().max_by_key(|it| (it.is_passing(), it.gravity()));
+        match (lasting.into_iter().rev().max_by_key(Self::gravity), transient) {
+            (Some(wrong), Some(transient)) if wrong.is_unproved() => {
+                Self::Mixed { wrong: wrong.into(), transient: transient.into() }
             }
-            (wrong @ Self::BadAnswer { .. }, lesser) if may_pass => {
-                Self::Mixed { wrong: wrong.into(), transient: lesser.into() }
-            }
-            (graver, _) => graver,
+            (lasting, transient) => transient
+                .into_iter()
+                .chain(lasting)
+                .max_by_key(Self::gravity)
+                .expect("there are two"),
         }
     }
 
@@ -178,7 +196,8 @@ impl Error {
             Self::SinceAboveTip { .. } | Self::File(_) | Self::MissingKey(_) => 4,
             Self::Expired { .. } | Self::SignedBefore { .. } | Self::OtherCursor => 4,
             Self::Voided | Self::NotYet { .. } | Self::Repeats => 4,
-            Self::BadAnswer { .. } | Self::Mixed { .. } | Self::Distrust(_) => 5,
+            Self::BadAnswer { .. } | Self::Distrust(_) => 5,
+            Self::Mixed { wrong, .. } => wrong.gravity(),
             Self::Disagreement { .. } | Self::BadAnchor(_) | Self::AnchorConflict(_) => 6,
             Self::ProofTooLong => 6,
         }
@@ -197,7 +216,8 @@ impl Error {
             Self::Unreachable { .. } => "unreachable",
             Self::Unauthorized { .. } => "unauthorized",
             Self::Repeats => "conflict",
-            Self::BadAnswer { .. } | Self::Mixed { .. } => "bad_answer",
+            Self::BadAnswer { .. } => "bad_answer",
+            Self::Mixed { wrong, .. } => return wrong.code(),
             Self::Disagreement { .. }
             | Self::AnchorConflict(_)
             | Self::Distrust(Distrust::Conflict { .. }) => "nodes_disagree",
@@ -228,5 +248,18 @@ mod tests {
             assert!(error.code() == "bad_answer" && error.is_transient(), "{error}");
         }
         assert!(!wrong.and(node.lacks(ErrorCode::Pruned, "old")).is_transient());
+    }
+
+    #[test]
+    fn a_refusal_keeps_its_code_and_hides_no_node_that_is_down() {
+        let node = Node::new("http://127.0.0.1:1").unwrap();
+        for code in [ErrorCode::NotFound, ErrorCode::Malformed, ErrorCode::Pruned] {
+            let errors = [node.lacks(code, "no"), node.unreachable("down")];
+            for order in errors.into_iter().permutations(2) {
+                let error = order.into_iter().fold(Error::NoNodes, Error::and);
+                assert!(matches!(error, Error::Mixed { .. }), "{error}");
+                assert_eq!(error.api_code(), Some(code));
+            }
+        }
     }
 }

@@ -68,8 +68,9 @@ def _payments(queries: Queries, account: bytes, cursor: Cursor) -> Iterator[Inco
                 cursor = Cursor(cursor.owner, state.height + 1, 0, state.entries_hash)
             has_caught_up = True
         except (Timeout, NodeError) as error:
-            # A node that has lost its disk answers `pruned` until it has fetched the blocks again.
-            if isinstance(error, NodeError) and not (has_caught_up and error.code == "pruned"):
+            # Once it has worked, a refusal is no slip of the caller's. A node that has lost its disk,
+            # say, answers `pruned` until it has fetched the blocks again.
+            if isinstance(error, NodeError) and not has_caught_up:
                 raise
             _log.warning("still following %s: %s", account.hex(), error)
         time.sleep(queries.trust.block_s)

@@ -167,7 +167,7 @@ impl Light {
     pub(super) async fn require_network(&self) -> Result<()> {
         let asked = timeout(GRACE, self.pool().ask(async |node| self.status_from(&node).await));
         match asked.await {
-            Ok(Err(other @ (Error::BadAnswer { .. } | Error::Mixed { .. }))) => Err(other),
+            Ok(Err(other)) if other.code() == "bad_answer" => Err(other),
             _ => Ok(()),
         }
     }

@@ -161,10 +161,12 @@ impl Args {
                     has_caught_up = true;
                     light.await_entries(saved.cursor).await;
                 }
-                // A node that has lost its disk answers `pruned` until it has the blocks again.
+                // Once it has worked, a refusal is no slip of the user's. A node that has lost its disk,
+                // say, answers `pruned` until it has the blocks again.
                 Err(error)
                     if (!self.once && is_outage(&error))
-                        || (has_caught_up && is_pruned(&error)) =>
+                        || (has_caught_up
+                            && error.downcast_ref().is_some_and(Error::is_unproved)) =>
                 {
                     progress(format_args!("warning: {error:#}"));
                     tokio::time::sleep(RETRY_PAUSE).await;
@@ -270,6 +272,8 @@ fn is_pruned(error: &anyhow::Error) -> bool {
 }
 
 fn is_outage(error: &anyhow::Error) -> bool {
-    let may_pass = |error: &Error| error.is_transient() || matches!(error, Error::Stale { .. });
-    error.downcast_ref().is_some_and(may_pass) && !is_pruned(error)
+    error.downcast_ref().is_some_and(|error: &Error| match error {
+        Error::Stale { .. } | Error::Mixed { .. } => true,
+        _ => error.is_transient() && !error.is_pruned(),
+    })
 }

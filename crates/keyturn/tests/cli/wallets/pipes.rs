@@ -112,24 +112,67 @@ fn lines_are_on_disk_after_their_note_and_before_their_cursor() {
 }
 
 #[test]
-fn a_running_follower_waits_for_a_node_that_lacks_the_blocks() {
+fn no_refusal_ends_a_running_follower() {
+    for code in [ErrorCode::Pruned, ErrorCode::NotFound, ErrorCode::Malformed] {
+        let (sandbox, net) = with_bank(&quick(1));
+        let url = &net.network.apis()[0];
+        let whole = Relay::new(url, "no route", Fault::Hang);
+        let refusing = Relay::new(url, "statement", Fault::Refuse(code));
+        let follow = format!("{FOLLOW} --out in --node {},{}", whole.url, refusing.url);
+        let mut follower = sandbox.keyturn(&follow).stderr(Stdio::piped()).spawn().unwrap();
+        // The second payment comes after it has caught up once.
+        for (lines, reference) in [(2, "A"), (3, "B")] {
+            sandbox.ok(&format!(
+                "transfer --from test:0 --to bank --amount 1 --reference {reference}"
+            ));
+            let written =
+                || fs::read_to_string(sandbox.path("in")).unwrap_or_default().lines().count();
+            until("it has the payment", || written() == lines);
+        }
+        drop(whole);
+        receive(&sandbox, 1);
+        let warnings = BufReader::new(follower.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let count = warnings.filter(|line| line.contains("the relay says so")).take(2).count();
+        follower.kill().unwrap();
+        follower.wait().unwrap();
+        assert_eq!(count, 2, "{code:?}");
+    }
+}
+
+#[test]
+fn a_follower_that_starts_in_an_outage_waits_whatever_another_node_says() {
     let (sandbox, net) = with_bank(&quick(1));
     let url = &net.network.apis()[0];
-    let whole = Relay::new(url, "no route", Fault::Hang);
-    let refilling = Relay::new(url, "statement", Fault::Refuse(ErrorCode::Pruned));
-    let follow = format!("{FOLLOW} --out in --node {},{}", whole.url, refilling.url);
+    let down = Relay::new(url, "no route", Fault::Hang).url;
+    let denying = Relay::new(url, "statement", Fault::Refuse(ErrorCode::NotFound));
+    let follow = format!("{FOLLOW} --out in --node {down},{}", denying.url);
     let mut follower = sandbox.keyturn(&follow).stderr(Stdio::piped()).spawn().unwrap();
-    // The second payment comes after it has caught up once.
-    for (lines, reference) in [(2, "A"), (3, "B")] {
-        sandbox.ok(&format!("transfer --from test:0 --to bank --amount 1 --reference {reference}"));
-        let written = || fs::read_to_string(sandbox.path("in")).unwrap_or_default().lines().count();
-        until("it has the payment", || written() == lines);
-    }
-    drop(whole);
-    receive(&sandbox, 1);
     let warnings = BufReader::new(follower.stderr.take().unwrap()).lines().map(Result::unwrap);
     let count = warnings.filter(|line| line.contains("the relay says so")).take(2).count();
     follower.kill().unwrap();
     follower.wait().unwrap();
     assert_eq!(count, 2);
+}
+
+/// A pipe does not tell this reader from one that has booked the lines.
+#[test]
+#[should_panic(expected = "the lines that the reader held are lost")]
+fn known_limit_a_reader_that_reads_ahead_and_dies_misses_no_payment() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    receive(&sandbox, 10);
+    let mut follower = sandbox.keyturn(FOLLOW).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines().map(Result::unwrap);
+    // The reader takes these lines, and dies before it has booked any.
+    assert_eq!(lines.by_ref().filter_map(|line| id_in(&line)).take(11).count(), 11);
+    let cursor = || fs::read_to_string(sandbox.path("cursor")).unwrap_or_default();
+    let next =
+        || serde_json::from_str::<Value>(&cursor()).unwrap_or_default()["cursor"]["next"].take();
+    until("the cursor moves", || next().as_u64() > Some(0));
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+
+    let again = sandbox.keyturn(&format!("{FOLLOW} --once")).output().unwrap();
+    assert!(again.status.success(), "{again:?}");
+    let count = String::from_utf8(again.stdout).unwrap().lines().filter_map(id_in).count();
+    assert_eq!(count, 11, "the lines that the reader held are lost");
 }
