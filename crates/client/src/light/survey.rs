@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
-use keyturn_api::Status;
+use keyturn_api::{ErrorCode, Status};
 use keyturn_chain::{Checkpoint, Committee, Header, Height, ValidatorId};
-use tokio::time::{Duration, timeout};
+use tokio::time::{Duration, Instant, sleep, timeout};
 
 use super::{Light, Options, behind};
 use crate::{Error, Node, Result};
 
 const NODES_AT_ONCE: usize = 32;
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
+const LAG_PATIENCE: Duration = Duration::from_secs(3);
 
 /// What the nodes hold. All the verified tips are of one history.
 #[derive(Debug, Clone)]
@@ -23,7 +24,7 @@ pub struct Survey {
 
 impl Light {
     /// Verifies every node's tip, and that all of them, the newest trusted header and `saved` are of
-    /// one history. If two are not, the error names both.
+    /// one history. If two are not, the error names both. A node that answers must hold `saved`.
     pub async fn survey(&self, saved: Option<&Header>) -> Result<Survey> {
         let remembered: Vec<_> = self.newest().into_iter().chain(saved.cloned()).collect();
         // Committees are followed first, from one node at a time and for as long as that takes.
@@ -32,7 +33,7 @@ impl Light {
             .map(drop)
             .or_else(|error| if error.is_conflict() { Err(error) } else { Ok(()) })?;
         let nodes = &self.pool().nodes;
-        let asked = nodes.iter().map(|node| within_time(node, self.tip_or_fork(node)));
+        let asked = nodes.iter().map(|node| within_time(node, self.tip_after(node, saved)));
         let answers: Vec<_> = stream::iter(asked).buffered(NODES_AT_ONCE).collect().await;
         let tips: Vec<_> = nodes.iter().zip(answers).collect();
         let errors = tips.iter().filter_map(|(_, tip)| tip.as_ref().err());
@@ -58,6 +59,18 @@ impl Light {
             && own.hash() != saved.next_committee
         {
             return Err(disagreement(leader.url(), newest, REMEMBERED));
+        }
+        if let Some(saved) = saved {
+            for (node, tip) in &tips {
+                let height = match tip {
+                    Ok(tip) => Ok(tip.height),
+                    Err(error) if error.api_code() != Some(ErrorCode::CatchingUp) => continue,
+                    Err(_) => within_time(node, node.status()).await.map(|status| status.height),
+                };
+                if height.is_ok_and(|height| height < saved.height) {
+                    return Err(behind(node, saved.height));
+                }
+            }
         }
         let newest = newest.clone();
         let tips = tips.into_iter().map(|(node, tip)| (node.url().to_owned(), tip));
@@ -85,6 +98,18 @@ impl Light {
             }
         }
         self.by_certificate(node, height).await
+    }
+
+    /// A node's tip. It gets a moment to reach `saved`, which another node may have shown just now.
+    async fn tip_after(&self, node: &Node, saved: Option<&Header>) -> Result<Header> {
+        let give_up = Instant::now() + LAG_PATIENCE;
+        while let Some(saved) = saved
+            && node.status().await?.height < saved.height
+            && Instant::now() < give_up
+        {
+            sleep(self.block_time().min(LAG_PATIENCE)).await;
+        }
+        self.tip_or_fork(node).await
     }
 
     /// A node's tip. One that is refused here, but that this client would have accepted when it

@@ -98,3 +98,16 @@ fn statements_by_time_meet_without_a_gap_or_an_overlap() {
     );
     sandbox.fails("bad_input", "account statement test:1 --date 2020-01-01");
 }
+
+#[test]
+fn light_fails_if_any_named_node_lacks_the_block_that_it_remembered() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let live = &net.network.validators[0].api;
+    let stuck = Relay::new(live, "/status", frozen());
+    let light = format!("light --state state --node {live},{}", stuck.url);
+    sandbox.ok(&light);
+    wait_blocks(&net, 0, 3);
+    sandbox.ok("light --state state");
+    assert!(sandbox.fails("catching_up", &light).contains(&stuck.url));
+}
