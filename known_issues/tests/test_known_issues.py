@@ -33,8 +33,6 @@ def issue(name, *, depends_on_timing=False):
         issue("clock/fast-clocks-move-chain-time", depends_on_timing=True),
         issue("reports/late-launch-backdates-payments"),
         issue("core/burst-halts-slow-links", depends_on_timing=True),
-        issue("leads2/dripped-handovers-stop-a-client", depends_on_timing=True),
-        issue("leads2/light-passes-a-node-that-is-behind"),
         issue("core/follower-chokes-on-its-own-clients", depends_on_timing=True),
         issue("history/replay-exits-on-a-mendable-epoch", depends_on_timing=True),
         issue("leads/version-4-signs-over-5000-bytes"),

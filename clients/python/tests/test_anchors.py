@@ -2,6 +2,8 @@
 
 import re
 import threading
+import time
+from copy import copy
 from dataclasses import replace
 
 import httpx
@@ -150,6 +152,21 @@ def test_a_node_that_hangs_in_the_handovers_does_not_hold_up_the_next():
         assert connect("hangs", "a", nodes=Hanging(), patience_s=1).header(65) == TRUE.headers[65]
     finally:
         done.set()
+
+
+def test_a_node_that_gives_true_handovers_slowly_is_overtaken():
+    class Dripping(Nodes):
+        def handovers(self, chain, after, as_diffs, host):
+            if host == "drips":
+                time.sleep(1.5)
+                dripped.append(after)
+                chain = copy(chain)
+                chain.committees = chain.committees[: after + 2]
+            return super().handovers(chain, after, as_diffs, host)
+
+    dripped = []
+    assert connect("drips", "a", nodes=Dripping(), patience_s=2).header(65) == TRUE.headers[65]
+    assert len(dripped) < 4
 
 
 def test_a_later_checkpoint_replaces_an_anchor_that_it_descends_from(file):

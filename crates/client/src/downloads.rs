@@ -1,28 +1,42 @@
 //! Fetching changes of committee can take minutes, so other reads wait for it and do not fetch the
-//! same beside it. But a node may pretend to be sending them, so they wait only while it gets on
-//! (journal/bug-one-liar-stops-a-client.md).
+//! same beside it. But a node may send them slowly on purpose. So now and then another node is tried
+//! for one page, and goes on if it is much faster (journal/bug-dripped-handovers.md).
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Node;
 
-/// How long a lone download may take for its next step.
+/// How long a lone download keeps others from starting, and may take for its next step.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Each download beside it multiplies that, since on a thin link each makes the others later.
 const BACKOFF: u32 = 3;
 const MOST_PATIENCE: Duration = Duration::from_secs(90);
+/// A download goes on beside an older one only if it is this many times as fast.
+const LEAD: f64 = 2.0;
+const PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub(crate) struct Downloads {
-    /// When the next step of each download is due, by its random id.
-    dues: watch::Sender<HashMap<u64, Instant>>,
-    /// The nodes whose download has ended overdue. Nobody waits for the first step of their next.
+    /// By each download's random id.
+    paces: watch::Sender<HashMap<u64, Pace>>,
+    /// The nodes whose download has ended overdue. Nobody waits for their next.
     idlers: Mutex<HashSet<String>>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Pace {
+    began: Instant,
+    /// No other download begins before this.
+    turn_ends: Instant,
+    /// When its next step is due.
+    due: Instant,
+    handovers: usize,
+    paused: Duration,
 }
 
 /// It ends when it is dropped.
@@ -32,14 +46,26 @@ pub(crate) struct Download<'a> {
     id: u64,
 }
 
+impl Pace {
+    fn speed(&self) -> f64 {
+        let busy = self.began.elapsed().saturating_sub(self.paused).max(PAUSE);
+        self.handovers as f64 / busy.as_secs_f64()
+    }
+
+    fn gives_way_to(&self, other: &Self) -> bool {
+        let gets_on = Instant::now() < other.due;
+        other.began < self.began && gets_on && self.speed() <= LEAD * other.speed()
+    }
+}
+
 impl Downloads {
-    /// Returns once no download is under way that is not overdue.
+    /// Returns once another download may begin.
     pub async fn wait(&self) {
-        let mut dues = self.dues.subscribe();
+        let mut paces = self.paces.subscribe();
         loop {
-            let last = dues.borrow_and_update().values().max().copied();
+            let last = paces.borrow_and_update().values().map(|pace| pace.turn_ends).max();
             let Some(last) = last else { return };
-            if timeout_at(last, dues.changed()).await.is_err() {
+            if timeout_at(last, paces.changed()).await.is_err() {
                 return;
             }
         }
@@ -47,43 +73,60 @@ impl Downloads {
 
     /// Waits for its turn.
     pub async fn begin<'a>(&'a self, node: &'a Node) -> Download<'a> {
-        let download = Download { all: self, node, id: rand::random() };
+        let id = rand::random();
+        let begin = |paces: &mut HashMap<_, Pace>| {
+            let (began, is_idler) = (Instant::now(), self.idlers.lock().contains(node.url()));
+            let due = if is_idler { began } else { began + patience(paces.len()) };
+            let pace = Pace { began, turn_ends: due, due, handovers: 0, paused: Duration::ZERO };
+            let is_free = paces.values().all(|other| other.turn_ends <= began);
+            is_free.then(|| paces.insert(id, pace)).is_some()
+        };
         loop {
             self.wait().await;
-            if self.idlers.lock().contains(node.url()) {
-                return download;
-            }
-            let begin = |dues: &mut HashMap<_, _>| {
-                let is_free = dues.values().all(|due| *due <= Instant::now());
-                is_free.then(|| download.set_due(dues)).is_some()
-            };
-            if self.dues.send_if_modified(begin) {
-                return download;
+            if self.paces.send_if_modified(begin) {
+                return Download { all: self, node, id };
             }
         }
     }
 }
 
 impl Download<'_> {
-    pub fn note_progress(&self) {
-        self.all.dues.send_modify(|dues| self.set_due(dues));
+    /// Comes between two pages, with the number of `handovers` in the first. It pauses for as long as
+    /// an older download gets on about as fast.
+    pub async fn note_progress(&self, handovers: usize) {
+        self.update(handovers, Duration::ZERO);
+        while self.gives_way() {
+            let since = Instant::now();
+            sleep(PAUSE).await;
+            self.update(0, since.elapsed());
+        }
     }
 
-    fn set_due(&self, dues: &mut HashMap<u64, Instant>) {
-        let others = dues.keys().filter(|id| **id != self.id).count() as u32;
-        let patience = PATIENCE.saturating_mul(BACKOFF.saturating_pow(others));
-        dues.insert(self.id, Instant::now() + patience.min(MOST_PATIENCE));
+    fn gives_way(&self) -> bool {
+        let paces = self.all.paces.borrow();
+        paces.values().any(|other| paces[&self.id].gives_way_to(other))
     }
+
+    fn update(&self, handovers: usize, paused: Duration) {
+        self.all.paces.send_if_modified(|paces| {
+            let due = Instant::now() + patience(paces.len() - 1);
+            let own = paces.get_mut(&self.id).expect("it has begun");
+            (own.due, own.handovers, own.paused) =
+                (due, own.handovers + handovers, own.paused + paused);
+            false
+        });
+    }
+}
+
+fn patience(others: usize) -> Duration {
+    PATIENCE.saturating_mul(BACKOFF.saturating_pow(others as u32)).min(MOST_PATIENCE)
 }
 
 impl Drop for Download<'_> {
     fn drop(&mut self) {
-        let mut due = None;
-        self.all.dues.send_if_modified(|dues| {
-            due = dues.remove(&self.id);
-            due.is_some()
-        });
-        if due.is_some_and(|due| due <= Instant::now()) {
+        let mut pace = None;
+        self.all.paces.send_modify(|paces| pace = paces.remove(&self.id));
+        if pace.is_some_and(|pace| pace.due <= Instant::now()) {
             self.all.idlers.lock().insert(self.node.url().to_owned());
         }
     }
@@ -91,26 +134,50 @@ impl Drop for Download<'_> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::sleep;
+    use std::cell::Cell;
+
+    use futures_util::future::select_all;
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_download_holds_others_back_only_while_it_gets_on() {
-        let (downloads, start) = (Downloads::default(), Instant::now());
+    /// Each node gives 320 handovers, in pages of some size that take some seconds. Returns the
+    /// seconds until one has given all, and how many pages were asked for.
+    async fn race(nodes: &[(usize, u64)]) -> (u64, usize) {
+        let (downloads, start, pages) = (Downloads::default(), Instant::now(), Cell::new(0));
         let node = &Node::new("http://127.0.0.1:1").unwrap();
-        let first = downloads.begin(node).await;
-        let progress = async {
-            for _ in 0..10 {
-                sleep(PATIENCE / 2).await;
-                first.note_progress();
+        let fetch = async |(place, &(page, seconds)): (u32, &(usize, u64))| {
+            sleep(place * PAUSE).await;
+            let download = downloads.begin(node).await;
+            for _ in 0..320 / page {
+                pages.set(pages.get() + 1);
+                sleep(Duration::from_secs(seconds)).await;
+                download.note_progress(page).await;
             }
         };
-        let (second, ()) = tokio::join!(downloads.begin(node), progress);
-        assert_eq!(start.elapsed(), 6 * PATIENCE);
-        drop((first, second));
-        let _third = downloads.begin(node).await;
+        select_all((0..).zip(nodes).map(|node| Box::pin(fetch(node)))).await;
+        (start.elapsed().as_secs(), pages.get())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn among_equal_nodes_one_gives_all_and_each_other_one_page() {
+        assert_eq!(race(&[(16, 4); 4]).await, (80, 23));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_drips_or_hangs_costs_one_turn() {
+        for slow in [(1, 4), (16, 4), (16, 1000)] {
+            assert_eq!(race(&[slow, (16, 1)]).await.0, 25, "{slow:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nobody_waits_for_a_node_that_has_let_its_time_pass() {
+        let (downloads, node) = (Downloads::default(), &Node::new("http://127.0.0.1:1").unwrap());
+        let (start, first) = (Instant::now(), downloads.begin(node).await);
         downloads.wait().await;
-        assert_eq!(start.elapsed(), 6 * PATIENCE);
+        drop(first);
+        let _second = downloads.begin(node).await;
+        downloads.wait().await;
+        assert_eq!(start.elapsed(), PATIENCE);
     }
 }

@@ -106,6 +106,8 @@ class Node:
     """For this attempt."""
     deadline: Deadline
     """For the whole call."""
+    turn: Deadline
+    """After this, progress no longer keeps the next node from being tried."""
 
     def get(self, path: str) -> dict[str, Any]:
         answer = self.request("GET", path)
@@ -133,7 +135,8 @@ class Node:
     def note_progress(self) -> None:
         """Called when something new has been verified."""
         self.deadline.restart()
-        self.patience.restart()
+        if self.turn.left() > 0:
+            self.patience.restart()
 
     def is_ready(self) -> bool:
         """Whether the node says that it sees commits."""

@@ -23,6 +23,9 @@ MAX_RETRY_PAUSE_S = 1.0
 MAX_ABANDONED = 16
 # A node that missed the last question to all gets this share of the usual time for the next.
 SILENT_NODE_PATIENCE = 1 / 8
+# A node may make progress slowly on purpose. So a long attempt is ended, and the next gets this many
+# times as long.
+TURN_GROWTH = 2
 
 # Once a node has had time to catch up, asking it again will not change these.
 _LASTING_CODES = frozenset(
@@ -126,7 +129,7 @@ class Nodes:
         After a round of all nodes it raises a refusal whose code is in `give_up_on`. It also
         raises what more than half refuse for a lasting reason, if they still do a block later.
         """
-        patience_s, pause_s = self.patience_s, RETRY_PAUSE_S
+        patience_s, turn_s, pause_s = self.patience_s, self.patience_s, RETRY_PAUSE_S
         failures: dict[int, NodeError] = {}
         refusal_stands_at = float("inf")
         while True:
@@ -136,9 +139,10 @@ class Nodes:
                     causes = (f"; {self._addresses[i].url}: {e}" for i, e in failures.items())
                     raise Timeout("no node gave a good answer in time" + "".join(causes))
                 try:
-                    answer = self._start(index, question, deadline, patience_s).result()
+                    answer = self._start(index, question, deadline, patience_s, turn_s).result()
                 except NodeError as error:
                     failures[index] = error
+                    turn_s *= TURN_GROWTH if error.code == "timeout" else 1
                 else:
                     self._first = index
                     return answer
@@ -208,10 +212,17 @@ class Nodes:
         return answers
 
     def _start(
-        self, index: int, question: Callable[[Node], T], deadline: Deadline, patience_s: float
+        self,
+        index: int,
+        question: Callable[[Node], T],
+        deadline: Deadline,
+        patience_s: float,
+        turn_s: float = 0,
     ) -> _Attempt[T]:
         forks.renew_if_forked()
-        node = Node(self._connections.http, self._addresses[index], Deadline(patience_s), deadline)
+        turn = Deadline(max(turn_s, patience_s) if len(self._addresses) > 1 else float("inf"))
+        address = self._addresses[index]
+        node = Node(self._connections.http, address, Deadline(patience_s), deadline, turn)
         return _Attempt(node, question, self._abandoned[index])
 
     def _refusal(self, failures: list[NodeError]) -> NodeError | None:

@@ -176,8 +176,8 @@ impl Light {
         loop {
             let (page, newest) = handovers_after(node, schedule.newest()).await?;
             let is_last = page.last().is_none_or(|last| last.committee.number >= newest);
+            let count = page.len();
             schedule = self.extend(schedule, page).await.map_err(|cause| node.bad_answer(cause))?;
-            download.inspect(|download| download.note_progress());
             self.notify(Notice::Committees { done: schedule.newest().number, newest });
             match self.adopt(&schedule) {
                 Ok(()) => self.store_anchor().await?,
@@ -187,6 +187,11 @@ impl Light {
             if is_last {
                 return Ok(());
             }
+            if let Some(download) = download {
+                download.note_progress(count).await;
+            }
+            // Another node may have given more meanwhile.
+            schedule = std::cmp::max_by_key(self.schedule(), schedule, |it| it.newest().number);
         }
     }
 

@@ -124,9 +124,11 @@ impl Light {
             if bytes > MAX_HANDOVER_BYTES {
                 return Err(Error::ProofTooLong);
             }
-            download.note_progress();
             let done = numbers.start() + handovers.len() as u32 - 1;
             self.notify(Notice::Committees { done, newest: *numbers.end() });
+            if !wanted.is_empty() {
+                download.note_progress(handovers.len() - held).await;
+            }
         }
         handovers.retain(|next| next.header.height < height);
         Ok(handovers)

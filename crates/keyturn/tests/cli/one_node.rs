@@ -21,11 +21,14 @@ const PAY: &str = "transfer --from test:0 --to test:1 --amount 1";
 
 /// An honest node that a client asks after nearer ones.
 fn far(net: &Localnet) -> Relay {
-    let slow = Fault::Edit(Arc::new(|answer| {
+    Relay::new(api(net, 0), "/accounts/|/status", slow())
+}
+
+fn slow() -> Fault {
+    Fault::Edit(Arc::new(|answer| {
         std::thread::sleep(Duration::from_millis(200));
         answer.to_vec()
-    }));
-    Relay::new(api(net, 0), "/accounts/|/status", slow)
+    }))
 }
 
 fn migrate(net: &Localnet, suite: Suite) {
@@ -154,4 +157,27 @@ fn beside_a_stalled_node_with_later_blocks_no_node_passes_an_old_state_off_as_th
     std::thread::sleep(Duration::from_secs(6));
     let show = format!("account show test:1 --timeout 3 --node {},{}", stalled.url, liar.url);
     sandbox.fails("stalled", &show);
+}
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn a_node_that_gives_true_handovers_slowly_is_overtaken() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    for suite in [Suite::HYBRID, Suite::LATTICE].into_iter().cycle().take(8) {
+        migrate(&net, suite);
+    }
+    let one_by_one = Fault::binary::<keyturn_api::HandoverDiffs>(|page| {
+        std::thread::sleep(Duration::from_secs(4));
+        page.diffs.truncate(1);
+    });
+    // The liar is the nearer, and its tip is never behind the other's.
+    let liar = Relay::new(api(&net, 0), "handovers", one_by_one);
+    let behind = Relay::new(api(&net, 0), "/accounts/", frozen());
+    sandbox.ok(&format!("account show test:0 --node {}", behind.url));
+    wait_blocks(&net, 0, 1);
+    sandbox.forget_anchors();
+    let far = Relay::new(&behind.url, "/accounts/|/status|/evidence", slow());
+    sandbox.ok(&format!("account show test:0 --node {},{}", liar.url, far.url));
+    assert!((1..8).contains(&liar.requests("handovers").len()));
 }
