@@ -85,8 +85,29 @@ def test_a_child_uses_neither_the_sockets_nor_the_locks_of_its_parent(network, b
         assert client.account(bank.account).balance == 997
 
 
+class Wrapping(httpx.BaseTransport):
+    def __init__(self, inner):
+        self.inner = inner
+
+    def handle_request(self, request):
+        return self.inner.handle_request(request)
+
+    def close(self):
+        self.inner.close()
+
+
+@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+@pytest.mark.parametrize("wrap", [lambda transport: transport, Wrapping])
+def test_a_child_that_is_forked_in_the_middle_of_a_request_uses_the_given_transport(network, wrap):
+    with network.client(transport=wrap(transport := httpx.HTTPTransport())) as client:
+        client.tip()
+        # Each request holds this for a moment.
+        with transport._pool._optional_thread_lock:
+            assert in_a_child(client.tip) == 0
+
+
 class Locking(httpx.HTTPTransport):
-    """Its lock stands for that of the pool, which a thread holds for a moment in each request."""
+    """A program's own transport, whose lock no library can know of."""
 
     def __init__(self):
         super().__init__()

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from threading import Thread
+from typing import Any
 
 import httpx
 
@@ -10,7 +11,7 @@ from .errors import KeyturnError
 
 # With a limit on connections, a node that holds its own open would block the others.
 _LIMITS = httpx.Limits(max_connections=None, max_keepalive_connections=20)
-# Closing takes no time, unless it waits for a lock that a thread of the parent held.
+# Closing takes no time, unless it waits for a transport's own lock that a thread of the parent held.
 _CLOSING_S = 10
 
 
@@ -49,6 +50,22 @@ class Connections:
 
 def _close_inherited(transport: httpx.BaseTransport) -> bool:
     """Closes only the child's sockets. Returns false if the transport is locked for good."""
+    _unlock_pools(transport)
     (closing := Thread(target=transport.close, daemon=True)).start()
     closing.join(_CLOSING_S)
     return not closing.is_alive()
+
+
+def _unlock_pools(transport: httpx.BaseTransport) -> None:
+    """Gives its pool, and that of any transport that it wraps, a lock that nobody holds.
+
+    The library has no public call for that.
+    """
+    pool: Any = getattr(transport, "_pool", None)
+    if (lock := getattr(pool, "_optional_thread_lock", None)) is not None:
+        pool._optional_thread_lock = type(lock)()
+        # The threads that made these requests are gone.
+        pool._requests = []
+    for inner in getattr(transport, "__dict__", {}).values():
+        if isinstance(inner, httpx.BaseTransport) and inner is not transport:
+            _unlock_pools(inner)
