@@ -8,12 +8,15 @@
 
 **Fix.** There are two checks, in both clients. A wallet whose `keys/` has later keys is refused as a holder, for an opening, for `--new-keys` and in a genesis.
 And before a joint account is opened, or any keys are drafted or requested for an account, the chain is asked whether a holder's own account has other keys by now.
-That one also covers tokens, and copies of the public file.
+That one also covers copies of the public file. A token's keys have no files, so a rekey also leaves the file `rekeyed` in the wallet.
 
 Noting the present keys in `account.json` was the tester's idea. It would miss copies, and wallets that earlier releases have rekeyed, and a rekey would have to
 rewrite the file that names the account.
 
-**Tests.** `no_account_is_given_the_keys_that_a_holder_has_replaced`, in Rust and in Python.
+**Tests.** `no_account_is_given_the_keys_that_a_holder_has_replaced`, in Rust and in Python, and `test_holders_who_share_a_token_each_sign_with_their_own_keys`.
 
-**Cost.** A holder who has rekeyed needs a new wallet. A copy of the public file that is used on *another* network shows nothing. A rekey does not change the
+**Cost.** A holder who has rekeyed needs a new wallet. A rekey does not change the
 joint accounts that the wallet already holds, and now says so.
+
+**Left, with no fix.** A copy of the public file is used on *another* network. Its bytes and that network are the same whether or not the wallet has been rekeyed, so no check can tell.
+Asking for a holder's signature would not help, since a thief has the old keys too. `known_limit_keys_that_were_replaced_on_another_network_get_no_account` shows it.

@@ -26,6 +26,16 @@ def test_no_account_is_given_the_keys_that_a_holder_has_replaced(network, client
         client.draft_rekey(bob, joint.keys)
 
 
+def test_a_rekeyed_wallet_does_not_give_out_its_first_keys(network, client, bank):
+    before, first = Wallet.load(bank.directory), bank.keys
+    in_memory = Wallet(bank.signer(first))
+    client.rekey(bank, new := Signer.generate("lattice"), "REKEY-1")
+    in_memory.add(new)
+    for wallet in (bank, before, Wallet.load(bank.directory), in_memory):
+        with pytest.raises(KeyFileError, match="has made keys to replace"):
+            wallet.keys.to_json()
+
+
 @pytest.mark.parametrize("maker", ["python", "command"])
 def test_a_flipped_bit_never_reads_as_another_key(network, tmp_path, maker):
     if maker == "python":

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from keyturn import Wallet
+from keyturn import KeyFileError, Wallet
 
 MODULE, PIN = os.environ.get("KEYTURN_PKCS11_MODULE", ""), "a pin for tests"
 # The token's library reads its settings once, and needs its own OpenSSL, so it gets a new process.
@@ -60,3 +60,12 @@ def test_holders_who_share_a_token_each_sign_with_their_own_keys(network, client
     subprocess.run(command, cwd=tmp_path, env=environment, check=True, timeout=600)
     assert client.account(joint.account).balance == 993
     assert client.account(holders[0].account_id).balance == 700
+
+    rekey = ("account", "rekey", tmp_path / "ann", "--suite=lattice")
+    network.run(*rekey, KEYTURN_PASSPHRASE=PIN, **token)
+    with pytest.raises(KeyFileError, match="has made keys to replace"):
+        Wallet.read_keys(tmp_path / "ann")
+    with pytest.raises(AssertionError, match="has made keys to replace"):
+        network.run(
+            "account", "new", "new", "--threshold=2", "--holder", tmp_path / "ann", tmp_path / "bob"
+        )

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Light, Payer, Result, Search, Signed};
 
 const ACCOUNT_FILE: &str = "account.json";
+/// An empty file. It shows that the wallet has made later keys, also if those are in a token.
+const REKEYED: &str = "rekeyed";
 const NEW_WALLET: &str = "Replaced keys get no new power: make a new wallet, and name that";
 const RESTORE: &str = "If it is damaged, restore it from a backup";
 
@@ -58,7 +60,7 @@ impl AccountFile {
         };
         // Whoever may not look into `keys/` has in effect only a copy of the public file.
         let keys = KeyDir::new(wallet.join("keys"), None).paths().unwrap_or_default();
-        if keys.iter().any(is_later) {
+        if wallet.join(REKEYED).exists() || keys.iter().any(is_later) {
             let cause =
                 format!("the wallet has made keys to replace those in this file. {NEW_WALLET}");
             return Err(FileError::at(path)(cause).into());
@@ -175,6 +177,12 @@ impl Wallet {
     /// Makes new keys beside those that it has. They are on disk before it returns.
     pub fn add_keys(&self, suite: Suite) -> Result<Signer> {
         new_keys(&self.directory, suite)
+    }
+
+    /// Notes that it has made new keys elsewhere, such as in a token.
+    pub fn note_later_keys(&self) -> Result<()> {
+        let path = self.directory.join(REKEYED);
+        Ok(files::replace(&path, &[]).map_err(FileError::at(&path))?)
     }
 
     /// The action that gives the account new keys of `suite`, in an order with `reference`. The keys

@@ -22,6 +22,7 @@ T = TypeVar("T")
 _log = logging.getLogger("keyturn")
 # By these a node's home or a signer's directory is known, also if its keys are elsewhere.
 _OTHERS_FILES = ("config.toml", "signer.json", "token.json", "signing.record", "fingerprints.json")
+_REPLACED = "the wallet has made keys to replace its first ones; make a new wallet, and name that"
 
 
 class Wallet:
@@ -35,6 +36,7 @@ class Wallet:
         self._unwritten_attempts: dict[Path, dict[bytes, int]] = {}
         self._token: Token | None = None
         self._first_keys: Owner | None = signers[0].keys if signers and account is None else None
+        self._has_added_keys = False
         self._passphrase: str | None = None
         self._private_keys = {
             public_key(key): key for signer in signers for key in signer.private_keys
@@ -64,11 +66,8 @@ class Wallet:
         """
         file = Path(path, "account.json") if Path(path).is_dir() else Path(path)
         keys, real = _read_keys(file), file.resolve()
-        if isinstance(keys, Keys) and real.name == "account.json":
-            first = {f"{find_scheme(scheme).name}.0.key" for scheme in keys.schemes}
-            if any(key.name not in first for key in _key_files(real.parent)):
-                problem = "the wallet has made keys to replace those in this file"
-                raise KeyFileError(f"{file}: {problem}; make a new wallet, and name that")
+        if real.name == "account.json" and _has_later_keys(real.parent, keys):
+            raise KeyFileError(f"{file}: {_REPLACED}")
         return keys
 
     @classmethod
@@ -93,9 +92,13 @@ class Wallet:
 
     @property
     def keys(self) -> Owner:
-        """The public keys that open the account."""
+        """The public keys that open the account. As `read_keys`, it refuses replaced ones."""
         if self._first_keys is None or self._first_keys.account_id != self.account:
             raise KeyFileError("the wallet does not know the keys that open its account")
+        if self._has_added_keys or (
+            self.directory is not None and _has_later_keys(self.directory, self._first_keys)
+        ):
+            raise KeyFileError(f"{_REPLACED}. Client.account has the account's present keys")
         return self._first_keys
 
     def holds(self, owner: Owner) -> bool:
@@ -141,6 +144,7 @@ class Wallet:
             Signer(*new).save(self.directory / "keys", self._passphrase)
             _log.warning("back up %s now: no earlier backup has its new keys", self.directory)
         self._private_keys |= {public_key(key): key for key in new}
+        self._has_added_keys |= bool(new)
 
     def keep_opened(self, keys: Owner) -> None:
         """Saves another account's keys as the wallet `opened/ID`, if they are in no file yet."""
@@ -194,6 +198,15 @@ def _write_wallet(
         write_file(file, f"{json.dumps(fields, indent=2)}\n".encode(), replace=False)
     except OSError as error:
         raise KeyFileError(f"cannot write {file}: {error.strerror}") from error
+
+
+def _has_later_keys(directory: Path, first: Owner) -> bool:
+    """The command line leaves the file `rekeyed`, since a token's keys have no files."""
+    if not isinstance(first, Keys):
+        return False
+    names = {f"{find_scheme(scheme).name}.0.key" for scheme in first.schemes}
+    is_marked = (directory / "rekeyed").exists()
+    return is_marked or any(key.name not in names for key in _key_files(directory))
 
 
 def _key_files(directory: str | Path) -> list[Path]:

@@ -147,6 +147,7 @@ fn store(wallet: &Path) -> Result<Arc<dyn KeyStore>> {
 fn add_keys(store: &dyn KeyStore, wallet: &Path, suite: Suite) -> Result<Signer> {
     let made = suite.schemes().iter().map(|&scheme| Ok(store.generate(scheme)?.secret));
     let keys = Signer::new(made.collect::<Result<Vec<_>>>().code(BAD_INPUT)?)?.keys();
+    Wallet::open(wallet)?.note_later_keys()?;
     progress(format_args!(
         "warning: back up {} now. It has new keys, and once the account has them, no older backup \
          can reach the money. A joint account that it holds keeps the old keys, until its holders \
