@@ -75,9 +75,11 @@ impl Destination {
     /// Checks `path` and leaves it as it is. Call this before any work that cannot be undone.
     pub fn new(path: &Path) -> Result<Self> {
         let cannot = || format!("cannot write {}", path.display());
-        let (real, is_descriptor) = resolve(path).with_context(cannot).code(BAD_INPUT)?;
+        let mut steps = Vec::new();
+        let (real, is_descriptor) =
+            resolve(path, &mut steps).with_context(cannot).code(BAD_INPUT)?;
         let found = fs::metadata(path).ok();
-        if let Some(what) = protected(&real) {
+        if let Some(what) = steps.iter().find_map(|step| kept(step)).or_else(|| protected(&real)) {
             let cause = format!("{}: it is {what}; name another file", cannot());
             return Err(failure(BAD_INPUT, cause));
         }
@@ -215,13 +217,15 @@ fn is_same_path(one: &Path, other: &Path) -> bool {
 }
 
 /// Where `path` leads, which need not exist, and whether it does so through an open descriptor.
-fn resolve(path: &Path) -> io::Result<(PathBuf, bool)> {
+/// `steps` gets each name that it has on the way.
+fn resolve(path: &Path, steps: &mut Vec<PathBuf>) -> io::Result<(PathBuf, bool)> {
     let (mut path, mut is_descriptor) = (std::path::absolute(path)?, false);
     for _ in 0..MAX_LINKS {
+        steps.push(path.clone());
         let name = path.file_name().ok_or(io::ErrorKind::IsADirectory)?;
         let directory = match directory_of(&path).canonicalize() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                resolve(directory_of(&path))?.0
+                resolve(directory_of(&path), &mut Vec::new())?.0
             }
             directory => directory?,
         };
@@ -234,14 +238,25 @@ fn resolve(path: &Path) -> io::Result<(PathBuf, bool)> {
     Err(io::Error::other("its links form a loop"))
 }
 
-/// What the file `real` is, if no command may write it.
-fn protected(real: &Path) -> Option<String> {
-    let has = |path: &Path, extension: &str| path.extension().is_some_and(|it| it == extension);
-    for entry in real.ancestors() {
+/// What `path` is part of, if it lies among the entries of a wallet, a node or a signer.
+fn kept(path: &Path) -> Option<String> {
+    for entry in path.ancestors() {
         let (Some(directory), Some(name)) = (entry.parent(), entry.file_name()) else { break };
         if is_kept_by(directory, &name.to_string_lossy()) {
             return Some(format!("part of the wallet, home or signer {}", directory.display()));
         }
+    }
+    None
+}
+
+/// What the file `real` is, if no command may write it.
+fn protected(real: &Path) -> Option<String> {
+    let has = |path: &Path, extension: &str| path.extension().is_some_and(|it| it == extension);
+    if let Some(what) = kept(real) {
+        return Some(what);
+    }
+    if ["signing.record", "signing.copy", "signing.mark"].iter().any(|name| real.ends_with(name)) {
+        return Some("the name of a signing record".to_owned());
     }
     if has(real, "key") && directory_of(real).ends_with("keys") {
         return Some("the name of a key".to_owned());
@@ -349,4 +364,32 @@ fn open_stream(path: &Path) -> io::Result<File> {
         }
     }
     File::options().append(true).open(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn the_files_of_a_home_are_refused_behind_links_too() {
+        let root = tempfile::tempdir().unwrap();
+        let at = |name: &str| root.path().join(name);
+        for directory in ["home/keys", "disk"] {
+            fs::create_dir_all(at(directory)).unwrap();
+        }
+        for file in ["settings", "disk/signing.record", "disk/blocks"] {
+            fs::write(at(file), "").unwrap();
+        }
+        symlink("../settings", at("home/config.toml")).unwrap();
+        symlink("../disk", at("home/data")).unwrap();
+        symlink("home/config.toml", at("shortcut")).unwrap();
+        for name in ["home/config.toml", "shortcut", "home/data/blocks", "disk/signing.record"] {
+            assert!(Destination::new(&at(name)).is_err(), "{name}");
+        }
+        for name in ["home/report.json", "home/keys/../report.json", "disk/report.json"] {
+            Destination::new(&at(name)).unwrap();
+        }
+    }
 }
