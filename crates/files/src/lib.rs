@@ -3,6 +3,7 @@
 
 mod anchor;
 pub mod files;
+mod key_files;
 mod keys;
 mod purpose;
 
@@ -10,6 +11,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 pub use anchor::{AnchorError, AnchorFile};
+pub use key_files::{KeyFiles, Stamp, stamp};
 pub use keys::{
     KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE, has_other_name, parse_key_name,
     passphrase_from_environment, read_private,

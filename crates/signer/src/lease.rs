@@ -21,6 +21,7 @@ pub struct Lease {
     process: ProcessId,
     /// The signer's keys when they were last listed, and the hash that it then gave for them.
     keys: Option<(Hash, Keyring)>,
+    lost: Vec<Hash>,
     /// Left with the signer by each renewal, and replaced when the lease is taken.
     pub addresses: Addresses,
 }
@@ -43,12 +44,18 @@ impl Lease {
             validator,
             process: rand::random(),
             keys: None,
+            lost: Vec::new(),
             addresses: Addresses::new(),
         }
     }
 
     pub fn process(&self) -> ProcessId {
         self.process
+    }
+
+    /// The fingerprints of the keys that the signer's restart would lose, as of the last renewal.
+    pub fn lost(&self) -> &[Hash] {
+        &self.lost
     }
 
     /// Whether a signature has failed since the last call.
@@ -77,7 +84,15 @@ impl Lease {
         };
         let keyring = match self.keys.take().filter(|(known, _)| *known == hash) {
             Some((_, keyring)) => keyring,
-            None => self.client.keyring()?,
+            None => {
+                self.lost = match self.client.ask(&Request::ListLost)? {
+                    Reply::Lost(lost) => lost,
+                    // A signer of the first protocol cannot tell.
+                    Reply::Keys(_) => Vec::new(),
+                    _ => return Err(unexpected()),
+                };
+                self.client.keyring()?
+            }
         };
         self.keys = Some((hash, keyring.clone()));
         let guarded = guarded.by(validator);

@@ -18,7 +18,7 @@ use zeroize::Zeroizing;
 
 use crate::{Claim, Coverage, Credential, Guarded, Role};
 
-/// In order of preference. The second lacks [`Request::Claim`] and [`Reply::Taken`].
+/// In order of preference. The second lacks [`Request::Claim`], [`Request::ListLost`] and their replies.
 const PROTOCOLS: [&[u8]; 2] = [b"keyturn-signer/2", b"keyturn-signer/1"];
 /// The longest statement is an answer that shows a peer of release 0.2 all its votes of a long stall.
 const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -52,20 +52,25 @@ pub enum Request {
         claim: Claim,
         addresses: Addresses,
     },
+    /// Asks which keys still sign, but would be missing after the signer's restart.
+    ListLost,
 }
 
 impl Request {
     /// What to send in its place to a signer of the first protocol, if that differs.
     pub fn in_first_protocol(&self) -> Option<Self> {
-        let Self::Claim { network, process, .. } = *self else { return None };
-        Some(Self::Acquire { network, process })
+        match *self {
+            Self::Claim { network, process, .. } => Some(Self::Acquire { network, process }),
+            Self::ListLost => Some(Self::List),
+            _ => None,
+        }
     }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Reply {
     /// `continues` unless another process has been served since this one last was, or it never was.
-    /// Only then does it give the guard's votes. `keys` changes with the list of keys.
+    /// Only then does it give the guard's votes. `keys` changes with the lists of keys and of lost keys.
     Acquired {
         continues: bool,
         guarded: Vec<Vote>,
@@ -84,6 +89,8 @@ pub enum Reply {
         keys: Hash,
         addresses: Addresses,
     },
+    /// Their fingerprints.
+    Lost(Vec<Hash>),
 }
 
 /// In the first protocol, the `signer` of the guard's votes says whether they are whole.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use keyturn_chain::encode;
 use keyturn_crypto::{Hash, SecretKey, Signer, Unsigned};
-use keyturn_files::{KeyFile, Purpose, files};
+use keyturn_files::{KeyFile, KeyFiles, Purpose, files};
 use parking_lot::{Mutex, RwLock};
 
 use crate::arbiter::{Arbiter, Claim, ConnectionId, LEASE, Served, Verdict};
@@ -28,6 +28,7 @@ use crate::{Coverage, Credential, KeyStore, Role, TokenSettings, policy};
 const IDLE: Duration = Duration::from_secs(600);
 /// A further stranger takes the place of the oldest, so strangers cannot keep a node out.
 const MAX_STRANGERS: usize = 64;
+const SCAN_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Server {
     dir: PathBuf,
@@ -35,6 +36,8 @@ pub struct Server {
     /// Locked while its keys change.
     store: Mutex<Arc<dyn KeyStore>>,
     keys: RwLock<Vec<KeyFile>>,
+    /// The fingerprints of those of `keys` that the next start would not have.
+    lost: RwLock<Vec<Hash>>,
     faults: Mutex<Faults>,
     /// Locked while anything is signed for a node, so that no two are ever served at once.
     arbiter: Mutex<Arbiter<Mirrored>>,
@@ -90,6 +93,7 @@ impl Server {
             dir: dir.to_owned(),
             credentials,
             keys: keys.into(),
+            lost: RwLock::default(),
             faults: Mutex::default(),
             store: store.into(),
             arbiter: arbiter.into(),
@@ -119,6 +123,11 @@ impl Server {
     /// Serves until the process ends.
     pub fn serve(self, listener: &TcpListener) -> Result<std::convert::Infallible> {
         let (server, tls) = (Arc::new(self), link::tls()?);
+        let key_dir = server.store.lock().key_dir();
+        if let Some(dir) = key_dir {
+            let server = server.clone();
+            thread::Builder::new().spawn(move || server.watch_files(KeyFiles::new(dir)))?;
+        }
         tracing::info!(address = %listener.local_addr()?, keys = server.keys.read().len(), "signing");
         for id in 0.. {
             let accepted = listener.accept().and_then(|(socket, from)| {
@@ -141,6 +150,33 @@ impl Server {
             }
         }
         unreachable!("no signer takes 2^64 connections")
+    }
+
+    /// Keeps `lost` current. A slow file delays no vote, since none waits for the store.
+    fn watch_files(&self, mut files: KeyFiles) {
+        let fingerprint = |key: &SecretKey| key.public().fingerprint();
+        loop {
+            // So that a key which is being made or erased does not look lost.
+            let store = self.store.lock();
+            let mut lost =
+                Vec::from_iter(self.keys.read().iter().map(|it| fingerprint(&it.secret)));
+            let (_, errors) = files.scan(Instant::now());
+            drop(store);
+            // One bad file keeps a signer from starting, with any of its keys.
+            if files.are_sound() {
+                let lasting = Vec::from_iter(files.lasting().0.iter().map(fingerprint));
+                lost.retain(|key| !lasting.contains(key));
+            }
+            let before = std::mem::replace(&mut *self.lost.write(), lost.clone());
+            if lost != before && !lost.is_empty() {
+                tracing::warn!(
+                    keys = lost.len(),
+                    error = errors.first().map(ToString::to_string),
+                    "a restart would lose keys, since a key file is gone or cannot be read"
+                );
+            }
+            thread::sleep(SCAN_EVERY);
+        }
     }
 
     fn admit(&self, id: ConnectionId, socket: TcpStream) {
@@ -181,6 +217,7 @@ impl Server {
                 self.acquire((id, Served { network, process }), claim, addresses)
             }
             Request::List => Ok(Reply::Keys(self.list(role))),
+            Request::ListLost => Ok(Reply::Lost(self.lost.read().clone())),
             Request::Sign { keys, message } => self.sign(id, role, &keys, &message),
             Request::Generate(scheme) => {
                 scheme.entry().context("this signer's build does not know the scheme")?;
@@ -222,7 +259,8 @@ impl Server {
         };
         let verdict =
             self.arbiter.lock().acquire(self.started.elapsed(), (id, asker), claim, store)?;
-        let keys = Hash::raw(&encode(&self.list(Role::Node)));
+        let lost = self.lost.read().clone();
+        let keys = Hash::raw(&encode(&(self.list(Role::Node), lost)));
         Ok(match verdict {
             Verdict::Kept => {
                 if !addresses.is_empty() {

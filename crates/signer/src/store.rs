@@ -28,6 +28,11 @@ pub trait KeyStore: Send + Sync {
 
     fn erase(&self, key: &KeyFile) -> Result<()>;
 
+    /// The directory, if the keys are files on this machine.
+    fn key_dir(&self) -> Option<KeyDir> {
+        None
+    }
+
     fn keyring(&self) -> Result<Keyring> {
         Ok(Keyring(self.list()?.into_iter().map(|key| key.secret).collect()))
     }
@@ -48,6 +53,10 @@ impl KeyStore for KeyDir {
 
     fn erase(&self, key: &KeyFile) -> Result<()> {
         Ok(Self::erase(self, key)?)
+    }
+
+    fn key_dir(&self) -> Option<KeyDir> {
+        Some(self.clone())
     }
 }
 

@@ -3,10 +3,12 @@
 use std::fs;
 use std::path::PathBuf;
 
-use keyturn::localnet::Localnet;
+use keyturn::commands::block_on;
+use keyturn::localnet::{Localnet, free_ports};
 use keyturn_files::AnchorFile;
 
 use crate::operators::{activation, homes, pass, postponed};
+use crate::signer::{Signer, move_key, operating, succeed};
 use crate::support::{BINARY, Sandbox, height, quick, until, wait_blocks};
 
 fn anchor(net: &Localnet, index: usize) -> AnchorFile {
@@ -67,4 +69,29 @@ fn nodes_that_cannot_write_their_anchors_pass_a_handover_and_write_them_later() 
     assert_eq!(anchor(&net, 2).read().unwrap(), None);
     locks.into_iter().for_each(|lock| fs::remove_dir(lock).unwrap());
     until("it writes its anchor", || anchor(&net, 2).read().unwrap().is_some());
+}
+
+#[test]
+fn a_signer_that_has_lost_a_key_file_signs_on_but_postpones_a_change_until_it_is_back() {
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    let net = sandbox.stopped_network(&quick(4));
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    succeed(operating(&sandbox, &format!("key register {} --scheme ml-dsa-65", homes(0..4))));
+    wait_blocks(&net, 0, 10);
+    let (keys, aside) = (sandbox.path("signer/keys"), sandbox.path("aside"));
+    fs::rename(&keys, &aside).unwrap();
+    // No block commits without the signer's votes from here on.
+    net.kill(&[3]).unwrap();
+    wait_blocks(&net, 0, 10);
+
+    let proposed = sandbox.ok("schedule propose --home net/node1 --suite hybrid");
+    let id = proposed["proposal"].as_str().unwrap();
+    succeed(operating(&sandbox, &format!("schedule approve {} --proposal {id}", homes(0..3))));
+    postponed(&sandbox, &net, 2);
+    fs::rename(aside, keys).unwrap();
+    block_on(net.up()).unwrap();
+    activation(&sandbox, &net, id);
 }

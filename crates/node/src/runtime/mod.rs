@@ -4,7 +4,6 @@ mod barrier;
 mod disk;
 mod executor;
 mod inbox;
-mod key_files;
 mod net;
 mod post;
 mod process;

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use super::watch::{Stamp, stamp};
+use keyturn_files::{Stamp, stamp};
+
 use crate::mesh::Board;
 use crate::{Config, Home};
 

@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use hex::FromHex;
+use keyturn_crypto::Keyring;
+use keyturn_files::{Stamp, stamp};
 use keyturn_protocol::Status;
 use keyturn_signer::{Claim, Lease, ProcessId, Renewal, Restart, Tenure};
 use keyturn_storage::{Log, Recovered};
 
-use super::watch::{Stamp, stamp};
 use crate::{Home, signals};
 
 /// Names the process that restarted to become this one, for whose heir the signer keeps the lease.
@@ -68,6 +69,13 @@ impl RemoteKeys {
             .context("cannot write the signing record")?;
         keys.inherit_addresses();
         Ok(keys)
+    }
+
+    /// The keys that the signer would have after its restart too.
+    pub fn lasting(&self) -> Keyring {
+        let mut keyring = self.tenure.keyring().clone();
+        keyring.0.retain(|key| !self.lease.lost().contains(&key.public().fingerprint()));
+        keyring
     }
 
     fn inherit_addresses(&self) {

@@ -3,7 +3,6 @@
 use std::io::{ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -11,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Hash, Keyring};
+use keyturn_files::KeyFiles;
 use keyturn_protocol::{Input, wiring};
 use keyturn_signer::{Credential, Guarding, Lease, Restart};
 use keyturn_storage::{Log, Recovered};
@@ -20,7 +20,6 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::sync::watch::Receiver;
 
 use super::inbox::{Command, Inbox};
-use super::key_files::KeyFiles;
 use super::post::Post;
 use super::reload::Reload;
 use super::remote_keys::{RemoteKeys, restart};
@@ -42,13 +41,6 @@ pub struct Watch {
     usable: Arc<RwLock<Vec<Hash>>>,
     stands_by: Arc<AtomicBool>,
     signer_trouble: Arc<RwLock<Option<String>>>,
-}
-
-/// Changes with a file's contents or mode.
-pub type Stamp = Option<(u64, u64, i64, i64)>;
-
-pub fn stamp(path: &Path) -> Stamp {
-    path.metadata().ok().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
 }
 
 impl Watch {
@@ -136,7 +128,7 @@ impl Watch {
     fn lasting(&self) -> Keyring {
         match &self.remote {
             Some(remote) if remote.trouble.is_some() => Keyring::default(),
-            Some(_) => self.keyring(),
+            Some(remote) => remote.lasting(),
             None => self.files.lasting(),
         }
     }

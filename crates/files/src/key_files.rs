@@ -1,19 +1,25 @@
-//! The key files of a running node, which may come, go and change.
+//! The key files of a running node or signer, which may come, go and change.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use keyturn_crypto::{Keyring, SecretKey};
 
-use super::watch::{Stamp, stamp};
-use crate::HomeError;
-use crate::home::KeyDir;
+use crate::{FileError, KeyDir};
 
 /// A file that cannot be read is tried again after a pause that doubles, since each try at an
 /// encrypted one is dear.
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+
+/// Changes with a file's contents or mode.
+pub type Stamp = Option<(u64, u64, i64, i64)>;
+
+pub fn stamp(path: &Path) -> Stamp {
+    path.metadata().ok().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
+}
 
 pub struct KeyFiles {
     dir: KeyDir,
@@ -43,7 +49,12 @@ impl KeyFiles {
         Keyring(self.files.values().filter_map(|file| file.secret.clone()).collect())
     }
 
-    /// The keys that the node would have after a restart too.
+    /// Whether every file could be read.
+    pub fn are_sound(&self) -> bool {
+        self.files.values().all(|file| file.failed.is_none())
+    }
+
+    /// The keys that could be read after a restart too.
     pub fn lasting(&self) -> Keyring {
         let sound = self.files.values().filter(|file| file.failed.is_none() && !self.is_unlisted);
         Keyring(sound.filter_map(|file| file.secret.clone()).collect())
@@ -51,7 +62,7 @@ impl KeyFiles {
 
     /// Reads the files that are new, changed or due for another try. It says whether any was read
     /// or is gone, and gives the errors, but not those of another try.
-    pub fn scan(&mut self, now: Instant) -> (bool, Vec<HomeError>) {
+    pub fn scan(&mut self, now: Instant) -> (bool, Vec<FileError>) {
         let paths = self.dir.paths();
         self.is_unlisted = paths.is_err();
         let paths = match paths {
