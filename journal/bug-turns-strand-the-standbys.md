@@ -3,7 +3,15 @@
 **Found by** a tester of the fixes for the signer. A halt lasted 12 s longer with every process up, and then ended by itself. Release 194854a went on after 0.5 s.
 
 **Cause.** A node that is stuck gives its signer to its standby, also when the whole chain is stuck. Each standby named only the first nodes as peers.
+Those still ran, but with no keys they were guests, and addresses went only from validator to validator.
 
-**Open.** No fix has been tried. An idea: give way only to a standby that has links which the active node lacks. The rule stays meanwhile, since the halts that it ends had no end.
+**Fix.** A validator also tells its address to a guest that its operator has listed in `peers`, and asks one such guest for the addresses that it lacks.
+An announcement is signed, so the guest can only withhold it. A guest that merely calls in still learns nothing.
 
-**Test,** expected to fail: `turns-strand-the-standbys` in `known_issues/`.
+**Tests.** `validators_find_each_other_through_a_keyless_node_that_they_list`, `a_guest_that_is_not_listed_is_told_no_address`.
+In the tester's run on real processes all four standbys still took over, and blocks came 2.0 s after the signers were back.
+
+**Cost.** While a validator is missing, one more request a second, and only on a node that lists a guest. Validators that all move at once still need a running node that they both list.
+
+**What lost.** To give way only to a standby that has links which the active node lacks. A standby has few links before it takes over, so a node that is partly cut off could keep the signer for ever.
+And leases that run out in a halt move validators to their standbys too.

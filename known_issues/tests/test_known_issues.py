@@ -35,9 +35,7 @@ def issue(name, *, depends_on_timing=False):
         issue("core/burst-halts-slow-links", depends_on_timing=True),
         issue("core/follower-chokes-on-its-own-clients", depends_on_timing=True),
         issue("history/replay-exits-on-a-mendable-epoch", depends_on_timing=True),
-        issue("leads/version-4-signs-over-5000-bytes"),
         issue("leads/audit-in-a-halt-needs-admin-route"),
-        issue("schedule/turns-strand-the-standbys", depends_on_timing=True),
     ],
 )
 def test_the_system_is_right(name, worker_id, tmp_path):

@@ -1,7 +1,7 @@
 //! Where validators say that they can be reached.
 //!
 //! A validator sends its signed announcement on each new link. A node that lacks a link to a member
-//! asks one peer at a time for that member's newest announcement, so nothing is flooded. Addresses
+//! asks one validator at a time, and one listed guest, for that member's newest announcement, so nothing is flooded. Addresses
 //! only say where to dial: whoever answers there must still prove who it is.
 
 use std::collections::BTreeMap;

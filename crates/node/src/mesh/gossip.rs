@@ -101,9 +101,12 @@ impl Mesh {
             return;
         }
         let missing = self.other_members().filter(|id| !self.linked.validators.contains(id));
-        let wanted = missing.map(|id| (id, self.directory.time_of(id))).collect();
-        if let Some(id) = self.validator_links().choose(&mut rand::rng()) {
-            let ask = Signal::WantAddresses(wanted);
+        let ask =
+            Signal::WantAddresses(missing.map(|id| (id, self.directory.time_of(id))).collect());
+        let guests = self.routes.range(Peer::Guest(0)..).flat_map(|(_, ids)| ids).copied();
+        let listed = guests.filter(|id| self.links[id].is_listed_guest(&self.dialer));
+        let rng = &mut rand::rng();
+        for id in [self.validator_links().choose(rng), listed.choose(rng)].into_iter().flatten() {
             self.step(id, |mesh, id| mesh.link(id).map(|link| link.signal(&ask)));
         }
     }
@@ -111,11 +114,11 @@ impl Mesh {
     pub(super) fn take_address(
         &mut self,
         id: LinkId,
-        from: ValidatorId,
+        from: Peer,
         announcement: Announcement,
     ) -> Result<(), Fault> {
         self.link(id)?.credit -= SIGNATURE_COST_BYTES as isize;
-        let is_own = announcement.whereabouts.validator == from;
+        let is_own = Peer::Validator(announcement.whereabouts.validator) == from;
         let source = if is_own { Source::Signer } else { Source::Relay };
         let (committee, network) = (self.credentials.newest(), &self.credentials.network);
         if self.directory.take(announcement, source, committee, network)? {

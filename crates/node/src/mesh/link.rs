@@ -12,7 +12,7 @@ use mio::{Interest, Registry, Token};
 
 use super::board::Condition;
 use super::channel::Channel;
-use super::dialer::TargetId;
+use super::dialer::{Dialer, TargetId};
 use super::directory::Announcement;
 use super::fault::Fault;
 use super::frame::{Encoded, Signal};
@@ -176,14 +176,21 @@ impl Link {
         Ok(())
     }
 
-    /// Tells a validator this node's condition and address, unless it has them.
-    pub fn tell(&mut self, condition: Condition, address: Option<&Announcement>) {
+    /// Whether the peer is a guest at an address that the operator has listed, such as a validator's
+    /// standby. It passes addresses on between validators that do not know each other's.
+    pub fn is_listed_guest(&self, dialer: &Dialer) -> bool {
+        matches!(self.peer(), Some(Peer::Guest(_)))
+            && self.session.as_ref().is_some_and(|it| dialer.is_configured(it.instance))
+    }
+
+    /// Tells a validator this node's condition and address, and a listed guest the address, unless it has them.
+    pub fn tell(&mut self, condition: Condition, address: Option<&Announcement>, dialer: &Dialer) {
         let is_validator = matches!(self.peer(), Some(Peer::Validator(_)));
         let is_early = self.session.as_ref().is_some_and(|session| session.loaders.any());
-        if is_early || !(self.is_routed && is_validator) {
+        if is_early || !(self.is_routed && (is_validator || self.is_listed_guest(dialer))) {
             return;
         }
-        if self.told_condition.replace(condition) != Some(condition) {
+        if is_validator && self.told_condition.replace(condition) != Some(condition) {
             self.signal(&Signal::Condition(condition));
         }
         // Under new keys it follows this link's proof, and so is spread out as those are.

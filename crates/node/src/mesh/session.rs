@@ -141,8 +141,10 @@ impl Mesh {
                 (Signal::Condition(condition), Peer::Validator(from)) => {
                     self.board.contacts.lock().entry(from).or_default().condition = Some(condition);
                 }
-                (Signal::Address(announcement), Peer::Validator(from)) => {
-                    self.take_address(id, from, announcement)?;
+                (Signal::Address(announcement), _)
+                    if matches!(peer, Peer::Validator(_)) || link.is_listed_guest(&self.dialer) =>
+                {
+                    self.take_address(id, peer, announcement)?;
                 }
                 (Signal::Height { nonce, height }, Peer::Validator(from)) => {
                     self.news.push(News::Height(HeightNews::Answered(from, nonce, height)));

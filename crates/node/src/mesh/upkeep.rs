@@ -28,7 +28,7 @@ impl Mesh {
             }
             link.ration.tick(self.ration);
             failed.extend(link.tick(&self.credentials).err().map(|fault| (id, fault)));
-            link.tell(condition, address);
+            link.tell(condition, address, &self.dialer);
             has_changed |= link.peer() != peer;
             held_bytes += link.channel.held_bytes();
             unrouted.extend((!link.is_routed).then_some(id));

@@ -70,6 +70,24 @@ fn newcomers_that_know_one_address_get_a_full_mesh() {
     run_until(&mut nodes, is_full_mesh);
 }
 
+/// As when every validator has moved to a standby whose peers are the first nodes.
+#[test]
+fn validators_find_each_other_through_a_keyless_node_that_they_list() {
+    let mut nodes = vec![TestNode::dialing(None, &[])];
+    let keyless = [nodes[0].address];
+    nodes.extend((0..4).map(|id| discovering(id, &keyless)));
+    run_until(&mut nodes, is_full_mesh);
+}
+
+#[test]
+fn a_guest_that_is_not_listed_is_told_no_address() {
+    let mut nodes = vec![discovering(0, &[])];
+    let first = [nodes[0].address];
+    nodes.extend([TestNode::dialing(None, &first), discovering(1, &first), discovering(2, &first)]);
+    run_until(&mut nodes, |nodes| nodes[0].peers.len() == 3 && nodes[2].peers.len() == 2);
+    assert!(nodes[1].mesh.directory.addresses().is_empty());
+}
+
 #[test]
 fn a_follower_or_a_validator_without_discovery_dials_only_its_own_list() {
     let mut nodes = vec![discovering(0, &[])];
