@@ -4,6 +4,10 @@
 
 **Cause.** Only proposals are signed in the short form of version 4.
 
-**Open.** No fix has been tried. An idea: sign registrations, reports and claims in that form too. The signer then needs the plain report beside its digest.
+**Fix.** Commands sign every control message, and nodes their reports, as briefly as the version in force allows. A signer gave a node no signature on a digest, since that could hide an approval.
+The node now shows the report beside its digest, and the signer checks that the two match. No rule of the chain changes.
 
-**Test,** expected to fail: `version-4-signs-over-5000-bytes` in `known_issues/`.
+**Tests.** `a_long_registration_is_signed_by_its_digest`, `from_version_4_a_long_report_is_signed_by_its_digest_or_else_whole`, `a_long_report_reaches_the_signer_with_its_digest`,
+`a_node_gets_a_digest_signed_only_if_it_shows_the_report_behind_it`. The tester's token with a limit of 5,000 bytes went through all three migrations.
+
+**Cost.** A signer of an earlier release refuses the node's digest and logs that. The node then has it sign the report whole, as before.

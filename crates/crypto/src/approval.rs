@@ -101,7 +101,9 @@ impl Signer {
     ) -> Option<Approval> {
         let keys = self.keys();
         let holder = owner.holders().iter().position(|holder| *holder == keys)? as u8;
-        Some(Approval { holder, signatures: self.sign(network, &Digest::new(owner, statement)) })
+        let fields = borsh::to_vec(statement).expect("a vector takes every write");
+        let signatures = self.sign_showing(network, &Digest::new(owner, statement), Some(&fields));
+        Some(Approval { holder, signatures })
     }
 
     /// Signs a transfer or a control message for a network that has `version`. It signs a long one

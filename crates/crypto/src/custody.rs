@@ -8,6 +8,17 @@ use crate::PublicKey;
 pub trait Custodian: Send + Sync {
     /// One signature on `message` by each of `keys`, end to end.
     fn sign(&self, keys: &[&PublicKey], message: &[u8]) -> Result<Vec<u8>, Unsigned>;
+
+    /// The same for a `message` that holds only the digest of a statement. One that signs only some
+    /// statements can look at `_fields`, which are the statement's, encoded.
+    fn sign_digest(
+        &self,
+        keys: &[&PublicKey],
+        message: &[u8],
+        _fields: &[u8],
+    ) -> Result<Vec<u8>, Unsigned> {
+        self.sign(keys, message)
+    }
 }
 
 /// Why a custodian did not sign.

@@ -27,7 +27,7 @@ impl Domain {
         Self(name)
     }
 
-    pub(crate) fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         self.0
     }
 

@@ -97,14 +97,27 @@ impl Signer {
     }
 
     pub fn sign(&self, network: &Hash, statement: &impl Signable) -> Signatures {
-        let message = signed_bytes(network, self.suite, statement);
-        self.sign_encoded(&message)
+        self.sign_showing(network, statement, None)
+    }
+
+    /// If `statement` is a digest, a custodian is shown the `fields` behind it.
+    pub(crate) fn sign_showing(
+        &self,
+        network: &Hash,
+        statement: &impl Signable,
+        fields: Option<&[u8]>,
+    ) -> Signatures {
+        self.sign_bytes(&signed_bytes(network, self.suite, statement), fields)
             .inspect_err(|cause| fail_attempt(cause.clone()))
             .unwrap_or_default()
     }
 
     /// Signs what [`signed_bytes`] gave in another process. The caller must have checked what it is.
     pub fn sign_encoded(&self, message: &[u8]) -> Result<Signatures, Unsigned> {
+        self.sign_bytes(message, None)
+    }
+
+    fn sign_bytes(&self, message: &[u8], fields: Option<&[u8]>) -> Result<Signatures, Unsigned> {
         // A custodian gets all its keys in one call, which is one round trip.
         let are_together = |a: &SecretKey, b: &SecretKey| match (&a.0.1, &b.0.1) {
             (Private::InCustody(a), Private::InCustody(b)) => Arc::ptr_eq(a, b),
@@ -115,7 +128,11 @@ impl Signer {
             signatures.extend(match &keys[0].0.1 {
                 Private::InMemory(_, private) => private.sign(message),
                 Private::InCustody(custodian) => {
-                    custodian.sign(&Vec::from_iter(keys.iter().map(SecretKey::public)), message)?
+                    let keys = Vec::from_iter(keys.iter().map(SecretKey::public));
+                    match fields {
+                        Some(fields) => custodian.sign_digest(&keys, message, fields)?,
+                        None => custodian.sign(&keys, message)?,
+                    }
                 }
             });
         }

@@ -166,9 +166,15 @@ impl<L: GuardLog> Arbiter<L> {
         was_holder
     }
 
-    /// Signs `message` for the node on the connection `id`.
-    pub fn sign(&mut self, id: ConnectionId, keys: &Signer, message: &[u8]) -> Result<Signatures> {
-        let allowed = policy::check(Role::Node, keys.suite(), message)?;
+    /// Signs `message` for the node on the connection `id`. `fields` are those behind a digest.
+    pub fn sign(
+        &mut self,
+        id: ConnectionId,
+        keys: &Signer,
+        message: &[u8],
+        fields: &[u8],
+    ) -> Result<Signatures> {
+        let allowed = policy::check(Role::Node, keys.suite(), message, fields)?;
         ensure!(self.holder == Some(id), "this is not the node that is served");
         let is_own_network = self.last_served.is_some_and(|last| last.network == allowed.network);
         ensure!(is_own_network, "the statement is for another network");

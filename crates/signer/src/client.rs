@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use keyturn_crypto::{Custodian, PublicKey, Scheme, SecretKey, Unsigned};
+use keyturn_crypto::{Custodian, Hash, PublicKey, Scheme, SecretKey, Unsigned};
 use keyturn_files::KeyFile;
 use parking_lot::Mutex;
 
@@ -89,14 +89,11 @@ impl Connection {
             reply => Ok(reply),
         }
     }
-}
 
-impl Custodian for Connection {
-    fn sign(&self, keys: &[&PublicKey], message: &[u8]) -> Result<Vec<u8>, Unsigned> {
-        let keys = keys.iter().map(|key| key.fingerprint()).collect();
+    fn ask_to_sign(&self, request: &Request) -> Result<Vec<u8>, Unsigned> {
         let sign = || {
             self.dials_to_sign.then(|| self.dial()).transpose()?;
-            match self.exchange(&Request::Sign { keys, message: message.to_vec() }, self.timeout)? {
+            match self.exchange(request, self.timeout)? {
                 Reply::Signed(signatures) => Ok(signatures),
                 _ => Err(unexpected()),
             }
@@ -106,6 +103,26 @@ impl Custodian for Connection {
             Unsigned(format!("{}: {error:#}", self.name()))
         })
     }
+}
+
+impl Custodian for Connection {
+    fn sign(&self, keys: &[&PublicKey], message: &[u8]) -> Result<Vec<u8>, Unsigned> {
+        self.ask_to_sign(&Request::Sign { keys: fingerprints(keys), message: message.to_vec() })
+    }
+
+    fn sign_digest(
+        &self,
+        keys: &[&PublicKey],
+        message: &[u8],
+        fields: &[u8],
+    ) -> Result<Vec<u8>, Unsigned> {
+        let (keys, message, fields) = (fingerprints(keys), message.to_vec(), fields.to_vec());
+        self.ask_to_sign(&Request::SignDigest { keys, message, fields })
+    }
+}
+
+fn fingerprints(keys: &[&PublicKey]) -> Vec<Hash> {
+    keys.iter().map(|key| key.fingerprint()).collect()
 }
 
 impl KeyStore for Client {

@@ -18,7 +18,7 @@ use zeroize::Zeroizing;
 
 use crate::{Claim, Coverage, Credential, Guarded, Role};
 
-/// In order of preference. The second lacks [`Request::Claim`], [`Request::ListLost`] and their replies.
+/// In order of preference. The second lacks the requests from [`Request::Claim`] on, and their replies.
 const PROTOCOLS: [&[u8]; 2] = [b"keyturn-signer/2", b"keyturn-signer/1"];
 /// The longest statement is an answer that shows a peer of release 0.2 all its votes of a long stall.
 const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -54,6 +54,12 @@ pub enum Request {
     },
     /// Asks which keys still sign, but would be missing after the signer's restart.
     ListLost,
+    /// As `Sign`, for the digest of a statement that has these `fields`.
+    SignDigest {
+        keys: Vec<Hash>,
+        message: Vec<u8>,
+        fields: Vec<u8>,
+    },
 }
 
 impl Request {
@@ -62,6 +68,9 @@ impl Request {
         match *self {
             Self::Claim { network, process, .. } => Some(Self::Acquire { network, process }),
             Self::ListLost => Some(Self::List),
+            Self::SignDigest { ref keys, ref message, .. } => {
+                Some(Self::Sign { keys: keys.clone(), message: message.clone() })
+            }
             _ => None,
         }
     }

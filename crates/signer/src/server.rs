@@ -218,7 +218,10 @@ impl Server {
             }
             Request::List => Ok(Reply::Keys(self.list(role))),
             Request::ListLost => Ok(Reply::Lost(self.lost.read().clone())),
-            Request::Sign { keys, message } => self.sign(id, role, &keys, &message),
+            Request::Sign { keys, message } => self.sign(id, role, &keys, (&message, &[])),
+            Request::SignDigest { keys, message, fields } => {
+                self.sign(id, role, &keys, (&message, &fields))
+            }
             Request::Generate(scheme) => {
                 scheme.entry().context("this signer's build does not know the scheme")?;
                 self.change_keys(role, |store| {
@@ -275,19 +278,25 @@ impl Server {
         })
     }
 
-    fn sign(&self, id: ConnectionId, role: Role, keys: &[Hash], message: &[u8]) -> Result<Reply> {
+    fn sign(
+        &self,
+        id: ConnectionId,
+        role: Role,
+        keys: &[Hash],
+        (message, fields): (&[u8], &[u8]),
+    ) -> Result<Reply> {
         let secrets = keys.iter().map(|&key| Ok(self.find(key)?.secret));
         let keys = Signer::new(secrets.collect::<Result<Vec<_>>>()?)?;
         let signatures = match role {
             Role::Node => {
-                let signed = self.arbiter.lock().sign(id, &keys, message);
+                let signed = self.arbiter.lock().sign(id, &keys, message, fields);
                 if signed.as_ref().is_err_and(anyhow::Error::is::<Unsigned>) {
                     self.faults.lock().suspect();
                 }
                 signed?
             }
             Role::Operator => {
-                policy::check(role, keys.suite(), message)?;
+                policy::check(role, keys.suite(), message, fields)?;
                 keys.sign_encoded(message)?
             }
         };

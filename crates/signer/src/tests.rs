@@ -5,9 +5,11 @@ use std::net::{TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use keyturn_chain::control::{Author, ProposalId, Request};
-use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
-use keyturn_crypto::{Hash, Keyring, Scheme, SecretKey, Signer, Suite, Unsigned, try_signing};
+use keyturn_chain::control::{Author, ProposalId, Readiness, Request};
+use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote, encode};
+use keyturn_crypto::{
+    Hash, Keyring, Rule, Scheme, SecretKey, Signatures, Signer, Suite, Unsigned, try_signing,
+};
 use tempfile::TempDir;
 
 use crate::client::Client;
@@ -164,14 +166,56 @@ fn each_credential_obtains_only_its_own_kinds_of_statement() {
 }
 
 #[test]
-fn a_digest_is_signed_only_for_the_operator_and_only_of_a_control_message() {
+fn a_bare_digest_is_signed_only_for_the_operator_and_only_of_a_control_message() {
     let check = |role, kind: &str| {
-        let digest = keyturn_chain::encode(&(NETWORK, Suite::HYBRID, kind, A, B));
+        let digest = encode(&(NETWORK, Suite::HYBRID, kind, A, B));
         let message = [b"\x10keyturn/1/digest".as_slice(), &digest].concat();
-        crate::policy::check(role, Suite::HYBRID, &message).is_ok()
+        crate::policy::check(role, Suite::HYBRID, &message, &[]).is_ok()
     };
     assert!(check(Role::Operator, "keyturn/1/control") && !check(Role::Node, "keyturn/1/control"));
     assert!(!check(Role::Operator, "keyturn/1/transfer") && !check(Role::Node, "keyturn/1/vote"));
+}
+
+#[test]
+fn a_node_gets_a_digest_signed_only_if_it_shows_the_report_behind_it() {
+    let keys = Signer::from(SecretKey::generate(Scheme::ED25519));
+    let author = Author {
+        network: NETWORK,
+        validator: ME,
+        sequence: 0,
+        suite: keys.suite(),
+        signer: keys.clone(),
+    };
+    let fields = |request| (ME, 0u64, keys.suite(), request);
+    let report = fields(author.readiness(None, Height(10), &keys));
+    let approval = fields(Request::Approve(ProposalId([0; 32])));
+    let is_signed = |signed, shown| {
+        let control = keyturn_crypto::Domain::new("keyturn/1/control");
+        let digest = (NETWORK, keys.suite(), control.name(), A, Hash::of(control, signed));
+        let message = [b"\x10keyturn/1/digest".as_slice(), &encode(&digest)].concat();
+        crate::policy::check(Role::Node, keys.suite(), &message, &encode(shown)).is_ok()
+    };
+    assert!(is_signed(&report, &report));
+    assert!(!is_signed(&approval, &approval) && !is_signed(&approval, &report));
+}
+
+#[test]
+fn a_long_report_reaches_the_signer_with_its_digest() {
+    let signer = Running::new();
+    let keys = of_suite(&take(&mut signer.lease()).0, Suite::HYBRID);
+    let author = Author {
+        network: NETWORK,
+        validator: ME,
+        sequence: 0,
+        suite: keys.suite(),
+        signer: keys.clone(),
+    };
+    let proof = Signatures(vec![0; Signer::SHORT_BYTES]);
+    let report = Readiness { proposal: None, activation: Height(10), keys: Vec::new(), proof };
+    let version = Rule::SignedDigests.since();
+    let control = try_signing(|| author.sign_in(version, Request::Ready(report))).unwrap();
+    assert!(control.signatures.are_on_digest(Suite::HYBRID));
+    control.verify(version, &NETWORK, &keys.keys()).unwrap();
 }
 
 #[test]

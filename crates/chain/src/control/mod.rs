@@ -139,25 +139,40 @@ impl Author {
         Control { validator, sequence, suite, request, signatures }
     }
 
-    /// Registers `secret`'s public key, with its proof of possession.
+    /// Signs a [`Self::registration`] for every protocol version.
     pub fn register(&self, secret: &SecretKey) -> Control {
+        self.sign(self.registration(secret))
+    }
+
+    /// Registers `secret`'s public key, with its proof of possession.
+    pub fn registration(&self, secret: &SecretKey) -> Request {
         let key = secret.public().clone();
         let possession = Possession(self.validator, &key, self.sequence);
         let proof = Signer::from(secret.clone()).sign(&self.network, &possession);
-        self.sign(Request::Register(Registration { key, proof }))
+        Request::Register(Registration { key, proof })
     }
 
-    /// Reports that this process can sign with `coming` from `activation` on.
+    /// Signs a [`Self::readiness`] for every protocol version.
     pub fn ready(
         &self,
         proposal: Option<ProposalId>,
         activation: Height,
         coming: &Signer,
     ) -> Control {
+        self.sign(self.readiness(proposal, activation, coming))
+    }
+
+    /// Reports that this process can sign with `coming` from `activation` on.
+    pub fn readiness(
+        &self,
+        proposal: Option<ProposalId>,
+        activation: Height,
+        coming: &Signer,
+    ) -> Request {
         let keys: Vec<_> = coming.keys().iter().map(PublicKey::fingerprint).collect();
         let proof =
             coming.sign(&self.network, &Ability(self.validator, proposal, activation, &keys));
-        self.sign(Request::Ready(Readiness { proposal, activation, keys, proof }))
+        Request::Ready(Readiness { proposal, activation, keys, proof })
     }
 }
 

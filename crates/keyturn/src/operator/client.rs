@@ -147,7 +147,7 @@ impl OperatorClient {
         if let Some(dead_end) = open.and_then(|open| open.dead_end.clone()) {
             return Err(failure(REFUSED, dead_end));
         }
-        self.submit(view, |author| author.sign(Request::Approve(proposal))).await
+        self.submit(view, |_| Request::Approve(proposal)).await
     }
 
     pub async fn cancel(&self, proposal: ProposalId) -> Result<Outcome> {
@@ -157,7 +157,7 @@ impl OperatorClient {
         if needless {
             return Ok(self.unchanged(&view));
         }
-        self.submit(view, |author| author.sign(Request::Cancel(proposal))).await
+        self.submit(view, |_| Request::Cancel(proposal)).await
     }
 
     /// Signs until a message commits. The running node signs its readiness under the same sequence
@@ -165,11 +165,12 @@ impl OperatorClient {
     pub(super) async fn submit(
         &self,
         mut view: GovernanceView,
-        sign: impl Fn(&Author) -> Control,
+        request: impl Fn(&Author) -> Request,
     ) -> Result<Outcome> {
         loop {
             let author = self.author(&view)?;
-            if let Some(outcome) = self.send(&author, &signed(|| sign(&author))?).await? {
+            let control = signed(|| author.sign_in(view.version, request(&author)))?;
+            if let Some(outcome) = self.send(&author, &control).await? {
                 return Ok(outcome);
             }
             view = self.view().await?;

@@ -36,7 +36,7 @@ impl OperatorClient {
     }
 
     async fn send_registration(&self, view: GovernanceView, file: &KeyFile) -> Result<Outcome> {
-        let sent = self.submit(view, |author| author.register(&file.secret)).await;
+        let sent = self.submit(view, |author| author.registration(&file.secret)).await;
         // If the answer to an attempt was lost, the next one may be refused because that one worked.
         if sent.is_err()
             && let Ok(view) = self.view().await

@@ -1,9 +1,11 @@
 //! What protocol version 4 changes for validators.
 
+use std::sync::Arc;
+
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::control::{Change, Dropped, Membership, Refusal, Replacement, Request, Ruling};
 use keyturn_chain::{Committee, Roster, ValidatorId, Weight, encode};
-use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_crypto::{Custodian, ProtocolVersion, PublicKey, SecretKey, Signer, Suite, Unsigned};
 
 use crate::chain::*;
 
@@ -104,6 +106,31 @@ fn from_version_4_a_long_proposal_is_signed_by_its_digest_or_whole() {
         let expected =
             (version == VERSION_4).then_some(Ruling::Applied).ok_or(Dropped::BadSignature);
         assert_eq!(chain.governance.dry_run(&short), expected);
+    }
+}
+
+/// Keeps a key, and signs only the messages that pass its test.
+struct Token(SecretKey, fn(&[u8]) -> bool);
+
+impl Custodian for Token {
+    fn sign(&self, _: &[&PublicKey], message: &[u8]) -> Result<Vec<u8>, Unsigned> {
+        self.1(message).then_some(()).ok_or_else(|| Unsigned("refused".to_owned()))?;
+        Ok(Signer::from(self.0.clone()).sign_encoded(message)?.0)
+    }
+}
+
+#[test]
+fn from_version_4_a_long_report_is_signed_by_its_digest_or_else_whole() {
+    let is_short = |message: &[u8]| message.len() <= Signer::SHORT_BYTES;
+    let is_no_digest = |message: &[u8]| !message.starts_with(b"\x10keyturn/1/digest");
+    for signs in [is_short, is_no_digest] {
+        let mut chain = Chain::hybrid(10);
+        chain.enact(VERSION_4);
+        chain.register(0..10, ML_DSA_87);
+        for key in chain.nodes.iter_mut().flat_map(|node| &mut node.keyring.0) {
+            *key = SecretKey::in_custody(key.public().clone(), Arc::new(Token(key.clone(), signs)));
+        }
+        chain.enact(Change::Suite(Suite::new([ED25519, ML_DSA_65, ML_DSA_87]).unwrap()));
     }
 }
 

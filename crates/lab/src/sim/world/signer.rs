@@ -56,13 +56,22 @@ impl Connection {
 
 impl Custodian for Connection {
     fn sign(&self, keys: &[&PublicKey], message: &[u8]) -> Result<Vec<u8>, Unsigned> {
+        self.sign_digest(keys, message, &[])
+    }
+
+    fn sign_digest(
+        &self,
+        keys: &[&PublicKey],
+        message: &[u8],
+        fields: &[u8],
+    ) -> Result<Vec<u8>, Unsigned> {
         let signer = &mut *self.signer.lock();
         let mut sign = || {
             anyhow::ensure!(!signer.cut_off.contains(self.machine), "it is cut off");
             let last_vote = signer.arbiter.votes().last().cloned();
             let held = signer.keys.0.iter().filter(|secret| keys.contains(&secret.public()));
             let secrets = Signer::new(held.cloned())?;
-            let signatures = signer.arbiter.sign(self.life, &secrets, message)?;
+            let signatures = signer.arbiter.sign(self.life, &secrets, message, fields)?;
             let is_new_vote = signer.arbiter.votes().last() != last_vote.as_ref();
             self.has_voted.fetch_or(is_new_vote, Relaxed);
             if is_new_vote && signer.loses_reply.contains(self.machine) {
