@@ -13,4 +13,10 @@
 **Tests.** `a_key_that_is_only_proposed_does_not_count_as_registered`, `a_claim_that_the_pending_step_would_erase_is_refused`,
 `wait_for_a_key_does_not_take_the_votes_of_an_earlier_height`.
 
-**What is left.** A step that is approved after the claim, and before the same cut-off, still erases it. That is the chain's rule, and changing it takes a protocol version.
+**A step that was approved after the claim,** and before the same cut-off, still erased it. That is the chain's rule, and it stays. A node's API now refuses to propose or approve such a step until the cut-off has
+passed, by the ledger's own code. Approvals can be on their way, or come through a node of an earlier release. So while such a step is open, `key claim` watches 20 more blocks, and if the step has a quorum,
+it waits for the cut-off and reports what became of the keys. The tests are `a_step_is_known_to_erase_a_claim_just_when_it_would` and `a_claim_outlasts_a_step_that_is_proposed_just_after_it`.
+
+**Cost.** A claim puts off a step that is not yet approved by up to one epoch, once for each grant. A quorum that approves through nodes of an earlier release can still erase a claim later.
+
+**What lost.** Nodes that hold back their readiness while a claim waits. A granted validator could then postpone a step that a quorum has already approved.

@@ -6,10 +6,14 @@
 
 **Cause.** The quotas divide three quarters of the limit, whatever exists already. That formula decides verdicts, so another would take a protocol version.
 
-**Fix.** A node's API refuses a proposal that lowers the limit, or ends a list of openers, if the quotas would then promise more than the room that is left. The ledger's
+**Fix.** A node's API refuses to propose or approve a lower limit, or an end to the list of openers, if the quotas would then promise more than the room that is left. The ledger's
 own code works that out. The chain's verdicts do not change.
 
-**Test.** `a_limit_that_leaves_no_room_for_its_quotas_is_refused`.
+**Tests.** `a_limit_that_leaves_no_room_for_its_quotas_is_refused`, `a_limit_is_not_approved_once_new_accounts_have_left_no_room_for_its_quotas`.
 
-**What is left.** Accounts that are opened between the proposal and its activation, a proposal through a node of an earlier release, and the activation of version 3 on a
+**What is left.** Accounts that are opened between the approvals and the activation, a proposal through a node of an earlier release, and the activation of version 3 on a
 network that is already past its common room. No money is at stake: an opening is rejected, and a higher limit mends it.
+
+**Why nodes cannot close it.** From the lock-in to the activation nothing can stop the change, and the chain settles every opening that the old limit allows, from any lane.
+Honest nodes could refuse such openings, but one faulty validator would bring them in, and banks would be refused what the rules in force give them.
+To refuse every lower limit that openings could overbook would refuse all of them. `known_limit_openings_before_a_lower_limit_activates_leave_each_bank_its_quota` shows it.

@@ -41,7 +41,7 @@ pub use batch::{Batch, Bundle};
 pub use block::{BatchRef, Block};
 pub use execute::Execution;
 pub use gate::Refusal;
-pub use governance::{DeadEnd, Governance, Overbooked, Reporter};
+pub use governance::{DeadEnd, ErasedClaim, Governance, Overbooked, Reporter};
 pub use leaders::Leaders;
 pub use pre_verify::{PreVerified, Verdicts, Verifying};
 pub use redo::Redo;

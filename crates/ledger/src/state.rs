@@ -112,7 +112,7 @@ impl State {
         self.references.find(&Held { sender: self.accounts.number(sender)?, reference: *reference })
     }
 
-    /// Whether `request` proposes quotas for which the present accounts leave no room.
+    /// Whether `request` proposes or approves quotas for which the present accounts leave no room.
     pub fn overbooks(&self, request: &Request) -> Option<Overbooked> {
         self.governance.overbooks(request, self.accounts.records.len())
     }

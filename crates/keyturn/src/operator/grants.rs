@@ -5,12 +5,17 @@ use std::path::Path;
 use std::slice;
 
 use anyhow::Context;
+use keyturn_chain::control::view::{GovernanceView, KeyState, ProposalView};
 use keyturn_chain::control::{Author, Grant, GrantPath, Grants, Holder, Request};
+use keyturn_chain::{Epochs, Height};
 use keyturn_crypto::{Hash, Keyring, SecretKey, Signer};
 
 use super::{OperatorClient, Outcome, REFUSED, signed};
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::table::{self, Columns, Row};
+
+/// More than a control message takes from a node's API to a block, even past faulty leaders.
+const APPROVALS_LAND_WITHIN_BLOCKS: u64 = 20;
 
 /// Reads a CSV file with the columns `holder`, `old_keys` and `new_keys`. A holder is an account's
 /// id or a validator's, and keys are fingerprints. A validator has no old keys.
@@ -73,7 +78,7 @@ impl OperatorClient {
             let view = self.view().await?;
             let (signer, standing) = (keys.clone(), self.standing(&view)?);
             if signer.keys().iter().all(|key| self.registration(&view, key).is_some()) {
-                return Ok(self.unchanged(&view));
+                return self.until_safe(&keys, view.height).await.map(|()| self.unchanged(&view));
             }
             if view.parameters.as_ref().is_none_or(|set| set.grants_root != grants.tree().root) {
                 return Err(failure(REFUSED, "this list of grants is not the one in force"));
@@ -98,9 +103,35 @@ impl OperatorClient {
                 suite: view.suite,
                 signer,
             };
-            if let Some(outcome) = self.send(&author, &signed(|| author.sign(request))?).await? {
-                return Ok(outcome);
+            let control = signed(|| author.sign_in(view.version, request))?;
+            if let Some(outcome) = self.send(&author, &control).await? {
+                return self.until_safe(&keys, outcome.height).await.map(|()| outcome);
             }
         }
+    }
+
+    /// Waits until no step can erase the `keys` that were claimed by the height `claimed`. Nodes take no
+    /// further approval of such a step, but some may have been on their way.
+    async fn until_safe(&self, keys: &Signer, claimed: Height) -> Result<()> {
+        let key = keys.secrets()[0].public();
+        let is_safe = |view: &GovernanceView| {
+            let is_threat = |step: &&ProposalView| {
+                step.suite.schemes().len() > view.suite.schemes().len()
+                    && Epochs(view.epoch_blocks).cut_off_for(step.activation_height)
+                        <= view.next_cut_off
+                    && (step.has_quorum || view.height <= claimed + APPROVALS_LAND_WITHIN_BLOCKS)
+            };
+            let mut live = view.pending.iter().map(|pending| &pending.terms).chain(&view.open);
+            match self.registration(view, key) {
+                _ if view.height < claimed => Ok(None),
+                Some(KeyState::Registered) => Ok(live.find(is_threat).is_none().then_some(())),
+                Some(_) => Ok(Some(())),
+                None => Err(failure(
+                    REFUSED,
+                    "a step that adds a scheme has erased the claimed keys; run `keyturn key replace` again, for keys of its suite",
+                )),
+            }
+        };
+        self.link.watch(is_safe).await
     }
 }

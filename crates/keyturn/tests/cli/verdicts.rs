@@ -98,6 +98,21 @@ fn a_registration_that_has_committed_is_no_failure_whatever_the_answer() {
 }
 
 #[test]
+#[cfg(feature = "protocol-2")]
+fn a_long_registration_is_signed_by_its_digest() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let height = sandbox.ok(&format!("{REGISTER} --home net/node0"))["keys"][0]["height"].take();
+    let body = crate::support::ask(async {
+        let (node, span) = (net.node(0)?, json!({"from": height, "to": height}));
+        let bodies = node.get_frames::<keyturn_chain::Body>(keyturn_api::paths::BODIES, &span);
+        Ok(bodies.await?.next().await?)
+    });
+    let (registration, _) = &body.unwrap().unwrap().controls[0];
+    assert!(registration.signatures.are_on_digest(keyturn_crypto::Suite::CLASSICAL));
+}
+
+#[test]
 fn a_message_that_its_validators_rotation_overtakes_is_signed_again() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
@@ -138,11 +153,11 @@ fn a_signer_that_cannot_read_its_keys_changes_none() {
     }
 }
 
-#[test]
+/// A hybrid network whose validator 3 has no keys and is granted some, and the command that claims them.
 #[cfg(feature = "protocol-2")]
-fn a_claim_that_the_pending_step_would_erase_is_refused() {
+fn with_a_grant(init: &Init) -> (Sandbox, keyturn::localnet::Localnet, String) {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(4));
+    let net = sandbox.network(init);
     sandbox.ok(&format!("{REGISTER} {}", homes(0..3)));
     let hybrid = "--suite hybrid --min-ready 0.7 --late-key-epochs 0";
     activation(&sandbox, &net, &pass(&sandbox, 0..3, hybrid));
@@ -156,9 +171,34 @@ fn a_claim_that_the_pending_step_would_erase_is_refused() {
     let id = proposed["proposal"].as_str().unwrap();
     sandbox.ok(&format!("schedule approve {} --proposal {id} {grant}", homes(0..3)));
     activation(&sandbox, &net, id);
-
-    let step = pass(&sandbox, 0..3, "--suite ed25519+ml-dsa-65+ml-dsa-87 --at 100000");
     let claim = format!("key claim --home net/node3 {grant} --node {}", api(&net, 0));
+    (sandbox, net, claim)
+}
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn a_claim_outlasts_a_step_that_is_proposed_just_after_it() {
+    let (sandbox, net, claim) = with_a_grant(&Init { epoch_blocks: Some(50), ..quick(4) });
+    sandbox.ok(&format!("key register --scheme ml-dsa-87 {}", homes(0..3)));
+    let schedule = || get(&net, 0, "/v1/schedule");
+    let cut_off = schedule()["next_cut_off"].take();
+    until("a cut-off has just passed", || schedule()["next_cut_off"] != cut_off);
+    sandbox.ok(&claim);
+
+    let propose =
+        "schedule propose --home net/node0 --suite ed25519+ml-dsa-65+ml-dsa-87 --min-ready 0.7";
+    until("the step is proposed", || sandbox.keyturn(propose).output().unwrap().status.success());
+    let id = schedule()["open"][0]["proposal"].as_str().unwrap().to_owned();
+    sandbox.ok(&format!("schedule approve {} --proposal {id}", homes(0..3)));
+    activation(&sandbox, &net, &id);
+    assert_eq!(schedule()["validators"][3]["keys"][0]["state"], "active");
+}
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn a_claim_that_the_pending_step_would_erase_is_refused() {
+    let (sandbox, net, claim) = with_a_grant(&quick(4));
+    let step = pass(&sandbox, 0..3, "--suite ed25519+ml-dsa-65+ml-dsa-87 --at 100000");
     until("the step is pending", || get(&net, 0, "/v1/schedule")["pending"].is_object());
     assert!(sandbox.fails("refused", &claim).contains("would erase these keys"));
     sandbox.ok(&format!("schedule cancel {} --proposal {step}", homes(0..3)));
@@ -179,6 +219,21 @@ fn a_limit_that_leaves_no_room_for_its_quotas_is_refused() {
     let lower = |limit| format!("schedule propose --home net/node0 --max-accounts {limit}");
     assert!(sandbox.fails("refused", &lower(18)).contains("promise 12 more accounts"));
     assert_ne!(sandbox.ok(&lower(19))["proposal"], json!(null));
+}
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn a_limit_is_not_approved_once_new_accounts_have_left_no_room_for_its_quotas() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&Init { accounts: Some(2), ..quick(2) });
+    let proposed = sandbox.ok("schedule propose --home net/node0 --max-accounts 18");
+    for number in 0..5 {
+        sandbox.ok(&format!("account new customer{number}"));
+        sandbox.ok(&format!("account open customer{number} --from test:0 --amount 1"));
+    }
+    let id = proposed["proposal"].as_str().unwrap();
+    let approve = format!("schedule approve --home net/node1 --proposal {id}");
+    assert!(sandbox.fails("refused", &approve).contains("promise 12 more accounts"));
 }
 
 #[test]

@@ -42,13 +42,7 @@ impl DeadEnd {
 impl Governance {
     /// Whether `request` proposes or approves a dead end.
     pub fn dead_end(&self, request: &Request) -> Option<DeadEnd> {
-        self.dead_end_of(match request {
-            Request::Propose(proposal) => &proposal.change,
-            Request::Approve(id) => {
-                &self.agenda.open.iter().find(|open| open.id == *id)?.proposal.change
-            }
-            _ => return None,
-        })
+        self.dead_end_of(self.put_forward(request)?.0)
     }
 
     pub(super) fn dead_end_of(&self, change: &Change) -> Option<DeadEnd> {

@@ -1,13 +1,40 @@
 //! Members that missed a change of suite: the window in which their old keys still speak for them,
 //! and the grants by which they return after it.
 
-use keyturn_chain::control::{Change, Grant, GrantPath, Refusal, Ruling, Terms};
+use keyturn_chain::control::{Change, Grant, GrantPath, Refusal, Request, Ruling, Terms};
 use keyturn_chain::{Committee, Height, Member, ValidatorId};
 use keyturn_crypto::{Keys, Rule, Suite};
 
 use super::{Governance, Judgement, require};
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "it would erase the keys that validator {validator} has just claimed. Try again after height \
+     {cut_off}, or propose it with --at {safe_from}"
+)]
+pub struct ErasedClaim {
+    validator: ValidatorId,
+    cut_off: Height,
+    safe_from: Height,
+}
+
 impl Governance {
+    /// Whether `request` proposes or approves a step that would lock in at the next cut-off, and so
+    /// take away claimed keys which that cut-off is to schedule.
+    ///
+    /// The chain allows that, and its verdicts are for ever. So it is a node's API that refuses it.
+    pub fn erases_claim(&self, request: &Request) -> Option<ErasedClaim> {
+        let (change, activation) = self.put_forward(request)?;
+        let start = self.epochs.next_open_start(self.height.next());
+        let is_due = self.has(Rule::Grants) && activation <= start;
+        change.suite().filter(|suite| is_due && self.adds_a_scheme(*suite))?;
+        let mut members = self.upcoming().members.iter().map(|member| member.id);
+        let validator =
+            members.find(|id| self.is_keyless(*id) && self.keys_of(*id).next().is_some())?;
+        let (cut_off, safe_from) = (self.epochs.cut_off_for(start), start + self.epochs.0);
+        Some(ErasedClaim { validator, cut_off, safe_from })
+    }
+
     /// Whether the list of grants in force for the next block holds `grant` at `path`.
     pub fn has_granted(&self, grant: &Grant, path: &GrantPath) -> bool {
         path.leads_from(grant, &self.grants())

@@ -23,6 +23,7 @@ pub use dead_end::DeadEnd;
 use keyturn_chain::control::{BlockSettings, Change, Control, Dropped, Refusal, Request, Ruling};
 use keyturn_chain::{Committee, Epochs, Genesis, Height, Round, ValidatorId};
 use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Rule, Scheme};
+pub use late_keys::ErasedClaim;
 pub use quotas::Overbooked;
 pub(crate) use quotas::Quotas;
 pub use readiness::Reporter;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use keyturn_chain::control::view::Ending;
-use keyturn_chain::control::{Proposal, ProposalId, Refusal, Ruling, Share};
-use keyturn_chain::{ValidatorId, Weight};
+use keyturn_chain::control::{Change, Proposal, ProposalId, Refusal, Request, Ruling, Share};
+use keyturn_chain::{Height, ValidatorId, Weight};
 use keyturn_crypto::Rule;
 
 use super::agenda::Motion;
@@ -75,6 +75,18 @@ impl Governance {
             agenda.close(Ending::Cancelled, self.height, |motion| motion.id == id);
         }
         Ok(Ruling::Applied)
+    }
+
+    /// The change that `request` proposes, or approves while it is still open, and its activation height.
+    pub(super) fn put_forward<'a>(&'a self, request: &'a Request) -> Option<(&'a Change, Height)> {
+        match request {
+            Request::Propose(proposal) => Some((&proposal.change, proposal.activation)),
+            Request::Approve(id) => {
+                let open = self.agenda.open.iter().find(|open| open.id == *id)?;
+                Some((&open.proposal.change, open.activation))
+            }
+            _ => None,
+        }
     }
 
     pub(super) fn approved_weight(&self, motion: &Motion) -> Weight {

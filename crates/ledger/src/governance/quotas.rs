@@ -74,15 +74,15 @@ impl Governance {
         Quotas { genesis_accounts, count, each, common_until, used }
     }
 
-    /// Whether `request` proposes a lower limit, or an end to the list of openers, under which the
+    /// Whether `request` proposes or approves a lower limit, or an end to the list of openers, under which the
     /// quotas would promise more than the room that the present `accounts` leave.
     ///
     /// The chain allows that, and its verdicts are for ever. So it is a node's API that refuses it.
     pub(crate) fn overbooks(&self, request: &Request, accounts: u32) -> Option<Overbooked> {
-        let Request::Propose(proposal) = request else { return None };
-        let (old, new) = (self.account_rules(), self.parameters_after(Some(&proposal.change)).0);
+        let (change, _) = self.put_forward(request)?;
+        let (old, new) = (self.account_rules(), self.parameters_after(Some(change)).0);
         let tightens = new.max_accounts < old.max_accounts || old.openers.is_some();
-        let is_change = matches!(proposal.change, Change::Parameters(_))
+        let is_change = matches!(change, Change::Parameters(_))
             && (new.max_accounts, &new.openers) != (old.max_accounts, &old.openers);
         let Quotas { count, each, used, .. } = self.quotas_under(&new);
         let promised = each * count - used.values().map(|used| each.min(*used)).sum::<u32>();

@@ -199,28 +199,33 @@ fn the_view_does_not_doom_new_keys_that_go_before_a_migration() {
     assert_eq!(chain.pending().terms.proposal, id);
 }
 
-/// Whether a claim still holds after a step that is approved `blocks` later.
-fn claim_outlasts_a_step(blocks: u64) -> bool {
-    let mut chain = hybrid_with_window(0);
-    chain.register(0..7, ML_DSA_87);
-    let signer = chain.new_signer();
-    let granted = Grant::of_seat(ValidatorId(7), signer.keys().fingerprint());
-    let grants = Grants::new([granted]);
-    chain.enact(Change::Grants(grants.tree()));
-    chain.run_until(chain.view().next_cut_off.0);
-    chain.nodes[7].keyring.0.extend_from_slice(signer.secrets());
-    assert_eq!(chain.send(&claim(&chain, 7, &signer, &grants, granted)), Ruling::Applied);
-
-    chain.run_for(blocks);
-    chain.enact(Change::Suite(Suite::new([ED25519, ML_DSA_65, ML_DSA_87]).unwrap()));
-    keys(&chain, 7) == signer.keys()
-}
-
 #[test]
-#[should_panic(expected = "the step has erased the claim")]
-fn known_limit_a_claim_outlasts_a_step_that_is_approved_before_the_same_cut_off() {
-    assert!(claim_outlasts_a_step(EPOCHS.0));
-    assert!(claim_outlasts_a_step(0), "the step has erased the claim");
+fn a_step_is_known_to_erase_a_claim_just_when_it_would() {
+    let mut verdicts = Vec::new();
+    for (blocks, epochs_later) in (0..=EPOCHS.0).flat_map(|blocks| [(blocks, 0), (blocks, 1)]) {
+        let mut chain = hybrid_with_window(0);
+        chain.register(0..7, ML_DSA_87);
+        let signer = chain.new_signer();
+        let granted = Grant::of_seat(ValidatorId(7), signer.keys().fingerprint());
+        let grants = Grants::new([granted]);
+        chain.enact(Change::Grants(grants.tree()));
+        chain.run_until(chain.view().next_cut_off.0);
+        chain.nodes[7].keyring.0.extend_from_slice(signer.secrets());
+        assert_eq!(chain.send(&claim(&chain, 7, &signer, &grants, granted)), Ruling::Applied);
+
+        chain.run_for(blocks);
+        let mut step =
+            chain.terms(Change::Suite(Suite::new([ED25519, ML_DSA_65, ML_DSA_87]).unwrap()));
+        step.activation = step.activation + epochs_later * EPOCHS.0;
+        let is_foreseen = chain.governance.erases_claim(&Request::Propose(step.clone())).is_some();
+        let (activation, id) = (step.activation, chain.propose(0, step).unwrap());
+        assert_eq!(chain.governance.erases_claim(&Request::Approve(id)).is_some(), is_foreseen);
+        chain.all(chain.keyed(), Request::Approve(id));
+        chain.run_until(activation.0);
+        assert_eq!(keys(&chain, 7) != signer.keys(), is_foreseen, "{blocks} blocks later");
+        verdicts.push(is_foreseen);
+    }
+    assert!(verdicts.contains(&true) && verdicts.contains(&false));
 }
 
 /// The forger is played by using the laggard's own private key.

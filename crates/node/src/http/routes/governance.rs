@@ -67,6 +67,9 @@ async fn await_ruling(
     if let Some(dead_end) = reader.ledger(|at| at.state.governance().dead_end(&control.request))? {
         return Err(ErrorCode::Refused.because(dead_end));
     }
+    if let Some(claim) = reader.ledger(|at| at.state.governance().erases_claim(&control.request))? {
+        return Err(ErrorCode::Refused.because(claim));
+    }
     if let Some(overbooked) = reader.ledger(|at| at.state.overbooks(&control.request))? {
         return Err(ErrorCode::Refused.because(overbooked));
     }
