@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use keyturn_crypto::{Custodian, Hash, PublicKey, Scheme, SecretKey, Unsigned};
+use keyturn_crypto::{Custodian, Hash, Keyring, PublicKey, Scheme, SecretKey, Unsigned};
 use keyturn_files::KeyFile;
 use parking_lot::Mutex;
 
@@ -51,6 +51,22 @@ impl Client {
     pub fn ask_within(&self, request: &Request, timeout: Duration) -> Result<Reply> {
         let reply = self.0.dial().and_then(|()| self.0.exchange(request, timeout));
         reply.with_context(|| self.0.name())
+    }
+
+    /// The keys, and the fingerprints of those that the signer's restart would lose.
+    pub fn keyring_and_lost(&self) -> Result<(Keyring, Vec<Hash>)> {
+        let (keys, lost) = match self.ask(&Request::ListWithLost)? {
+            Reply::KeysWithLost(keys, lost) => (keys, lost),
+            // A signer of the first protocol cannot tell.
+            Reply::Keys(keys) => (keys, Vec::new()),
+            _ => return Err(unexpected()),
+        };
+        Ok((Keyring(self.known(keys).map(|key| key.secret).collect()), lost))
+    }
+
+    fn known(&self, keys: Vec<Listed>) -> impl Iterator<Item = KeyFile> {
+        let known = keys.into_iter().filter(|listed| listed.key.scheme.entry().is_some());
+        known.map(|key| self.key_of(key))
     }
 
     fn key_of(&self, Listed { name, number, key }: Listed) -> KeyFile {
@@ -128,8 +144,7 @@ fn fingerprints(keys: &[&PublicKey]) -> Vec<Hash> {
 impl KeyStore for Client {
     fn list(&self) -> Result<Vec<KeyFile>> {
         let Reply::Keys(keys) = self.ask(&Request::List)? else { return Err(unexpected()) };
-        let known = keys.into_iter().filter(|listed| listed.key.scheme.entry().is_some());
-        Ok(known.map(|key| self.key_of(key)).collect())
+        Ok(self.known(keys).collect())
     }
 
     fn generate(&self, scheme: Scheme) -> Result<KeyFile> {

@@ -8,7 +8,7 @@ use keyturn_crypto::{Hash, Keyring};
 
 use crate::client::{Client, unexpected};
 use crate::link::{Addresses, ProcessId, Reply, Request};
-use crate::{Claim, Credential, Guarded, KeyStore};
+use crate::{Claim, Credential, Guarded};
 
 /// The answer at a start waits for the signer's disk. A process that misses it has to restart, and no
 /// vote waits meanwhile.
@@ -85,13 +85,9 @@ impl Lease {
         let keyring = match self.keys.take().filter(|(known, _)| *known == hash) {
             Some((_, keyring)) => keyring,
             None => {
-                self.lost = match self.client.ask(&Request::ListLost)? {
-                    Reply::Lost(lost) => lost,
-                    // A signer of the first protocol cannot tell.
-                    Reply::Keys(_) => Vec::new(),
-                    _ => return Err(unexpected()),
-                };
-                self.client.keyring()?
+                let keyring;
+                (keyring, self.lost) = self.client.keyring_and_lost()?;
+                keyring
             }
         };
         self.keys = Some((hash, keyring.clone()));

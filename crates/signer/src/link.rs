@@ -52,8 +52,8 @@ pub enum Request {
         claim: Claim,
         addresses: Addresses,
     },
-    /// Asks which keys still sign, but would be missing after the signer's restart.
-    ListLost,
+    /// Also asks which keys would be missing after the signer's restart.
+    ListWithLost,
     /// As `Sign`, for the digest of a statement that has these `fields`.
     SignDigest {
         keys: Vec<Hash>,
@@ -67,7 +67,7 @@ impl Request {
     pub fn in_first_protocol(&self) -> Option<Self> {
         match *self {
             Self::Claim { network, process, .. } => Some(Self::Acquire { network, process }),
-            Self::ListLost => Some(Self::List),
+            Self::ListWithLost => Some(Self::List),
             Self::SignDigest { ref keys, ref message, .. } => {
                 Some(Self::Sign { keys: keys.clone(), message: message.clone() })
             }
@@ -98,8 +98,8 @@ pub enum Reply {
         keys: Hash,
         addresses: Addresses,
     },
-    /// Their fingerprints.
-    Lost(Vec<Hash>),
+    /// The lost ones are given by their fingerprints.
+    KeysWithLost(Vec<Listed>, Vec<Hash>),
 }
 
 /// In the first protocol, the `signer` of the guard's votes says whether they are whole.

@@ -217,7 +217,9 @@ impl Server {
                 self.acquire((id, Served { network, process }), claim, addresses)
             }
             Request::List => Ok(Reply::Keys(self.list(role))),
-            Request::ListLost => Ok(Reply::Lost(self.lost.read().clone())),
+            Request::ListWithLost => {
+                Ok(Reply::KeysWithLost(self.list(role), self.lost.read().clone()))
+            }
             Request::Sign { keys, message } => self.sign(id, role, &keys, (&message, &[])),
             Request::SignDigest { keys, message, fields } => {
                 self.sign(id, role, &keys, (&message, &fields))
