@@ -29,11 +29,8 @@ def issue(name, *, depends_on_timing=False):
 @pytest.mark.parametrize(
     "name",
     [
-        issue("reports/snapshot-never-arrives-on-a-thin-link", depends_on_timing=True),
         issue("clock/fast-clocks-move-chain-time", depends_on_timing=True),
         issue("reports/late-launch-backdates-payments"),
-        issue("core/burst-halts-slow-links", depends_on_timing=True),
-        issue("core/follower-chokes-on-its-own-clients", depends_on_timing=True),
         issue("history/replay-exits-on-a-mendable-epoch", depends_on_timing=True),
         issue("leads/audit-in-a-halt-needs-admin-route"),
     ],

@@ -18,7 +18,9 @@ pub mod wiring;
 pub use broadcast::Item;
 pub use keyturn_ledger::{BatchRef, Block};
 pub use keyturn_storage::{Log, Record, Recovered};
-pub use mempool::{Limits, OfferName, REOFFER_BLOCKS, admission};
+pub use mempool::{
+    GUEST_BYTES_A_SECOND, Limits, MESSAGE_COST_BYTES, OfferName, REOFFER_BLOCKS, admission,
+};
 pub use message::{Cargo, Consensus, Draft, Feed, Message, Outgoing, Peer, Proposal, To, Want};
 pub use ready::{Gated, Ready, Released};
 pub use replica::*;

@@ -67,3 +67,12 @@ fn at_twice_its_saturation_a_network_says_busy_keeps_its_rate_and_recovers() {
     assert!(prediction.unanswered > 0 && recovery.normal_from < 10, "{prediction}");
     assert!(recovery.receipts_a_second > 4000.0, "{prediction}");
 }
+
+#[test]
+fn on_thin_links_a_burst_does_not_stop_the_commits() {
+    let burst =
+        Scenario { rate: 700, account_suite: Suite::LATTICE, ..scenario(Name::Calm, 10, 5) };
+    let prediction = Scenario { mbit_s: 5, ..burst }.predict(1);
+    assert!(prediction.longest_gap < 12_000.0, "{prediction}");
+    assert!(2 * prediction.unanswered < prediction.transfers, "{prediction}");
+}

@@ -19,6 +19,14 @@ pub struct Channel {
     pub readable: bool,
     writable: bool,
     hung_up: bool,
+    traffic: Traffic,
+}
+
+/// Whether any bytes have moved, each way.
+#[derive(Default, Clone, Copy)]
+pub struct Traffic {
+    pub has_read: bool,
+    pub has_written: bool,
 }
 
 impl Channel {
@@ -27,8 +35,17 @@ impl Channel {
         // What the kernel has queued, no vote can overtake.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_notsent_lowat(super::limits::UNSENT_BYTES)?;
-        let (deframer, outbox) = Default::default();
-        Ok(Self { socket, tls, deframer, outbox, readable: false, writable: true, hung_up: false })
+        let (deframer, outbox, traffic) = Default::default();
+        Ok(Self {
+            socket,
+            tls,
+            deframer,
+            outbox,
+            traffic,
+            readable: false,
+            writable: true,
+            hung_up: false,
+        })
     }
 
     /// This machine's address, as the link uses it.
@@ -58,6 +75,7 @@ impl Channel {
         };
         // A short read has emptied the socket, so no second call is needed to learn that.
         self.readable = count == scratch.len() || (self.hung_up && count > 0);
+        self.traffic.has_read |= count > 0;
         self.delay_acknowledgements();
         let mut ciphertext = &scratch[..count];
         while !ciphertext.is_empty() {
@@ -75,6 +93,11 @@ impl Channel {
             }
         }
         Ok(count)
+    }
+
+    /// That since the last call.
+    pub fn take_traffic(&mut self) -> Traffic {
+        std::mem::take(&mut self.traffic)
     }
 
     /// The memory that only this link holds. Broadcasts are shared, and so not counted.
@@ -117,6 +140,7 @@ impl Channel {
                 Err(error) => return Err(error),
             }
         }
+        self.traffic.has_written |= total > 0;
         self.delay_acknowledgements();
         Ok(total)
     }

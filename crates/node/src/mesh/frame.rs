@@ -83,6 +83,8 @@ pub enum Precedence {
     Signal,
     /// A signal that goes before transfers where a vote would, and makes no vote wait for them.
     QuickSignal,
+    /// The same for a request of sync, which rests on nothing that was sent before.
+    Request,
     /// Goes before transfers.
     Vote,
     /// A batch, or a bundle for one. A draft that names it must not come first.
@@ -113,6 +115,7 @@ impl Encoded {
     pub fn new(message: &Message) -> Self {
         let precedence = match message {
             _ if message.is_bulk() => Precedence::Bulk,
+            Message::Request(_) => Precedence::Request,
             Message::Consensus(Consensus::Vote(_)) => Precedence::Vote,
             Message::Consensus(Consensus::Relayed(items)) => match items.first() {
                 Some(Item::Vote(_)) => Precedence::Vote,
@@ -143,7 +146,10 @@ impl Encoded {
     }
 
     pub(super) fn signal(signal: &Signal) -> Self {
-        let is_quick = matches!(signal, Signal::AskHeight(_) | Signal::Height { .. });
+        let is_quick = matches!(
+            signal,
+            Signal::Ping | Signal::Pong | Signal::AskHeight(_) | Signal::Height { .. }
+        );
         Self::with(signal, if is_quick { Precedence::QuickSignal } else { Precedence::Signal })
     }
 
@@ -223,6 +229,13 @@ impl Deframer {
             allowance.check(Cargo::of(begun), declared)?;
         }
         allowance.check(Cargo::of(&self.bulk), self.bulk.len())
+    }
+
+    /// Whether a part of a response of sync has come, and the rest has not.
+    pub fn is_amid_history(&self) -> bool {
+        let frame = self.partial.get(HEAD_BYTES..).filter(|_| self.bulk.is_empty());
+        let is_signal = self.partial.first() == Some(&(Kind::Signal as u8));
+        Cargo::of(frame.filter(|_| !is_signal).unwrap_or(&self.bulk)) == Cargo::History
     }
 
     pub fn unfinished_bytes(&self) -> usize {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use keyturn_chain::Genesis;
 use keyturn_crypto::Scheme;
 use keyturn_ledger::Manifest;
-use keyturn_protocol::{Cargo, Limits, Report};
+pub use keyturn_protocol::MESSAGE_COST_BYTES;
+use keyturn_protocol::{Cargo, GUEST_BYTES_A_SECOND, Limits, Report};
 
 use super::fault::Fault;
 use super::identity::Credentials;
@@ -24,7 +25,8 @@ pub const DEAD_TICKS: u32 = 50;
 /// most of the messages that a new link cost.
 pub const PING_GAP_FACTOR: u32 = 4;
 pub const MAX_PING_GAP_TICKS: u32 = 320;
-/// A peer that talks but does not read is closed when a ping has waited this long.
+/// A peer that talks but does not read is closed when a ping has waited this long, not counting
+/// the time for which long messages were moving ahead of the ping or its pong.
 pub const PONG_PATIENCE: Duration = Duration::from_secs(20);
 pub const MAX_REDIAL_TICKS: u32 = 20;
 /// A node that starts spreads its first dials over a tick for each this many peers, and at most
@@ -77,9 +79,6 @@ pub const PIECE_BYTES: usize = 32 << 10;
 pub const UNSENT_BYTES: u32 = 64 << 10;
 pub const MAX_SIGNAL_BYTES: usize = 32 << 10;
 
-/// What a message costs of a link's rate besides its bytes: about the work of handling it.
-pub const MESSAGE_COST_BYTES: usize = 16 << 10;
-
 /// What an announcement costs of a link's rate besides, for its signatures. A second's rate covers
 /// those of the largest committee.
 pub const SIGNATURE_COST_BYTES: usize = 32 << 10;
@@ -110,7 +109,7 @@ impl Allowance {
         signatures_bytes: 0,
         history_bytes: 0,
         queue_bytes: 4 << 20,
-        bytes_a_second: 4 << 20,
+        bytes_a_second: GUEST_BYTES_A_SECOND,
     };
 
     /// For validators and configured peers.

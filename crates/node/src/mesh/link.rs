@@ -11,7 +11,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
 use super::board::Condition;
-use super::channel::Channel;
+use super::channel::{Channel, Traffic};
 use super::dialer::{Dialer, TargetId};
 use super::directory::Announcement;
 use super::fault::Fault;
@@ -154,7 +154,7 @@ impl Link {
         }
     }
 
-    pub fn tick(&mut self, credentials: &Credentials) -> Result<(), Fault> {
+    pub fn tick(&mut self, credentials: &Credentials, traffic: Traffic) -> Result<(), Fault> {
         self.age_ticks = self.age_ticks.saturating_add(1);
         if self.age_ticks.is_multiple_of(RETELL_TICKS) {
             (self.told_condition, self.told_address) = (None, None);
@@ -169,6 +169,13 @@ impl Link {
         if is_throttled && self.credit > -rate {
             // It is this node that does not listen. A peer deep in debt is left to time out.
             session.pulse.heard();
+        }
+        let is_moving = match self.channel.is_flushed() {
+            true => traffic.has_read && self.channel.deframer.unfinished_bytes() > 0,
+            false => traffic.has_written,
+        };
+        if is_moving {
+            session.pulse.excuse();
         }
         if session.pulse.tick(!session.loaders.any())? {
             self.ping(None);

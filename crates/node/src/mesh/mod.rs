@@ -77,6 +77,8 @@ pub enum News {
     Unlinked(Peer),
     /// With the length of its encoding.
     Message(Peer, Message, usize),
+    /// More of a long response of sync has come. It is told at most once a tick.
+    Arriving(Peer),
     Height(HeightNews),
 }
 
@@ -119,6 +121,8 @@ pub struct Mesh {
     to_vote: VecDeque<LinkId>,
     to_write: VecDeque<LinkId>,
     to_prove: Vec<LinkId>,
+    /// The links whose queues may hold transfers.
+    with_transfers: BTreeSet<LinkId>,
     descriptors: Descriptors,
     is_loading: bool,
     has_callers: bool,
@@ -175,6 +179,7 @@ impl Mesh {
             to_vote: VecDeque::new(),
             to_write: VecDeque::new(),
             to_prove: Vec::new(),
+            with_transfers: BTreeSet::new(),
             descriptors: Descriptors::of_this_process(),
             is_loading: false,
             has_callers: false,

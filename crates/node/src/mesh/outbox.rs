@@ -19,7 +19,7 @@ const GROUP_BYTES: usize = 2 * (HEAD_BYTES + PIECE_BYTES);
 /// message at a time, so while one is half sent, any other leaves as a single frame.
 #[derive(Default)]
 pub struct Outbox {
-    /// Votes and quick signals that found only transfers waiting.
+    /// Votes, requests and quick signals that found only transfers waiting.
     votes: Queue,
     in_turn: Queue,
     /// How many messages in `in_turn` no vote may overtake.
@@ -39,7 +39,9 @@ impl Outbox {
     /// Takes the message unless its queue already holds `limit` bytes.
     pub fn push(&mut self, message: &Encoded, limit: usize) -> bool {
         let queue = match message.precedence {
-            Precedence::Vote | Precedence::QuickSignal if self.fixed == 0 => &mut self.votes,
+            Precedence::Vote | Precedence::QuickSignal | Precedence::Request if self.fixed == 0 => {
+                &mut self.votes
+            }
             Precedence::Bulk => &mut self.bulk,
             _ => &mut self.in_turn,
         };
@@ -57,6 +59,11 @@ impl Outbox {
 
     pub fn is_empty(&self) -> bool {
         [&self.votes, &self.in_turn, &self.bulk].iter().all(|queue| queue.items.is_empty())
+    }
+
+    /// What a message that keeps its turn would wait for.
+    pub fn bytes_in_turn(&self) -> usize {
+        self.in_turn.bytes
     }
 
     pub fn bulk_bytes(&self) -> usize {

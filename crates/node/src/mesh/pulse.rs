@@ -13,6 +13,7 @@ pub struct Pulse {
     /// The newest samples. Queues and busy processors only ever add to one, so the least counts.
     samples: [Duration; 4],
     pinged_at: Option<Instant>,
+    excused_at: Instant,
     quiet_ticks: u32,
     ping_gap_ticks: u32,
     ticks_to_ping: u32,
@@ -23,7 +24,14 @@ impl Pulse {
         // The handshake of a node that has just started is slow, so a better sample follows at once.
         let ping_gap_ticks = PING_GAP_FACTOR;
         let samples = [first_sample; 4];
-        Self { samples, pinged_at: None, quiet_ticks: 0, ping_gap_ticks, ticks_to_ping: 1 }
+        Self {
+            samples,
+            pinged_at: None,
+            excused_at: Instant::now(),
+            quiet_ticks: 0,
+            ping_gap_ticks,
+            ticks_to_ping: 1,
+        }
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -45,6 +53,13 @@ impl Pulse {
         }
     }
 
+    /// Long messages are moving, behind which a ping or its pong may wait. To close a link that is only
+    /// slow would lose them, and they would be sent again.
+    pub fn excuse(&mut self) {
+        self.excused_at = Instant::now();
+        self.heard();
+    }
+
     /// Takes a pong, and says whether the round trip changed.
     pub fn ponged(&mut self) -> bool {
         let Some(pinged_at) = self.pinged_at.take() else { return false };
@@ -58,7 +73,8 @@ impl Pulse {
     pub fn tick(&mut self, measures: bool) -> Result<bool, Fault> {
         self.quiet_ticks += 1;
         self.ticks_to_ping = self.ticks_to_ping.saturating_sub(1);
-        let is_deaf = self.pinged_at.is_some_and(|at| at.elapsed() > PONG_PATIENCE);
+        let is_deaf =
+            self.pinged_at.is_some_and(|at| at.max(self.excused_at).elapsed() > PONG_PATIENCE);
         if self.quiet_ticks > DEAD_TICKS || is_deaf {
             return Err(Fault::Silent);
         }

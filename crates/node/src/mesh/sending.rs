@@ -49,6 +49,9 @@ impl Mesh {
             if is_vote || !link.channel.can_write() {
                 turns.push((link.place_in_broadcast(), *id));
             }
+            if message.precedence == Precedence::Transfers {
+                self.with_transfers.insert(*id);
+            }
             let is_taken = link.channel.outbox.push(message, link.allowance.queue_bytes);
             *if is_taken { &mut sent } else { &mut dropped } += 1;
         }
@@ -61,6 +64,17 @@ impl Mesh {
         }
         self.counters.sent_messages.fetch_add(sent, Relaxed);
         self.counters.dropped_messages.fetch_add(dropped, Relaxed);
+    }
+
+    /// The peers for which transfers still wait, each with the bytes that do.
+    pub fn unsent(&mut self) -> Vec<(Peer, usize)> {
+        let mut unsent = Vec::new();
+        self.with_transfers.retain(|id| {
+            let link = self.links.get(id).filter(|link| link.is_routed);
+            let waiting = link.and_then(|it| Some((it.peer()?, it.channel.outbox.bytes_in_turn())));
+            waiting.filter(|(_, bytes)| *bytes > 0).map(|it| unsent.push(it)).is_some()
+        });
+        unsent
     }
 
     /// Gives each link with something to send one turn at its socket, while the uplink has room.

@@ -2,11 +2,11 @@
 
 use std::time::Instant;
 
-use super::Mesh;
 use super::fault::Fault;
 use super::frame::Signal;
 use super::limits::{ACCEPT_BURST, ACCEPTS_A_TICK, Allowance, TICK};
 use super::link::LinkId;
+use super::{Mesh, News};
 
 impl Mesh {
     pub(super) fn tick(&mut self) {
@@ -27,7 +27,11 @@ impl Mesh {
                 link.tell_loaded();
             }
             link.ration.tick(self.ration);
-            failed.extend(link.tick(&self.credentials).err().map(|fault| (id, fault)));
+            let traffic = link.channel.take_traffic();
+            if traffic.has_read && link.is_routed && link.channel.deframer.is_amid_history() {
+                self.news.extend(peer.map(News::Arriving));
+            }
+            failed.extend(link.tick(&self.credentials, traffic).err().map(|fault| (id, fault)));
             link.tell(condition, address, &self.dialer);
             has_changed |= link.peer() != peer;
             held_bytes += link.channel.held_bytes();

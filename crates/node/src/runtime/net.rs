@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use keyturn_protocol::wiring::{self, LinkNotice, Mail};
-use keyturn_protocol::{Consensus, Event, Input, Message, Outgoing, Replica, Standing};
+use keyturn_protocol::{Consensus, Event, Input, Message, Outgoing, Replica, Standing, executor};
 use tokio::sync::watch;
 
 use super::barrier::{Barrier, Word};
@@ -62,6 +62,7 @@ impl Net {
             self.inbox.take().into_iter().try_for_each(|command| self.obey(now, command))?;
             // Votes that the signing record has released leave before the replica does more work.
             self.mesh.flush();
+            self.replica.handle(now, Input::Unsent(self.mesh.unsent()));
             let ready = self.replica.ready(self.origin.elapsed());
             let now = self.origin.elapsed();
             wiring::route_ready(ready, |mail| self.carry(now, mail));
@@ -74,6 +75,9 @@ impl Net {
         match news {
             News::Linked(peer, trip) => self.carry(now, Mail::Replica(Input::Linked(peer, trip))),
             News::Unlinked(peer) => self.carry(now, Mail::Replica(Input::Unlinked(peer))),
+            News::Arriving(peer) => {
+                _ = self.post.offer_executor(executor::Input::Arriving(peer), 0)
+            }
             News::Height(news) => self.hear_of_height(now, news),
             News::Message(peer, message, bytes) => {
                 wiring::route_message(peer, message, |mail| match mail {

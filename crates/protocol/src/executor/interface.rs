@@ -68,6 +68,8 @@ pub struct Now {
 pub enum Input {
     Task(Task),
     Response(Peer, sync::Response),
+    /// More of a long response has come from this peer, but not yet all of it.
+    Arriving(Peer),
     /// What came of an [`Output::Verify`].
     Verified(VerifiedSlice),
     /// The key files changed.

@@ -130,6 +130,7 @@ impl Executor {
             match input {
                 Input::Task(task) => self.perform(now, task, out)?,
                 Input::Response(peer, response) => responses.push((peer, response)),
+                Input::Arriving(peer) => self.fetcher.note_arriving(peer),
                 Input::Verified(slice) => {
                     let state = self.applied_state.state();
                     self.executions.pre_verifier.on_verified(state.as_deref(), slice);

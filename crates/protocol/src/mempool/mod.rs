@@ -19,7 +19,8 @@ pub use drafts::Drafts;
 pub use own_lane::{OfferName, OwnLane};
 pub use passes::Passes;
 pub use pre_verifying::PreVerifying;
-pub use ration::ration;
+pub use queue::size;
+pub use ration::{GUEST_BYTES_A_SECOND, MESSAGE_COST_BYTES, ration};
 
 /// The number of commits after which an offer with no outcome counts as lost. By then its batch has
 /// been dropped everywhere.

@@ -53,15 +53,30 @@ impl OwnLane {
         limits: Limits,
     ) {
         self.queue_controls(bundle.controls, limits);
-        if bundle.transfers.is_empty() {
-            return;
+        let lost = self.without_copies(bundle.transfers, sent);
+        self.again.extend(lost, limits.block);
+    }
+
+    /// The same for a node that has no lane, and so must pass everything.
+    pub fn offer_to_pass_again(&mut self, bundle: Bundle, limits: Limits) {
+        let transfers = self.without_copies(bundle.transfers, [].into_iter());
+        self.offer(Bundle { transfers, ..bundle }, limits);
+    }
+
+    fn without_copies<'a>(
+        &self,
+        mut transfers: Vec<Transfer>,
+        sent: impl Iterator<Item = &'a Arc<Batch>>,
+    ) -> Vec<Transfer> {
+        if transfers.is_empty() {
+            return transfers;
         }
         let name = OfferName::of;
         let mut waiting: HashSet<_> =
             self.fresh.iter().chain(self.again.iter()).map(name).collect();
         waiting.extend(sent.flat_map(|batch| &batch.transfers).map(name));
-        let lost = bundle.transfers.into_iter().filter(|it| !waiting.contains(&name(it)));
-        self.again.extend(lost, limits.block);
+        transfers.retain(|it| !waiting.contains(&name(it)));
+        transfers
     }
 
     /// Drops what no client waits for any longer. A client that was told to try elsewhere does so, and
@@ -79,6 +94,12 @@ impl OwnLane {
     pub fn carry(&mut self, bundle: Bundle, limits: Limits) {
         self.queue_controls(bundle.controls, limits);
         self.passed.extend(bundle.transfers, limits.lane());
+    }
+
+    /// Drops the oldest of what peers have passed, until `bytes` are left. They would send it again
+    /// before a slow lane came to it.
+    pub fn shed_passed(&mut self, bytes: usize) {
+        self.passed.take(&mut self.passed.bytes().saturating_sub(bytes));
     }
 
     /// Of a validator's messages with one sequence number a block takes one, so copies cannot crowd

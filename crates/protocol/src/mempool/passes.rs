@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use keyturn_chain::{Height, Transfer, ValidatorId};
 
-use super::REOFFER_BLOCKS;
+use super::{OfferName, REOFFER_BLOCKS};
 
 /// A peer that has lost transfers is passed none for this long.
 const LOST_BLOCKS: u64 = 64;
@@ -14,6 +14,8 @@ struct Pass {
     peer: ValidatorId,
     /// The height whose block should hold it.
     due: Height,
+    /// The open height when it left.
+    left_at: Height,
     transfers: Vec<Transfer>,
 }
 
@@ -42,15 +44,20 @@ impl Passes {
 
     /// The peer whose turn it is, and how many of its `quota` of bytes a height are left. A far one
     /// comes only once no near one is left, and one that has lost transfers only if this node
-    /// `has_no_lane` and no other peer.
-    pub fn next_peer(&mut self, quota: usize, has_no_lane: bool) -> Option<(ValidatorId, usize)> {
+    /// `has_no_lane` and no other peer. Only a peer whose link `is_open` counts.
+    pub fn next_peer(
+        &mut self,
+        quota: usize,
+        has_no_lane: bool,
+        is_open: impl Fn(ValidatorId) -> bool,
+    ) -> Option<(ValidatorId, usize)> {
         self.turn += 1;
         let room = |id: &ValidatorId| quota.saturating_sub(self.passed.get(id).map_or(0, |it| *it));
         let is_trusted = |id: &ValidatorId| !self.lost_until.contains_key(id);
         let is_desperate = has_no_lane && !self.peers.iter().any(is_trusted);
         let in_turn = |peers: &[ValidatorId]| {
             let fit = peers.iter().filter(|id| room(id) > 0 && (is_desperate || is_trusted(id)));
-            let fit = Vec::from_iter(fit);
+            let fit = Vec::from_iter(fit.filter(|id| is_open(**id)));
             Some(*fit[self.turn.checked_rem(fit.len())?])
         };
         let (near, far) = self.peers.split_at(self.near);
@@ -59,7 +66,7 @@ impl Passes {
 
     pub fn add(&mut self, peer: ValidatorId, due: Height, transfers: Vec<Transfer>) {
         *self.passed.entry(peer).or_default() += super::queue::size(&transfers);
-        self.passes.push(Pass { peer, due, transfers });
+        self.passes.push(Pass { peer, due, left_at: self.open, transfers });
     }
 
     /// Takes back what was passed to peers that `missed` the block for which it was due.
@@ -68,8 +75,15 @@ impl Passes {
         lost.flat_map(|pass| pass.transfers).collect()
     }
 
-    /// These have had no outcome for some blocks, so the peers that were passed them get no more.
-    pub fn note_lost(&mut self, lost: &[Transfer]) {
+    /// Takes transfers that have had no outcome for some blocks, and drops those that spent that time
+    /// here and have only just left. The rest are `lost`, and the peers that had them get no more.
+    pub fn keep_lost(&mut self, lost: &mut Vec<Transfer>) {
+        if lost.is_empty() {
+            return;
+        }
+        let recent = self.passes.iter().filter(|pass| pass.left_at.next() >= self.open);
+        let recent: HashSet<_> = recent.flat_map(|it| &it.transfers).map(OfferName::of).collect();
+        lost.retain(|transfer| !recent.contains(&OfferName::of(transfer)));
         let name = |transfer: &Transfer| (transfer.order.sender, transfer.order.reference);
         let lost: HashSet<_> = lost.iter().map(name).collect();
         let has_lost = |pass: &mut Pass| pass.transfers.iter().any(|it| lost.contains(&name(it)));
@@ -97,28 +111,46 @@ mod tests {
     fn pass_to_all(passes: &mut Passes, open: u64, has_no_lane: bool) -> Vec<u32> {
         passes.advance(Height(open), [1, 2].map(ValidatorId).into(), vec![ValidatorId(3)]);
         let pass = || {
-            let (peer, _) = passes.next_peer(1, has_no_lane)?;
+            let (peer, _) = passes.next_peer(1, has_no_lane, |_| true)?;
             passes.add(peer, Height(open), vec![payment(peer.0 as u8)]);
             Some(peer.0)
         };
         std::iter::from_fn(pass).collect()
     }
 
+    /// Offers these payments again, and says how many count as lost.
+    fn lose(passes: &mut Passes, open: u64, numbers: &[u8]) -> usize {
+        passes.advance(Height(open), Vec::new(), Vec::new());
+        let mut lost = numbers.iter().copied().map(payment).collect();
+        passes.keep_lost(&mut lost);
+        lost.len()
+    }
+
     #[test]
     fn far_peers_come_last_and_one_that_lost_a_transfer_not_at_all() {
         let mut passes = Passes::default();
         assert_eq!(pass_to_all(&mut passes, 1, false), [2, 1, 3]);
-        passes.note_lost(&[payment(2)]);
-        assert_eq!(pass_to_all(&mut passes, 2, false), [1, 3]);
-        assert_eq!(pass_to_all(&mut passes, 1 + LOST_BLOCKS, false).len(), 3);
+        assert_eq!(lose(&mut passes, 3, &[2]), 1);
+        let mut left = pass_to_all(&mut passes, 4, false);
+        left.sort_unstable();
+        assert_eq!(left, [1, 3]);
+        assert_eq!(pass_to_all(&mut passes, 3 + LOST_BLOCKS, false).len(), 3);
+    }
+
+    #[test]
+    fn what_has_only_just_been_passed_is_not_lost() {
+        let mut passes = Passes::default();
+        pass_to_all(&mut passes, 1, true);
+        assert_eq!(lose(&mut passes, 2, &[1, 2, 3, 4]), 1);
+        assert_eq!(pass_to_all(&mut passes, 3, false).len(), 3);
     }
 
     #[test]
     fn a_node_with_no_lane_goes_on_passing_when_every_peer_has_lost_some() {
         let mut passes = Passes::default();
         pass_to_all(&mut passes, 1, true);
-        passes.note_lost(&[1, 2, 3].map(payment));
-        assert!(pass_to_all(&mut passes, 2, false).is_empty());
-        assert_eq!(pass_to_all(&mut passes, 2, true).len(), 3);
+        assert_eq!(lose(&mut passes, 3, &[1, 2, 3]), 3);
+        assert!(pass_to_all(&mut passes, 4, false).is_empty());
+        assert_eq!(pass_to_all(&mut passes, 4, true).len(), 3);
     }
 }

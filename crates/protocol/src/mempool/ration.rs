@@ -5,6 +5,11 @@
 
 use std::time::Duration;
 
+/// The rate at which a guest is read, whatever it sends.
+pub const GUEST_BYTES_A_SECOND: usize = 4 << 20;
+/// What a message costs of a link's rate besides its bytes: about the work of handling it.
+pub const MESSAGE_COST_BYTES: usize = 16 << 10;
+
 /// It covers a peer's votes and certificates, and a lane's batches after an idle block.
 const LEAST_BYTES_A_SECOND: usize = 4 << 20;
 /// A relay brings one column, and a lane of a small committee a few times the mean.

@@ -30,6 +30,9 @@ pub enum Input {
     Linked(Peer, Duration),
     /// The last link to this peer is closed.
     Unlinked(Peer),
+    /// Every link whose queue holds transfers, with their bytes. A shell that has such queues gives
+    /// this before each [`Replica::ready`](super::Replica::ready).
+    Unsent(Vec<(Peer, usize)>),
     Checked(Checked),
     Done(Done),
     /// Clients' transfers and control messages. Lanes may lose them, so whoever waits for an outcome

@@ -12,6 +12,7 @@ mod inquiries;
 mod interface;
 mod last_votes;
 mod opening;
+mod outflow;
 mod outlook;
 mod pacemaker;
 mod peers;
@@ -47,6 +48,7 @@ use self::early::Early;
 use self::health::Health;
 use self::inquiries::Inquiries;
 use self::last_votes::LastVotes;
+use self::outflow::Outflow;
 use self::pacemaker::Pacemaker;
 use self::peers::Peers;
 use self::repair::Repair;
@@ -75,6 +77,7 @@ struct Context {
     batch_store: BatchStore,
     drafts: Drafts,
     own_lane: OwnLane,
+    outflow: Outflow,
     pre_verifying: PreVerifying,
     limits: Limits,
     tuning: Tuning,
@@ -202,6 +205,7 @@ impl Replica {
             batch_store: BatchStore::default(),
             drafts: Drafts::default(),
             own_lane: OwnLane::default(),
+            outflow: Outflow::default(),
             pre_verifying: PreVerifying::default(),
             limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),
             tuning: Tuning::default(),
@@ -247,6 +251,7 @@ impl Replica {
                 }
                 self.cx.fx.task(Task::PeerGone(peer));
             }
+            Input::Unsent(links) => self.cx.outflow.note_unsent(links, now),
             Input::Checked(checked) => self.on_checked(checked),
             Input::Done(done) => self.on_done(done),
             Input::Offer { bundle, again: false } => self.cx.own_lane.offer(bundle, self.cx.limits),

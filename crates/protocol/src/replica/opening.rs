@@ -8,7 +8,7 @@ use super::Replica;
 use super::check::Unchecked;
 use super::repair::Repair;
 use super::rounds::Rounds;
-use super::tuning::{BATCH_MARGIN, REMIND_BLOCKS, relay_wait};
+use super::tuning::{BATCH_MARGIN, REMIND_BLOCKS, first_window, relay_wait};
 use crate::broadcast::Neighbour;
 use crate::mempool::Limits;
 use crate::{Peer, Record, Tip, To};
@@ -48,6 +48,7 @@ impl Replica {
             cx.health.excuse_lanes();
         }
         cx.columns = cx.tuning.columns(committee.members.len());
+        cx.outflow.advance(first_window(cx.columns), cx.fx.now);
         let wait = relay_wait(cx.pacemaker.to_prepared.typical());
         cx.subscribers.advance((open, cx.columns), cx.me, wait);
         let way = cx.peers.one_way() + cx.subscribers.longest_wait();

@@ -131,6 +131,10 @@ impl Repair {
         cx: &mut Context,
     ) {
         let Some(batch) = cx.batch_store.get(&hash).cloned() else { return };
+        // The asker will have it from another holder before a copy could leave here.
+        if cx.outflow.is_stuck_since(asker, cx.fx.now.saturating_sub(cx.pacemaker.block)) {
+            return;
+        }
         let served = self.served.entry((hash, name)).or_default();
         if served.insert(asker) {
             // More than a third cannot all be lying, so the lane did not send it to everyone.

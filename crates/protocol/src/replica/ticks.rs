@@ -4,7 +4,7 @@
 //! sends a batch then, even an empty one, so its silence shows that it or its relay has died. No
 //! tick waits for consensus: a node that is late with one block still cuts for the next on time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,11 +14,13 @@ use keyturn_ledger::{Batch, Bundle};
 
 use super::Context;
 use super::rounds::Rounds;
-use super::tuning::{PORTIONS_A_BATCH, PUT_OFF};
+use super::tuning::{
+    FOLLOWER_PORTION_BYTES, PASS_RETRY, PORTIONS_A_BATCH, PUT_OFF, first_window, overdue_after,
+};
 use crate::Consensus;
 use crate::broadcast::Phase;
 use crate::effects::to;
-use crate::mempool::Passes;
+use crate::mempool::{Passes, size};
 use crate::message::short;
 
 #[derive(Debug, Default)]
@@ -60,6 +62,9 @@ impl Ticks {
         self.vouched.clear();
         if let Some(lane) = cx.lane() {
             self.renew_controls(lane, expired, cx);
+            if cx.outflow.is_narrowed() {
+                cx.own_lane.shed_passed(first_window(cx.columns));
+            }
             self.has_leftovers = cx.batch_store.waiting_in(lane).next().is_some();
             let missed = |peer, due| due < open && !cx.batch_store.has_cut(peer, due);
             let transfers = self.passes.take_back(missed);
@@ -98,13 +103,13 @@ impl Ticks {
     }
 
     /// Takes what has had no outcome for some blocks.
-    pub fn offer_again(&mut self, bundle: Bundle, cx: &mut Context) {
-        self.passes.note_lost(&bundle.transfers);
+    pub fn offer_again(&mut self, mut bundle: Bundle, cx: &mut Context) {
+        self.passes.keep_lost(&mut bundle.transfers);
         match cx.lane() {
             Some(lane) => {
                 cx.own_lane.offer_again(bundle, cx.batch_store.waiting_in(lane), cx.limits)
             }
-            None => cx.own_lane.offer(bundle, cx.limits),
+            None => cx.own_lane.offer_to_pass_again(bundle, cx.limits),
         }
     }
 
@@ -178,17 +183,28 @@ impl Ticks {
         if self.cuts.unwrap_or(self.cut.next()) == rounds.vote_set.height {
             tell_holding(rounds, cx);
         }
-        let is_urgent = has_room && cx.own_lane.has_lost();
-        let transfers = cx.own_lane.take_transfers(if has_room { cx.limits.share } else { 0 });
+        let room = self.room_on_links(is_cut, rounds, cx);
+        let room = if has_room { room.min(cx.limits.share) } else { 0 };
+        let is_urgent = room > 0 && cx.own_lane.has_lost();
+        let transfers = cx.own_lane.take_transfers(room);
         if is_cut || !transfers.is_empty() {
             let hash = self.send(lane, Bundle { controls: Vec::new(), transfers }, cx);
             self.urgent.extend(is_urgent.then_some(hash));
         }
     }
 
+    fn room_on_links(&self, is_cut: bool, rounds: &Rounds, cx: &mut Context) -> usize {
+        let linked = cx.peers.validators().map(|(id, _)| id);
+        let hearers = linked.filter(|id| cx.subscribers.is_direct(*id, Phase::cut(self.cut)));
+        let backlog = cx.outflow.backlog(&rounds.vote_set.committee, hearers);
+        let is_overdue = cx.fx.now > cx.pacemaker.due + overdue_after(cx.pacemaker.block);
+        cx.outflow.room_of_tick(backlog, is_cut, is_overdue)
+    }
+
     fn send(&mut self, lane: ValidatorId, bundle: Bundle, cx: &mut Context) -> Hash {
         let batch = Arc::new(Batch::new(lane, self.cut, bundle));
         self.vouched.clear();
+        cx.outflow.note_batch(batch.bytes() as usize);
         cx.take_batch(lane, batch.clone());
         for to in cx.hearers(Phase::cut(self.cut)) {
             cx.fx.send(to, Consensus::Batch(batch.clone()));
@@ -229,18 +245,31 @@ impl Ticks {
     fn pass(&mut self, keeps: usize, cx: &mut Context) {
         let has_no_lane = keeps == 0;
         let portion = keeps / PORTIONS_A_BATCH;
-        let quota =
-            if has_no_lane { usize::MAX } else { keeps * cx.tuning.ticks(cx.columns).len() };
-        while (cx.own_lane.excess(keeps) > portion || (has_no_lane && cx.own_lane.has_controls()))
-            && let Some((peer, room)) =
-                self.passes.next_peer(quota.min(cx.limits.share), has_no_lane)
-        {
+        let (quota, most) = match has_no_lane {
+            true => (cx.limits.share, FOLLOWER_PORTION_BYTES),
+            false => {
+                (cx.limits.share.min(keeps * cx.tuning.ticks(cx.columns).len()), portion.max(1))
+            }
+        };
+        // The links' queues will show these bytes only at the next call.
+        let mut passed = BTreeMap::<ValidatorId, usize>::new();
+        while cx.own_lane.excess(keeps) > portion || (has_no_lane && cx.own_lane.has_controls()) {
+            let is_open = |peer| {
+                cx.outflow.room_to_pass(peer, cx.fx.now) > passed.get(&peer).map_or(0, |it| *it)
+            };
+            let Some((peer, room)) = self.passes.next_peer(quota, has_no_lane, is_open) else {
+                if self.passes.next_peer(quota, has_no_lane, |_| true).is_some() {
+                    cx.fx.reached(cx.fx.now + PASS_RETRY);
+                }
+                return;
+            };
             let controls = if has_no_lane { cx.own_lane.take_controls() } else { Vec::new() };
-            let bytes =
-                if has_no_lane { cx.limits.share / PORTIONS_A_BATCH } else { portion.max(1) };
-            let transfers = cx.own_lane.take_to_pass(bytes.min(room));
-            self.passes.add(peer, self.cut.next(), transfers.clone());
-            cx.fx.send(to(peer), Consensus::Forward(Bundle { controls, transfers }));
+            let room = room.min(cx.outflow.room_to_pass(peer, cx.fx.now));
+            let bundle = Bundle { controls, transfers: cx.own_lane.take_to_pass(most.min(room)) };
+            *passed.entry(peer).or_default() += size(&bundle);
+            cx.outflow.note_pass(peer, size(&bundle), has_no_lane, cx.fx.now);
+            self.passes.add(peer, self.cut.next(), bundle.transfers.clone());
+            cx.fx.send(to(peer), Consensus::Forward(bundle));
         }
     }
 }

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use crate::GUEST_BYTES_A_SECOND;
 use crate::broadcast::Columns;
 
 /// The values that follow from the committee and the links. A simulator sets them, so that a network
@@ -44,7 +45,7 @@ impl Tuning {
     /// block, for the `part` of a block time that the tick covers.
     pub(super) fn keeps(self, columns: Columns, last_block_bytes: usize, part: f64) -> usize {
         let mean = (last_block_bytes as f64 * part) as usize / columns.members();
-        self.keeps.unwrap_or((TICK_EGRESS_BYTES / columns.length()).max(2 * mean))
+        self.keeps.unwrap_or(first_window(columns).max(2 * mean))
     }
 
     /// A far relay would add a second long hop to each item.
@@ -248,8 +249,23 @@ pub fn pull_arrival(bytes: usize, usual: usize, block: Duration) -> Duration {
 pub const BATCH_MARGIN: Duration = ms(12);
 /// While the block before is undecided, a tick keeps only this part of its distance from the cut.
 pub const PUT_OFF: f64 = 2.0 / 3.0;
-/// What a lane may always write in one tick. It takes 8 ms at 1 Gbit/s.
-const TICK_EGRESS_BYTES: usize = 1 << 20;
+/// The batch that a lane may write to idle links. All its copies take 8 ms at 1 Gbit/s.
+pub fn first_window(columns: Columns) -> usize {
+    (1 << 20) / columns.length()
+}
+/// The same on links that have made blocks late.
+pub const LEAST_WINDOW_BYTES: usize = 8 << 10;
+/// A block is overdue this long after it was due.
+pub fn overdue_after(block: Duration) -> Duration {
+    block.max(ms(500))
+}
+/// What a node with no lane passes to one peer. The rest of a guest's rate is for its requests.
+pub const FOLLOWER_BYTES_A_SECOND: usize = GUEST_BYTES_A_SECOND / 4 * 3;
+/// How far it may be ahead of that rate, and the most that it passes in one message.
+pub const FOLLOWER_BURST: Duration = ms(200);
+pub const FOLLOWER_PORTION_BYTES: usize = 256 << 10;
+/// How soon a node looks again for room to pass transfers.
+pub const PASS_RETRY: Duration = ms(10);
 /// A node passes this part of what it keeps to one peer at a time.
 pub const PORTIONS_A_BATCH: usize = 3;
 

@@ -148,6 +148,16 @@ impl Node {
         self.handle(inputs).map(|_| true)
     }
 
+    /// Takes the steps that are due within `span`, and moves the clock to its end.
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.executor.wake_at() <= end || self.responses.front().is_some_and(|it| it.0 <= end)
+        {
+            self.step().unwrap();
+        }
+        self.now = end;
+    }
+
     pub fn take_steps(&mut self, steps: usize) {
         for _ in 0..steps {
             self.step().unwrap();

@@ -4,7 +4,7 @@
 //! behind it until it is sent again, and halves the window.
 
 use std::cmp::Ordering;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ pub const HEADER_BYTES: usize = 90;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
 /// A throttled peer is read at about 1 MB/s.
 const THROTTLED_BYTE: Duration = Duration::from_micros(1);
+/// What a connection's socket takes beyond that which has left, as in the node's mesh.
+const KERNEL_BYTES: usize = 64 << 10;
 /// A link whose queue is this long drops what comes next.
 const QUEUE: Duration = Duration::from_millis(250);
 
@@ -107,6 +109,8 @@ struct Unsent {
 struct Connection {
     /// Bulk payloads, in the second queue, leave only while the first is empty.
     queues: [VecDeque<Unsent>; 2],
+    /// The pieces of the first queue that wait for the machine's link: when each leaves, and its bytes.
+    leaving: VecDeque<(Duration, usize)>,
     window_bytes: usize,
     has_lost: bool,
     flight_bytes: usize,
@@ -127,6 +131,8 @@ pub struct Wire<'a> {
     me: usize,
     rng: SimRng,
     connections: Vec<Connection>,
+    /// The connections that may have something to send.
+    busy: BTreeSet<usize>,
     arriving: BinaryHeap<Packet>,
     /// What has queued at this machine's link, in order.
     passing: VecDeque<Packet>,
@@ -143,6 +149,7 @@ impl<'a> Wire<'a> {
             me,
             rng,
             connections: mailboxes.iter().map(|_| Connection::default()).collect(),
+            busy: BTreeSet::new(),
             arriving: BinaryHeap::new(),
             passing: VecDeque::new(),
             uplink_free_at: Duration::ZERO,
@@ -185,7 +192,22 @@ impl<'a> Wire<'a> {
         let is_bulk = matches!(&payload, Payload::Peer(_, Frame::Message(it)) if it.is_bulk());
         let unsent = Unsent { payload, bytes, left: bytes };
         self.connections[to].queues[usize::from(is_bulk)].push_back(unsent);
+        self.busy.insert(to);
         self.resume(now, to);
+    }
+
+    /// The machines for which more waits than a socket takes, each with those bytes.
+    pub fn unsent(&mut self, now: Duration) -> Vec<(usize, usize)> {
+        let mut unsent = Vec::new();
+        self.busy.retain(|&to| {
+            let Connection { queues: [queue, _], leaving, .. } = &mut self.connections[to];
+            leaving.retain(|(time, _)| *time > now);
+            let waiting = queue.iter().map(|it| it.left).chain(leaving.iter().map(|it| it.1));
+            let bytes = waiting.sum::<usize>();
+            unsent.extend((bytes > KERNEL_BYTES).then(|| (to, bytes - KERNEL_BYTES)));
+            bytes > 0
+        });
+        unsent
     }
 
     /// Gets `payload` to `to` at the same time wherever that is, and past every fault.
@@ -238,6 +260,7 @@ impl<'a> Wire<'a> {
             let whole = connection.queues[queue].pop_front_if(|unsent| unsent.left == 0);
             let arrival = self.transmit(now, to, piece, round_trip);
             let connection = &mut self.connections[to];
+            connection.leaving.extend((queue == 0).then_some((self.uplink_free_at, piece)));
             if connection.is_throttled {
                 connection.piece_leaves = now + THROTTLED_BYTE * (piece + HEADER_BYTES) as u32;
             } else if queue == 1 {

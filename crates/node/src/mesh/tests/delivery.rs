@@ -1,4 +1,5 @@
 use keyturn_protocol::Want;
+use keyturn_protocol::sync::{Ask, Holdings, Reply, Request, Response};
 
 use super::frame::Precedence;
 use super::*;
@@ -187,4 +188,52 @@ fn a_peer_is_read_only_up_to_the_ration_until_it_is_asked_for_something() {
         nodes[0].mesh.send(EVERYONE, &pull);
         nodes[0].heard.len() == 5
     });
+}
+
+#[test]
+fn a_request_overtakes_transfers_and_the_sender_can_tell_what_waits() {
+    let mut nodes = full_mesh(&[0, 1]);
+    run_until(&mut nodes, |nodes| {
+        nodes.iter().all(|it| it.mesh.links.len() == 1 && it.mesh.is_flushed())
+    });
+    let batch =
+        Encoded::new(&Message::Consensus(Consensus::Batch(decoding::batch(1 << 20).into())));
+    let request = Encoded::new(&Message::Request(Request { id: 1, ask: Ask::Holdings }));
+    nodes[0].mesh.send(EVERYONE, &batch);
+    assert_eq!(nodes[0].mesh.unsent(), [(validator(1), batch.bytes())]);
+    nodes[0].mesh.send(EVERYONE, &Encoded::with(&numbered(1), request.precedence));
+    run_until(&mut nodes, |nodes| nodes[1].heard.len() == 2);
+    assert_eq!(nodes[1].heard, [Some(1), None]);
+    assert_eq!(nodes[0].mesh.unsent(), []);
+}
+
+#[test]
+fn a_long_response_is_told_of_while_it_arrives_and_a_batch_is_not() {
+    let mut nodes = full_mesh(&[0, 1]);
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.mesh.links.len() == 1));
+    nodes[0].mesh.set_uplink(NonZeroU32::new(4));
+    let batch = Message::Consensus(Consensus::Batch(decoding::batch(300_000).into()));
+    nodes[0].mesh.send(EVERYONE, &Encoded::new(&batch));
+    run_until(&mut nodes, |nodes| nodes[1].heard.len() == 1);
+    assert_eq!(nodes[1].arrivals, 0);
+    let holdings = Holdings { extent: Default::default(), snapshots: Vec::new() };
+    let response = Response { id: 1, holdings, reply: Reply::Part(vec![0; 2 << 20]) };
+    nodes[0].mesh.send(EVERYONE, &Encoded::new(&Message::Response(response)));
+    run_until(&mut nodes, |nodes| nodes[1].arrivals > 1);
+    assert_eq!(nodes[1].heard.len(), 1);
+}
+
+#[test]
+fn a_slow_link_stays_open_while_a_ping_waits_behind_transfers() {
+    let mut nodes = full_mesh(&[0, 1]);
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.mesh.links.len() == 1));
+    // It takes 26 s, and the message behind it lets nothing overtake.
+    nodes[0].mesh.set_uplink(NonZeroU32::new(3));
+    let batch = Message::Consensus(Consensus::Batch(decoding::batch(8 << 20).into()));
+    for message in [batch, numbered(1)] {
+        nodes[0].mesh.send(EVERYONE, &Encoded::new(&message));
+    }
+    let has_closed = |nodes: &[TestNode]| nodes.iter().any(|node| node.unlinks > 0);
+    run_until(&mut nodes, |nodes| nodes[1].heard.len() == 2 || has_closed(nodes));
+    assert!(!has_closed(&nodes));
 }

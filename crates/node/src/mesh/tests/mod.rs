@@ -76,6 +76,7 @@ struct TestNode {
     is_frozen: bool,
     peers: BTreeSet<Peer>,
     unlinks: usize,
+    arrivals: usize,
     heights: Vec<HeightNews>,
     /// Each numbered message's number, and `None` for any other message.
     heard: Vec<Option<u64>>,
@@ -88,8 +89,8 @@ impl TestNode {
         let credentials = credentials(&genesis, id);
         let mesh =
             Mesh::new(listener, &dials, genesis.into(), credentials, Arc::default()).unwrap();
-        let (is_frozen, peers, unlinks, heights, heard) = Default::default();
-        Self { mesh, address, is_frozen, peers, unlinks, heights, heard }
+        let (is_frozen, peers, unlinks, arrivals, heights, heard) = Default::default();
+        Self { mesh, address, is_frozen, peers, unlinks, arrivals, heights, heard }
     }
 
     fn dialing(id: Option<u32>, dials: &[SocketAddr]) -> Self {
@@ -110,6 +111,7 @@ impl TestNode {
                     assert!(self.peers.remove(&peer), "{peer:?} was not linked");
                     self.unlinks += 1;
                 }
+                News::Arriving(_) => self.arrivals += 1,
                 News::Height(news) => self.heights.push(news),
                 News::Message(peer, message, _) => {
                     assert!(self.peers.contains(&peer), "{peer:?} speaks before it is linked");

@@ -2,8 +2,13 @@
 //!
 //! Nothing else remembers a request. Each part of the fetcher asks for whatever it lacks and is not
 //! [pending](Peers::pending), so a request that is lost, late or half answered is asked again.
+//!
+//! A peer that is silent is given up within seconds. One whose answer is arriving may be behind a thin
+//! link, which a second copy would only fill. It gets twice the time that the last such answer took,
+//! and twice as much again whenever that proves too short. A quick answer from anyone ends that, so a
+//! peer that drips its answers holds up little (journal/bug-snapshot-on-a-thin-link.md).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::mem::{Discriminant, discriminant};
 use std::ops::Range;
 use std::time::Duration;
@@ -22,7 +27,11 @@ const MIN_WINDOW: usize = 2;
 /// The delay that a kind of request is taken to have until one is answered.
 const FIRST_DELAY: Duration = Duration::from_millis(100);
 const MAX_PATIENCE: Duration = Duration::from_secs(5);
-/// For how long an answer to an overdue request is still taken.
+/// The same for a peer whose answers are arriving. It lets the longest come at 100 kbit/s.
+const MAX_SLOW_PATIENCE: Duration = Duration::from_secs(300);
+/// A peer's answers count as arriving for this long after a part of one has come.
+const ARRIVAL_GAP: Duration = Duration::from_secs(3);
+/// For how long an answer to an overdue request is still taken, unless it is arriving.
 const LIFETIME: Duration = Duration::from_secs(30);
 /// For how long a peer that failed is asked only as a last resort, and one that lied not at all.
 const DOUBT: Duration = Duration::from_secs(10);
@@ -54,6 +63,16 @@ pub(super) struct Source {
     paused_until: Duration,
     pause: Duration,
     asked_at: Option<Duration>,
+    arriving_until: Duration,
+}
+
+/// How long the answers to one kind of request take.
+#[derive(Debug, Clone, Copy, Default)]
+struct Delay {
+    /// A mean, in which no answer counts for much more than the patience.
+    usual: Option<Duration>,
+    /// The patience for one that is arriving.
+    slow: Duration,
 }
 
 #[derive(Debug)]
@@ -64,6 +83,8 @@ pub(super) struct Flight {
     pub is_probe: bool,
     claim: Height,
     sent_at: Duration,
+    /// Whether a long answer may be on its way. A peer answers in order, so a later answer rules that out.
+    is_in_line: bool,
     /// `None` once it is overdue, and for a probe, which nothing waits for.
     due_at: Option<Duration>,
 }
@@ -77,7 +98,7 @@ pub(super) struct Peers {
     sources: BTreeMap<Peer, Source>,
     banned: BTreeMap<Peer, Duration>,
     flights: BTreeMap<u64, Flight>,
-    delays: Vec<(Discriminant<Ask>, Duration)>,
+    delays: HashMap<Discriminant<Ask>, Delay>,
     /// How far below [`MAX_WINDOW`] the window is, since too much in flight makes all of it late.
     backoff: usize,
     retry_at: Option<Duration>,
@@ -179,6 +200,21 @@ impl Peers {
         self.flights.values().filter(|flight| flight.due_at.is_some()).map(|flight| &flight.ask)
     }
 
+    /// The pending requests whose peers are sending answers now.
+    pub fn arriving(&self) -> impl Iterator<Item = &Ask> {
+        let is_arriving = |it: &&Flight| it.due_at.is_some() && self.arriving_until(it) > self.now;
+        self.flights.values().filter(is_arriving).map(|flight| &flight.ask)
+    }
+
+    fn arriving_until(&self, flight: &Flight) -> Duration {
+        let source = self.sources.get(&flight.peer).filter(|_| flight.is_in_line);
+        source.map_or(Duration::ZERO, |source| source.arriving_until)
+    }
+
+    pub fn note_arriving(&mut self, peer: Peer) {
+        self.sources.entry(peer).and_modify(|it| it.arriving_until = self.now + ARRIVAL_GAP);
+    }
+
     pub fn is_pending(&self, ask: &Ask) -> bool {
         self.pending().any(|pending| pending == ask)
     }
@@ -228,7 +264,9 @@ impl Peers {
             // the others, or they could take every turn from those for the tip.
             let alike = flights.filter(|flight| flight.ask.is_bulk() == is_bulk);
             let last = alike.clone().map(|flight| flight.sent_at).max().unwrap_or_default();
-            free_at = free_at.max(last + self.patience(ask) * alike.count() as u32);
+            free_at = free_at.max(last + self.patience(ask) * alike.clone().count() as u32);
+            // It would answer only after those, however long they take.
+            free_at = alike.map(|flight| self.arriving_until(flight)).fold(free_at, Duration::max);
         }
         let (is_guest, number) = match peer {
             Peer::Validator(id) => (false, id.0.into()),
@@ -265,14 +303,29 @@ impl Peers {
         }
         let id = (self.salt << 24).wrapping_add(self.sent);
         self.sent += 1;
-        let flight = Flight { peer, ask, is_probe, claim: source.claim, sent_at: self.now, due_at };
+        let flight = Flight {
+            peer,
+            ask,
+            is_probe,
+            claim: source.claim,
+            sent_at: self.now,
+            is_in_line: is_awaited && ask != Ask::Holdings,
+            due_at,
+        };
         self.flights.insert(id, flight);
         self.outbox.push((peer, Request { id, ask }));
     }
 
     fn patience(&self, ask: &Ask) -> Duration {
-        let known = self.delays.iter().find(|(kind, _)| *kind == discriminant(ask));
-        (3 * known.map_or(FIRST_DELAY, |(_, delay)| *delay) + FIRST_DELAY).min(MAX_PATIENCE)
+        (3 * self.delay(ask).usual.unwrap_or(FIRST_DELAY) + FIRST_DELAY).min(MAX_PATIENCE)
+    }
+
+    fn slow_patience(&self, ask: &Ask) -> Duration {
+        self.delay(ask).slow.clamp(self.patience(ask), MAX_SLOW_PATIENCE)
+    }
+
+    fn delay(&self, ask: &Ask) -> Delay {
+        self.delays.get(&discriminant(ask)).copied().unwrap_or_default()
     }
 
     /// The request that a response answers, if `peer` was asked it.
@@ -285,11 +338,14 @@ impl Peers {
         holdings.snapshots.truncate(MAX_ITEMS);
         holdings.snapshots.shrink_to_fit();
         source.holdings = Some((holdings, self.now));
+        let earlier = self.flights.values_mut().filter(|it| it.sent_at < flight.sent_at);
+        earlier.filter(|it| it.peer == peer).for_each(|it| it.is_in_line = false);
         Some(flight)
     }
 
     pub fn judge(&mut self, flight: &Flight, worth: Worth) {
-        let sample = (self.now - flight.sent_at).min(2 * self.patience(&flight.ask));
+        let took = self.now - flight.sent_at;
+        let sample = took.min(2 * self.patience(&flight.ask));
         let Some(source) = self.sources.get_mut(&flight.peer) else { return };
         let is_explained = !source.suits(&flight.ask, Height::GENESIS);
         // It has pruned or lost bodies since it named its stock.
@@ -300,12 +356,15 @@ impl Peers {
             Worth::Stale => {}
             Worth::Useful => {
                 (source.doubted_until, source.pause) = (Duration::ZERO, Duration::ZERO);
-                self.backoff = self.backoff.saturating_sub(flight.due_at.is_some().into());
-                let kind = discriminant(&flight.ask);
-                match self.delays.iter_mut().find(|(known, _)| *known == kind) {
-                    Some((_, delay)) => *delay = (3 * *delay + sample) / 4,
-                    None => self.delays.push((kind, (FIRST_DELAY + sample) / 2)),
+                if took > MAX_PATIENCE && source.arriving_until > self.now {
+                    self.narrow_window();
+                } else {
+                    self.backoff = self.backoff.saturating_sub(flight.due_at.is_some().into());
                 }
+                let delay = self.delays.entry(discriminant(&flight.ask)).or_default();
+                let first = (FIRST_DELAY + sample) / 2;
+                delay.usual = Some(delay.usual.map_or(first, |usual| (3 * usual + sample) / 4));
+                delay.slow = 2 * took;
             }
             // Its holdings now explain the answer, so it will not be asked that again.
             Worth::Empty if source.claim < flight.claim => {}
@@ -322,19 +381,36 @@ impl Peers {
     pub fn expire(&mut self) {
         let now = self.now;
         self.banned.retain(|_, until| *until > now);
-        self.flights.retain(|_, flight| flight.sent_at + LIFETIME > now);
-        for flight in self.flights.values_mut() {
-            if flight.due_at.take_if(|due_at| *due_at <= now).is_some() {
-                self.backoff = (self.backoff + 1).min(MAX_WINDOW - MIN_WINDOW);
-                self.sources.entry(flight.peer).or_default().doubted_until = now + DOUBT;
+        let mut flights = std::mem::take(&mut self.flights);
+        flights.retain(|_, it| now < self.arriving_until(it).max(it.sent_at + LIFETIME));
+        for flight in flights.values_mut().filter(|it| it.due_at.is_none_or(|at| at <= now)) {
+            let (arriving_until, slow) =
+                (self.arriving_until(flight), self.slow_patience(&flight.ask));
+            let due_at = Some(arriving_until.min(flight.sent_at + slow)).filter(|at| *at > now);
+            if std::mem::replace(&mut flight.due_at, due_at).is_some() && due_at.is_none() {
+                let source = self.sources.entry(flight.peer).or_default();
+                // A survey waits for nobody, but a peer that is sending other answers has not failed it.
+                if flight.ask == Ask::Holdings && source.arriving_until > now {
+                    continue;
+                }
+                source.doubted_until = now + DOUBT;
+                self.narrow_window();
+                if arriving_until > now {
+                    self.delays.entry(discriminant(&flight.ask)).or_default().slow = 2 * slow;
+                }
             }
         }
+        self.flights = flights;
         for source in self.sources.values_mut() {
             source.holdings.take_if(|(_, heard_at)| *heard_at + MEMORY <= now);
         }
         if let Some(until) = self.banned.values().min() {
             self.wake_by(*until);
         }
+    }
+
+    fn narrow_window(&mut self) {
+        self.backoff = (self.backoff + 1).min(MAX_WINDOW - MIN_WINDOW);
     }
 
     /// Asks for a call at `time` or before, until the next [`Self::begin`].

@@ -135,6 +135,10 @@ impl Fetching {
             self.progress_at = peers.now();
             return true;
         }
+        if peers.arriving().any(|ask| matches!(ask, Ask::Part { height: of, .. } if *of == height))
+        {
+            self.progress_at = peers.now();
+        }
         let deadline = self.progress_at + if height > chain.height() { UNPROVEN } else { STALL };
         if peers.now() >= deadline {
             peers.doubt(|source| source.snapshots().contains(&height));

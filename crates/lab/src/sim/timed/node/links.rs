@@ -248,6 +248,17 @@ impl Node<'_> {
         ranked.into_iter().map(|(.., far, number)| (far, number)).collect()
     }
 
+    /// What waits for the links, for the replica.
+    pub(super) fn unsent(&mut self) -> Input {
+        let unsent = self.wire.unsent(self.now);
+        let links = &self.live().links;
+        let of_peer = |(far, bytes): (usize, usize)| match links.get(far)? {
+            Link::Open(link) => Some((link.peer, bytes)),
+            _ => None,
+        };
+        Input::Unsent(unsent.into_iter().filter_map(of_peer).collect())
+    }
+
     /// Writes `outbox` to the links. All that goes to one peer shares a write.
     pub(super) fn flush(&mut self, outbox: Vec<Outgoing>) {
         if outbox.is_empty() {

@@ -163,7 +163,9 @@ impl Node<'_> {
 
     fn think(&mut self) {
         let now = self.monotonic();
+        let unsent = self.unsent();
         let process = self.live();
+        process.replica.handle(now, unsent);
         let ready = process.replica.ready(now);
         let wake_at = process.replica.wake_at().saturating_add(process.started);
         let wake_at = wake_at.min(process.next_tick).min(process.exits_at);

@@ -80,6 +80,10 @@ impl Fetcher {
         self.peers.remove(peer);
     }
 
+    pub fn note_arriving(&mut self, peer: Peer) {
+        self.peers.note_arriving(peer);
+    }
+
     pub fn wake_at(&self) -> Duration {
         self.peers.wake_at()
     }

@@ -9,6 +9,7 @@ use super::Fetcher;
 use crate::executor::fetch::bodies::Fetched;
 use crate::executor::fetch::snapshot;
 use crate::executor::{AppliedState, BLOCK_WORK, Chain, Failure, Stop};
+use crate::sync::Ask;
 
 /// The work that is replayed between two looks at the executor's inputs.
 const SLICE_WORK: u64 = 10_000;
@@ -63,7 +64,11 @@ impl Fetcher {
     pub(super) fn is_stuck(&mut self, chain: &Chain, applied_state: &AppliedState) -> bool {
         let now = self.peers.now();
         let needed = applied_state.base().map(Height::next).filter(|next| *next <= chain.height());
-        let same = self.waiting.filter(|(height, _)| Some(*height) == needed);
+        let is_coming = |height| {
+            self.peers.arriving().filter_map(Ask::bodies).any(|asked| asked.contains(height))
+        };
+        let same = self.waiting.as_ref().filter(|(at, _)| Some(*at) == needed && !is_coming(at));
+        let same = same.copied();
         self.waiting = same.or(needed.map(|height| (height, now)));
         let Some((_, since)) = self.waiting else { return false };
         if now < since + STUCK {

@@ -1,0 +1,105 @@
+//! What a node with no lane passes to its one peer, which reads it as a guest.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use keyturn_chain::{Reference, Transfer};
+use keyturn_crypto::{Keyring, Signatures};
+use keyturn_ledger::Bundle;
+use keyturn_protocol::{
+    Consensus, Done, GUEST_BYTES_A_SECOND, Guarding, Input, MESSAGE_COST_BYTES, Message, Recovered,
+    Replica, Settings,
+};
+
+use crate::network::Network;
+use crate::node::peer;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+struct Follower {
+    network: Network,
+    replica: Replica,
+    now: Duration,
+    passed: Vec<Bundle>,
+}
+
+impl Follower {
+    fn new() -> Self {
+        let (network, keyring) = (Network::new(), Keyring::default());
+        let guarding = Guarding::default();
+        let settings = Settings { validator: None, keyring, nonce: [0; 16], guarding };
+        let replica = Replica::new(&network.genesis, settings, Recovered::default());
+        let mut follower = Self { network, replica, now: MILLISECOND, passed: Vec::new() };
+        follower.replica.handle(follower.now, Input::Linked(peer(0), MILLISECOND));
+        follower.advance();
+        follower
+    }
+
+    fn advance(&mut self) {
+        self.network.commit(Vec::new(), 0);
+        let tip = self.network.node.tips.last().unwrap().clone();
+        let presence = Consensus::Presence { height: tip.height, voting: true };
+        self.replica.handle(self.now, Input::Message(peer(0), presence));
+        self.replica.handle(self.now, Input::Done(Done::Advanced(tip)));
+    }
+
+    /// Transfers as long as lattice ones, by their numbers.
+    fn offer(&mut self, numbers: std::ops::Range<u128>, again: bool) {
+        let mut model =
+            Transfer { signatures: Signatures(vec![0; 3309]), ..self.network.transfer() };
+        (model.order.sender.0, model.order.last_valid.0) = ([1; 32], 99);
+        let numbered = |number: u128| {
+            model.order.reference = Reference(number.to_le_bytes());
+            model.clone()
+        };
+        let bundle = Bundle { controls: Vec::new(), transfers: numbers.map(numbered).collect() };
+        self.replica.handle(self.now, Input::Offer { bundle, again });
+    }
+
+    /// Runs for a millisecond. A block commits every 500.
+    fn step(&mut self) {
+        self.now += MILLISECOND;
+        if self.now.as_millis().is_multiple_of(500) {
+            self.advance();
+        }
+        for outgoing in self.replica.ready(self.now).outbox {
+            if let Message::Consensus(Consensus::Forward(bundle)) = outgoing.message {
+                self.passed.push(bundle);
+            }
+        }
+    }
+
+    /// What the peer has counted against the follower's rate.
+    fn cost(&self) -> usize {
+        self.passed.iter().map(|it| borsh::object_length(it).unwrap() + MESSAGE_COST_BYTES).sum()
+    }
+
+    fn references(&self) -> Vec<Reference> {
+        self.passed.iter().flat_map(|it| &it.transfers).map(|it| it.order.reference).collect()
+    }
+}
+
+#[test]
+fn a_follower_passes_no_more_than_its_peer_reads() {
+    let mut follower = Follower::new();
+    for number in 0..3000 {
+        follower.offer(number..number + 1, false);
+        follower.step();
+    }
+    assert!(follower.cost() < 3 * GUEST_BYTES_A_SECOND, "{}", follower.cost());
+    assert!(follower.references().len() > 2500, "{}", follower.references().len());
+}
+
+#[test]
+fn a_follower_passes_a_burst_in_short_messages_and_only_once() {
+    let mut follower = Follower::new();
+    follower.offer(0..4000, false);
+    (0..1500).for_each(|_| follower.step());
+    // Admission offers again all that has had no outcome, whether or not it has left.
+    let settled = follower.references().len() as u128 - 200;
+    follower.offer(settled..4000, true);
+    (0..5000).for_each(|_| follower.step());
+    let references = follower.references();
+    assert_eq!((references.len(), BTreeSet::from_iter(&references).len()), (4000, 4000));
+    assert!(follower.passed.iter().all(|it| borsh::object_length(it).unwrap() < 1 << 20));
+}
