@@ -1,15 +1,15 @@
 //! Nodes that cast no votes: followers and standbys. They say only what they can know.
 
-use std::fs;
 use std::process::Stdio;
 use std::time::Duration;
+use std::{env, fs};
 
-use keyturn::localnet::free_ports;
+use keyturn::localnet::{Init, free_ports};
 use keyturn::operator::{OperatorClient, Terms};
 use keyturn_api::paths;
 use keyturn_chain::ValidatorId;
 use keyturn_chain::control::{Change, Membership};
-use keyturn_crypto::Scheme;
+use keyturn_crypto::{ProtocolVersion, Scheme};
 use keyturn_node::{Config, Home};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -255,4 +255,26 @@ async fn a_standby_with_one_peer_serves_clients_and_raises_no_alert() {
             assert!(metrics.contains(&format!("\nkeyturn_{quiet}\n")), "{quiet}: {metrics}");
         }
     }
+}
+
+/// Such a validator cannot be asked how far the chain has got. Without that release, this build stands in.
+#[tokio::test]
+async fn a_follower_of_an_earlier_release_gives_no_state_once_its_peer_is_cut_off() {
+    let build = env::var("KEYTURN_RELEASE_0_2").unwrap_or(env!("CARGO_BIN_EXE_keyturn").into());
+    let mut net =
+        Net::stopped(&Init { protocol_version: Some(ProtocolVersion::V3), ..settings(4) });
+    net.localnet.0 = net.localnet.clone().with_binary(build);
+    net.localnet.up().await.unwrap();
+    let follower = Extra::start(&net, peer(&net, 0), None).await.ready().await;
+    until("it gives a state", async || {
+        (follower.get(paths::SUPPLY).await.status == 200).then_some(())
+    })
+    .await;
+    net.localnet.pause(&[1, 2, 3]).unwrap();
+    // The votes that were under way can still decide a block or two, which confirm a read.
+    let mut statuses = Vec::new();
+    for _ in 0..4 {
+        statuses.push(follower.get(paths::SUPPLY).await.status);
+    }
+    assert_eq!(statuses[3], 503, "{statuses:?}");
 }

@@ -104,11 +104,9 @@ impl Net {
             HeightNews::Answered(from, nonce, bound) => {
                 self.barrier.note_answer(from, nonce, bound)
             }
-            // Its claim leaves out the block that it is deciding. But to count it for nothing would
-            // leave the first nodes of a rolling upgrade with no reads at all.
             HeightNews::Drained(from, nonce) => {
-                if let Some(claim) = self.replica.claim_of_voter(from) {
-                    self.barrier.note_answer(from, nonce, claim);
+                if let Some(bound) = self.replica.presumed_bound(from) {
+                    self.barrier.note_answer(from, nonce, bound);
                 }
             }
         }

@@ -1,0 +1,11 @@
+# A follower of an earlier release's validator denied a payment
+
+**Found by** a tester of the core. A follower and its one peer, a validator of 194854a, were cut off together. For 3 s the follower gave balances that were six blocks old, and 404 for payments with receipts.
+
+**Cause.** Such a peer cannot answer [the barrier](read-barrier.md), so its last claimed height stood in. For a follower that one claim passed for a whole quorum's confirmation.
+
+**Fix.** The peer counts only once the node has a block that both lacked at the question. A peer that is cut off brings none. For a validator this also covers the block that old peers were deciding.
+
+**Test.** `a_follower_of_an_earlier_release_gives_no_state_once_its_peer_is_cut_off`, against the real release 0.2.
+
+**Cost.** During a rolling upgrade, a read that needs old validators waits for the next block.
