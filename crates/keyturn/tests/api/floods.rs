@@ -12,7 +12,7 @@ use keyturn_crypto::{Scheme, SecretKey, Signer};
 use serde_json::json;
 use tokio::time::sleep;
 
-use crate::harness::{Net, hex_of, settings, until};
+use crate::harness::{Net, hex_of, settings};
 
 const VALIDATORS: usize = 4;
 const PAYMENTS: u64 = 12;
@@ -82,10 +82,7 @@ async fn pay_once_a_second(net: &Net) {
         let node = second as usize % VALIDATORS;
         let (sent_at, url) = (net.height(node).await, net.url(node, paths::TRANSFERS));
         let body = json!({ "transfer": hex_of(&payment) });
-        // On a busy machine a node may trail its peers for a moment. The time still counts.
-        let try_once = async || Some(net.call(http.post(&url).json(&body)).await);
-        let taken = async || try_once().await.filter(|reply| reply.status != 429);
-        let answer = until("the payment is taken", taken).await.ok();
+        let answer = net.call(http.post(&url).json(&body)).await.ok();
         assert_eq!(answer["outcome"], "settled");
         answer["height"].as_u64().unwrap() - sent_at.0
     };

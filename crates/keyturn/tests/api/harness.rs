@@ -192,9 +192,10 @@ impl Net {
     }
 
     pub async fn call(&self, request: RequestBuilder) -> Reply {
-        let request = request.build().unwrap();
+        let (http, request) = request.build_split();
+        let request = request.unwrap();
         let (method, url) = (request.method().as_str().to_lowercase(), request.url().clone());
-        let response = self.http.execute(request).await.unwrap();
+        let response = http.execute(request).await.unwrap();
         assert_eq!(response.headers()["content-type"], "application/json", "{url}");
         let (status, body) = (response.status().as_u16(), response.json().await.unwrap());
         let schema = match status {

@@ -28,6 +28,8 @@ pub struct Delivery {
     now: Moment,
     /// The last block that held a transfer which this node had offered.
     delivered: Moment,
+    /// The last block that was full. It may have dropped any offer, whose wait so begins anew.
+    full: Moment,
     /// For each of the last two blocks: the earliest height at which such a transfer was offered.
     fronts: [Option<Height>; 2],
     pause_blocks: u64,
@@ -39,11 +41,14 @@ impl Delivery {
     }
 
     /// `front` is the earliest first offer of this node's transfers in the block, if it has any.
-    pub fn note_block(&mut self, now: Moment, front: Option<Height>) {
+    pub fn note_block(&mut self, now: Moment, front: Option<Height>, is_full: bool) {
         self.pause_blocks = self.pause_blocks.saturating_sub(1);
         (self.now, self.fronts) = (now, [self.fronts[1], front]);
         if front.is_some() {
             self.delivered = now;
+        }
+        if is_full {
+            self.full = now;
         }
     }
 
@@ -51,7 +56,8 @@ impl Delivery {
     /// too, but those that came before it or with it get through. Later ones show nothing, since
     /// their clients may have sent them to other nodes as well.
     pub fn is_stuck(&self, then: Moment) -> bool {
-        self.is_long_ago(then) && !self.fronts.iter().flatten().any(|front| *front <= then.height)
+        let is_moving = self.fronts.iter().flatten().any(|front| *front <= then.height);
+        self.is_long_ago(then) && self.is_long_ago(self.full) && !is_moving
     }
 
     /// Some transfers are stuck. If no other has got through either, the node stops taking any.

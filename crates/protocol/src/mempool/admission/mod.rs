@@ -232,9 +232,7 @@ impl Admission {
             is_full = window.block_share.adapt(&block.body, census);
             self.openings.observe(census);
         }
-        // A full block is no sign of being unheard, so it counts as if it held the oldest offer.
-        let heard = if is_full { Some(Height::GENESIS) } else { front };
-        self.delivery.note_block(Moment { time: now, height: block.header.height }, heard);
+        self.delivery.note_block(Moment { time: now, height: block.header.height }, front, is_full);
         if self.waiting.hand_back(|offer| self.delivery.is_stuck(offer), delivery::UNHEARD) {
             self.delivery.note_stuck();
         }

@@ -98,6 +98,10 @@ impl Shares {
         self.total.are_under(window, 1, 1) || (has_spare && is_owed())
     }
 
+    pub fn of(&self, client: Client) -> Places {
+        self.each.get(&client).copied().unwrap_or_default()
+    }
+
     pub fn take(&mut self, client: Client, taken: Places) {
         for places in [&mut self.total, self.each.entry(client).or_default()] {
             *places = *places + taken;

@@ -402,6 +402,25 @@ fn an_opening_that_reaches_no_block_is_handed_back_unless_blocks_are_full_of_ope
 }
 
 #[test]
+fn what_full_blocks_drop_is_not_handed_back_and_a_light_client_is_offered_again_first() {
+    let (mut entry, flood, light) = (Entry::new(), [opening(0), opening(1)], pay(1, 5));
+    entry.commit(&[]);
+    entry.send(&Vec::from_iter(&flood));
+    let other = Client::at([192, 0, 2, 2].into());
+    let call = entry.admission.submit(entry.now, other, vec![(0, light.clone())]);
+    entry.calls.insert(call, Call { sent: vec![light.clone()], ..Call::default() });
+    assert_eq!(entry.admit_all(), 3);
+    entry.census.capacity.openings = 2;
+    for turn in 1..=2 {
+        entry.commit(&[&opening(2 * turn), &opening(2 * turn + 1)]);
+        entry.commit(&[]);
+        assert_eq!(entry.commit(&[]), 3);
+        assert_eq!(entry.offered, [light.clone(), flood[0].clone(), flood[1].clone()]);
+    }
+    assert_eq!(entry.results(call), []);
+}
+
+#[test]
 fn a_node_that_is_cut_off_hands_transfers_back_and_one_in_a_plain_halt_keeps_them() {
     let mut entry = Entry::new();
     let call = entry.send(&[&pay(1, 5)]);

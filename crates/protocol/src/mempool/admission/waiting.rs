@@ -254,7 +254,8 @@ impl Waiting {
         }
     }
 
-    /// Offers again what has waited too long. One sender's payments keep the order in which they came.
+    /// Offers again what has waited too long. One client's payments keep the order in which they came.
+    /// The client that holds least goes first, since a full block drops the end of a batch.
     /// If a backlog has only reached the offers of height `front`, later ones are queued and not
     /// lost, and copies would take the room of other transfers.
     pub fn offer_again(&mut self, front: Option<Height>) {
@@ -263,10 +264,13 @@ impl Waiting {
         for attempt in self.attempts.values_mut() {
             if attempt.offered_at.is_some_and(is_lost) {
                 attempt.offered_at = Some(self.height);
-                lost.push(attempt.transfer.clone());
+                let clients = attempt.waiters.iter().map(|it| self.requests[&it.request].client);
+                let held = clients.map(|client| self.window.held_by(client).transfers).min();
+                lost.push((held, attempt.transfer.clone()));
             }
         }
-        self.offer(lost, true);
+        lost.sort_by_key(|(held, _)| *held);
+        self.offer(lost.into_iter().map(|(_, transfer)| transfer).collect(), true);
     }
 
     /// Hands back the attempts that are stuck, by their first offers, and says whether any was.

@@ -58,6 +58,10 @@ impl Window {
         self.shares.total
     }
 
+    pub fn held_by(&self, client: Client) -> Places {
+        self.shares.of(client)
+    }
+
     pub fn has_room(&self, client: Client) -> bool {
         self.shares.has_room(client, self.limit())
     }
