@@ -21,7 +21,7 @@ use std::time::Duration;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::control::ClassicalAccounts;
-use keyturn_chain::{Action, Genesis, Height, Transfer, TransferId};
+use keyturn_chain::{Action, Genesis, Transfer, TransferId};
 use keyturn_ledger::{Admissibility, Place, Refusal, cost};
 
 use self::delivery::{Delivery, Moment};
