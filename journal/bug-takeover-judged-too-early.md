@@ -4,14 +4,14 @@
 
 **How it showed.** The active node lost its signer, and the standby had signed nothing 5 s later.
 
-**Cause.** The judge. In both seeds the validator had voted for the first time two blocks before, so its signer had signed at only two heights: 50 and 51 in one, 80 and 81 in the other. Such a signer cannot rule out that it
-was restored from a snapshot, so the standby waits for two new heights as any node does. With the 2 s of the lease and slow blocks, that took over 5 s. The manual gave that wait, but not as a condition of the limit.
+**Cause.** In both seeds the signer had signed at only two heights. Such a signer cannot rule out that it was restored from a snapshot, so the standby waits as any node does: for two new heights, or for a stall.
+A sweep over the moments and kinds of failure showed which wait is too long. On a moving chain a takeover took up to 4.2 s. Where every quorum needed the validator it took 4.9 to 5.1 s:
+the lease of 2 s, and then the 3 s in which the restarted process had to see the stall for itself.
 
-**Fix.** The judge lets the signer sign at three heights before it fails the active node. The limit is unchanged, and the manual names its condition. Storms still force takeovers at any moment.
+**A wrong fix.** The judge was first made to wait until the signer had signed at three heights, and before that had been given a longer limit for slow blocks. A second reader held that this narrows the promise. Both are undone.
 
-**Test.** `a_standby_whose_signer_has_signed_at_only_two_heights_waits_for_new_ones`.
+**Fix.** A process that restarts itself for its signer tells its heir how long the open height has stood. The heir needs the same evidence as before: that height has been open for a whole stall, and a quorum answers from it afterwards.
 
-**Still open.** A second reader held that this narrows the promise and does not mend a wrong test: the manual had no such condition, and on real processes that takeover took 5.0 to 5.3 s.
-So it stays a known issue, which `known_limit_a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed` shows.
+**Test.** `a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed`. The seeds themselves take another course on today's code.
 
-**What lost.** To spare the standby that wait. It cannot know whether the first node had waited for new heights, or had resumed in a stall on a restored guard.
+**What lost.** To spare the standby the wait. It cannot know whether the first node had waited for new heights, or had resumed in a stall on a restored guard.

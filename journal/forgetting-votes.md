@@ -43,7 +43,7 @@ In each, two runs look alike to the node that would have to act, and acting fork
 | A halt: with imported keys, a standby that started first was held back and kept the signer | Its record is lost, and the new guard does not vouch | It is a case of a stuck node that must give way, which the lease decides |
 
 The simulator's new check that no intact node is held back also fired, for newcomers. That was the simulator's own mistake: it gave them an empty disk, where `join` writes a record.
-That check still spares a machine for the whole run once its disk was damaged.
+That check spares a machine whose disk was damaged, until it has voted beyond all that it forgot.
 
 Seed 342 then ended in a halt that needs liars who had signed commit, which the judge lets end a run. It missed this one, since it wanted every honest
-process to have stood for 40 s, and a node and its standby now take turns in a halt. It now asks that of one process at the newest height.
+process to have stood for 40 s, and a node and its standby now take turns in a halt. It still asks that of all, and counts a process that restarts itself and its heir as one.

@@ -17,11 +17,8 @@ use super::{Group, Kind, Rule, Simulation};
 const PATIENCE: Duration = Duration::from_secs(180);
 /// A goal that takes this long may need the keys that were lost.
 const SEARCH_AFTER: Duration = Duration::from_secs(40);
-/// A standby votes this soon after the active node has failed. It waits for blocks, so it takes this
-/// many more block times for all that they exceed the usual one by.
+/// A standby votes this soon after the active node has failed.
 const TAKEOVER: Duration = Duration::from_secs(5);
-const TAKEOVER_BLOCKS: u32 = 3;
-const USUAL_BLOCK_TIME: Duration = Duration::from_millis(500);
 const STEP: Duration = Duration::from_millis(500);
 
 impl Simulation {
@@ -61,17 +58,12 @@ impl Simulation {
         let Some(active) = active.filter(|_| !self.needs_liars()) else { return Ok(()) };
         // A write that the storm set up to fail would be a second fault.
         self.machines.iter_mut().for_each(|machine| machine.disk.call_off_failures());
-        // Until then a standby must wait for new heights as any node does, which the limit leaves out.
-        let is_whole = self.advance(PATIENCE, |world| world.has_whole_guard(active))?;
-        require!(is_whole, Progress, "m{active} signs at too few heights: {}", self.standings())?;
         self.unseat(active);
         // A node that is to lose a reply is sound, and keeps its lease, until it next votes.
         let has_failed = self.advance(PATIENCE, |world| !world.is_yet_to_lose_reply(active))?;
         require!(has_failed, Progress, "m{active} signs no vote: {}", self.standings())?;
-        let block = self.genesis.block_settings(self.judge.committee()).block_time();
-        let takeover = TAKEOVER + block.saturating_sub(USUAL_BLOCK_TIME) * TAKEOVER_BLOCKS;
-        let deadline = self.now + takeover;
-        let votes = self.advance(takeover, |world| world.has_been_given_a_vote(standby))?;
+        let deadline = self.now + TAKEOVER;
+        let votes = self.advance(TAKEOVER, |world| world.has_been_given_a_vote(standby))?;
         require!(votes, Progress, "{standby:?} does not take over: {}", self.standings())?;
         self.advance(deadline.saturating_sub(self.now), |_| false)?;
         self.bring_back(active);
@@ -141,9 +133,7 @@ impl Simulation {
     fn halted_by_liars(&self) -> Option<Height> {
         let open = self.honest_height().next();
         let mut processes = self.honest().filter_map(|machine| self.process(machine));
-        // Not every process has stood that long: in a halt, a node and its standby restart in turn.
-        let stands = processes
-            .any(|it| it.height.next() == open && self.now > it.advanced_at + SEARCH_AFTER);
+        let stands = processes.all(|process| self.now > process.advanced_at + SEARCH_AFTER);
         let commits = |machine: &Machine| {
             let mut own =
                 self.judge.votes_at(open).iter().filter(|vote| vote.signer == machine.validator);

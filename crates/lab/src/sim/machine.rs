@@ -32,7 +32,8 @@ pub struct Machine {
     pub checkpoint: Option<Checkpoint>,
     pub disk: Disk,
     pub backup: Option<Disk>,
-    pub was_damaged: bool,
+    /// The chain's height when its disk was damaged, until it has voted beyond all that it forgot.
+    pub damaged_at: Option<Height>,
     /// Whether it may sign where it has forgotten votes: since its disk was last damaged, an operator
     /// has resumed it, or the damage left no trace.
     pub may_forget: bool,
@@ -73,12 +74,29 @@ pub struct Process {
     /// The committees by whose keys it proves itself and knows its peers.
     pub committees: Vec<Committee>,
     pub advanced_at: Duration,
+    /// The process that restarted into this one.
+    pub before: Option<Standstill>,
     /// The machines that have answered it from its own height since that height stalled.
     pub stalled_with: Group,
     /// Whether it began to sign while its chain stood still, which no earlier life can vouch for.
     pub resumed_in_stall: bool,
     /// The turns in a row that the replica asked for with no wait and no input.
     pub idle_turns: u32,
+}
+
+/// Where a process stood when it restarted by itself.
+#[derive(Clone, Copy)]
+pub struct Standstill {
+    pub started: Duration,
+    pub height: Height,
+    pub since: Duration,
+}
+
+impl Standstill {
+    /// When the machine reached `height`, if the process `before` had.
+    pub fn since(before: Option<Self>, height: Height) -> Option<Duration> {
+        before.filter(|it| it.height == height).map(|it| it.since)
+    }
 }
 
 impl Machine {

@@ -144,3 +144,24 @@ fn a_standby_whose_signer_has_signed_at_only_two_heights_waits_for_new_ones() {
     network.run_until(network.height() + 4);
     assert!(is_voting(&network, 4));
 }
+
+#[test]
+fn a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed() {
+    for seed in 0..48 {
+        let (heights, is_needed) = (seed % 3, seed % 4 != 0);
+        let mut network = Simulation::found(Seed(seed), Setup::new(4));
+        network.add_standby(3);
+        network.start(0..5);
+        network.wait_for(|network| is_voting(network, 3));
+        network.wait_for(|it| heights == 0 || !it.signed_by(3, Height(heights)).is_empty());
+        network.run_for(Duration::from_millis(seed * 37 % 300));
+        if is_needed {
+            network.kill(0);
+        }
+        network.cut_power(3);
+        let mut took = network.wait_for(|network| is_voting(network, 4));
+        let adopted = network.record_of(4);
+        took += network.wait_for(|network| network.record_of(4).first() != adopted.first());
+        assert!(took < seconds(5), "seed {seed} took {took:?}");
+    }
+}

@@ -84,7 +84,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     let executor = Executor::new(&genesis, settings, store.clone())?;
     let (nonce, guarding) = (rand::random(), watch.guarding());
     let settings = Settings { validator, keyring: keyring.clone(), nonce, guarding };
-    let replica = Replica::new(&genesis, settings, recovered);
+    let replica = Replica::new(&genesis, settings, recovered).after(watch.waited());
 
     let (counters, origin) = (Arc::<Counters>::default(), Instant::now());
     let credentials = credentials(&genesis, validator, keyring, &store)?;

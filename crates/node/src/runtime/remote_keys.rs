@@ -9,15 +9,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use hex::FromHex;
+use keyturn_chain::Height;
 use keyturn_crypto::Keyring;
 use keyturn_files::{Stamp, stamp};
 use keyturn_protocol::Status;
+use keyturn_protocol::wiring::Waited;
 use keyturn_signer::{Claim, Lease, ProcessId, Renewal, Restart, Tenure};
 use keyturn_storage::{Log, Recovered};
 
 use crate::{Home, signals};
 
-/// Names the process that restarted to become this one, for whose heir the signer keeps the lease.
+/// Holds the [`Legacy`] of the process that restarted to become this one.
 const RESTARTED_FROM: &str = "KEYTURN_RESTARTED_FROM";
 /// A node whose signatures have failed for this long, with no pause as long, does not vote.
 const FAILING: Duration = Duration::from_secs(5);
@@ -33,6 +35,32 @@ pub struct RemoteKeys {
     failures: Failures,
     /// That of the file of learned addresses, when the lease was last given them.
     addresses: Stamp,
+    /// The open height, and when this thread first saw it.
+    opened: (Height, Instant),
+    /// By the process before this one.
+    pub waited: Waited,
+}
+
+/// What a process leaves to the one that it restarts into.
+pub struct Legacy {
+    /// The signer keeps the lease for its heir.
+    process: ProcessId,
+    waited: Waited,
+}
+
+impl Legacy {
+    fn to_text(&self) -> String {
+        let Waited { height, time } = self.waited;
+        format!("{} {} {}", hex::encode(self.process), height.0, time.as_millis())
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let mut words = text.split(' ');
+        let process = ProcessId::from_hex(words.next()?).ok()?;
+        let mut number = || words.next()?.parse().ok();
+        let waited = Waited { height: Height(number()?), time: Duration::from_millis(number()?) };
+        Some(Self { process, waited })
+    }
 }
 
 /// When the first and the last of the signatures failed that have lately done so.
@@ -62,9 +90,19 @@ impl RemoteKeys {
         recovered: &mut Recovered,
     ) -> Result<Self> {
         let (tenure, trouble, stands_by, failures, addresses) = Default::default();
-        let mut keys =
-            Self { home: home.clone(), lease, tenure, trouble, stands_by, failures, addresses };
-        let after = env::var(RESTARTED_FROM).ok().and_then(|id| ProcessId::from_hex(id).ok());
+        let legacy = env::var(RESTARTED_FROM).ok().and_then(|text| Legacy::parse(&text));
+        let (after, waited) = legacy.map(|it| (it.process, it.waited)).unzip();
+        let mut keys = Self {
+            home: home.clone(),
+            lease,
+            tenure,
+            trouble,
+            stands_by,
+            failures,
+            addresses,
+            opened: (Height::GENESIS, Instant::now()),
+            waited: waited.unwrap_or_default(),
+        };
         keys.tenure = Tenure::start(keys.renew(Claim::Starting { after }), record, recovered)
             .context("cannot write the signing record")?;
         keys.inherit_addresses();
@@ -101,6 +139,10 @@ impl RemoteKeys {
     /// Renews the lease, and says whether the replica must be given the keys anew: since they have
     /// changed, or so that it tries again after a signature that failed.
     pub fn look(&mut self, status: &Status, is_stopping: &AtomicBool) -> Result<bool> {
+        if status.open_height != self.opened.0 {
+            self.opened = (status.open_height, Instant::now());
+        }
+        let waited = Waited { height: self.opened.0, time: self.opened.1.elapsed() };
         let has_failed = self.lease.take_failure();
         self.failures.note(Instant::now(), has_failed);
         let is_stuck = status.is_stuck() || self.failures.0.is_some();
@@ -113,7 +155,10 @@ impl RemoteKeys {
         let renewal = self.renew(claim);
         match self.tenure.renew(renewal) {
             Ok(has_changed) => Ok(has_changed || has_failed),
-            Err(cause) => restart(cause, Some(self.lease.process()), is_stopping).map(|()| false),
+            Err(cause) => {
+                let legacy = Legacy { process: self.lease.process(), waited };
+                restart(cause, Some(legacy), is_stopping).map(|()| false)
+            }
         }
     }
 
@@ -146,7 +191,7 @@ impl RemoteKeys {
 /// or if the node has been told to stop: the new program would know nothing of that.
 pub fn restart(
     Restart { why }: Restart,
-    process: Option<ProcessId>,
+    legacy: Option<Legacy>,
     is_stopping: &AtomicBool,
 ) -> Result<()> {
     if !is_stopping.load(SeqCst) {
@@ -156,16 +201,16 @@ pub fn restart(
         return Ok(());
     }
     tracing::warn!("restarting: {why}");
-    let Err(error) = run_anew(process);
+    let Err(error) = run_anew(legacy);
     Err(error.context("cannot restart by itself; start the node again"))
 }
 
 /// Not by `Command::exec`, which first makes SIGPIPE deadly again. Other threads are still writing
 /// then, perhaps to a peer that has gone.
-fn run_anew(process: Option<ProcessId>) -> Result<Infallible> {
+fn run_anew(legacy: Option<Legacy>) -> Result<Infallible> {
     let words = c_strings(env::args_os())?;
     let others = env::vars_os().filter(|(name, _)| name != RESTARTED_FROM);
-    let own = process.map(|id| (RESTARTED_FROM.into(), hex::encode(id).into()));
+    let own = legacy.map(|it| (RESTARTED_FROM.into(), it.to_text().into()));
     let variables =
         c_strings(others.chain(own).map(|(name, value)| [name, value].join("=".as_ref())))?;
     // By the name that started it, since an upgrade may have replaced the file that is running.
@@ -180,6 +225,14 @@ fn c_strings(words: impl Iterator<Item = OsString>) -> Result<Vec<CString>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_heir_reads_what_its_process_left() {
+        let waited = Waited { height: Height(7), time: Duration::from_millis(2100) };
+        let read = Legacy::parse(&Legacy { process: [3; 16], waited }.to_text()).unwrap();
+        assert_eq!((read.process, read.waited.at(Height(7))), ([3; 16], waited.time));
+        assert_eq!(read.waited.at(Height(8)), Duration::ZERO);
+    }
 
     #[test]
     fn signatures_that_keep_failing_count_between_the_failures_too_and_a_few_do_not() {

@@ -113,6 +113,10 @@ impl Watch {
         self.remote.as_ref().map(|remote| remote.tenure.guarding()).unwrap_or_default()
     }
 
+    pub fn waited(&self) -> wiring::Waited {
+        self.remote.as_ref().map(|remote| remote.waited).unwrap_or_default()
+    }
+
     fn publish_usable(&self) {
         *self.usable.write() = fingerprints(&self.lasting());
     }

@@ -62,6 +62,7 @@ use self::tuning::{
 use crate::broadcast::{Columns, Haste, Item, Phase, Sources, Subscribers};
 use crate::effects::{EVERYONE, Effects, to};
 use crate::mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
+use crate::wiring::Waited;
 use crate::{Consensus, Done, Feed, Peer, Ready, Record, Recovered, Task, To};
 
 /// What outlasts a height and is shared by the replica's parts.
@@ -170,6 +171,7 @@ pub struct Replica {
     /// The part of the signing record that is for heights that are not open yet.
     recorded: Vec<Record>,
     was_voting: bool,
+    waited: Waited,
 }
 
 impl Replica {
@@ -230,6 +232,7 @@ impl Replica {
             suspects: Suspects::default(),
             recorded,
             was_voting: false,
+            waited: Waited::default(),
         }
     }
 
@@ -304,6 +307,11 @@ impl Replica {
         std::mem::take(&mut self.cx.fx.ready)
     }
 
+    /// For a process that an earlier one has restarted into.
+    pub fn after(self, waited: Waited) -> Self {
+        Self { waited, ..self }
+    }
+
     /// When [`Self::ready`] is next due, if no input comes first.
     pub fn wake_at(&self) -> Duration {
         self.cx.fx.wake_at
@@ -345,7 +353,9 @@ impl Replica {
         if self.cx.core.is_settled() {
             return false;
         }
-        let stalls_at = self.cx.peers.opened + stall_after(self.cx.pacemaker.block);
+        let waited = self.waited.at(self.open_height());
+        let stalls_at =
+            self.cx.peers.opened + stall_after(self.cx.pacemaker.block).saturating_sub(waited);
         let stalled = self.cx.fx.reached(stalls_at);
         if stalled {
             self.step(if self.is_far_behind() { CoreInput::Moving } else { CoreInput::Stalled });

@@ -14,6 +14,7 @@ use keyturn_chain::ValidatorId;
 use keyturn_crypto::Keyring;
 use keyturn_storage::ChainReader;
 
+pub use self::takeover::Waited;
 use crate::executor::{self, Committed, Job, Output, Slice};
 use crate::{
     Check, Consensus, Event, Gated, Input, Message, Outgoing, Peer, Ready, Released, To, sync,

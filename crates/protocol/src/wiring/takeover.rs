@@ -1,6 +1,24 @@
-//! What a node tells a signer that has two nodes to choose from.
+//! What a node tells a signer that has two nodes to choose from, and the process that it restarts into.
+
+use std::time::Duration;
+
+use keyturn_chain::Height;
 
 use crate::{Attendance, Standing, Status};
+
+/// How long a height had been open in a process when it restarted by itself. A stall is timed from
+/// that opening, so that a standby does not sit out the lease and then a whole stall.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Waited {
+    pub height: Height,
+    pub time: Duration,
+}
+
+impl Waited {
+    pub fn at(self, open: Height) -> Duration {
+        if open == self.height { self.time } else { Duration::ZERO }
+    }
+}
 
 impl Status {
     /// Whether its votes commit no blocks, for a cause that another node with the same signer might

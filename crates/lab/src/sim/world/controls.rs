@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use keyturn_chain::Height;
 use keyturn_protocol::executor::{self, Executor};
+use keyturn_protocol::wiring::Waited;
 use keyturn_protocol::{Input, Replica, Settings, Standing};
 use keyturn_signer::Tenure;
 
 use super::{Simulation, trace};
 use crate::sim::admission::AdmissionShell;
 use crate::sim::disk::{Disk, MemoryLog};
+use crate::sim::machine::Standstill;
 use crate::sim::machine::{Process, Thread};
 use crate::sim::queues::Queues;
 use crate::sim::{Group, Rule, RuleId};
@@ -24,12 +26,13 @@ impl Simulation {
     /// Starts a process on each of these machines that has none.
     pub fn start(&mut self, group: impl Into<Group>) {
         for machine in group.into() & self.machines_that(|machine| machine.process.is_none()) {
-            trace!(self, Story, "m{machine} starts");
-            self.start_process(machine);
+            self.start_process(machine, None);
         }
     }
 
-    fn start_process(&mut self, machine: usize) {
+    /// `before` is the process that restarts into this one.
+    pub(super) fn start_process(&mut self, machine: usize, before: Option<Standstill>) {
+        trace!(self, Story, "m{machine} starts");
         let life = self.timeline.planned;
         let remote = self.connect_signer(machine, life);
         // A backup may keep the votes that the signer has just given, with no further write.
@@ -53,7 +56,12 @@ impl Simulation {
             Err(stop) => return self.executor_stopped(machine, &stop),
         };
         let settings = Settings { validator, keyring, nonce: self.rng.bytes(), guarding };
+        let waited = before.map(|it| Waited {
+            height: it.height.next(),
+            time: self.now - it.since.max(it.started),
+        });
         let replica = Replica::new(&self.genesis, settings, host.disk.log.held.clone())
+            .after(waited.unwrap_or_default())
             .tuned(self.setup.tuning);
         host.process = Some(Process {
             life,
@@ -73,7 +81,8 @@ impl Simulation {
             due: Default::default(),
             height: Height::GENESIS,
             committees: vec![self.genesis.committee()],
-            advanced_at: self.now,
+            advanced_at: Standstill::since(before, Height::GENESIS).unwrap_or(self.now),
+            before,
             stalled_with: Group::default(),
             resumed_in_stall: false,
             idle_turns: 0,
@@ -204,7 +213,7 @@ impl Simulation {
         trace!(self, Story, "m{machine} {what}");
         change(self);
         let host = &mut self.machines[machine];
-        (host.was_damaged, host.may_forget) = (true, false);
+        (host.damaged_at, host.may_forget) = (Some(self.judge.height()), false);
         self.judge.disk_replaced(host.validator, &host.disk.log);
     }
 

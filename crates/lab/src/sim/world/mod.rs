@@ -138,7 +138,7 @@ impl Simulation {
             checkpoint: None,
             disk: Disk::empty(&self.genesis),
             backup: None,
-            was_damaged: false,
+            damaged_at: None,
             may_forget: false,
             clock: Clock::TRUE,
             slow: None,

@@ -46,12 +46,8 @@ impl Simulation {
         let mut steady = self.watch.steady & fit;
         // The block that only others hold may have to be decided again, by its own committee.
         let best = steady.filter_map(|machine| Some(self.process(machine)?.height)).max();
-        let open = best.unwrap_or(height).next();
-        let earlier = self.judge.committee_at(open).clone();
-        // A standby cannot go back to the heights that its signer has left behind.
-        let is_ahead =
-            |it: &Machine| it.disk.log.merged.last().is_some_and(|last| last.height > open.next());
-        steady = (steady & self.fit_in(&earlier)) - self.machines_that(is_ahead);
+        let earlier = self.judge.committee_at(best.unwrap_or(height).next()).clone();
+        steady = steady & self.fit_in(&earlier);
         let is_promised = [committee, earlier]
             .iter()
             .all(|committee| is_quorum(self.weight_of(steady, committee), committee));
@@ -61,7 +57,7 @@ impl Simulation {
             return;
         }
         self.watch.steady = steady;
-        if self.now >= self.watch.since + PATIENCE && self.is_halted_beyond_the_bound(open) {
+        if self.now >= self.watch.since + PATIENCE && self.is_halted_beyond_the_bound() {
             return self.check(Err(Finding::BeyondBound(height)));
         }
         let verdict = require!(
@@ -88,9 +84,9 @@ impl Simulation {
     /// A halt that the guarantees leave: a standby has signed commit and lacks the certificate, in a
     /// round with two proposals. The judge of votes does not count it, since it has forgotten no vote.
     /// Only runs that pile up faults go so far.
-    fn is_halted_beyond_the_bound(&self, open: Height) -> bool {
+    fn is_halted_beyond_the_bound(&self) -> bool {
         let (committee, doubtful) = (self.judge.committee(), self.doubtful());
-        let votes = self.judge.votes_at(open);
+        let votes = self.judge.votes_at(self.judge.height().next());
         let has_two_proposals = |round| {
             let said = votes.iter().map(|vote| vote.statement).filter(|it| it.round == round);
             said.filter(|it| matches!(it.ballot, Ballot::Propose { .. })).count() > 1

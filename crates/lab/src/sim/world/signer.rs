@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use super::{Simulation, trace};
 use crate::sim::Group;
 use crate::sim::disk::MemoryLog;
+use crate::sim::machine::{Process, Standstill};
 
 /// The signer of one validator, which never fails itself.
 pub struct RemoteSigner {
@@ -144,12 +145,6 @@ impl Simulation {
         remotes.any(|remote| remote.connection.has_voted.load(Relaxed))
     }
 
-    /// Whether the signer of `machine` has signed at three heights, and so vouches for all its votes.
-    pub(in crate::sim) fn has_whole_guard(&self, machine: usize) -> bool {
-        let signer = self.machines[machine].signer.as_ref();
-        signer.is_some_and(|signer| signer.lock().arbiter.guard().guarded().is_whole)
-    }
-
     /// The machines whose keys are in a signer.
     pub(in crate::sim) fn guarded(&self) -> Group {
         self.machines_that(|machine| machine.signer.is_some())
@@ -231,9 +226,11 @@ impl Simulation {
                 }
                 Ok(_) => {}
                 Err(restart) => {
+                    let &mut Process { started, height, advanced_at: since, .. } =
+                        self.live(machine);
                     self.stop_for(machine, restart.why);
                     connection.signer.lock().restarting = Some(connection.process());
-                    self.start(machine);
+                    self.start_process(machine, Some(Standstill { started, height, since }));
                 }
             }
         }
