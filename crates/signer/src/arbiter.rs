@@ -26,6 +26,9 @@ pub type ConnectionId = u64;
 pub struct Arbiter<L> {
     guard: Guard<L>,
     last_served: Option<Served>,
+    /// Whether that process took the guard's votes at its start, from this run of the signer. If not,
+    /// it signs nothing, and is told to restart each time that it asks: an answer can be lost.
+    has_guard: bool,
     /// The connection of the node that is served now.
     holder: Option<ConnectionId>,
     /// Until when no other process may take its place.
@@ -67,17 +70,19 @@ pub struct Served {
 /// The answer to a process that asks to be served.
 pub enum Verdict {
     Kept,
-    /// It was not the last to be served.
+    /// It must take these votes, which only a process that is starting can.
     Taken(Guarded),
     Busy,
 }
 
 impl<L: GuardLog> Arbiter<L> {
-    /// The node that was served before a restart gets the first chance.
+    /// The node that was served before a restart gets the first chance. It must restart too, since the
+    /// guard and `last_served` may be from a backup.
     pub fn new(now: Duration, guard: Guard<L>, last_served: Option<Served>) -> Self {
         Self {
             guard,
             last_served,
+            has_guard: false,
             holder: None,
             reserved_until: now + LEASE,
             claim: Claim::Unstated,
@@ -102,8 +107,9 @@ impl<L: GuardLog> Arbiter<L> {
         );
         // A node that is served says that it votes.
         self.guard.require_working()?;
-        let is_kept = self.last_served == Some(asker);
-        if !is_kept {
+        let is_last = self.last_served == Some(asker);
+        let is_kept = is_last && self.has_guard;
+        if !is_last {
             let is_heir = |last: Served| claim == Claim::Starting { after: Some(last.process) };
             let has_rival = self.last_served.is_some_and(|last| !is_heir(last));
             let is_contest = has_rival && now < self.reserved_until;
@@ -119,6 +125,8 @@ impl<L: GuardLog> Arbiter<L> {
             (self.last_served, self.contested) = (Some(asker), None);
             self.taken_at = self.newest_height();
         }
+        // The first protocol does not say whether a process is starting.
+        self.has_guard = is_kept || matches!(claim, Claim::Starting { .. } | Claim::Unstated);
         self.claim = match claim {
             Claim::Serving { .. } if !is_kept => Claim::Waiting { could_take_over: true },
             claim => claim,

@@ -44,6 +44,11 @@ impl Client {
         self.0.has_failed_to_sign.swap(false, Relaxed)
     }
 
+    /// Whether the signer may be of the first protocol.
+    pub fn may_be_old(&self) -> bool {
+        self.0.link.lock().as_ref().is_none_or(|link| link.is_first_protocol)
+    }
+
     pub fn ask(&self, request: &Request) -> Result<Reply> {
         self.ask_within(request, self.0.timeout)
     }

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Height, Statement, ValidatorId, Vote};
 use keyturn_crypto::registry::Claim;
-use keyturn_crypto::{Signatures, Signer};
+use keyturn_crypto::{Hash, PublicKey, Signatures, Signer};
 use keyturn_storage::{Log, Record};
 use keyturn_store::{Coverage, Label, SigningRecord};
 
@@ -16,7 +16,7 @@ use crate::Mirrored;
 /// Where a guard keeps its votes.
 pub trait GuardLog: Log {
     /// Durably.
-    fn set_coverage(&mut self, coverage: Coverage) -> io::Result<()>;
+    fn set_label(&mut self, label: &Label) -> io::Result<()>;
 }
 
 /// The votes of the two newest heights, under any keys.
@@ -25,6 +25,8 @@ pub struct Guard<L = Mirrored> {
     /// Their `signer` means nothing, since a signer is not told whose keys it holds.
     votes: Vec<Vote>,
     coverage: Coverage,
+    /// While it has no vote: the keys that its signer has made. If there are any, it covers no others.
+    fresh_keys: Vec<Hash>,
     /// The height of the first vote that this process has signed.
     began_at: Option<Height>,
     /// After a failed write, what the file holds is unknown.
@@ -39,6 +41,8 @@ pub struct Guarded {
     pub coverage: Coverage,
     /// Whether the signer's process has itself seen all that was signed at their heights or above.
     pub is_whole: bool,
+    /// If there are any, `coverage` holds only for a validator that votes with one of these keys.
+    pub fresh_keys: Vec<Hash>,
 }
 
 impl Guarded {
@@ -54,8 +58,8 @@ impl Guard {
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
-        let (record, records, coverage) = Mirrored::open(dir)?;
-        Ok(Self::new(record, records, coverage)?)
+        let (record, records, Label { coverage, fresh_keys, .. }) = Mirrored::open(dir)?;
+        Ok(Self { fresh_keys, ..Self::new(record, records, coverage)? })
     }
 }
 
@@ -66,8 +70,14 @@ impl<L: GuardLog> Guard<L> {
             Record::Signed(vote) => Some(vote),
             _ => None,
         });
-        let mut guard =
-            Self { record, votes: votes.collect(), coverage, began_at: None, is_broken: false };
+        let mut guard = Self {
+            record,
+            votes: votes.collect(),
+            coverage,
+            fresh_keys: Vec::new(),
+            began_at: None,
+            is_broken: false,
+        };
         guard.forget_old()?;
         Ok(guard)
     }
@@ -77,7 +87,12 @@ impl<L: GuardLog> Guard<L> {
     }
 
     pub fn guarded(&self) -> Guarded {
-        Guarded { votes: self.votes.clone(), coverage: self.coverage, is_whole: self.is_whole() }
+        Guarded {
+            votes: self.votes.clone(),
+            coverage: self.coverage,
+            is_whole: self.is_whole(),
+            fresh_keys: self.fresh_keys.clone(),
+        }
     }
 
     /// A snapshot of the disk that was put back leaves no trace. So the guard answers only for heights
@@ -86,22 +101,25 @@ impl<L: GuardLog> Guard<L> {
         self.began_at.is_some_and(|began_at| began_at < self.floor())
     }
 
-    /// The signer has made its first key, which so has never signed.
-    pub fn on_first_key(&mut self) -> io::Result<()> {
-        if self.votes.is_empty() { self.cover(Coverage::All) } else { Ok(()) }
-    }
-
-    /// The signer is about to take a key that may have signed elsewhere.
-    pub fn on_import(&mut self) -> io::Result<()> {
-        let is_unused = self.votes.is_empty() && self.coverage == Coverage::All;
-        if is_unused { self.cover(Coverage::SinceMade) } else { Ok(()) }
+    /// The signer has made `key`, which so has never signed. It `is_first` if there is no other.
+    pub fn on_new_key(&mut self, key: &PublicKey, is_first: bool) -> io::Result<()> {
+        if !self.votes.is_empty() || (!is_first && self.fresh_keys.is_empty()) {
+            return Ok(());
+        }
+        self.relabel(Coverage::All, [&self.fresh_keys[..], &[key.fingerprint()]].concat())
     }
 
     fn cover(&mut self, coverage: Coverage) -> io::Result<()> {
-        if coverage != self.coverage {
+        self.relabel(coverage, Vec::new())
+    }
+
+    fn relabel(&mut self, coverage: Coverage, fresh_keys: Vec<Hash>) -> io::Result<()> {
+        if (coverage, &fresh_keys) != (self.coverage, &self.fresh_keys) {
             let was_broken = std::mem::replace(&mut self.is_broken, true);
-            self.record.set_coverage(coverage)?;
-            (self.coverage, self.is_broken) = (coverage, was_broken);
+            let label = Label { coverage, fresh_keys, ..Label::default() };
+            self.record.set_label(&label)?;
+            (self.coverage, self.fresh_keys, self.is_broken) =
+                (coverage, label.fresh_keys, was_broken);
         }
         Ok(())
     }
@@ -132,12 +150,19 @@ impl<L: GuardLog> Guard<L> {
             let is_first = height == Height::GENESIS.next();
             self.cover(if is_first { Coverage::All } else { Coverage::Unknown })?;
         }
+        if !self.fresh_keys.is_empty()
+            && keys.keys().iter().all(|key| !self.fresh_keys.contains(&key.fingerprint()))
+        {
+            // Rule R12: these keys came from elsewhere, and may have signed there.
+            self.cover(Coverage::Unknown)?;
+        }
         let signatures = keys.sign_encoded(message)?;
         let vote = Vote { signer: ValidatorId(0), statement, signatures: signatures.clone() };
         self.is_broken = true;
         self.record.append_and_sync(&[Record::Signed(vote.clone())])?;
         self.votes.push(vote);
         self.began_at.get_or_insert(height);
+        self.fresh_keys.clear();
         self.forget_old()?;
         if self.is_whole() {
             self.cover(Coverage::All)?;

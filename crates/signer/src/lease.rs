@@ -22,13 +22,15 @@ pub struct Lease {
     /// The signer's keys when they were last listed, and the hash that it then gave for them.
     keys: Option<(Hash, Keyring)>,
     lost: Vec<Hash>,
+    /// Whether a renewal has ever failed.
+    has_lapsed: bool,
     /// Left with the signer by each renewal, and replaced when the lease is taken.
     pub addresses: Addresses,
 }
 
 #[derive(Debug)]
 pub enum Renewal {
-    /// This process was also the last to be served.
+    /// This process has the guard's votes, and no other has been served since it took them.
     Kept(Keyring),
     /// Another may have signed since this one read its signing record.
     Taken(Keyring, Guarded),
@@ -45,6 +47,7 @@ impl Lease {
             process: rand::random(),
             keys: None,
             lost: Vec::new(),
+            has_lapsed: false,
             addresses: Addresses::new(),
         }
     }
@@ -65,6 +68,10 @@ impl Lease {
 
     /// Asks to be served. Call it several times a second, or a standby takes this node's place.
     pub fn renew(&mut self, claim: Claim) -> Result<Renewal> {
+        self.ask(claim).inspect_err(|_| self.has_lapsed = true)
+    }
+
+    fn ask(&mut self, claim: Claim) -> Result<Renewal> {
         let Self { network, process, validator, .. } = *self;
         let request = Request::Claim { network, process, claim, addresses: self.addresses.clone() };
         let reply = match claim {
@@ -73,7 +80,9 @@ impl Lease {
         };
         let (continues, guarded, hash) = match reply? {
             Reply::Acquired { continues, guarded, keys } => {
-                (continues, Guarded::from_wire(guarded), keys)
+                // A signer of the first protocol tells of a takeover only once, and never of its restart.
+                let is_in_doubt = self.has_lapsed && self.client.may_be_old();
+                (continues && !is_in_doubt, Guarded::from_wire(guarded), keys)
             }
             Reply::Taken { guarded, keys, addresses } => {
                 self.addresses = addresses;

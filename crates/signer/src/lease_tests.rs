@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 use std::{fs, thread};
 
-use keyturn_chain::{Ballot, ValidatorId};
+use keyturn_chain::{Ballot, ValidatorId, encode};
 use keyturn_crypto::{Scheme, SecretKey, Signer};
 use keyturn_tls::Tls;
 use tempfile::TempDir;
@@ -92,6 +92,58 @@ fn the_lease_outlasts_the_restart_that_it_causes() {
     let heir = desk.restart(2);
     desk.close(heir);
     assert!(desk.serves(9, ABLE), "a node that ends frees it at once");
+}
+
+impl Desk {
+    fn is_kept(&mut self, process: u8, claim: Claim) -> bool {
+        let asker = (process.into(), served(process));
+        matches!(self.arbiter.acquire(self.now, asker, claim, || Ok(())).unwrap(), Verdict::Kept)
+    }
+
+    fn signs_for(&mut self, process: u8) -> bool {
+        let keys = Signer::from(SecretKey::generate(Scheme::ED25519));
+        let message =
+            [b"\x0ekeyturn/1/link".as_slice(), &encode(&(NETWORK, keys.suite()))].concat();
+        self.arbiter.sign(process.into(), &keys, &message, &[]).is_ok()
+    }
+
+    /// The signer starts again, and finds `process` named as the last that it served.
+    fn reopen(&mut self, process: u8) {
+        let guard = Guard::open(self._dir.path()).unwrap();
+        self.arbiter = Arbiter::new(self.now, guard, Some(served(process)));
+    }
+
+    #[track_caller]
+    fn serves_only_the_heir_of(&mut self, process: u8) {
+        for _ in 0..3 {
+            assert!(!self.is_kept(process, VOTING) && !self.signs_for(process));
+        }
+        let heir = self.restart(process);
+        assert!(self.is_kept(heir, VOTING) && self.signs_for(heir));
+    }
+}
+
+#[test]
+fn a_node_that_is_served_again_after_its_standby_is_told_so_until_it_has_restarted() {
+    for is_reopened in [false, true] {
+        let mut desk = Desk::new();
+        desk.close(1);
+        assert!(desk.serves(5, STARTING));
+        desk.close(5);
+        assert!(desk.serves(1, VOTING), "this answer is lost");
+        if is_reopened {
+            desk.reopen(1);
+        }
+        desk.serves_only_the_heir_of(1);
+    }
+}
+
+#[test]
+fn a_signer_that_has_started_again_has_its_running_node_restart_and_read_the_guard() {
+    let mut desk = Desk::new();
+    desk.reopen(1);
+    assert!(!desk.serves(5, ABLE));
+    desk.serves_only_the_heir_of(1);
 }
 
 #[test]
@@ -185,4 +237,35 @@ fn a_start_waits_for_a_slow_signer_and_speaks_the_first_protocol_to_an_old_one()
         link.send(&Reply::Keys(Vec::new()))
     });
     assert!(matches!(lease.renew(STARTING).unwrap(), Renewal::Taken(..)));
+}
+
+#[test]
+fn a_node_that_has_missed_an_answer_of_an_old_signer_does_not_go_on() {
+    let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    Server::init(dir.path(), &listener.local_addr().unwrap().to_string(), None).unwrap();
+    let credentials = [Credential::read(&Role::Node.file_in(dir.path())).unwrap()];
+    let mut lease = Lease::new(credentials[0].clone(), NETWORK, ValidatorId(0));
+    let tls = Tls::new(vec![b"keyturn-signer/1".to_vec()]).unwrap();
+    thread::spawn(move || {
+        let mut answers = [Some(false), Some(true), None].into_iter();
+        for socket in listener.incoming() {
+            let Ok((mut link, _)) = Link::accept(&tls, socket.unwrap(), &credentials) else {
+                continue;
+            };
+            while let Ok(request) = link.receive() {
+                let reply = match request {
+                    Request::List => Reply::Keys(Vec::new()),
+                    _ => {
+                        let Some(continues) = answers.next().unwrap_or(Some(true)) else { break };
+                        Reply::Acquired { continues, guarded: Vec::new(), keys: NETWORK }
+                    }
+                };
+                link.send(&reply).ok();
+            }
+        }
+    });
+    take(&mut lease);
+    while lease.renew(VOTING).is_ok() {}
+    let next = std::iter::repeat_with(|| lease.renew(VOTING)).find_map(Result::ok);
+    assert!(matches!(next, Some(Renewal::Taken(..))), "{next:?}");
 }

@@ -31,7 +31,7 @@ pub use arbiter::{Arbiter, Claim, Served, Verdict};
 pub use credential::{Credential, OPERATOR_CREDENTIAL_VARIABLE, Role};
 pub use guard::{Guard, GuardLog, Guarded};
 pub use keyturn_consensus::Guarding;
-pub use keyturn_store::Coverage;
+pub use keyturn_store::{Coverage, Label};
 pub use lease::{Lease, Renewal};
 pub use link::ProcessId;
 pub use mirror::Mirrored;

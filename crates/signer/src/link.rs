@@ -78,8 +78,8 @@ impl Request {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Reply {
-    /// `continues` unless another process has been served since this one last was, or it never was.
-    /// Only then does it give the guard's votes. `keys` changes with the lists of keys and of lost keys.
+    /// `continues` if this run of the signer gave the process the guard's votes at its start, and has served no other since.
+    /// Otherwise it gives those votes. `keys` changes with the lists of keys and of lost keys.
     Acquired {
         continues: bool,
         guarded: Vec<Vote>,
@@ -115,7 +115,7 @@ impl Guarded {
     pub(crate) fn from_wire(votes: Vec<Vote>) -> Self {
         let is_whole = votes.first().is_some_and(|vote| vote.signer == Self::WHOLE);
         let coverage = if votes.is_empty() { Coverage::SinceMade } else { Coverage::All };
-        Self { votes, coverage, is_whole }
+        Self { votes, coverage, is_whole, fresh_keys: Vec::new() }
     }
 }
 

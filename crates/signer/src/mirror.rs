@@ -34,7 +34,7 @@ impl Mirrored {
     }
 
     /// Gives all that either file holds, once both hold it, and how much that is.
-    pub fn open(dir: &Path) -> Result<(Self, Vec<Record>, Coverage)> {
+    pub fn open(dir: &Path) -> Result<(Self, Vec<Record>, Label)> {
         let [record_path, copy_path] = Self::paths(dir);
         let Found { recovered, label, is_copy } = SigningRecord::find(dir)?;
         ensure!(
@@ -53,7 +53,7 @@ impl Mirrored {
         held.extend(lacking);
         // An earlier release's guard does not say whether it was reset, or its keys imported.
         let unlabelled = if held.is_empty() { Coverage::SinceMade } else { Coverage::All };
-        let coverage = match label.map_or(unlabelled, |label| label.coverage) {
+        let coverage = match label.as_ref().map_or(unlabelled, |label| label.coverage) {
             coverage if !is_copy => coverage,
             coverage if held.is_empty() && coverage != Coverage::Unknown => Coverage::UnusedCopy,
             _ => Coverage::Unknown,
@@ -61,22 +61,25 @@ impl Mirrored {
         if is_copy {
             tracing::warn!("{} is a copy, so it may lack votes", record_path.display());
         }
-        let record = Self::write(dir, &held, coverage)?;
+        let is_unused = held.is_empty() && coverage == Coverage::All;
+        let fresh_keys = label.filter(|_| is_unused).map(|it| it.fresh_keys).unwrap_or_default();
+        let label = Label { coverage, fresh_keys, ..Label::default() };
+        let record = Self::write(dir, &held, &label)?;
         let mut both = Self { dir: dir.to_owned(), record, copy, held: held.clone() };
         both.append_and_sync(&[])?;
-        Ok((both, held, coverage))
+        Ok((both, held, label))
     }
 
     /// Puts a record that holds `records` in the place of any other.
-    fn write(dir: &Path, records: &[Record], coverage: Coverage) -> io::Result<SigningRecord> {
+    fn write(dir: &Path, records: &[Record], label: &Label) -> io::Result<SigningRecord> {
         let contents = Recovered { records: records.to_vec(), ..Recovered::default() };
-        SigningRecord::create(dir, &contents, &Label { coverage, ..Label::default() })
+        SigningRecord::create(dir, &contents, label)
     }
 }
 
 impl GuardLog for Mirrored {
-    fn set_coverage(&mut self, coverage: Coverage) -> io::Result<()> {
-        self.record = Self::write(&self.dir, &self.held, coverage)?;
+    fn set_label(&mut self, label: &Label) -> io::Result<()> {
+        self.record = Self::write(&self.dir, &self.held, label)?;
         Ok(())
     }
 }

@@ -61,7 +61,7 @@ impl Node {
             nonce: [1; 16],
             signed: recovered.votes().cloned().collect(),
             record_lost: recovered.lost,
-            unused: Unused::default(),
+            unused: Unused { fresh_keys: recovered.fresh_keys, is_copy: false },
             guarding: tenure.guarding(),
         });
         core.step(Input::Open(OPEN, schedule.clone()));
@@ -222,11 +222,32 @@ fn an_empty_guard_vouches_only_for_keys_that_its_signer_has_made() {
     let signer = Running::with_no_keys();
     let coverage = || take(&mut signer.lease()).1.coverage;
     assert_eq!(coverage(), Coverage::SinceMade);
-    signer.client(Role::Operator).generate(Scheme::ED25519).unwrap();
+    let operator = signer.client(Role::Operator);
+    let generate = || operator.generate(Scheme::ED25519).unwrap().secret.public().fingerprint();
+    let first = generate();
     assert_eq!(coverage(), Coverage::All);
+    operator.import(key(0)).unwrap();
+    let made = [first, generate()];
+    assert_eq!(take(&mut signer.lease()).1.fresh_keys, made);
+
+    let signer = Running::with_no_keys();
     signer.client(Role::Operator).import(key(0)).unwrap();
     signer.client(Role::Operator).generate(Scheme::ED25519).unwrap();
-    assert_eq!(coverage(), Coverage::SinceMade);
+    assert_eq!(take(&mut signer.lease()).1.coverage, Coverage::SinceMade);
+}
+
+#[test]
+fn a_new_signer_that_has_made_a_key_does_not_vouch_for_an_older_one_that_is_put_back() {
+    for (made, standing) in [(ME.0, Standing::Voting), (9, Standing::HeldBack)] {
+        let (dir, mut guard) = guard_of(Coverage::SinceMade, Height::GENESIS);
+        guard.on_new_key(key(made).public(), true).unwrap();
+        let (dir, mut guard) = restarted((dir, guard));
+        for own in [None, Some(&[][..])] {
+            assert_eq!(Node::with_record(&guard, own).in_a_stall(), standing);
+        }
+        prepare(&mut guard, OPEN);
+        assert_eq!(Node::served_by(&restarted((dir, guard)).1).in_a_stall(), standing);
+    }
 }
 
 #[test]
@@ -234,7 +255,6 @@ fn a_backup_of_a_guard_that_had_not_signed_yet_does_not_leave_it_to_the_nodes_re
     let backup = copy_of(&guard_of(Coverage::SinceMade, Height::GENESIS).0);
     let mut guard = Guard::open(backup.path()).unwrap();
     assert_eq!(Node::served_by(&guard).in_a_stall(), Standing::HeldBack);
-    guard.on_import().unwrap();
     prepare(&mut guard, OPEN);
     assert_eq!(Node::served_by(&guard).in_a_stall(), Standing::HeldBack);
 }

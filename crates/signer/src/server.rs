@@ -228,17 +228,14 @@ impl Server {
                 scheme.entry().context("this signer's build does not know the scheme")?;
                 self.change_keys(role, |store| {
                     let (is_first, key) = (store.list()?.is_empty(), store.generate(scheme)?);
-                    is_first.then(|| self.arbiter.lock().guard().on_first_key()).transpose()?;
+                    self.arbiter.lock().guard().on_new_key(key.secret.public(), is_first)?;
                     Ok(Reply::Added(listed(&key)))
                 })
             }
             Request::Import(scheme, seed) => {
                 scheme.entry().context("this signer's build does not know the scheme")?;
                 let secret = SecretKey::from_seed(scheme, &seed);
-                self.change_keys(role, |store| {
-                    self.arbiter.lock().guard().on_import()?;
-                    Ok(Reply::Added(listed(&store.import(secret)?)))
-                })
+                self.change_keys(role, |store| Ok(Reply::Added(listed(&store.import(secret)?))))
             }
             Request::Erase(key) => self
                 .change_keys(role, |store| store.erase(&self.find(key)?).map(|()| Reply::Erased)),

@@ -46,7 +46,7 @@ impl Tenure {
         };
         if coverage != Coverage::SinceMade {
             recovered.is_unused_copy = coverage == Coverage::UnusedCopy && is_unused;
-            recovered.fresh_keys.clear();
+            recovered.fresh_keys = guarded.fresh_keys;
         }
         let is_held = |vote: &Vote| recovered.votes().any(|own| own.statement == vote.statement);
         let lacking = guarded.votes.into_iter().filter(|vote| !is_held(vote));

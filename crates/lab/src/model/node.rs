@@ -115,7 +115,10 @@ fn take_over(
     world: &World,
 ) -> (Guarding, bool) {
     let votes = votes.iter().map(|id| world.vote(0, id.statement())).collect();
-    let renewal = Renewal::Taken(Keyring::default(), Guarded { votes, coverage, is_whole });
+    let renewal = Renewal::Taken(
+        Keyring::default(),
+        Guarded { votes, coverage, is_whole, fresh_keys: Vec::new() },
+    );
     let mut log = MemoryLog::lost();
     let mut recovered = log.held.clone();
     let tenure = Tenure::start(Some(renewal), &mut log, &mut recovered);

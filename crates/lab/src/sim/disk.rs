@@ -4,7 +4,7 @@ use std::io;
 
 use keyturn_chain::{Ballot, Genesis, Height, Statement, Vote};
 use keyturn_protocol::{Log, Record, Recovered};
-use keyturn_signer::{Coverage, GuardLog};
+use keyturn_signer::{GuardLog, Label};
 use keyturn_storage::MemoryChain;
 
 pub struct Disk {
@@ -86,9 +86,9 @@ impl MemoryLog {
     }
 }
 
-/// A simulated signer never starts again, so it reads nothing back.
+/// A simulated signer that starts again is handed what its guard covered.
 impl GuardLog for MemoryLog {
-    fn set_coverage(&mut self, _: Coverage) -> io::Result<()> {
+    fn set_label(&mut self, _: &Label) -> io::Result<()> {
         Ok(())
     }
 }

@@ -185,6 +185,12 @@ impl Simulation {
 
     fn unseat_active(&mut self, lasts: Duration) {
         let Some(active) = (self.guarded() - self.unserved()).next() else { return };
+        if self.rng.percent(20) {
+            self.restart_signer(active, None);
+        }
+        if self.rng.percent(30) {
+            self.guarded().for_each(|machine| self.lose_takeover_reply(machine));
+        }
         self.unseat(active);
         self.after(lasts, move |world| world.bring_back(active));
     }

@@ -165,3 +165,30 @@ fn a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed
         assert!(took < seconds(5), "seed {seed} took {took:?}");
     }
 }
+
+#[test]
+fn a_node_that_misses_the_answer_which_tells_of_its_standbys_turn_still_takes_those_votes() {
+    let mut network = with_standby(8);
+    network.pause(3);
+    network.wait_for(|network| is_voting(network, 4));
+    network.run_until(network.height() + 3);
+    network.kill([0, 4]);
+    network.lose_takeover_reply(3);
+    network.resume(3);
+    network.run_until(network.height() + 5);
+}
+
+#[test]
+fn a_node_that_ran_on_counts_its_record_as_lost_once_its_signer_is_restored_from_a_copy() {
+    let mut network = with_standby(9);
+    let backup = network.back_up_signer(3);
+    network.impose(Rule::partition([0, 3]));
+    network.cut_from_signer(3, false);
+    network.run_until(network.height() + 3);
+
+    network.kill([1, 2, 4]);
+    network.restart_signer(3, Some(backup));
+    network.reconnect_to_signer(3);
+    network.run_for(seconds(1));
+    assert!(network.status(3).record_lost && !is_voting(&network, 3));
+}

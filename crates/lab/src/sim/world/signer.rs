@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use keyturn_chain::Vote;
 use keyturn_crypto::{Custodian, Keyring, PublicKey, SecretKey, Signer, Unsigned};
+use keyturn_protocol::Record;
 use keyturn_signer::{
     Arbiter, Claim, Coverage, Guard, ProcessId, Renewal, Served, Tenure, Verdict,
 };
@@ -18,7 +20,7 @@ use crate::sim::Group;
 use crate::sim::disk::MemoryLog;
 use crate::sim::machine::{Process, Standstill};
 
-/// The signer of one validator, which never fails itself.
+/// The signer of one validator. Its restart takes no time.
 pub struct RemoteSigner {
     arbiter: Arbiter<MemoryLog>,
     keys: Keyring,
@@ -30,6 +32,14 @@ pub struct RemoteSigner {
     cut_off: Group,
     /// Those that are cut off as soon as it has signed their next vote, so that its reply is lost.
     loses_reply: Group,
+    /// Those that do not get its next answer that gives them the lease.
+    loses_lease: Group,
+    is_in_doubt: bool,
+}
+
+pub struct SignerBackup {
+    votes: Vec<Vote>,
+    served: u64,
 }
 
 pub type SharedSigner = Arc<Mutex<RemoteSigner>>;
@@ -49,10 +59,8 @@ struct Connection {
     has_voted: AtomicBool,
 }
 
-impl Connection {
-    fn process(&self) -> ProcessId {
-        u128::from(self.life).to_le_bytes()
-    }
+fn process_of(life: u64) -> ProcessId {
+    u128::from(life).to_le_bytes()
 }
 
 impl Custodian for Connection {
@@ -107,6 +115,8 @@ impl Simulation {
             restarting: None,
             cut_off: none,
             loses_reply: none,
+            loses_lease: none,
+            is_in_doubt: false,
         };
         let signer = Arc::new(Mutex::new(signer));
         [machine, standby]
@@ -131,6 +141,39 @@ impl Simulation {
         let signer = &mut *signer.lock();
         (signer.cut_off, signer.loses_reply) =
             (signer.cut_off - machine.into(), signer.loses_reply - machine.into());
+    }
+
+    /// Loses the next answer that tells the running process of `machine` to take over.
+    pub fn lose_takeover_reply(&mut self, machine: usize) {
+        let Some(signer) = &self.machines[machine].signer else { return };
+        let signer = &mut *signer.lock();
+        signer.loses_lease = signer.loses_lease | machine.into();
+    }
+
+    /// What the signer of `machine` has on its disk.
+    pub fn back_up_signer(&self, machine: usize) -> SignerBackup {
+        let signer = self.machines[machine].signer.as_ref().expect("it has a signer").lock();
+        SignerBackup { votes: signer.arbiter.votes().to_vec(), served: signer.served }
+    }
+
+    /// Starts the signer of `machine` again, with its disk or else with a `copy`, which it notices.
+    pub fn restart_signer(&mut self, machine: usize, copy: Option<SignerBackup>) {
+        trace!(self, Story, "the signer of m{machine} restarts");
+        let coverage = copy.as_ref().map(|_| Coverage::Unknown);
+        let SignerBackup { votes, served } = copy.unwrap_or_else(|| self.back_up_signer(machine));
+        let signer = &mut *self.machines[machine].signer.as_ref().expect("it has a signer").lock();
+        let coverage = coverage.unwrap_or(signer.arbiter.guard().guarded().coverage);
+        let records = votes.into_iter().map(Record::Signed).collect();
+        let guard =
+            Guard::new(MemoryLog::default(), records, coverage).expect("memory can be written");
+        let last = Served { network: *self.judge.network(), process: process_of(served) };
+        (signer.arbiter, signer.served) = (Arbiter::new(self.now, guard, Some(last)), served);
+        signer.is_in_doubt = coverage != Coverage::All;
+    }
+
+    /// Whether the signer of `machine` was last started from a copy.
+    pub(super) fn has_copied_guard(&self, machine: usize) -> bool {
+        self.machines[machine].signer.as_ref().is_some_and(|signer| signer.lock().is_in_doubt)
     }
 
     /// Whether `machine` still reaches its signer, and will be cut off during its next vote.
@@ -194,11 +237,16 @@ impl Simulation {
         let in_custody =
             |key: &SecretKey| SecretKey::in_custody(key.public().clone(), connection.clone());
         let keyring = Keyring(host.keyring.0.iter().map(in_custody).collect());
-        let asker = Served { network: *self.judge.network(), process: connection.process() };
+        let asker = Served { network: *self.judge.network(), process: process_of(life) };
         Some(match signer.arbiter.acquire(self.now, (life, asker), claim, || Ok(())).ok()? {
             Verdict::Kept => Renewal::Kept(keyring),
             Verdict::Taken(guarded) => {
                 signer.served = life;
+                if signer.loses_lease.contains(machine) && !matches!(claim, Claim::Starting { .. })
+                {
+                    signer.loses_lease = signer.loses_lease - machine.into();
+                    return None;
+                }
                 Renewal::Taken(keyring, guarded.by(host.validator))
             }
             Verdict::Busy => Renewal::Busy,
@@ -229,7 +277,7 @@ impl Simulation {
                     let &mut Process { started, height, advanced_at: since, .. } =
                         self.live(machine);
                     self.stop_for(machine, restart.why);
-                    connection.signer.lock().restarting = Some(connection.process());
+                    connection.signer.lock().restarting = Some(process_of(connection.life));
                     self.start_process(machine, Some(Standstill { started, height, since }));
                 }
             }
