@@ -28,6 +28,9 @@ pub struct Status {
     pub reason: Option<String>,
     /// Until it is, most routes answer 503.
     pub caught_up: bool,
+    /// Whether the chain has halted, as far as this node can tell.
+    #[serde(default)]
+    pub halted: bool,
     /// Null for a node that only follows.
     pub validator: Option<ValidatorId>,
     /// Whether it is a validator's second node, which waits for the signer and is well without voting.

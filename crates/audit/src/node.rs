@@ -214,10 +214,11 @@ impl NodeSource {
 async fn require_final_height(node: &Node) -> Result<(), Error> {
     // Only a node that has caught up says that there are no more.
     let Err(behind) = node.handovers(u32::MAX).await else { return Ok(()) };
-    match node.get::<NetworkStatus>(paths::NETWORK, &()).await {
-        Ok(network) if network.halted && network.height > Height::GENESIS => Ok(()),
-        _ => Err(behind),
-    }
+    let status = node.status().await?;
+    // Earlier releases tell of a halt only there, and with `admin` only to operators.
+    let network = async || node.get::<NetworkStatus>(paths::NETWORK, &()).await;
+    let is_halted = status.halted || network().await.is_ok_and(|network| network.halted);
+    if is_halted && status.height > Height::GENESIS { Ok(()) } else { Err(behind) }
 }
 
 impl Source for NodeSource {

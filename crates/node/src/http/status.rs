@@ -54,6 +54,7 @@ impl App {
             voting: reason.is_none(),
             reason,
             caught_up,
+            halted: replica.stalled && self.network_status().halted,
             standby: self.stands_by(),
             validator: self.handle.config.validator,
             round: replica.round,
