@@ -67,22 +67,6 @@ impl Series {
     }
 }
 
-impl Archive {
-    /// The length of each body of each of `epochs`, or `None` for an epoch with no intact table.
-    pub fn body_lengths(&self, epochs: &[u64]) -> io::Result<Vec<Option<Vec<u32>>>> {
-        let names = epochs.iter().map(|&epoch| self.series(Kind::Bodies, epoch).table_name());
-        let names = Vec::from_iter(names);
-        let lengths = |(name, bytes): (&String, io::Result<Bytes>)| match bytes
-            .and_then(|bytes| self.unwrap::<Vec<Place>>(TAG, name, &bytes))
-        {
-            Ok(table) => Ok(Some(table.iter().map(|place| place.len).collect())),
-            Err(error) if is_loss(&error) => Ok(None),
-            Err(error) => Err(error),
-        };
-        names.iter().zip(self.bucket().get_each(&names)).map(lengths).collect()
-    }
-}
-
 impl Place {
     fn end(&self) -> u64 {
         self.offset.saturating_add(self.len.into())

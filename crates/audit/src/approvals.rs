@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use keyturn_chain::control::ProposalId;
 use keyturn_chain::control::view::GovernanceView;
-use keyturn_chain::{Header, Height, ValidatorId, Weight};
+use keyturn_chain::control::{ProposalId, Request, Ruling};
+use keyturn_chain::{Body, Header, Height, ValidatorId, Weight};
 use serde::{Deserialize, Serialize};
 
 /// A proposal that activated.
@@ -17,7 +17,7 @@ pub struct ApprovedChange {
     pub height: Height,
     pub time: u64,
     pub proposer: ValidatorId,
-    /// Those whose approval stood at some time while the change was pending.
+    /// All who approved it, even if they took that back.
     pub approvers: Vec<Approver>,
     pub approved_weight: Weight,
     pub total_weight: Weight,
@@ -31,10 +31,13 @@ pub struct Canceller {
     pub validator: ValidatorId,
     pub operator: String,
     pub weight: Weight,
+    /// Only the audit of the blocks before this range can tell whether it had approved.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_have_approved: bool,
 }
 
-/// An approval that stood while its proposal was pending. A cancellation takes it out of the state,
-/// though the proposal may have got its turn by it.
+/// An approval that was given. A cancellation takes it out of the state, though the proposal may
+/// have got its turn by it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Backing {
     pub proposal: ProposalId,
@@ -42,7 +45,16 @@ pub struct Backing {
 }
 
 impl Backing {
-    pub(crate) fn all_in(view: &GovernanceView) -> impl Iterator<Item = Self> {
+    pub(crate) fn given_in(body: &Body) -> impl Iterator<Item = Self> {
+        body.controls.iter().filter_map(|(control, ruling)| match control.request {
+            Request::Approve(proposal) if *ruling == Ruling::Applied => {
+                Some(Self { proposal, validator: control.validator })
+            }
+            _ => None,
+        })
+    }
+
+    pub(crate) fn standing_in(view: &GovernanceView) -> impl Iterator<Item = Self> {
         view.pending.iter().flat_map(|pending| {
             let proposal = pending.terms.proposal;
             pending.terms.approvals.iter().map(move |&validator| Self { proposal, validator })
@@ -66,7 +78,8 @@ impl ApprovedChange {
         };
         let canceller = |&validator: &ValidatorId| {
             let member = before.validator(validator)?;
-            Some(Canceller { validator, operator: member.operator.clone(), weight: member.weight })
+            let (operator, weight) = (member.operator.clone(), member.weight);
+            Some(Canceller { validator, operator, weight, may_have_approved: false })
         };
         (terms.activation_height == last.height.next()).then(|| Self {
             proposal: terms.proposal,
@@ -81,13 +94,18 @@ impl ApprovedChange {
         })
     }
 
-    /// Counts those of its cancellers among its approvers whose approval is in `backings`.
-    pub(crate) fn with_backings(mut self, backings: &BTreeSet<Backing>) -> Self {
-        for Canceller { validator, operator, weight } in self.cancellers.clone() {
-            if backings.contains(&Backing { proposal: self.proposal, validator })
+    /// Counts those of its cancellers among its approvers who had approved it. `backings` has every
+    /// approval from the block `from` on.
+    pub(crate) fn with_backings(mut self, backings: &BTreeSet<Backing>, from: Height) -> Self {
+        for Canceller { validator, operator, weight, may_have_approved } in &mut self.cancellers {
+            let validator = *validator;
+            let has_approved = validator == self.proposer
+                || backings.contains(&Backing { proposal: self.proposal, validator });
+            *may_have_approved = !has_approved && from > Height(1);
+            if has_approved
                 && let Err(at) = self.approvers.binary_search_by_key(&validator, |it| it.validator)
             {
-                self.approvers.insert(at, Approver { validator, operator });
+                self.approvers.insert(at, Approver { validator, operator: operator.clone() });
                 self.approved_weight.0 += weight.0;
             }
         }

@@ -4,16 +4,11 @@ use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use keyturn_chain::merkle::{self, Frontier};
-use keyturn_chain::{Epochs, Format, Genesis, Height};
+use keyturn_chain::{Format, Genesis, Height};
 use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{ApprovedChange, Backing, Depth, Failure, Fault, Report, Source};
-
-/// The most epochs whose lengths are read to divide a history. Each takes up to 150 KB.
-const SAMPLED_EPOCHS: u64 = 256;
-/// An empty block takes about as long to execute as this many bytes of transfers.
-const BYTES_LIKE_A_BLOCK: u128 = 1000;
+use crate::{ApprovedChange, Backing, Failure, Fault, Report};
 
 /// The blocks to audit. The ones before them are taken on trust, until reports are [joined](join).
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -47,7 +42,7 @@ pub struct EpochRoots {
     pub root: Hash,
 }
 
-/// One of several parts that take about as long as each other, as in `3/16`.
+/// One of several parts with equal numbers of blocks, as in `3/16`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Part {
     number: u64,
@@ -67,56 +62,13 @@ impl FromStr for Part {
 }
 
 impl Part {
-    /// Its share of the blocks up to `last`. A depth that executes them divides their bytes, since
-    /// one block can take a thousand times as long as another.
-    pub fn of(
-        self,
-        source: &dyn Source,
-        epochs: Epochs,
-        depth: Depth,
-        last: Height,
-    ) -> Result<Stretch, Fault> {
-        let work = match depth.includes(Depth::Transfers) {
-            true => work_up_to(source, epochs, last)?,
-            false => Vec::new(),
-        };
+    /// Its share of the blocks up to `last`. It depends on no source, so parts from any sources meet.
+    pub fn of(self, last: Height) -> Stretch {
         let cut = |parts: u64| {
-            let share = |of: u128| of * u128::from(parts) / u128::from(self.count);
-            let Some(&(_, total)) = work.last().filter(|_| parts < self.count) else {
-                return Height(share(last.0.into()) as u64);
-            };
-            let within = &work[..work.partition_point(|&(_, so_far)| so_far <= share(total))];
-            within.last().map_or(Height::GENESIS, |&(height, _)| height)
+            Height((u128::from(last.0) * u128::from(parts) / u128::from(self.count)) as u64)
         };
-        Ok(Stretch { from: cut(self.number - 1).next(), to: Some(cut(self.number)) })
+        Stretch { from: cut(self.number - 1).next(), to: Some(cut(self.number)) }
     }
-}
-
-/// Rising heights up to `last`, each with a measure of the work from genesis through that block.
-/// It is empty if the source cannot tell.
-///
-/// In a long history one epoch stands for several, and each of its blocks for as many.
-fn work_up_to(
-    source: &dyn Source,
-    epochs: Epochs,
-    last: Height,
-) -> Result<Vec<(Height, u128)>, Fault> {
-    let last_epoch = epochs.of(last.min(source.head()));
-    let stride = last_epoch / SAMPLED_EPOCHS + 1;
-    let sampled = Vec::from_iter((0..=last_epoch).step_by(stride as usize));
-    let lengths = source.body_lengths(&sampled)?;
-    let (mut work, mut so_far) = (Vec::new(), 0);
-    let Some(mut nearest) = lengths.iter().flatten().next() else { return Ok(work) };
-    for (&epoch, own) in sampled.iter().zip(&lengths) {
-        nearest = own.as_ref().unwrap_or(nearest);
-        let end = epochs.start(epoch + stride).min(last.next());
-        let heights = (epochs.first_header(epoch).0..end.0).step_by(stride as usize);
-        for (height, &length) in heights.zip(nearest.iter().cycle()) {
-            so_far += u128::from(length) + BYTES_LIKE_A_BLOCK;
-            work.push((Height(height), so_far));
-        }
-    }
-    Ok(work)
 }
 
 /// The report of one audit of all the ranges, in whatever order they come. It fails where they do
@@ -142,8 +94,9 @@ pub fn join(genesis: &Genesis, mut reports: Vec<Report>, last: Height) -> Result
     let seams = reports.iter().filter_map(|report| report.range.as_ref());
     let backings = BTreeSet::from_iter(seams.flat_map(|seam| &seam.backings).copied());
     let joined = reports.into_iter().try_for_each(|report| whole.append(report, &mut sealed));
-    let credited =
-        |all: Vec<_>| all.into_iter().map(|it| ApprovedChange::with_backings(it, &backings));
+    let credited = |all: Vec<_>| {
+        all.into_iter().map(|it| ApprovedChange::with_backings(it, &backings, Height(1)))
+    };
     whole.changes = whole.changes.map(|all| credited(all).collect());
     let (next, wanted) =
         (whole.blocks.next(), first.checkpoint.map_or(last, |it| it.height.max(last)));
@@ -164,8 +117,7 @@ impl Report {
         if seam.from != next {
             let what = if seam.from > next { "no report covers" } else { "two reports cover" };
             let block = next.min(seam.from);
-            let cause = format_args!("{what} block {block}; take all parts from one source");
-            return Err(Fault::missing(cause).at(next));
+            return Err(Fault::missing(format_args!("{what} block {block}")).at(next));
         }
         if later.blocks < next {
             return later.failure.map_or(Ok(()), Err);

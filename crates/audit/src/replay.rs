@@ -41,7 +41,8 @@ impl Replay {
     pub fn new(state: State, epochs: Epochs, counts_from: Height) -> Result<Self, Fault> {
         let pool = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().div_ceil(4));
         let pool = Arc::new(pool.build().map_err(Fault::missing)?);
-        let (changes, claims, backings) = Default::default();
+        let (changes, claims) = Default::default();
+        let backings = Backing::standing_in(&state.governance().view()).collect();
         Ok(Self {
             state,
             pool,
@@ -108,11 +109,9 @@ impl Replay {
                 self.transfers += body.transfers.len() as u64;
                 self.claims.extend(Claim::all_in(header, &body, self.state.governance()));
             }
-            let due = self.due.take().filter(|_| counts).map(|it| it.with_backings(&self.backings));
-            // Only a control message takes an approval back.
-            if !body.controls.is_empty() {
-                self.backings.extend(Backing::all_in(&self.state.governance().view()));
-            }
+            let due = self.due.take().filter(|_| counts);
+            let due = due.map(|it| it.with_backings(&self.backings, self.counts_from));
+            self.backings.extend(Backing::given_in(&body));
             if self.epochs.is_last(header.height) {
                 self.due = ApprovedChange::due_after(header, &self.state.governance().view());
             }

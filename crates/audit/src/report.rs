@@ -226,9 +226,11 @@ fn describe(f: &mut fmt::Formatter<'_>, change: &ApprovedChange) -> fmt::Result 
     let approvers = approvers.collect::<Vec<_>>().join(", ");
     writeln!(f, "  approved by weight {approved_weight} of {total_weight}: {approvers}")?;
     change.cancellers.iter().try_for_each(|by| {
+        let unknown =
+            if by.may_have_approved { ", and may have approved it before this range" } else { "" };
         writeln!(
             f,
-            "  {} {:?}, of weight {}, asked to cancel it",
+            "  {} {:?}, of weight {}, asked to cancel it{unknown}",
             by.validator, by.operator, by.weight
         )
     })

@@ -44,11 +44,6 @@ pub trait Source: Sync {
         self.bodies(heights)
     }
 
-    /// The length of each body of each of `epochs`, where it can tell without reading them.
-    fn body_lengths(&self, epochs: &[u64]) -> Result<Vec<Option<Vec<u32>>>, Fault> {
-        Ok(vec![None; epochs.len()])
-    }
-
     /// The heights of the snapshots from which an execution can start, rising.
     fn snapshots(&self) -> Result<Vec<Height>, Fault> {
         Ok(vec![Height::GENESIS])
@@ -142,10 +137,6 @@ impl Source for ArchiveSource {
     fn unsigned_bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body> {
         let epoch = self.archive.epochs().of(*heights.start());
         self.stream(self.archive.series(Kind::Unsigned, epoch).items_from(heights.start().0))
-    }
-
-    fn body_lengths(&self, epochs: &[u64]) -> Result<Vec<Option<Vec<u32>>>, Fault> {
-        self.archive.body_lengths(epochs).map_err(|error| self.fault(error))
     }
 
     fn snapshots(&self) -> Result<Vec<Height>, Fault> {

@@ -1,6 +1,6 @@
 //! What an earlier build wrote can still be divided into ranges, and their reports joined.
 
-use keyturn_audit::{ArchiveSource, Depth, Part, Report, Stretch, join};
+use keyturn_audit::{Part, Report, Stretch, join};
 use keyturn_chain::{Genesis, Height, Rejection};
 
 const GENESIS: &str = include_str!("../../../../golden/release-0.2/genesis.json");
@@ -10,15 +10,10 @@ const PARTS: [&str; 2] = [
 ];
 const HEAD: &str = "7d74bd1e749e32452ca4949004e6ff10140571945ca645f3e06e8ec190dc6445";
 
-/// It has no tables of its bodies' lengths, and no snapshot but that of genesis.
 #[test]
-fn an_archive_of_release_0_2_is_divided_by_heights() {
-    let genesis: Genesis = serde_json::from_str(GENESIS).unwrap();
-    let location = concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/release-0.2/archive");
-    let source = ArchiveSource::open(&location.parse().unwrap(), &genesis).unwrap();
+fn a_history_is_divided_by_heights_as_release_0_3_divided_one_with_no_tables() {
     for (part, from, to) in [("1/2", 1, 41), ("2/2", 42, 83)] {
-        let part = part.parse::<Part>().unwrap();
-        let stretch = part.of(&source, genesis.epochs(), Depth::Transfers, Height(83)).unwrap();
+        let stretch = part.parse::<Part>().unwrap().of(Height(83));
         assert_eq!(stretch, Stretch { from: Height(from), to: Some(Height(to)) });
     }
 }

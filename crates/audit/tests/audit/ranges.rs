@@ -24,10 +24,7 @@ fn between(archive: &Exported, depth: Depth, from: u64, to: u64) -> Report {
 
 fn parts(archive: &Exported, options: Options, count: u64) -> Vec<Report> {
     let part = |number| format!("{number}/{count}").parse::<Part>().unwrap();
-    let stretch = |number| {
-        part(number).of(&archive.source(), archive.genesis.epochs(), options.depth, LAST).unwrap()
-    };
-    (1..=count).rev().map(|number| range(archive, options, stretch(number))).collect()
+    (1..=count).rev().map(|number| range(archive, options, part(number).of(LAST))).collect()
 }
 
 fn joined(archive: &Exported, reports: Vec<Report>) -> Report {
@@ -134,29 +131,6 @@ fn a_false_body_between_the_snapshot_and_a_range_fails_that_range_and_the_one_th
 }
 
 #[test]
-fn parts_have_equal_bytes_however_few_the_snapshots_and_however_long_the_history() {
-    for blocks in [400, 3000] {
-        // The last tenth of the blocks is many times as long as all the others.
-        let transfers = |height: u64| if height > blocks / 10 * 9 { 400 } else { 1 };
-        let mut network = Network::with(blocks, |height, body| {
-            body.transfers = vec![body.transfers[0].clone(); transfers(height.0)];
-        });
-        network.snapshots.truncate(1);
-        let (archive, epochs) = (network.export(), network.genesis.epochs());
-        let (source, mut next) = (archive.source(), Height(1));
-        for number in 1..=4 {
-            let part = format!("{number}/4").parse::<Part>().unwrap();
-            let Stretch { from, to } = part.of(&source, epochs, Transfers, Height(blocks)).unwrap();
-            assert_eq!(from, std::mem::replace(&mut next, to.unwrap().next()));
-            let share = (from.0..next.0).map(transfers).sum::<usize>() as f64
-                / (1..=blocks).map(transfers).sum::<usize>() as f64;
-            assert!(share < 0.33, "part {number} of {blocks} blocks has {share}");
-        }
-        assert_eq!(next, Height(blocks + 1));
-    }
-}
-
-#[test]
 fn a_report_has_the_supply_and_where_it_rests() {
     let archive = Network::new(12).export();
     let report = |depth| archive.report(Options { depth, ..Options::default() });
@@ -200,16 +174,14 @@ fn a_range_needs_no_certificate_from_before_it() {
     }
 }
 
-/// A known issue: `--part` cuts by the bodies' lengths, which a node does not give.
 #[test]
-#[should_panic(expected = "take all parts from one source")]
 fn parts_of_a_source_with_tables_and_of_one_without_join() {
     let network = Network::new(LAST.0);
     let (with, without) = (network.export(), network.export());
     (0..4).for_each(|epoch| {
         fs::remove_file(without.path("bodies", epoch).with_extension("").join("table")).unwrap();
     });
-    // One long body moves the cut of a source that can tell.
+    // A cut by the lengths in this table would lie elsewhere.
     let long = Network::with(LAST.0, |height, body| {
         body.transfers = vec![body.transfers[0].clone(); if height.0 == 5 { 50 } else { 1 }];
     });

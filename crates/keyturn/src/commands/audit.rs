@@ -71,9 +71,7 @@ impl AuditArgs {
             }
         };
         let range = match self.part.zip(to) {
-            Some((part, last)) => {
-                Some(part.of(&*source, genesis.epochs(), self.depth, last).code(BAD_INPUT)?)
-            }
+            Some((part, last)) => Some(part.of(last)),
             None => from.or(to).map(|_| Stretch { from: from.unwrap_or(Height(1)), to }),
         };
         let options = Options { depth: self.depth, checkpoint: self.checkpoint, range };

@@ -217,6 +217,24 @@ fn a_node_that_starts_in_a_halt_is_audited_and_exported_as_far_as_it_holds_block
 }
 
 #[test]
+fn a_node_with_an_admin_address_that_starts_in_a_halt_is_audited_and_exported() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(2));
+    wait_blocks(&net, 0, 3);
+    net.stop(&[0, 1]).unwrap();
+    let path = net.home(0).dir().join("config.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    fs::write(path, format!("admin = \"127.0.0.1:0\"\n{config}")).unwrap();
+    net.start(&[0]).unwrap();
+    until("it answers", || height(&net, 0) > 0);
+
+    let node = format!("--node {} --timeout 60", net.node(0).unwrap().url());
+    let (report, tip) = (sandbox.ok(&format!("{AUDIT} {node}")), height(&net, 0));
+    assert_eq!([&report["may_be_behind"], &report["blocks"]], [&json!(true), &json!(tip)]);
+    assert_eq!(sandbox.ok(&format!("export {node} --archive files"))["headers"], tip);
+}
+
+#[test]
 fn a_node_that_has_lost_touch_is_audited_as_one_that_may_be_behind() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(2));
@@ -256,6 +274,33 @@ fn those_who_gave_a_change_its_turn_and_then_asked_to_cancel_are_among_its_appro
         [("1", format!("--to {seated}")), ("2", format!("--from {} --to {last}", seated + 1))]
     {
         fs::write(sandbox.path(name), sandbox.ok(&format!("{audit} {range}")).to_string()).unwrap();
+    }
+    let joined = sandbox.ok(&format!("audit-join --genesis net/genesis.json --to {last} 1 2"));
+    assert_eq!(joined["changes"][0], change);
+}
+
+#[test]
+fn an_approval_that_was_withdrawn_before_the_change_got_its_turn_is_reported() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let at = (height(&net, 0) / 10 + 30) * 10;
+    let id = pass(&sandbox, 1..2, &format!("--reweigh 0=2 --at {at}"));
+    sandbox.ok(&format!("schedule cancel --home net/node1 --proposal {id}"));
+    wait_blocks(&net, 0, 3);
+    let withdrawn = height(&net, 0);
+    sandbox.ok(&format!("schedule approve --home net/node2 --home net/node3 --proposal {id}"));
+    let last = activation(&sandbox, &net, &id) + 1;
+    wait_blocks(&net, 0, 3);
+    let audit = format!("{AUDIT} --node {} --depth transfers", net.node(0).unwrap().url());
+    let change = sandbox.ok(&audit)["changes"][0].take();
+    assert_eq!(change["approvers"].as_array().unwrap().len(), 4);
+    assert_eq!(change["cancellers"][0]["validator"], 1);
+
+    let earlier = sandbox.ok(&format!("{audit} --to {withdrawn}"));
+    let later = sandbox.ok(&format!("{audit} --from {} --to {last}", withdrawn + 1));
+    assert_eq!(later["changes"][0]["cancellers"][0]["may_have_approved"], true);
+    for (name, report) in [("1", earlier), ("2", later)] {
+        fs::write(sandbox.path(name), report.to_string()).unwrap();
     }
     let joined = sandbox.ok(&format!("audit-join --genesis net/genesis.json --to {last} 1 2"));
     assert_eq!(joined["changes"][0], change);
