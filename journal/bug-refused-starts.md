@@ -11,8 +11,8 @@
 **What failed.** A first test of the mark spoilt files as a power cut might, and passed without the fix: the store does write the mark as it opens, and the fault is only that
 it never syncs it. The test now watches the system calls. The tester's script cuts the power of a real file system.
 
-**Open.** A tester of this fix found that replay can still end the node: a damaged body after the snapshot ends the load, and replay then meets a damaged epoch. The next start worked.
-`replay-exits-on-a-mendable-epoch` in `known_issues/` shows it.
+A tester of the first fix found that replay could still end the node: a damaged body after the snapshot ends the load, and replay then meets a damaged epoch. Now every way to the next state waits
+for the mend: replay, the bodies that a start has missed, a peer's snapshot, and the commit of a block whose header is stored already. A block counts as applied only once nothing can fail. Only replay has a test of its own.
 
-**Tests.** `a_node_that_once_skipped_mends_a_damaged_epoch_that_its_start_needs`, `the_mark_of_a_new_data_directory_is_made_durable`, and
+**Tests.** `a_node_that_once_skipped_mends_a_damaged_epoch_that_its_start_needs`, `a_replay_waits_for_peers_to_mend_a_damaged_epoch`, `the_mark_of_a_new_data_directory_is_made_durable`, and
 `a_long_body_that_a_full_disk_has_cut_is_not_worth_a_copy`.

@@ -206,9 +206,8 @@ fn a_client_finds_the_archive_for_what_the_validators_have_pruned() {
     assert_eq!(later["outcome"], "settled");
 }
 
-#[test]
-fn a_node_that_once_skipped_mends_a_damaged_epoch_that_its_start_needs() {
-    let sandbox = Sandbox::new();
+/// Node 3 is stopped. It has written old epochs after new ones, so damage to one does not cut its chain.
+fn with_a_node_that_once_skipped(sandbox: &Sandbox) -> Localnet {
     let net = sandbox.network(&quick(4));
     block_on(net.migrate(Suite::HYBRID, Terms::default())).unwrap();
     wait_blocks(&net, 3, 100);
@@ -220,11 +219,47 @@ fn a_node_that_once_skipped_mends_a_damaged_epoch_that_its_start_needs() {
     until("it has its past", || status(&node).is_some_and(|it| it.history_gaps.is_empty()));
     wait_blocks(&net, 3, 25);
     net.stop(&[3]).unwrap();
-    let sealed = data.join("sealed/000000000000.sealed");
+    net
+}
+
+#[test]
+fn a_node_that_once_skipped_mends_a_damaged_epoch_that_its_start_needs() {
+    let sandbox = Sandbox::new();
+    let net = with_a_node_that_once_skipped(&sandbox);
+    let sealed = net.home(3).data_dir().join("sealed/000000000000.sealed");
     let mut bytes = fs::read(&sealed).unwrap();
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
     fs::write(sealed, bytes).unwrap();
+
+    start_until_voting(&net);
+}
+
+/// Flips a bit in each frame of a file whose key `is_chosen`.
+fn spoil_frames(path: &Path, is_chosen: impl Fn(u64) -> bool) {
+    let (mut bytes, mut at, mut count) = (fs::read(path).unwrap(), 50, 0);
+    while let Some(head) = bytes.get(at..at + 20) {
+        let key = u64::from_le_bytes(head[..8].try_into().unwrap());
+        let length = u32::from_le_bytes(head[8..12].try_into().unwrap()) as usize;
+        if is_chosen(key) {
+            bytes[at + 20 + length / 2] ^= 1;
+            count += 1;
+        }
+        at += 20 + length;
+    }
+    assert!(count > 0);
+    fs::write(path, bytes).unwrap();
+}
+
+/// The damaged body ends the load, so it is the replay that meets the damaged epoch.
+#[test]
+fn a_replay_waits_for_peers_to_mend_a_damaged_epoch() {
+    let sandbox = Sandbox::new();
+    let net = with_a_node_that_once_skipped(&sandbox);
+    let data = net.home(3).data_dir();
+    spoil_frames(&data.join("bodies/000000000001.bodies"), |height| height == 15);
+    // An epoch has three keys, and the first is that of its headers.
+    spoil_frames(&data.join("sealed/000000000000.sealed"), |key| key == 3 * 2);
 
     start_until_voting(&net);
 }

@@ -131,6 +131,7 @@ impl AppliedState {
         match result {
             Err(stop) if chain.can_mend(&stop) => {
                 tracing::warn!("the state is loaded once a peer has mended this: {stop}");
+                self.unload();
                 self.awaits_mending = true;
                 Ok(())
             }
@@ -148,7 +149,7 @@ impl AppliedState {
     pub fn install(&mut self, chain: &mut Chain, mut state: State) -> Result<(), Stop> {
         self.loading = None;
         self.snapshots.adopt(chain, &mut state);
-        self.show(chain, state)
+        self.go_on(chain, Ok(LoadStep::Loaded(Box::new(state))))
     }
 
     fn show(&mut self, chain: &mut Chain, state: State) -> Result<(), Stop> {
@@ -190,9 +191,11 @@ impl AppliedState {
 
     /// Applies the stored body of `height`, and returns its work. Peers make up for a bad one.
     pub fn replay_stored(&mut self, chain: &Chain, height: Height) -> Result<u64, Stop> {
-        self.not_stored = height;
         let replayed = match chain.storage.body(height) {
-            Ok(None) => return Ok(0),
+            Ok(None) => {
+                self.not_stored = height;
+                return Ok(0);
+            }
             Ok(Some(body)) => self.replay(chain, height, body),
             Err(error) => Err(damage_or_stop(error)),
         };
@@ -202,6 +205,7 @@ impl AppliedState {
             Ok(())
         });
         if let Some(damage) = Failure::lie(applied)? {
+            self.not_stored = height;
             tracing::warn!(
                 height = height.0,
                 "a stored body is unusable, so peers are asked: {damage}"
@@ -255,16 +259,19 @@ impl AppliedState {
             Arc::downgrade(&execution.body),
             execution.ids.clone(),
         );
-        self.unsettled.push(Arc::new(Committed {
+        let committed = Arc::new(Committed {
             header: header.clone(),
             body: execution.body.clone(),
             contents: execution.contents,
             levels: execution.paths.clone(),
             certificate,
-        }));
-        self.apply(chain, header, execution)
+        });
+        let work = self.apply(chain, header, execution)?;
+        self.unsettled.push(committed);
+        Ok(work)
     }
 
+    /// If it fails, it has changed nothing.
     fn apply(&mut self, chain: &Chain, header: Header, execution: Execution) -> Result<u64, Stop> {
         let (hash, work) = (header.hash(), snapshots::work(&execution.body));
         let position = self.position.as_mut().expect("a block is applied to a state");

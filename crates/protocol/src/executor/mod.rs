@@ -198,7 +198,13 @@ impl Executor {
                 self.queue(block.header.height, Work::Execute { block, batches, is_prepared }, out);
             }
             Task::Commit { block, batches, certificate } => {
-                self.commit(&block, &batches, certificate)?;
+                match self.commit(&block, &batches, certificate) {
+                    // Its header is stored, so sync applies the block once peers have mended that.
+                    Err(stop)
+                        if self.chain.can_mend(&stop)
+                            && block.header.height <= self.chain.height() => {}
+                    committed => committed?,
+                }
                 self.announce(&block.batches, out)?;
             }
             Task::PeerAt(peer, height) => self.fetcher.peer_at(peer, height),

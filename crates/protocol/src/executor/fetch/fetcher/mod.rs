@@ -40,6 +40,8 @@ pub(crate) struct Fetcher {
     pub last_to_fetch: Option<Height>,
     /// The height whose body is needed next, and since when.
     waiting: Option<(Height, Duration)>,
+    /// Whether the next block needs a header of which peers have yet to give another copy.
+    is_held_by_damage: bool,
     /// How far back the headers went when the disk last had no state to give.
     load_tried_from: Option<Height>,
     logged_at: Duration,
@@ -63,6 +65,7 @@ impl Fetcher {
             }),
             last_to_fetch: None,
             waiting: None,
+            is_held_by_damage: false,
             load_tried_from: None,
             logged_at: Duration::ZERO,
         })
@@ -102,13 +105,7 @@ impl Fetcher {
         let before = (chain.height(), applied_state.base());
         self.headers.work(chain, &self.trail, &mut self.peers)?;
         self.exchange_state(chain, applied_state)?;
-        let is_unfinished = if applied_state.is_loading() {
-            applied_state.load_some(chain).map(|()| true)?
-        } else if applied_state.awaits_after().is_some() {
-            self.load_missed(chain, applied_state)?
-        } else {
-            self.replay(chain, applied_state)?
-        };
+        let is_unfinished = self.advance_state(chain, applied_state)?;
         if is_unfinished || self.headers.has_work(chain) {
             self.peers.wake_by(Duration::ZERO);
         }

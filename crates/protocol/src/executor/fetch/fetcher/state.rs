@@ -51,6 +51,32 @@ impl Fetcher {
         Ok(())
     }
 
+    /// Does a slice of the load or the replay, and says whether more can be done at once.
+    pub(super) fn advance_state(
+        &mut self,
+        chain: &mut Chain,
+        applied_state: &mut AppliedState,
+    ) -> Result<bool, Stop> {
+        self.is_held_by_damage &= chain.storage.damage().is_some();
+        let advanced = if applied_state.is_loading() {
+            applied_state.load_some(chain).map(|()| true)
+        } else if self.is_held_by_damage {
+            Ok(false)
+        } else if applied_state.awaits_after().is_some() {
+            self.load_missed(chain, applied_state)
+        } else {
+            self.replay(chain, applied_state)
+        };
+        match advanced {
+            Err(stop) if chain.can_mend(&stop) => {
+                tracing::warn!("the node goes on once a peer has mended this: {stop}");
+                self.is_held_by_damage = true;
+                Ok(false)
+            }
+            advanced => advanced,
+        }
+    }
+
     /// Whether a snapshot would bring the state to the last header sooner than bodies.
     pub(super) fn is_far(&self, chain: &Chain, applied_state: &AppliedState) -> bool {
         let block_work = BLOCK_WORK + self.bodies.usual_bytes() as u64 / BODY_BYTES_A_WORK;
@@ -79,7 +105,7 @@ impl Fetcher {
 
     /// Gives the load a slice of the missed bodies, and says whether more can be done at once. It
     /// ends the load where a snapshot may be the better way, or no peer gives the next body.
-    pub(super) fn load_missed(
+    fn load_missed(
         &mut self,
         chain: &mut Chain,
         applied_state: &mut AppliedState,
@@ -122,7 +148,7 @@ impl Fetcher {
     }
 
     /// Applies the bodies that are at hand, and says whether it left some for the next slice.
-    pub(super) fn replay(
+    fn replay(
         &mut self,
         chain: &mut Chain,
         applied_state: &mut AppliedState,
