@@ -4,6 +4,8 @@ mod format_1;
 mod home;
 mod release_0_2;
 #[cfg(feature = "protocol-2")]
+mod release_0_3;
+#[cfg(feature = "protocol-2")]
 mod version_4;
 
 use std::collections::BTreeMap;
