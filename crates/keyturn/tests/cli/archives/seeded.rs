@@ -1,7 +1,8 @@
 //! Settings, wipes, kills, outages, swaps and damage of the archive, drawn together from a seed.
 //!
 //! Node 0 is the only validator, and shares its archive with the follower `other`, whose disk may be
-//! wiped. The follower `keeper` keeps all, and is the copy from which both mend the archive.
+//! wiped. Both mend the archive from an export of the old epochs, and only those are damaged. So
+//! nothing makes up for a later epoch that they prune too early.
 
 use std::fs;
 use std::time::Instant;
@@ -16,40 +17,68 @@ use super::*;
 use crate::support::{DEADLINE, height};
 
 const STEPS: usize = 16;
+const NODES: [&str; 2] = ["net/node0", "other"];
 
 struct Run {
     sandbox: Sandbox,
     net: Localnet,
-    keeper: Node,
     random: StdRng,
     paid: Vec<Value>,
     /// Every node that prunes can prune the epochs below this one.
     old_epochs: u64,
     /// Where the nodes' own archive is.
     archive: &'static str,
+    /// Whether an older copy of it stands in its place.
+    is_rolled_back: bool,
 }
 
 impl Run {
     fn start(seed: u64) -> Self {
         let sandbox = Sandbox::new();
         let net = sandbox.network(&pruning(1, directory(&sandbox)));
-        let keeper = follower(&sandbox, &net, "keeper", |_| ());
-        let mend_from = vec![keeper.url().parse().unwrap()];
-        restart_with(&sandbox, &net, |config| config.mend_from = mend_from.clone());
+        let mend_from = vec!["../replica".parse().unwrap()];
+        restart_with(&sandbox, &net, |config| {
+            config.mend_from = vec!["../../replica".parse().unwrap()]
+        });
         follower(&sandbox, &net, "other", |config| {
             (config.archive, config.mend_from) = (Some(directory(&sandbox)), mend_from);
         });
         let paid = Vec::from_iter((0..3).map(|it| sandbox.ok(&format!("{PAY} old-{it}"))));
         wait_blocks(&net, 0, 50);
         let old_epochs = height(&net, 0) / 10;
-        for name in ["net/node0", "other"] {
-            let node =
-                Node::new(&Home::new(sandbox.path(name)).config().unwrap().api_url()).unwrap();
-            await_status(&node, "it knows its archive", |now| now.archived > Some(Height(30)));
-        }
-        load_until_a_snapshot(&sandbox, &net);
+        let url = net.node(0).unwrap().url().to_owned();
+        sandbox.ok(&format!("export --node {url} --archive replica --to {}", old_epochs * 10 - 1));
         let random = StdRng::seed_from_u64(seed);
-        Self { sandbox, net, keeper, random, paid, old_epochs, archive: "history" }
+        let run = Self {
+            sandbox,
+            net,
+            random,
+            paid,
+            old_epochs,
+            archive: "history",
+            is_rolled_back: false,
+        };
+        run.await_uploads();
+        run.copy("history", "backup");
+        wait_blocks(&run.net, 0, 30);
+        load_until_a_snapshot(&run.sandbox, &run.net);
+        run
+    }
+
+    fn node(&self, name: &str) -> Node {
+        Node::new(&Home::new(self.sandbox.path(name)).config().unwrap().api_url()).unwrap()
+    }
+
+    fn await_uploads(&self) {
+        let tip = Height(height(&self.net, 0));
+        for name in NODES {
+            await_status(&self.node(name), "it knows its archive", |now| now.archived >= Some(tip));
+        }
+    }
+
+    /// It may miss the files of an upload that is under way.
+    fn copy(&self, from: &str, to: &str) {
+        self.sandbox.command("cp").args(["-aT", from, to]).status().unwrap();
     }
 
     /// Kills a node, lets `change` at its home, and starts it again.
@@ -71,7 +100,26 @@ impl Run {
         })
     }
 
+    /// Leaves its place bare, or puts an export or an older copy there.
+    fn take_archive_away(&mut self) {
+        let stand_in = self.random.random_range(0..3);
+        if stand_in == 2 {
+            // A node tells an older copy by the epochs that it has seen since.
+            self.await_uploads();
+            self.is_rolled_back = true;
+        }
+        fs::rename(self.sandbox.path("history"), self.sandbox.path("away")).unwrap();
+        self.archive = "away";
+        if stand_in == 1 {
+            self.sandbox
+                .run(&format!("export --node {} --archive history", self.node(NODES[0]).url()));
+        } else if stand_in == 2 {
+            self.copy("backup", "history");
+        }
+    }
+
     fn bring_archive_back(&mut self) {
+        self.is_rolled_back = false;
         if std::mem::replace(&mut self.archive, "history") == "away" {
             let aside = format!("stand-in-{}", self.paid.len());
             // A node may make the directory again, by a write that was under way.
@@ -84,44 +132,54 @@ impl Run {
     }
 
     fn step(&mut self) {
-        let name = ["net/node0", "other"][self.random.random_range(0..2)];
+        let name = NODES[self.random.random_range(0..2)];
         let mut blocks = || [None, Some(1), Some(60)][self.random.random_range(0..3)];
         let (body_blocks, signature_blocks) = (blocks(), blocks());
-        let object = format!("bodies/{:012}.bodies", self.random.random_range(0..self.old_epochs));
-        let object = self.sandbox.path(self.archive).join(object);
-        match self.random.random_range(0..8) {
+        let epoch = self.random.random_range(0..self.old_epochs);
+        let [body, index, headers] = [
+            format!("bodies/{epoch:012}.bodies"),
+            format!("index/0/{epoch:012}/000000.pages"),
+            format!("headers/{epoch:012}.headers"),
+        ]
+        .map(|name| self.sandbox.path(self.archive).join(name));
+        match self.random.random_range(0..10) {
             0 | 1 => {
                 drop(self.retain(
                     name,
                     Retention { body_blocks, signature_blocks, ..Retention::default() },
                 ))
             }
-            2 => drop(self.restart("other", |home| fs::remove_dir_all(home.data_dir()).unwrap())),
-            3 => load(&self.sandbox),
-            4 if self.archive == "history" => {
-                fs::rename(self.sandbox.path("history"), self.sandbox.path("away")).unwrap();
-                self.archive = "away";
-                // Half the time, a daily export then runs into the bare place.
-                if self.random.random() {
-                    self.sandbox
-                        .run(&format!("export --node {} --archive history", self.keeper.url()));
+            2 => {
+                // A wiped node has seen no epoch, and would take the older copy for its own.
+                if self.is_rolled_back {
+                    self.bring_archive_back();
                 }
+                self.restart("other", |home| fs::remove_dir_all(home.data_dir()).unwrap());
             }
-            4 | 5 => self.bring_archive_back(),
-            6 if object.exists() => spoil(&object),
-            _ => drop(fs::remove_file(object)),
+            3 => load(&self.sandbox),
+            4 | 5 if self.archive == "history" => self.take_archive_away(),
+            4 => self.bring_archive_back(),
+            5 => load(&self.sandbox),
+            6 if body.exists() => spoil(&body),
+            6 | 7 => drop(fs::remove_file(body)),
+            8 if index.exists() => fs::write(index, "damage").unwrap(),
+            _ => drop(fs::remove_file(headers)),
         }
         self.paid.push(self.sandbox.ok(&format!("{PAY} step-{}", self.paid.len())));
         wait_blocks(&self.net, 0, 10);
         self.check_claim();
     }
 
-    /// The archive itself has each epoch that node 0 calls archived. Damage is only done to bodies.
+    /// The archive itself has each epoch that a node calls archived, and each that node 0 has pruned.
+    /// No table is ever damaged.
     fn check_claim(&self) {
-        let archived = status(&self.net.node(0).unwrap()).unwrap().archived.unwrap();
-        for epoch in 0..archived.next().0 / 10 {
-            let table = format!("{}/bodies/{epoch:012}/table", self.archive);
-            assert!(self.sandbox.path(&table).exists(), "{archived} is archived with no {table}");
+        for name in NODES {
+            let now = await_status(&self.node(name), "it answers", |_| true);
+            let pruned = if name == NODES[0] { now.earliest.local_bodies } else { Height(0) };
+            for epoch in 0..now.archived.unwrap().next().max(pruned).0 / 10 {
+                let table = format!("{}/bodies/{epoch:012}/table", self.archive);
+                assert!(self.sandbox.path(&table).exists(), "{name} has no {table}: {now:?}");
+            }
         }
     }
 
@@ -129,7 +187,7 @@ impl Run {
         self.bring_archive_back();
         let last = height_of(self.paid.last().unwrap());
         let pruning = Retention { body_blocks: Some(1), ..Retention::default() };
-        for name in ["net/node0", "other"] {
+        for name in NODES {
             let node = self.retain(name, pruning);
             await_pruning(&node, Height(self.old_epochs * 10 - 1));
             // This reads each body, and so has any damage mended.
