@@ -17,4 +17,4 @@ Removing pruning without an archive was weighed, and dropped because operators u
 
 **Cost.** Nodes of earlier releases cannot answer, so an upgraded node stops pruning until a keeper is upgraded too.
 
-**What is left.** The answer is a peer's word. A peer that lies, or that loses its disk later, can still cost the last copy. Only an archive is read back.
+**What is left.** The answer is a peer's word. A peer that lies, or that loses its disk later, can still cost the last copy. An honest one [reads the epoch back](bug-vouched-for-a-lost-archive.md) first.

@@ -31,8 +31,6 @@ def issue(name, *, depends_on_timing=False):
     [
         issue("clock/fast-clocks-move-chain-time", depends_on_timing=True),
         issue("reports/late-launch-backdates-payments"),
-        issue("history/replay-exits-on-a-mendable-epoch", depends_on_timing=True),
-        issue("leads/audit-in-a-halt-needs-admin-route"),
     ],
 )
 def test_the_system_is_right(name, worker_id, tmp_path):

@@ -83,6 +83,7 @@ pub struct Bucket {
     /// One for each request that may be under way.
     turns: Arc<Semaphore>,
     repairs: bool,
+    written_bytes: Arc<AtomicU64>,
 }
 
 #[derive(Debug)]
@@ -122,7 +123,8 @@ impl Bucket {
         let runtime = Some(runtime.worker_threads(2).thread_name("bucket").enable_all().build()?);
         let shared = Shared { location: location.clone(), store, secrets, traffic, runtime };
         let turns = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
-        Ok(Self { shared: Arc::new(shared), pace: None, turns, repairs: false })
+        let written_bytes = Arc::default();
+        Ok(Self { shared: Arc::new(shared), pace: None, turns, repairs: false, written_bytes })
     }
 
     /// A handle whose clones together stay under this rate, once they are `burst` ahead of it.
@@ -140,6 +142,15 @@ impl Bucket {
     /// A handle for a writer. It takes an unreadable object for a lost one, and mends flaws unasked.
     pub fn for_repairs(&self) -> Self {
         Self { repairs: true, ..self.clone() }
+    }
+
+    /// A handle whose clones have their own count of [`Self::written_bytes`].
+    pub fn counted_apart(&self) -> Self {
+        Self { written_bytes: Arc::default(), ..self.clone() }
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes.load(Relaxed)
     }
 
     pub(crate) fn repairs(&self) -> bool {
@@ -281,6 +292,7 @@ impl Bucket {
         let (len, path) = (bytes.len(), name.into());
         let put = self.shared.store.put_opts(&path, bytes.into(), mode.into());
         self.block_on(self.request(name, put))?;
+        self.written_bytes.fetch_add(len as u64, Relaxed);
         self.count(&self.shared.traffic.written_bytes, len);
         Ok(())
     }

@@ -187,15 +187,22 @@ impl Message {
 
     /// The same for the links of dialect 3. An answer goes only to a peer that knew the request.
     pub fn is_understood_by_release_3(&self) -> bool {
-        use sync::Ask::{AnyBodies, Stock};
-        !matches!(self, Self::Request(sync::Request { ask: Stock | AnyBodies { .. }, .. }))
+        use sync::Ask::{AnyBodies, Promise, Stock};
+        !matches!(
+            self,
+            Self::Request(sync::Request { ask: Stock | AnyBodies { .. } | Promise { .. }, .. })
+        )
     }
 
     /// What its sender says that it keeps for good, if it says so.
     pub fn kept_for_good_mut(&mut self) -> Option<&mut keyturn_storage::Stock> {
         let Self::Response(response) = self else { return None };
-        let sync::Reply::Stock { kept_for_good, .. } = &mut response.reply else { return None };
-        Some(kept_for_good)
+        match &mut response.reply {
+            sync::Reply::Stock { kept_for_good: kept, .. } | sync::Reply::Promise(kept) => {
+                Some(kept)
+            }
+            _ => None,
+        }
     }
 
     /// Whether it is large and can wait, so that a link lets votes overtake it.

@@ -11,7 +11,7 @@ mod record;
 mod stock;
 
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -139,8 +139,13 @@ pub trait ChainReader {
     /// All the bodies that are held.
     fn stock(&self) -> Stock;
 
-    /// The bodies that the node never prunes, or has in its archive.
+    /// The bodies that the node never prunes, or has in its archive, unless they were lost unnoticed.
     fn kept_for_good(&self) -> Stock {
+        Stock::default()
+    }
+
+    /// What it keeps for good of `epochs`, and has just read back. It reads the rest for a later call.
+    fn promise(&self, _epochs: Range<u64>) -> Stock {
         Stock::default()
     }
 
@@ -178,8 +183,13 @@ pub trait ChainWriter: ChainReader {
         false
     }
 
-    /// Tells what a peer has just said that it [keeps for good](ChainReader::kept_for_good).
-    fn note_kept_by_peer(&mut self, _kept: &Stock) {}
+    /// The epochs that could be pruned if a peer promised what it [keeps](ChainReader::kept_for_good).
+    fn prunable_beside(&self, _kept: &Stock) -> RangeSet<u64> {
+        RangeSet::new()
+    }
+
+    /// Tells what a peer has just [promised](ChainReader::promise).
+    fn note_promised(&mut self, _promised: &Stock) {}
 
     /// Moves the tip to the end of `gap`, durably. All writes so far are synced.
     fn skip(&mut self, gap: Gap) -> io::Result<()>;

@@ -21,7 +21,7 @@ pub enum Task {
     Secure(Span),
     /// The same, and checks the snapshots of its heights.
     Scrub(Span),
-    /// Reads an epoch back, and lets the store prune it.
+    /// Reads an epoch back, and lets the store and peers prune it.
     Release(u64),
 }
 
@@ -67,13 +67,14 @@ impl Failed {
     }
 
     /// A task to try again before any other work.
-    pub fn due(&self) -> Option<Task> {
+    pub fn due(&self, can_begin: impl Fn(Task) -> bool) -> Option<Task> {
         let is_due = |it: &&Failure| it.strikes < STRIKES || it.at.elapsed() >= RETRY;
-        self.failures.iter().find(is_due).filter(|_| self.has_store_worked).map(|it| it.task)
+        let mut due = self.failures.iter().filter(is_due).map(|it| it.task);
+        due.find(|&task| can_begin(task)).filter(|_| self.has_store_worked)
     }
 
-    pub fn oldest(&self) -> Option<Task> {
-        self.failures.front().map(|failure| failure.task)
+    pub fn oldest(&self, can_begin: impl Fn(Task) -> bool) -> Option<Task> {
+        self.failures.iter().map(|failure| failure.task).find(|&task| can_begin(task))
     }
 
     /// `outcome` says whether the task wrote, or else why it failed.
@@ -103,11 +104,11 @@ mod tests {
     fn a_task_is_put_aside_only_once_it_keeps_failing_beside_others_that_write() {
         let (mut failed, bad, good) = (Failed::default(), Task::Release(1), Task::Release(2));
         (0..9).for_each(|_| failed.note(bad, Err("read-only".into())));
-        assert_eq!((failed.due(), failed.has(Task::Secure(Span::epoch(1)))), (None, true));
+        assert_eq!((failed.due(|_| true), failed.has(Task::Secure(Span::epoch(1)))), (None, true));
         for _ in 0..STRIKES {
             assert!(failed.may_pass());
             failed.note(good, Ok(true));
-            assert_eq!(failed.due(), Some(bad));
+            assert_eq!(failed.due(|_| true), Some(bad));
             failed.note(bad, Err("rotten".into()));
         }
         assert!(!failed.may_pass());

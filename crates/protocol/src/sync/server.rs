@@ -24,6 +24,9 @@ pub fn serve<R: ChainReader + ?Sized>(chain: &R, request: Request) -> io::Result
             Reply::Bodies(reading.pieces(first, count.into(), offset, certificates)?)
         }
         Ask::Stock => Reply::Stock { held: chain.stock(), kept_for_good: chain.kept_for_good() },
+        Ask::Promise { first, count } => {
+            Reply::Promise(chain.promise(first..first.saturating_add(count.into())))
+        }
         Ask::Part { height, index } => {
             chain.snapshot_part(height, index)?.map_or(Reply::Nothing, Reply::Part)
         }

@@ -49,6 +49,8 @@ pub enum Ask {
     /// As `Bodies`, but also those that lack their signatures. It goes only to a peer that has
     /// answered `Stock`.
     AnyBodies { first: Height, count: u8, offset: u32, certificates: bool },
+    /// To read back these epochs, which the asker would prune. It too follows an answer to `Stock`.
+    Promise { first: u64, count: u8 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -69,15 +71,26 @@ pub struct Holdings {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
     Nothing,
-    Next { stretches: Vec<Stretch>, pieces: Vec<Piece> },
-    Handovers { handovers: Vec<Handover>, tip: Option<Box<(Header, Certificate)>> },
+    Next {
+        stretches: Vec<Stretch>,
+        pieces: Vec<Piece>,
+    },
+    Handovers {
+        handovers: Vec<Handover>,
+        tip: Option<Box<(Header, Certificate)>>,
+    },
     Runs(Vec<HeaderRun>),
     Bodies(Vec<Piece>),
     Part(Vec<u8>),
     Certificate(Certificate),
     NextCommittee(Box<(Header, Committee)>),
     EpochStart(Box<EpochStartProof>),
-    Stock { held: Stock, kept_for_good: Stock },
+    Stock {
+        held: Stock,
+        kept_for_good: Stock,
+    },
+    /// What the sender keeps for good, and has just read back.
+    Promise(Stock),
 }
 
 /// Proves where an epoch starts, to a node that trusts one of its headers.

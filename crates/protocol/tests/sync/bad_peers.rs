@@ -142,6 +142,7 @@ fn certificates(reply: &mut Reply) -> Vec<&mut Certificate> {
         | Reply::Part(_)
         | Reply::NextCommittee(_)
         | Reply::EpochStart(_)
+        | Reply::Promise(_)
         | Reply::Stock { .. } => Vec::new(),
     }
 }

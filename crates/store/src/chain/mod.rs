@@ -7,6 +7,7 @@ mod fence;
 mod gap;
 mod handovers;
 mod headers;
+mod promises;
 mod retention;
 mod sealed;
 mod signatures;
@@ -16,7 +17,7 @@ mod unsigned;
 mod upkeep;
 
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
@@ -41,6 +42,7 @@ use self::fence::Fence;
 use self::gap::GapRecord;
 use self::handovers::Handovers;
 use self::headers::Headers;
+use self::promises::Promises;
 use self::signatures::SignaturePruner;
 use self::synced::SyncMark;
 use self::upkeep::Pruning;
@@ -73,6 +75,7 @@ pub(crate) struct Parts {
     snapshots: Arc<Snapshots>,
     increments: Arc<Snapshots>,
     pruning: Mutex<Pruning>,
+    promises: Mutex<Promises>,
     disk: RoomWatch,
     pub index: Index,
     _lock: std::fs::File,
@@ -114,6 +117,7 @@ impl ChainStore {
                 headers.tip(),
             )?),
             pruning: Mutex::default(),
+            promises: Mutex::default(),
             disk: RoomWatch::new(data),
             index: Index::open(data, network)?,
             home: home.to_owned(),
@@ -242,6 +246,10 @@ impl ChainReader for ChainStore {
         self.stock_for_good()
     }
 
+    fn promise(&self, epochs: Range<u64>) -> Stock {
+        self.promise_epochs(epochs)
+    }
+
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
         if height < self.0.headers.first() { Ok(None) } else { self.0.bodies.bytes(height) }
     }
@@ -282,8 +290,12 @@ impl ChainWriter for ChainStore {
         self.epochs_without_keeper() > 0
     }
 
-    fn note_kept_by_peer(&mut self, kept: &Stock) {
-        self.release_to_peer(kept);
+    fn prunable_beside(&self, kept: &Stock) -> RangeSet<u64> {
+        self.due_and_kept(kept)
+    }
+
+    fn note_promised(&mut self, promised: &Stock) {
+        self.release(&self.due_and_kept(promised));
     }
 
     fn skip(&mut self, gap: Gap) -> io::Result<()> {

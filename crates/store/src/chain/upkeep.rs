@@ -7,7 +7,7 @@ use std::io;
 use std::ops::Range;
 
 use keyturn_chain::Height;
-use keyturn_storage::{ChainReader, Proofs, Stock, within, without};
+use keyturn_storage::{Proofs, Stock, within, without};
 use rangemap::RangeSet;
 
 use super::{ChainStore, Custodian, Parts, Retention};
@@ -32,8 +32,6 @@ pub(super) struct Pruning {
     /// What is due and has yet to be released.
     waiting: Prunable,
     released: Prunable,
-    /// What the node's archive has.
-    archived: Stock,
 }
 
 impl ChainStore {
@@ -55,11 +53,6 @@ impl ChainStore {
         }
     }
 
-    /// Says what the node's archive has, so that peers with no archive may prune that.
-    pub fn note_archived(&self, archived: Stock) {
-        self.0.pruning.lock().archived = archived;
-    }
-
     /// How many epochs wait for a peer that keeps them for good.
     pub fn epochs_without_keeper(&self) -> u64 {
         let pruning = self.0.pruning.lock();
@@ -71,24 +64,18 @@ impl ChainStore {
         }
     }
 
-    pub(super) fn stock_for_good(&self) -> Stock {
-        let (own, pruning) = (self.stock(), self.0.pruning.lock());
-        let mut kept = pruning.archived.clone();
-        if let Some(Retention { body_blocks: None, signature_blocks, .. }) = pruning.retention {
-            kept.bodies.extend(own.bodies);
-            kept.signed.extend(own.signed.into_iter().filter(|_| signature_blocks.is_none()));
-        }
-        kept
+    pub(super) fn applied_retention(&self) -> Option<Retention> {
+        self.0.pruning.lock().retention
     }
 
-    /// Releases each epoch of which a peer keeps all that this store holds.
-    pub(super) fn release_to_peer(&self, kept: &Stock) {
-        if self.epochs_without_keeper() > 0 {
-            let Stock { bodies, signed } = self.0.bodies.stock();
-            let only_here =
-                &without(bodies, kept.bodies.iter()) | &without(signed, kept.signed.iter());
-            self.release(&without(self.due().epochs(), self.epochs_of(&only_here).iter()));
+    /// The epochs that wait for a keeper, and of which `kept` has all that this store holds.
+    pub(super) fn due_and_kept(&self, kept: &Stock) -> RangeSet<u64> {
+        if self.epochs_without_keeper() == 0 {
+            return RangeSet::new();
         }
+        let Stock { bodies, signed } = self.0.bodies.stock();
+        let only_here = &without(bodies, kept.bodies.iter()) | &without(signed, kept.signed.iter());
+        without(self.due().epochs(), self.epochs_of(&only_here).iter())
     }
 
     /// The epochs that have any of `heights`.
@@ -141,7 +128,7 @@ impl ChainStore {
         free
     }
 
-    /// Prunes, and indexes and surveys a bounded amount. Returns whether more of that waits.
+    /// Prunes, and indexes, surveys and reads back a bounded amount. Returns whether more of that waits.
     ///
     /// One background thread calls it after each commit. It does little when there is little to do.
     pub fn maintain(&self, retention: Retention) -> io::Result<bool> {
@@ -156,6 +143,7 @@ impl ChainStore {
         let free = self.take_released(retention);
         bodies.remove(&free.bodies)?;
         index.prune(epochs.start(self.first_kept_epoch(retention.body_blocks)), &bodies.held())?;
+        self.read_back_some();
         let is_pruning = self.0.signatures.advance(bodies, &free.signatures)?;
         Ok(is_pruning | headers.survey_certificates() | index.advance(bodies)?)
     }

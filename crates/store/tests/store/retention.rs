@@ -96,15 +96,37 @@ fn with_no_archive_only_what_a_peer_keeps_for_good_is_pruned() {
     let (mut store, retention) = with_old_epochs(data.path(), Custodian::Peer);
     assert_eq!((runs(&store), store.epochs_without_keeper()), (vec![(1, 96)], 8));
     assert_eq!(store.kept_for_good(), Stock::default());
-    store.note_kept_by_peer(&Stock {
-        bodies: [1..25, 26..96].into(),
-        signed: [1..25, 26..75].into(),
-    });
+    store.note_promised(&Stock { bodies: [1..25, 26..96].into(), signed: [1..25, 26..75].into() });
     maintain(&store, retention);
     assert_eq!((runs(&store), store.epochs_without_keeper()), (vec![(20, 30), (70, 96)], 2));
 
     maintain(&store, Retention::default());
     assert_eq!(store.kept_for_good(), store.stock());
+}
+
+#[test]
+fn a_store_promises_only_what_it_has_read_back_since_a_peer_asked() {
+    let data = tempdir().unwrap();
+    let (store, retention) = with_old_epochs(data.path(), Custodian::Peer);
+    let run = |heights| RangeSet::from_iter([heights]);
+    store.note_archived(Stock { bodies: run(1..50), signed: run(1..30) });
+    store.note_read_from_archive(2);
+    assert_eq!(store.promise(2..6), Stock::default());
+    maintain(&store, retention);
+    assert_eq!(store.to_read_from_archive(), [2, 3, 4]);
+    [2, 3].into_iter().for_each(|epoch| store.note_read_from_archive(epoch));
+    assert_eq!(store.promise(2..6), Stock { bodies: run(20..40), signed: run(20..30) });
+
+    store.note_archived(Stock::default());
+    let file = data.path().join("bodies/000000000003.bodies");
+    let mut bytes = std::fs::read(&file).unwrap();
+    bytes[72] ^= 1;
+    std::fs::write(file, bytes).unwrap();
+    for _ in 0..2 {
+        store.promise(2..6);
+        maintain(&store, Retention::default());
+    }
+    assert_eq!(store.promise(0..u64::MAX).bodies, [20..30, 31..60].into());
 }
 
 #[test]

@@ -139,3 +139,54 @@ fn a_node_whose_archive_is_gone_lets_no_peer_prune() {
     wait_blocks(&net, 0, 30);
     assert_eq!(status(&peer).unwrap().earliest.local_bodies, Height(1));
 }
+
+/// Node 0 has no archive, and epochs that it would prune. Its only peer is a stranger so far.
+fn beside_a_keeper(sandbox: &Sandbox, change: impl FnOnce(&mut Config)) -> (Localnet, Node, Value) {
+    let net = sandbox.network(&Init { archive: None, ..pruning(1, directory(sandbox)) });
+    restart_with(sandbox, &net, |config| config.retention.discard_last_copy = false);
+    let keeper = follower(sandbox, &net, "keeper", change);
+    let paid = sandbox.ok(&format!("{PAY} rent"));
+    wait_blocks(&net, 0, 200);
+    load_until_a_snapshot(sandbox, &net);
+    (net, keeper, paid)
+}
+
+fn rely_on_the_keeper(sandbox: &Sandbox, net: &Localnet) {
+    let peers = vec![Home::new(sandbox.path("keeper")).config().unwrap().p2p.into()];
+    net.home(0).write_config(&Config { peers, ..net.home(0).config().unwrap() }).unwrap();
+}
+
+#[test]
+fn no_peer_prunes_what_an_archive_has_lost_unnoticed() {
+    // The scrub reads one epoch in the time of one, so it cannot find all of these first.
+    const LOST: u64 = 15;
+    let sandbox = Sandbox::new();
+    let (net, keeper, _) = beside_a_keeper(&sandbox, |config| {
+        (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
+    });
+    let file =
+        |folder: &str, epoch: u64| sandbox.path(&format!("{folder}/bodies/{epoch:012}.bodies"));
+    until("the keeper has them only in its archive", || {
+        load(&sandbox);
+        status(&keeper).is_some_and(|now| now.earliest.local_bodies > Height(10 * LOST + 10))
+    });
+    (0..LOST).for_each(|epoch| fs::remove_file(file("history", epoch)).unwrap());
+    rely_on_the_keeper(&sandbox, &net);
+    until("a later epoch is pruned", || !file("net/node0/data", LOST).exists());
+    for epoch in 0..LOST {
+        assert!(file("net/node0/data", epoch).exists(), "the last copy of epoch {epoch} is gone");
+    }
+}
+
+#[test]
+fn no_peer_prunes_what_has_rotted_unnoticed_on_its_keepers_disk() {
+    let sandbox = Sandbox::new();
+    let (net, keeper, paid) = beside_a_keeper(&sandbox, |_| ());
+    let file = format!("data/bodies/{:012}.bodies", height_of(&paid).0 / 10);
+    let last = height_of(&paid) + 20;
+    await_status(&keeper, "it has all", |now| now.height > last && now.history_gaps.is_empty());
+    spoil(&sandbox.path("keeper").join(&file));
+    rely_on_the_keeper(&sandbox, &net);
+    until("node 0 prunes the epoch", || !net.home(0).dir().join(&file).exists());
+    sandbox.ok(&format!("{AUDIT} --node {} --to {last}", keeper.url()));
+}

@@ -6,8 +6,7 @@ use super::*;
 
 /// A named pipe in place of its first page makes this merge last, as a large one does for hours.
 #[test]
-#[should_panic(expected = "the merge holds up the uploads")]
-fn known_limit_epochs_are_uploaded_during_a_long_merge_of_indexes() {
+fn epochs_are_uploaded_during_a_long_merge_of_indexes() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
     let node = net.node(0).unwrap();
@@ -16,12 +15,15 @@ fn known_limit_epochs_are_uploaded_during_a_long_merge_of_indexes() {
     fs::create_dir_all(pages.parent().unwrap()).unwrap();
     assert!(sandbox.command("mkfifo").arg(&pages).status().unwrap().success());
 
-    await_status(&node, "a merge is due", |now| now.archived >= Some(Height(159)));
-    let now = await_status(&node, "uploads fall behind, or are far past the merge", |now| {
-        now.archived.is_some_and(|it| it + 30 < now.height || it > Height(300))
+    await_status(&node, "uploads are far past the merge", |now| now.archived > Some(Height(330)));
+    let root = |number: u64| sandbox.path(&format!("history/index/1/{number:012}.root"));
+    assert!(!root(0).exists());
+
+    let writer = sandbox.path("writer");
+    fs::rename(&pages, &writer).unwrap();
+    until("the merge goes on, and then the next", || {
+        drop(open(&writer, OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty()));
+        root(0).exists() && root(1).exists()
     });
-    until("the merge is at the pipe's other end", || {
-        open(&pages, OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty()).is_ok()
-    });
-    assert!(now.archived > Some(Height(300)), "the merge holds up the uploads");
+    await_status(&node, "all is well", |now| now.archive_trouble.is_none());
 }

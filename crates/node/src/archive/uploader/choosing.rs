@@ -19,15 +19,19 @@ impl Uploader<'_> {
         let first = epochs.of(store.headers_from());
         let ended = first..epochs.of(tip.next().back(self.stagger_blocks)).max(first);
         self.failed
-            .due()
+            .due(|task| self.can_begin(task))
             .or_else(|| self.pressing(&ended))
             .or_else(|| self.next_to_scrub(&ended).map(Task::Scrub))
-            .or_else(|| self.failed.oldest())
+            .or_else(|| self.failed.oldest(|task| self.can_begin(task)))
+    }
+
+    pub(super) fn can_begin(&self, task: Task) -> bool {
+        !self.merger.is_busy() || task.span().is_none_or(|span| span.tier == 0)
     }
 
     /// A snapshot, an epoch that is due to be pruned, or the oldest that the node has to upload.
     /// Failing that, damage, then a tier, and then the newest epoch that only the archive has, whose
-    /// index the node has yet to work out.
+    /// index the node has yet to work out. Last comes an epoch that a peer would prune.
     fn pressing(&self, ended: &Range<u64>) -> Option<Task> {
         let (store, epochs) = (&self.node.store, self.node.store.epochs());
         let snapshots = store.snapshots().into_iter().filter(|&height| match height {
@@ -36,6 +40,7 @@ impl Uploader<'_> {
         });
         let (holdings, due) = (Holdings::of(store), within(&store.due().epochs(), ended.clone()));
         let held = store.epochs_of(&store.stock().bodies);
+        let asked = store.to_read_from_archive().into_iter().filter(|it| ended.contains(it));
         let known = self.state.known.lock();
         // The node goes on serving what it holds of an epoch that the archive cannot serve.
         let due = due.into_iter().flatten().filter(|&it| !known.lacks_bodies(Span::epoch(it)));
@@ -55,7 +60,8 @@ impl Uploader<'_> {
         let past = untried.iter().cloned().flatten().rev().map(Span::epoch);
         let spans = uploads.chain(mendable).chain(self.unmerged.iter().rev().copied()).chain(past);
         let tasks = snapshots.map(Task::Snapshot).chain(due.map(Task::Release));
-        tasks.chain(spans.map(Task::Secure)).find(|&task| !self.failed.has(task))
+        let mut tasks = tasks.chain(spans.map(Task::Secure)).chain(asked.map(Task::Release));
+        tasks.find(|&task| !self.failed.has(task) && self.can_begin(task))
     }
 
     /// In the time of an epoch it checks one old span, and tries one that was lacking again. So the
@@ -83,6 +89,8 @@ impl Uploader<'_> {
         self.has_genesis_accounts &= above > ended.start;
         let epoch = if above > ended.start { above } else { ended.end } - 1;
         self.scrubbed = Some(tier.unwrap_or(Span::epoch(epoch)));
-        self.scrubbed
+        // A tier is checked by merging it again.
+        self.unmerged.extend(tier.filter(|it| !self.unmerged.contains(it)));
+        self.scrubbed.filter(|span| span.tier == 0)
     }
 }

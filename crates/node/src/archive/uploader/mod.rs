@@ -2,10 +2,10 @@
 //! of the archive ends it.
 
 mod choosing;
+mod merger;
 mod securing;
 
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,7 @@ use keyturn_chain::{Genesis, Height, Schedule};
 use keyturn_storage::{ChainReader, Stock, without};
 use rangemap::RangeSet;
 
+use self::merger::Merger;
 use super::epoch::Copier;
 use super::identity::Identity;
 use super::lacks::{self, LackFile};
@@ -35,13 +36,14 @@ struct Uploader<'a> {
     node: &'a Handle,
     state: &'a ArchiveState,
     copier: Copier,
+    merger: Merger,
     identity: Identity,
     roots: RootFile,
     lacks: LackFile,
     /// Whether the archive has been looked over since the start, and since it was last away.
     is_surveyed: bool,
     failed: Failed,
-    /// The tiers whose children all have roots, and that have none.
+    /// The tiers whose children all have roots, and that have none or are to be scrubbed.
     unmerged: Vec<Span>,
     stagger_blocks: u64,
     /// The epoch of the last snapshot that it has seen to.
@@ -105,6 +107,7 @@ pub fn upload(node: &Handle, state: &ArchiveState, location: &Location) -> anyho
             // Until the next survey, no peer may prune on the strength of this archive.
             node.store.note_archived(Stock::default());
             uploader.is_surveyed = false;
+            uploader.merger.void();
         }
         state.note_failure(away.or_else(|| uploader.failed.cause()));
         rest(step.unwrap_or(Step::Failed));
@@ -162,6 +165,10 @@ impl<'a> Uploader<'a> {
         Self {
             node,
             state,
+            merger: Merger::new(Archive::new(
+                copier.archive.bucket().counted_apart(),
+                &node.genesis,
+            )),
             copier,
             identity,
             roots,
@@ -190,10 +197,19 @@ impl<'a> Uploader<'a> {
             self.claim()?;
             self.state.known.lock().suspects.extend(unread);
         }
-        let Some(task) = self.choose() else { return Ok(Step::Idle) };
-        self.claim()?;
-        let before = self.written_bytes();
-        let outcome = self.perform(task).map(|()| self.written_bytes() > before);
+        let (task, outcome) = if let Some(merged) = self.merger.take_finished() {
+            (Task::Secure(merged.span), self.note_merged(merged))
+        } else {
+            let Some(task) = self.choose() else { return Ok(Step::Idle) };
+            self.claim()?;
+            let before = self.written_bytes();
+            let outcome = self.perform(task).map(|()| self.written_bytes() > before);
+            if outcome.is_ok() && !self.can_begin(task) {
+                // It is a merge, whose outcome comes later.
+                return Ok(Step::Worked);
+            }
+            (task, outcome)
+        };
         let step = match outcome {
             Ok(_) => Step::Worked,
             Err(_) => self.claim().map(|()| Step::Failed)?,
@@ -203,12 +219,13 @@ impl<'a> Uploader<'a> {
     }
 
     fn written_bytes(&self) -> u64 {
-        self.state.traffic.written_bytes.load(Relaxed)
+        self.copier.archive.bucket().written_bytes()
     }
 
     fn perform(&mut self, task: Task) -> io::Result<()> {
         match task {
             Task::Snapshot(height) => self.upload_snapshot(height),
+            Task::Secure(span) if span.tier > 0 => self.begin_merge(span),
             Task::Secure(_) | Task::Scrub(_) => self.secure(task).map(drop),
             Task::Release(epoch) => self.release(epoch),
         }

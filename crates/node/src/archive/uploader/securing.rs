@@ -8,6 +8,7 @@ use keyturn_storage::{ChainReader, Stock, without};
 use rangemap::RangeSet;
 
 use super::Uploader;
+use super::merger::Merged;
 use crate::archive::Known;
 use crate::archive::lacks::{Holdings, Lack};
 use crate::archive::tasks::Task;
@@ -30,7 +31,7 @@ pub(super) enum Pass {
 }
 
 impl Uploader<'_> {
-    /// Lets the store prune an epoch, just after a clean pass over it. However lately the node has
+    /// Lets the store and peers prune an epoch, just after a clean pass over it. However lately the node has
     /// seen it there, the archive may have lost it since.
     ///
     /// A pass that wrote proves too little: a directory that is unmounted and mounted again meanwhile
@@ -39,7 +40,8 @@ impl Uploader<'_> {
         for _ in 0..2 {
             match self.secure(Task::Release(epoch))? {
                 Pass::Clean => {
-                    self.node.store.release(&RangeSet::from_iter([Span::epoch(epoch).epochs()]))
+                    self.node.store.release(&RangeSet::from_iter([Span::epoch(epoch).epochs()]));
+                    self.node.store.note_read_from_archive(epoch);
                 }
                 Pass::Lacking => {}
                 Pass::Wrote => continue,
@@ -49,16 +51,26 @@ impl Uploader<'_> {
         Err(io::Error::other(format!("epoch {epoch} does not stay as it was written")))
     }
 
-    /// The archive was claimed just before, and is claimed again before anything is believed.
+    /// Checks and mends an epoch.
     pub(super) fn secure(&mut self, task: Task) -> io::Result<Pass> {
-        let span = task.span().expect("it is no snapshot");
-        let (before, known_root) = (self.written_bytes(), self.state.root(span));
-        let earlier = self.state.known.lock().lacking.get(&span).cloned().unwrap_or_default();
-        let Outcome { root, lack, has_seen_damage } = match span.tier {
-            0 => self.secure_epoch(task, span, &earlier)?,
-            _ => self.secure_tier(span)?,
-        };
-        let has_written = self.written_bytes() > before;
+        let (span, before) = (task.span().expect("it is no snapshot"), self.written_bytes());
+        let outcome = self.secure_epoch(task, span, &self.known_lack(span))?;
+        self.note_outcome(span, outcome, self.written_bytes() > before)
+    }
+
+    fn known_lack(&self, span: Span) -> Lack {
+        self.state.known.lock().lacking.get(&span).cloned().unwrap_or_default()
+    }
+
+    /// The archive was claimed before the work, and is claimed again before anything is believed.
+    fn note_outcome(
+        &mut self,
+        span: Span,
+        outcome: Outcome,
+        has_written: bool,
+    ) -> io::Result<Pass> {
+        let Outcome { root, lack, has_seen_damage } = outcome;
+        let (known_root, earlier) = (self.state.root(span), self.known_lack(span));
         self.claim()?;
         if lack != earlier {
             let mut lacking = self.state.known.lock().lacking.clone();
@@ -98,7 +110,7 @@ impl Uploader<'_> {
         })
     }
 
-    /// Peers with no archive may prune what this one has.
+    /// Peers with no archive may ask for what this one has.
     pub(super) fn tell_store(&self, known: &Known) {
         let unsigned = known.lacking.iter().filter(|(_, lack)| lack.signatures.is_some());
         let unsigned = Vec::from_iter(unsigned.map(|(span, _)| span.epochs()));
@@ -140,23 +152,29 @@ impl Uploader<'_> {
         Ok(Outcome { root: copied.root, lack, has_seen_damage: copied.damage.is_some() })
     }
 
-    fn secure_tier(&self, span: Span) -> io::Result<Outcome> {
-        let children = span.children().map(|child| self.state.root(child));
-        // With a child's root lost from the node's own disk, the tier waits until that is back.
-        let Some(children) = children.collect::<Option<Vec<_>>>() else {
-            return Ok(Outcome::default());
-        };
-        match self.copier.archive.put_tier(span, &children) {
-            Ok(root) => Ok(Outcome { root: Some(root), ..Outcome::default() }),
+    pub(super) fn begin_merge(&mut self, span: Span) -> io::Result<()> {
+        match span.children().map(|child| self.state.root(child)).collect() {
+            Some(children) => self.merger.begin(span, children),
+            // With a child's root lost from the node's own disk, the tier waits until that is back.
+            None => self.note_outcome(span, Outcome::default(), false).map(drop),
+        }
+    }
+
+    /// Says whether the merge wrote.
+    pub(super) fn note_merged(&mut self, merged: Merged) -> io::Result<bool> {
+        let Merged { span, root, has_written } = merged;
+        let outcome = match root {
+            Ok(root) => Outcome { root: Some(root), ..Outcome::default() },
             Err(error) if is_loss(&error) => {
                 let mut known = self.state.known.lock();
                 if !known.lacking.contains_key(&span) {
                     known.suspects.extend(span.children());
                 }
                 let lack = Lack { bodies: Some(error.to_string()), ..Lack::default() };
-                Ok(Outcome { root: None, lack, has_seen_damage: true })
+                Outcome { root: None, lack, has_seen_damage: true }
             }
-            Err(error) => Err(error),
-        }
+            Err(error) => return Err(error),
+        };
+        self.note_outcome(span, outcome, has_written).map(|_| has_written)
     }
 }

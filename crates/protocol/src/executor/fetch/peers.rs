@@ -256,7 +256,7 @@ impl Peers {
 
     /// When `peer` may be asked, and then how much it is preferred. Lower is better.
     fn rank(&self, peer: Peer, source: &Source, ask: &Ask, is_bulk: bool) -> Option<Rank> {
-        let flights = self.flights.values().filter(|it| it.peer == peer && it.ask != Ask::Stock);
+        let flights = self.flights.values().filter(|it| it.peer == peer && !is_aside(&it.ask));
         let pending = flights.clone().filter(|flight| flight.due_at.is_some()).count();
         let mut free_at = source.paused_until.max(self.now);
         if !self.is_trusted(peer) {
@@ -284,8 +284,10 @@ impl Peers {
         }
     }
 
-    pub fn ask_stock(&mut self, peer: Peer) {
-        self.send(peer, Ask::Stock, false);
+    /// Asks what a peer holds or promises. Nothing waits for the answer.
+    pub fn ask_aside(&mut self, peer: Peer, ask: Ask) {
+        assert!(is_aside(&ask));
+        self.send(peer, ask, false);
     }
 
     pub fn note_stock(&mut self, peer: Peer, stock: Stock) {
@@ -293,12 +295,12 @@ impl Peers {
     }
 
     fn send(&mut self, peer: Peer, ask: Ask, is_probe: bool) {
-        // A link to an earlier release drops a request for the stock, so nothing waits for that.
-        let is_awaited = !is_probe && ask != Ask::Stock;
+        let is_awaited = !is_probe && !is_aside(&ask);
         let due_at = is_awaited.then(|| self.now + self.patience(&ask));
         let source = self.sources.entry(peer).or_default();
         match ask {
             Ask::Stock => source.stock_asked_at = Some(self.now),
+            Ask::Promise { .. } => {}
             _ => source.asked_at = Some(self.now),
         }
         let id = (self.salt << 24).wrapping_add(self.sent);
@@ -426,6 +428,11 @@ impl Peers {
     pub fn take_requests(&mut self) -> Vec<(Peer, Request)> {
         std::mem::take(&mut self.outbox)
     }
+}
+
+/// A link to an earlier release drops these, so nothing waits for them.
+fn is_aside(ask: &Ask) -> bool {
+    matches!(ask, Ask::Stock | Ask::Promise { .. })
 }
 
 type Rank = (Duration, bool, usize, Option<Duration>, u64, Peer);

@@ -7,6 +7,8 @@ use keyturn_storage::{Stock, within};
 use rangemap::RangeSet;
 
 use super::peers::{Peers, Source};
+use crate::Peer;
+use crate::sync::Ask;
 
 /// A node asks about this many peers in [`LEAST_PAUSE`], and each at most once in it.
 const PEERS_A_PAUSE: u32 = 8;
@@ -17,7 +19,15 @@ pub(super) fn refresh(peers: &mut Peers) {
     let pause = LEAST_PAUSE * (peers.sources().count() as u32).div_ceil(PEERS_A_PAUSE);
     let is_old = |source: &Source| source.stock_asked_at.is_none_or(|at| at + pause <= peers.now());
     let old = Vec::from_iter(peers.sources().filter(|it| is_old(it.1)).map(|it| it.0));
-    old.into_iter().for_each(|peer| peers.ask_stock(peer));
+    old.into_iter().for_each(|peer| peers.ask_aside(peer, Ask::Stock));
+}
+
+/// Asks `peer` to read back the oldest of `epochs`. Each answer about its stock brings a call.
+pub(super) fn ask_for_promise(peers: &mut Peers, peer: Peer, epochs: &RangeSet<u64>) {
+    if let Some(run) = epochs.first() {
+        let count = u8::try_from(run.end - run.start).unwrap_or(u8::MAX);
+        peers.ask_aside(peer, Ask::Promise { first: run.start, count });
+    }
 }
 
 /// What any of `sources` may hold of `heights`.

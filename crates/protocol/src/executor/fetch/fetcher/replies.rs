@@ -8,7 +8,7 @@ use crate::Peer;
 use crate::executor::fetch::bodies::Copies;
 use crate::executor::fetch::headers::Headers;
 use crate::executor::fetch::peers::{Flight, Worth};
-use crate::executor::fetch::{fork, mend};
+use crate::executor::fetch::{fork, mend, stocks};
 use crate::executor::{AppliedState, Chain, Failure, Stop};
 use crate::sync::{Ask, Piece, Reply, Response};
 
@@ -109,8 +109,13 @@ impl Fetcher {
                 pieces,
             ),
             (Ask::Stock, Reply::Stock { held, kept_for_good }) => {
-                chain.storage.note_kept_by_peer(&kept_for_good);
+                let prunable = chain.storage.prunable_beside(&kept_for_good);
+                stocks::ask_for_promise(&mut self.peers, peer, &prunable);
                 self.peers.note_stock(peer, held);
+                Ok(Worth::Stale)
+            }
+            (Ask::Promise { .. }, Reply::Promise(promised)) => {
+                chain.storage.note_promised(&promised);
                 Ok(Worth::Stale)
             }
             (Ask::Part { height: Height::GENESIS, index }, Reply::Part(part))
