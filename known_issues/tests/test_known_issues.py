@@ -29,8 +29,6 @@ def issue(name, *, depends_on_timing=False):
 @pytest.mark.parametrize(
     "name",
     [
-        issue("clock/fast-clocks-move-chain-time", depends_on_timing=True),
-        issue("reports/late-launch-backdates-payments"),
     ],
 )
 def test_the_system_is_right(name, worker_id, tmp_path):

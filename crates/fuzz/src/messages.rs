@@ -69,6 +69,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Consensus::Relayed(vec![Item::Draft(validator, draft), Item::Vote(vote)].into()),
         Consensus::Feed(Feed::Column { from: Height(1), but: vec![7] }),
         Consensus::Vouch(vec![7]),
+        Consensus::Clock { wall_ms: 7 },
         Consensus::Want(Want::Drafted(vec![7])),
     ];
     messages.map(|message| encode(&Message::Consensus(message))).into()

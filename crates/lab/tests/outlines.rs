@@ -123,7 +123,12 @@ impl Node {
         };
         let bundle = Bundle { controls: Vec::new(), transfers: opened.map(open).collect() };
         let batches = vec![Arc::new(Batch::new(ValidatorId(0), height, bundle))];
-        let done = self.perform(Task::Build { height, round, candidates: batches.clone() });
+        let done = self.perform(Task::Build {
+            height,
+            round,
+            correction_ms: 0,
+            candidates: batches.clone(),
+        });
         let built = |done| if let Done::Built(block) = done { Some(block) } else { None };
         let block = done.into_iter().find_map(built).unwrap();
         let statement = Statement { height, round, ballot: Ballot::Commit(block.header.hash()) };

@@ -1,10 +1,10 @@
-//! Block time, which is for information only.
+//! Block time, which dates payments and takes no part in validity.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash};
 
 /// How many proposers' clocks have a say.
-const RECENT_CLOCKS: usize = 7;
+pub const RECENT_CLOCKS: usize = 7;
 /// The most that time rises in one block: twice the longest pace that genesis allows.
 const MAX_STEP_MS: u64 = 120_000;
 

@@ -83,6 +83,10 @@ pub enum Consensus {
     Relayed(Arc<Vec<Item>>),
     /// Tells a coming leader which batches wait in the sender's lane, by the first bytes of their hashes.
     Vouch(Vec<u64>),
+    /// The sender's wall clock, in milliseconds since 1970.
+    Clock {
+        wall_ms: u64,
+    },
 }
 
 impl Consensus {
@@ -180,9 +184,12 @@ impl Cargo {
 impl Message {
     /// A release closes a link on a message that it does not know, so its links go without those.
     pub fn is_understood_by_release_2(&self) -> bool {
-        use Consensus::{Feed, Relayed, Vouch};
+        use Consensus::{Clock, Feed, Relayed, Vouch};
         let Self::Consensus(message) = self else { return true };
-        !matches!(message, Feed(_) | Relayed(_) | Vouch(_) | Consensus::Want(Want::Drafted(_)))
+        !matches!(
+            message,
+            Feed(_) | Relayed(_) | Vouch(_) | Consensus::Want(Want::Drafted(_)) | Clock { .. }
+        )
     }
 
     /// The same for the links of dialect 3. An answer goes only to a peer that knew the request.
@@ -191,6 +198,7 @@ impl Message {
         !matches!(
             self,
             Self::Request(sync::Request { ask: Stock | AnyBodies { .. } | Promise { .. }, .. })
+                | Self::Consensus(Consensus::Clock { .. })
         )
     }
 

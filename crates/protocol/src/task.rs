@@ -22,10 +22,11 @@ pub enum Task {
     /// Drop from a peer's forwarded bundle all that this node would not admit from a client.
     CheckForwarded(Peer, Bundle),
     /// Execute those of `candidates` that can be verified in time, and waste little, into a new block
-    /// with this node's wall clock.
+    /// with this node's wall clock, plus the correction.
     Build {
         height: Height,
         round: Round,
+        correction_ms: i64,
         candidates: Vec<Arc<Batch>>,
     },
     /// Execute these batches now, since a proposal will probably name just them. It is only a hint.
@@ -105,6 +106,7 @@ pub enum Verdict {
 pub struct Tip {
     pub height: Height,
     pub hash: Hash,
+    pub time_ms: u64,
     /// It holds the open height's committee.
     pub schedule: Arc<Schedule>,
     pub leaders: Leaders,

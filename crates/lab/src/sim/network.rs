@@ -53,6 +53,7 @@ pub enum Kind {
     Batch,
     Recovery,
     Sync,
+    Clock,
     Other,
 }
 
@@ -80,6 +81,7 @@ impl Kind {
             Consensus::Certificate(_) => Self::Certificate,
             Consensus::Batch(_) => Self::Batch,
             Consensus::Inquiry(_) | Consensus::Answer(_) => Self::Recovery,
+            Consensus::Clock { .. } => Self::Clock,
             _ => Self::Other,
         }
     }

@@ -62,6 +62,7 @@ impl Simulation {
             world.draw_liars();
         }
         world.draw_machines();
+        world.draw_dates();
         world.draw_goals();
         world.draw_version_4();
         world

@@ -5,7 +5,7 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use keyturn_protocol::executor::{self, Executor, Now};
+use keyturn_protocol::executor::{self, Executor};
 use keyturn_protocol::wiring;
 use keyturn_storage::Proofs;
 use keyturn_store::ChainStore;
@@ -35,7 +35,7 @@ impl ExecutorShell {
         while let Some(queued) = take_all(queue, patience) {
             let bytes = queued.iter().map(|(_, bytes)| bytes).sum();
             let inputs = queued.into_iter().map(|(input, _)| input).collect();
-            let now = Now { monotonic: self.origin.elapsed(), wall_ms: clock::wall_ms() };
+            let now = clock::now(self.origin);
             let mut route = |output| self.post.batch(|post| wiring::route_output(output, post));
             if let Err(stop) = executor.handle(now, inputs, &mut route) {
                 self.home.keep_stop(&stop).with_context(|| format!("{stop}. Do not restart it"))?;

@@ -15,6 +15,7 @@ use super::barrier::{Barrier, Word};
 use super::inbox::{Command, Inbox};
 use super::post::Post;
 use super::timeline::Timeline;
+use crate::clock;
 use crate::mesh::{Bound, Encoded, HeightNews, Mesh, News};
 use crate::{Counters, View};
 
@@ -63,7 +64,7 @@ impl Net {
             // Votes that the signing record has released leave before the replica does more work.
             self.mesh.flush();
             self.replica.handle(now, Input::Unsent(self.mesh.unsent()));
-            let ready = self.replica.ready(self.origin.elapsed());
+            let ready = self.replica.ready(clock::now(self.origin));
             let now = self.origin.elapsed();
             wiring::route_ready(ready, |mail| self.carry(now, mail));
             self.publish();

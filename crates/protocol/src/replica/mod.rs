@@ -6,6 +6,7 @@
 mod attendance;
 mod blocks;
 mod check;
+mod clocks;
 mod early;
 mod health;
 mod inquiries;
@@ -44,6 +45,7 @@ pub use outlook::Outlook;
 pub use tuning::Tuning;
 
 use self::attendance::RollCall;
+use self::clocks::Clocks;
 use self::early::Early;
 use self::health::Health;
 use self::inquiries::Inquiries;
@@ -61,6 +63,7 @@ use self::tuning::{
 };
 use crate::broadcast::{Columns, Haste, Item, Phase, Sources, Subscribers};
 use crate::effects::{EVERYONE, Effects, to};
+use crate::executor::Now;
 use crate::mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
 use crate::wiring::Waited;
 use crate::{Consensus, Done, Feed, Peer, Ready, Record, Recovered, Task, To};
@@ -71,6 +74,7 @@ struct Context {
     fx: Effects,
     core: Core,
     pacemaker: Pacemaker,
+    clocks: Clocks,
     peers: Peers,
     sources: Sources,
     subscribers: Subscribers,
@@ -200,6 +204,7 @@ impl Replica {
                 guarding,
             }),
             pacemaker: Pacemaker::new(block),
+            clocks: Clocks::default(),
             peers: Peers::default(),
             sources: Sources::default(),
             subscribers: Subscribers::default(),
@@ -251,6 +256,7 @@ impl Replica {
                 if let Peer::Validator(id) = peer {
                     self.cx.subscribers.set(id, &Feed::Own, &mut self.cx.fx);
                     self.cx.sources.on_unlinked(id, &mut self.cx.fx);
+                    self.cx.clocks.forget(id);
                 }
                 self.cx.fx.task(Task::PeerGone(peer));
             }
@@ -274,7 +280,9 @@ impl Replica {
     }
 
     /// Acts on all inputs so far. Call it after each group of inputs, and at [`Self::wake_at`].
-    pub fn ready(&mut self, now: Duration) -> Ready {
+    pub fn ready(&mut self, now: Now) -> Ready {
+        self.cx.clocks.note_own(now);
+        let now = now.monotonic;
         self.cx.fx.now = now;
         let overslept =
             now.saturating_sub(std::mem::replace(&mut self.cx.fx.wake_at, Duration::MAX));
@@ -338,6 +346,8 @@ impl Replica {
             follows,
             stranded: follows && !self.cx.peers.validators().any(|(_, link)| link.voting),
             backlogged: self.cx.is_backlogged(),
+            time_is_behind: !stalled
+                && self.rounds.as_ref().is_some_and(|it| it.time_is_behind(&self.cx)),
             record_lost: self.cx.core.is_record_lost(),
             open_height,
             round: self.cx.core.round(),
@@ -425,6 +435,7 @@ impl Replica {
             return cx.peers.tell_executor(open, Duration::ZERO, &mut cx.fx);
         };
         let lane = cx.lane();
+        cx.clocks.act(lane, &rounds.vote_set.committee, &mut cx.fx);
         self.ticks.act(rounds, cx);
         rounds.act(cx);
         cx.health.act(&cx.peers, &mut cx.fx);
@@ -491,6 +502,7 @@ impl Replica {
         let Peer::Validator(id) = peer else { return };
         self.cx.health.forget_pace(id);
         self.cx.fx.send(To::One(peer), Consensus::Feed(Feed::Start));
+        self.cx.clocks.greet(id);
         if !self.cx.core.is_settled() {
             self.inquiries.ask(id, &mut self.cx);
         }

@@ -70,6 +70,9 @@ impl Replica {
                 self.cx.sources.remind(id, &mut self.cx.fx);
                 self.cx.batch_store.vouch(id, batches);
             }
+            (Consensus::Clock { wall_ms }, _) => {
+                self.cx.clocks.note_peer(id, wall_ms, self.cx.fx.now)
+            }
             (Consensus::Draft(draft), _) => {
                 self.relay_lead(Item::Draft(id, draft.clone()));
                 self.note_draft(id, draft);

@@ -142,6 +142,21 @@ pub fn max_pace_correction(block: Duration) -> Duration {
 /// For this many blocks after it has caught up, a node takes its due time from the leaders alone.
 pub const NEWCOMER_BLOCKS: u32 = 3;
 
+// Wall clocks
+
+/// How often a validator tells its peers its clock, besides on each new link and when that has been
+/// set by more than the step.
+pub const TELL_CLOCK_EVERY: Duration = ms(30_000);
+pub const CLOCK_STEP: Duration = ms(1000);
+/// Clocks that are this close agree. It covers a message's way, and a machine with no time service.
+pub const CLOCK_SPREAD: Duration = ms(10_000);
+/// Blocks take no payments while their time is this far behind, on top of the blocks that it always
+/// trails by. It is more than twice what a voter allows a leader's clock.
+pub const LEAST_TIME_LAG: Duration = ms(45_000);
+/// A longer lag is more likely a wrong clock on most validators than a halt, and to make it up would
+/// stop payments for hours.
+pub const MAX_TIME_LAG: Duration = Duration::from_secs(100 * 86_400);
+
 // Leading
 
 /// The longest that a leader waits past the due time for the lanes' cuts, when blocks cost little.

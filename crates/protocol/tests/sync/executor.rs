@@ -83,7 +83,12 @@ fn a_block_whose_batches_give_another_header_is_invalid() {
 fn tasks_for_other_heights_are_ignored() {
     let mut network = Network::new();
     let old = network.commit(Vec::new(), 1);
-    let early = Task::Build { height: Height(3), round: Round(0), candidates: Vec::new() };
+    let early = Task::Build {
+        height: Height(3),
+        round: Round(0),
+        correction_ms: 0,
+        candidates: Vec::new(),
+    };
     assert!(network.node.perform(old).is_empty() && network.node.perform(early).is_empty());
     assert_eq!(network.node.committed_heights(), [1]);
 }

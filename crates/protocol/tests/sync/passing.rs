@@ -6,6 +6,7 @@ use std::time::Duration;
 use keyturn_chain::{Reference, Transfer};
 use keyturn_crypto::{Keyring, Signatures};
 use keyturn_ledger::Bundle;
+use keyturn_protocol::executor::Now;
 use keyturn_protocol::{
     Consensus, Done, GUEST_BYTES_A_SECOND, Guarding, Input, MESSAGE_COST_BYTES, Message, Recovered,
     Replica, Settings,
@@ -62,7 +63,7 @@ impl Follower {
         if self.now.as_millis().is_multiple_of(500) {
             self.advance();
         }
-        for outgoing in self.replica.ready(self.now).outbox {
+        for outgoing in self.replica.ready(Now { monotonic: self.now, wall_ms: 0 }).outbox {
             if let Message::Consensus(Consensus::Forward(bundle)) = outgoing.message {
                 self.passed.push(bundle);
             }

@@ -8,7 +8,7 @@ use keyturn_chain::Weight;
 use keyturn_node::{Config, Home};
 use serde_json::{Value, json};
 
-use crate::support::{BINARY, Sandbox, start_until_voting};
+use crate::support::{Sandbox, start_until_voting};
 
 const HEAD_HASH: &str = "b141382654e603433a751b779feab64fa066e56915e71aa50e96df510b0636ed";
 const DEPTHS: [&str; 3] = ["seals", "certificates", "transfers"];
@@ -46,7 +46,7 @@ fn start(sandbox: &Sandbox) -> Localnet {
         p2p: p2p.to_string(),
     };
     Network { genesis, validators: vec![validator] }.write(&dir).unwrap();
-    let net = Localnet::open(&dir).unwrap().with_binary(BINARY);
+    let net = Localnet::open(&dir).unwrap().with_binary(super::in_its_day(sandbox));
     start_until_voting(&net);
     net
 }

@@ -16,7 +16,7 @@ use keyturn_signer::{Guard, TokenSettings};
 use serde_json::{Value, json};
 
 use crate::signer::Signer;
-use crate::support::{BINARY, DEADLINE, Sandbox, until};
+use crate::support::{DEADLINE, Sandbox, until};
 
 const FOLDER: &str = "release-0.2";
 const HEAD: &str = "83:7d74bd1e749e32452ca4949004e6ff10140571945ca645f3e06e8ec190dc6445";
@@ -48,7 +48,7 @@ impl Running {
         let config = Config { p2p, api, peers, discover: false, ..home.config().unwrap() };
         home.write_config(&config).unwrap();
         let process = Process { home, log: sandbox.path(&format!("{name}.log")) };
-        let child = process.spawn(BINARY.as_ref()).unwrap();
+        let child = process.spawn(&super::in_its_day(sandbox)).unwrap();
         process.await_start(child, Instant::now() + DEADLINE).unwrap();
         let (p2p, api) = (p2p.to_string().parse().unwrap(), Node::new(&config.api_url()).unwrap());
         let running = Self { process, p2p, api };

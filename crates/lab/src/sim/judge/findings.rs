@@ -36,6 +36,8 @@ pub enum Promise {
     ExactlyOnce,
     #[error("money")]
     Money,
+    #[error("dates")]
+    Dates,
     #[error("voting rules")]
     Voting,
     #[error("restarts")]

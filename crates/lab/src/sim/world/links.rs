@@ -8,6 +8,7 @@ use keyturn_crypto::Keys;
 use keyturn_protocol::wiring::{self, LinkNotice};
 use keyturn_protocol::{Input, Message, Outgoing, Peer, To};
 
+use super::dates::is_clock;
 use super::{Event, Simulation, trace};
 use crate::sim::describe::describe;
 use crate::sim::machine::Machine;
@@ -198,6 +199,8 @@ impl Simulation {
             let machine = &self.machines[from];
             self.check(self.judge.sent(machine.validator, &machine.disk.log, &message));
             self.transmit(from, receivers, &message);
+        } else if is_clock(&message) {
+            self.transmit(from, receivers, &message);
         } else {
             self.send_as_liar(from, receivers, message);
         }
@@ -207,15 +210,17 @@ impl Simulation {
     pub fn transmit(&mut self, from: usize, receivers: impl Into<Group>, message: &Message) {
         for to in receivers.into() {
             let Some(&End { link, .. }) = self.mesh.ends.get(&(from, to)) else { continue };
-            let fate = self.rules.fate((from, to), message, &mut self.rng);
+            let rng = if is_clock(message) { &mut self.dates.rng } else { &mut self.rng };
+            let fate = self.rules.fate((from, to), message, rng);
             if fate[0].is_none() {
                 trace!(self, Messages, "m{from} -> m{to} is lost: {}", describe(message));
             }
             for extra in fate.into_iter().flatten() {
+                let rng = if is_clock(message) { &mut self.dates.rng } else { &mut self.rng };
                 let half = self.setup.latency / 2;
-                let is_outlier = self.setup.outliers && self.rng.percent(1);
-                let outlier = if is_outlier { self.rng.up_to(6 * half) } else { extra };
-                let arrival = self.now + half + self.rng.up_to(half) + extra.max(outlier);
+                let is_outlier = self.setup.outliers && rng.percent(1);
+                let outlier = if is_outlier { rng.up_to(6 * half) } else { extra };
+                let arrival = self.now + half + rng.up_to(half) + extra.max(outlier);
                 let message = match self.setup.schemes {
                     Schemes::StandIn | Schemes::FullSize => message.clone(),
                     Schemes::Real => decode(&encode(message)).expect("a message decodes"),
@@ -229,6 +234,9 @@ impl Simulation {
         let end = self.mesh.ends.get(&(to, from)).filter(|end| end.link == link);
         let Some(&End { peer, .. }) = end else { return };
         trace!(self, Messages, "m{from} -> m{to}: {}", describe(&message));
+        if is_clock(&message) {
+            return wiring::route_message(peer, message, |mail| self.post_quietly(to, mail));
+        }
         if self.hear_as_liar(from, to, &message) {
             return;
         }

@@ -1,6 +1,7 @@
 //! The simulated world: its state and its clock.
 
 mod controls;
+mod dates;
 mod links;
 mod observe;
 mod progress;
@@ -60,6 +61,7 @@ pub struct Simulation {
     pub(super) finding: Option<Finding>,
     /// The actions that wait for their time.
     pub(super) pending_calls: usize,
+    dates: dates::Dates,
     mesh: Mesh,
     watch: Watch,
     timeline: Timeline,
@@ -112,6 +114,7 @@ impl Simulation {
             forger: None,
             finding: None,
             pending_calls: 0,
+            dates: dates::Dates::new(seed),
             mesh: Mesh::default(),
             watch: Watch::default(),
             timeline: Timeline::default(),

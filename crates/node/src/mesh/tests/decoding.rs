@@ -70,6 +70,7 @@ fn messages() -> Vec<Message> {
         Consensus::Relayed(vec![Item::Vote(vote(0, Suite::CLASSICAL))].into()),
         Consensus::Feed(Feed::Column { from: Height(3), but: vec![7] }),
         Consensus::Vouch(vec![7, 8]),
+        Consensus::Clock { wall_ms: 7 },
         Consensus::Answer(Box::new(report.sign(&Hash([5; 32]), &signer(0, Suite::CLASSICAL)))),
     ];
     let (headers, next_committee) = (Vec::new(), Hash([4; 32]));

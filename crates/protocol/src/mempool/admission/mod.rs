@@ -284,7 +284,10 @@ pub fn require_in_touch(status: &Status) -> Result<(), ApiError> {
 }
 
 fn unfitness(status: &Status) -> Option<ApiError> {
-    require_caught_up(status).and_then(|()| require_in_touch(status)).err()
+    let cause = "the blocks' time is behind the validators' clocks, as after a long halt or a late \
+        launch; they take payments again once it has caught up";
+    let misdated = || status.time_is_behind.then(|| ErrorCode::CatchingUp.because(cause));
+    require_caught_up(status).and_then(|()| require_in_touch(status)).err().or_else(misdated)
 }
 
 fn catching_up() -> ApiError {

@@ -45,6 +45,7 @@ fn status() -> Status {
         claimed: open_height,
         follows: false,
         stranded: false,
+        time_is_behind: false,
         stalled,
         cut_off,
         attendance,

@@ -17,10 +17,13 @@ impl Rounds {
     pub(super) fn propose(&mut self, cx: &mut Context) {
         let (height, round) = (self.vote_set.height, self.round);
         let leader = self.leader(round);
+        // Time rises by a step a block, so blocks that only make up for it do not wait for their turn.
+        let catches_up = self.time_is_behind(cx);
+        let is_early = catches_up && !self.expects_commit;
         if Some(leader) != cx.me
             || self.building == Some(round)
             || !cx.core.may_propose()
-            || !cx.fx.reached(self.starts)
+            || !(is_early || cx.fx.reached(self.starts))
         {
             return;
         }
@@ -32,17 +35,19 @@ impl Rounds {
         let again = held.prepared().rev().filter(justifies).find_map(at_hand);
         if let Some((earlier, block)) = again {
             self.sign_proposal(block, Some(earlier), cx);
-        } else if held.skips_between(None, round) && has_waited_for_lanes(cx) {
+        } else if held.skips_between(None, round) && (catches_up || has_waited_for_lanes(cx)) {
             let careful = round > Round(0) && self.entered > cx.pacemaker.due + 2 * LANE_PATIENCE;
-            let candidates = cx.batch_store.choose(
+            let mut candidates = cx.batch_store.choose(
                 leader,
                 &self.vote_set.committee,
                 cx.limits,
                 careful,
                 |lane| cx.health.is_distrusted(lane),
             );
+            candidates.retain(|batch| !catches_up || batch.transfers.is_empty());
             self.building = Some(round);
-            cx.fx.task(Task::Build { height, round, candidates });
+            let correction_ms = cx.clocks.correction_ms();
+            cx.fx.task(Task::Build { height, round, correction_ms, candidates });
         }
     }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 use keyturn_chain::{Ballot, Certificate, Height, Round, Statement, ValidatorId, Verified, Vote};
 use keyturn_consensus::{Action, Certified, Input as CoreInput, Proposal, VoteSet};
 use keyturn_crypto::Hash;
+use keyturn_ledger::Leaders;
 
 use super::Context;
 use super::blocks::Blocks;
@@ -25,6 +26,8 @@ struct Offered {
     proposal: Proposal,
     /// When its leader held the block to be due.
     due: Duration,
+    /// Whether it is a fast round's new block, and would give payments a wrong date.
+    misdates: bool,
 }
 
 /// What may still come of the current round.
@@ -95,6 +98,11 @@ impl Rounds {
         }
     }
 
+    /// Whether the open block would date payments too early, as after a long halt.
+    pub fn time_is_behind(&self, cx: &Context) -> bool {
+        cx.clocks.is_behind(self.tip.time_ms, cx.pacemaker.block, cx.fx.now)
+    }
+
     /// All that this node holds of `signer`'s statements, verified or not.
     pub fn statements_of(&self, signer: ValidatorId) -> impl Iterator<Item = Vote> {
         self.vote_set
@@ -136,6 +144,10 @@ impl Rounds {
         };
         let is_new_here = prepared.is_some() || proposed.block.header.round == round;
         let leader = self.leader(round);
+        // Later rounds take any clock, so none can halt the chain.
+        let misdates = prepared.is_none()
+            && round < Leaders::FAST_ROUNDS
+            && cx.clocks.misdates(&proposed.block, cx.pacemaker.block, cx.fx.now);
         if self.proposals.contains_key(&round)
             || !is_new_here
             || !self.blocks.add_proposed(block, proposed.block, leader, &self.vote_set, cx.limits)
@@ -145,7 +157,7 @@ impl Rounds {
         let drafted = cx.drafts.due(leader, (self.vote_set.height, round));
         let due = proposed.due.min(drafted.unwrap_or(Duration::MAX));
         let proposal = Proposal { round, block, prepared };
-        self.proposals.insert(round, Offered { proposal, due });
+        self.proposals.insert(round, Offered { proposal, due, misdates });
         self.step(CoreInput::Proposed(proposal), cx);
         if round == self.round {
             cx.pacemaker.to_proposal.push(proposed.arrived.saturating_sub(self.starts));
@@ -290,7 +302,8 @@ impl Rounds {
             }
         }
         let outlook = match self.justified() {
-            Some(Offered { proposal, due }) => {
+            Some(Offered { misdates: true, .. }) => Outlook::Refused,
+            Some(Offered { proposal, due, .. }) => {
                 // A liar leads some later round of most heights, so only a justified proposal sets
                 // the pace.
                 cx.pacemaker.observe_leader(due);

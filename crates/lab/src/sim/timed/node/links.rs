@@ -260,7 +260,9 @@ impl Node<'_> {
     }
 
     /// Writes `outbox` to the links. All that goes to one peer shares a write.
-    pub(super) fn flush(&mut self, outbox: Vec<Outgoing>) {
+    pub(super) fn flush(&mut self, mut outbox: Vec<Outgoing>) {
+        // Every clock is true here, and a few bytes twice a minute cost nothing.
+        outbox.retain(|it| Kind::of(&it.message) != Kind::Clock);
         if outbox.is_empty() {
             return;
         }

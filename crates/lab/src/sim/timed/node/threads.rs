@@ -161,11 +161,16 @@ impl Node<'_> {
         self.work(Thread::Net, cost, Some(Effect::Think));
     }
 
+    fn clocks(&mut self) -> Now {
+        let wall_ms = self.stage.genesis.time_ms + self.now.as_millis() as u64;
+        Now { monotonic: self.monotonic(), wall_ms }
+    }
+
     fn think(&mut self) {
-        let now = self.monotonic();
+        let now = self.clocks();
         let unsent = self.unsent();
         let process = self.live();
-        process.replica.handle(now, unsent);
+        process.replica.handle(now.monotonic, unsent);
         let ready = process.replica.ready(now);
         let wake_at = process.replica.wake_at().saturating_add(process.started);
         let wake_at = wake_at.min(process.next_tick).min(process.exits_at);
@@ -240,8 +245,7 @@ impl Node<'_> {
     }
 
     fn run_executor(&mut self) {
-        let wall_ms = self.stage.genesis.time_ms + self.now.as_millis() as u64;
-        let now = Now { monotonic: self.monotonic(), wall_ms };
+        let now = self.clocks();
         let (inputs, chain) = (take(&mut self.live().queues.executor), self.chain.clone());
         self.trace(format_args!("executor begins on {} inputs", inputs.len()));
         let mut abridged_bytes: usize = inputs.iter().map(abridged_bytes).sum();

@@ -1,0 +1,131 @@
+//! Payments get the right date, and no clock halts the chain. The judge checks each payment's date too.
+
+use std::time::Duration;
+
+use keyturn_chain::{Height, Round};
+use keyturn_lab::sim::{Kind, Rule, Seed, Setup, Simulation};
+
+use crate::{ALL, seconds, steady};
+
+const DAY_MS: i64 = 86_400_000;
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// The validators have not started. The first few have clocks that are ahead by `offsets_ms`.
+fn with_clocks(validators: usize, offsets_ms: &[i64]) -> Simulation {
+    let setup = Setup { outliers: false, ..Setup::new(validators) };
+    let mut network = Simulation::found(Seed(1), setup);
+    for (machine, offset_ms) in offsets_ms.iter().enumerate() {
+        network.skew_clock(machine, 1_000_000, *offset_ms);
+    }
+    network
+}
+
+/// How far the newest block's time is from the true one.
+fn error(network: &Simulation) -> Duration {
+    Duration::from_millis(network.header_at(network.height()).time_ms.abs_diff(network.wall_ms()))
+}
+
+/// Pays as soon as `machine` takes payments. Returns how far the payment's time is from the true one.
+fn pay(network: &mut Simulation, machine: usize) -> Duration {
+    network.run_until(network.height().next());
+    network.wait_until_voting(machine);
+    network.wait_for(|network| !network.status(machine).time_is_behind);
+    let reference = network.pay_at(machine);
+    network.wait_for(|network| network.outcome_of(reference).is_some());
+    error(network)
+}
+
+/// Keeps `machines` from sending or hearing clocks, as with nodes of an earlier release.
+fn keep_clocks_from(network: &mut Simulation, machines: std::ops::Range<usize>) {
+    network.impose(Rule::lose(machines, ALL).both_ways().of_kinds([Kind::Clock]));
+}
+
+#[test]
+fn two_wrong_clocks_of_seven_neither_move_time_nor_cost_a_round_while_two_others_are_down() {
+    for offset_ms in [DAY_MS, -DAY_MS] {
+        let mut network = with_clocks(7, &[offset_ms; 2]);
+        network.start(0..5);
+        network.run_until(Height(20));
+        for height in (21..100).map(Height) {
+            network.run_until(height);
+            assert_eq!(network.header_at(height).round, Round(0));
+            assert!(error(&network) < seconds(3), "{:?} at {height}", error(&network));
+        }
+    }
+}
+
+#[test]
+fn leaders_that_put_their_wrong_clocks_forward_are_skipped() {
+    for offset_ms in [DAY_MS, -DAY_MS] {
+        let mut network = with_clocks(7, &[offset_ms; 2]);
+        keep_clocks_from(&mut network, 0..2);
+        network.start(0..5);
+        for height in (1..300).map(Height) {
+            network.run_until(height);
+            assert!(error(&network) < seconds(5), "{:?} at {height}", error(&network));
+        }
+        assert!(network.now() < seconds(165), "it took {:?}", network.now());
+    }
+}
+
+#[test]
+fn clocks_that_all_differ_cost_no_round_and_hold_no_payment() {
+    let mut network = with_clocks(4, &[DAY_MS, 2 * DAY_MS, 3 * DAY_MS, 4 * DAY_MS]);
+    network.start(0..4);
+    pay(&mut network, 0);
+    assert!(network.height() < Height(10));
+    network.run_until(Height(30));
+    assert!((10..30).all(|height| network.header_at(Height(height)).round == Round(0)));
+}
+
+#[test]
+fn time_catches_up_with_a_late_launch_before_any_payment_and_faster_than_the_pace() {
+    let mut network = with_clocks(4, &[-DAY_MS]);
+    network.launch_late(DAY);
+    network.set_load(50);
+    network.start(0..4);
+    assert!(pay(&mut network, 1) < seconds(60));
+    let at_the_pace = Duration::from_millis(500) * network.height().0 as u32;
+    assert!(network.now() < at_the_pace / 2, "{:?}", network.now());
+}
+
+#[test]
+fn a_payment_that_waits_out_a_halt_is_dated_after_it() {
+    let mut network = steady(1, 4);
+    network.kill(2..4);
+    network.run_for(seconds(600));
+    let reference = network.pay_at(0);
+    network.start(2..4);
+    network.wait_for(|network| network.outcome_of(reference).is_some());
+    assert!(error(&network) < seconds(60), "{:?}", error(&network));
+}
+
+#[test]
+fn a_leader_of_an_earlier_release_gets_no_payment_in_while_time_catches_up() {
+    let mut network = with_clocks(4, &[]);
+    keep_clocks_from(&mut network, 0..1);
+    network.launch_late(DAY / 4);
+    network.start(0..4);
+    network.run_until(Height(1));
+    let reference = network.pay_at(0);
+    network.run_until(Height(150));
+    assert_eq!(network.outcome_of(reference), None);
+    assert!(pay(&mut network, 1) < seconds(60));
+}
+
+#[test]
+fn one_clock_that_is_years_ahead_on_every_validator_holds_no_payment() {
+    let mut network = with_clocks(4, &[3650 * DAY_MS; 4]);
+    network.start(0..4);
+    pay(&mut network, 0);
+    assert!(network.height() < Height(10));
+}
+
+#[test]
+#[should_panic(expected = "dates: the payments of block")]
+fn known_limit_a_payment_has_the_right_date_after_a_launch_that_is_over_100_days_late() {
+    let mut network = with_clocks(4, &[]);
+    network.launch_late(101 * DAY);
+    network.start(0..4);
+    pay(&mut network, 0);
+}
