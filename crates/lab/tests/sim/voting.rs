@@ -224,18 +224,36 @@ fn lose_half_a_proposal(mut network: Simulation) {
     assert!(took < Duration::from_millis(1050), "{took:?}");
 }
 
-#[test]
-#[should_panic(expected = "nobody reports the two votes")]
-fn known_limit_an_equivocation_is_reported_though_its_second_vote_comes_after_the_commit() {
+/// How often a second vote is reported that comes `blocks` after its height has committed.
+fn reports_of_a_late_vote(ballot: Ballot, blocks: u64, edit: fn(&mut Vote)) -> u64 {
     let mut network = steady(4, 4);
     let (open, liar) = (network.height().next(), network.leader(Round(0)));
     network.corrupt(liar, []);
-    let ballot = Ballot::Prepare(Hash([1; 32]));
-    let second =
+    let mut second =
         network.sign_as(liar, Statement { height: open, round: Round(0), ballot }).unwrap();
-    network.run_until(open);
+    edit(&mut second);
+    network.run_until(open + blocks);
     assert_eq!(network.header_at(open).round, Round(0));
-    network.transmit(liar, 0..4, &Message::Consensus(Consensus::Vote(second)));
-    network.run_for(seconds(2));
-    assert!(network.counts().equivocations > 0, "nobody reports the two votes");
+    let others = ALL - liar.into();
+    for _ in 0..2 {
+        network.transmit(liar, others, &Message::Consensus(Consensus::Vote(second.clone())));
+        network.run_for(seconds(1));
+    }
+    network.counts().equivocations
+}
+
+#[test]
+fn an_equivocation_is_reported_though_its_second_vote_comes_after_the_commit() {
+    let block = Hash([1; 32]);
+    for ballot in [Ballot::Propose { block, prepared: None }, Ballot::Prepare(block), Ballot::Skip]
+    {
+        for blocks in [0, 8] {
+            assert_eq!(reports_of_a_late_vote(ballot, blocks, |_| {}), 3, "{ballot:?}, {blocks}");
+        }
+    }
+}
+
+#[test]
+fn a_late_vote_with_a_bad_signature_shows_no_equivocation() {
+    assert_eq!(reports_of_a_late_vote(Ballot::Skip, 1, |vote| vote.signatures.0[0] ^= 1), 0);
 }

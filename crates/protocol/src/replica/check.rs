@@ -22,6 +22,8 @@ pub(super) enum Unchecked {
     Vote(Vote, Option<Proposed>),
     Certificate(Arc<Certificate>),
     Answer(Box<Answer>),
+    /// Two conflicting votes of a height that is over.
+    Conflict(Box<[Vote; 2]>),
 }
 
 #[derive(Debug)]
@@ -29,6 +31,7 @@ pub(super) enum Valid {
     Vote(Verified<Vote>, Option<Proposed>),
     Certificate(Verified<Certificate>),
     Answer(VerifiedAnswer),
+    Conflict(Box<[Vote; 2]>),
     /// It is not looked at: another certificate on the same statement has just proved valid, or it
     /// is of a committee that has long ended.
     Superfluous,
@@ -84,6 +87,11 @@ impl Check {
                     .inspect(|valid| certified.push(valid.statement))
                     .map(Valid::Certificate),
                 Unchecked::Answer(answer) => answer.verify(schedule).map(Valid::Answer),
+                // Nobody is blamed for a forged one, since any relay of the last heights may have brought it.
+                Unchecked::Conflict(pair) => {
+                    let is_valid = schedule.verify_votes(pair.to_vec()).iter().all(Result::is_ok);
+                    Ok(if is_valid { Valid::Conflict(pair) } else { Valid::Superfluous })
+                }
             };
             checked.push(Checked { from, verdict, batched_at: None });
         }

@@ -18,6 +18,7 @@ mod outlook;
 mod pacemaker;
 mod peers;
 mod receive;
+mod recent_votes;
 mod relayed;
 mod repair;
 mod returning;
@@ -45,6 +46,7 @@ pub use outlook::Outlook;
 pub use tuning::Tuning;
 
 use self::attendance::RollCall;
+use self::check::Unchecked;
 use self::clocks::Clocks;
 use self::early::Early;
 use self::health::Health;
@@ -53,6 +55,7 @@ use self::last_votes::LastVotes;
 use self::outflow::Outflow;
 use self::pacemaker::Pacemaker;
 use self::peers::Peers;
+use self::recent_votes::RecentVotes;
 use self::repair::Repair;
 use self::returning::Returning;
 use self::rounds::Rounds;
@@ -79,6 +82,7 @@ struct Context {
     sources: Sources,
     subscribers: Subscribers,
     health: Health,
+    recent_votes: RecentVotes,
     batch_store: BatchStore,
     drafts: Drafts,
     own_lane: OwnLane,
@@ -209,6 +213,7 @@ impl Replica {
             sources: Sources::default(),
             subscribers: Subscribers::default(),
             health: Health::default(),
+            recent_votes: RecentVotes::default(),
             batch_store: BatchStore::default(),
             drafts: Drafts::default(),
             own_lane: OwnLane::default(),
@@ -453,6 +458,9 @@ impl Replica {
             if let (false, Some(rounds)) = (self.check_vote(vote, None), &mut self.rounds) {
                 rounds.vote_batcher.on_checked();
             }
+        }
+        for pair in self.cx.recent_votes.take_pairs(open) {
+            self.check(Some(Peer::Validator(pair[0].signer)), Unchecked::Conflict(pair.into()));
         }
         if repeats {
             self.announce(EVERYONE);

@@ -43,6 +43,7 @@ impl Replica {
             self.suspects.convict().for_each(|lane| cx.convict(lane));
         }
         cx.health.advance(open, committee);
+        cx.recent_votes.advance(open, committee.first_height);
         let has_missed = cx.sources.is_behind() || cx.sources.has_lost_a_relay();
         if blocks > 1 || !cx.core.is_voting() || has_missed {
             cx.health.excuse_lanes();

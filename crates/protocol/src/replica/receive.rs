@@ -187,6 +187,7 @@ impl Replica {
             return self.early.hold(vote, proposed);
         };
         self.last_votes.note(&vote);
+        self.cx.recent_votes.note(&vote);
         if height < rounds.vote_set.height
             || rounds.blocks.is_committing()
             || !rounds.wants(&vote, proposed.is_some())
@@ -291,6 +292,7 @@ impl Replica {
             Ok(Valid::Certificate(certificate)) => {
                 rounds.on_certificate(Arc::new(certificate), from.is_none(), cx);
             }
+            Ok(Valid::Conflict(pair)) => cx.fx.event(Event::Equivocation(pair)),
             Ok(Valid::Answer(answer)) => self.inquiries.verified.push(answer),
             Err(rejection) => {
                 rounds.vote_batcher.distrust(cx.fx.now);

@@ -198,6 +198,10 @@ pub const STEADY_LINK: Duration = ms(2000);
 /// rounds, and the blocks of its last proposals. It bounds the memory that a liar can take.
 pub const MAX_EARLY_VOTES: usize = 24;
 pub const MAX_EARLY_BLOCKS: usize = 4;
+/// The votes of this many heights are kept to find a late equivocation, and of each signer and height
+/// those of a few rounds. With 150 validators and lattice keys, the usual two take 10 MB.
+pub const RECENT_VOTE_BLOCKS: u64 = 10;
+pub const MAX_RECENT_VOTES: usize = 8;
 
 // Verifying votes in groups
 

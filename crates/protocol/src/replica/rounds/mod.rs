@@ -129,7 +129,8 @@ impl Rounds {
         }
         self.heard_at = cx.fx.now;
         let counted = self.vote_set.count(vote);
-        if counted.conflict.is_some() {
+        if let Some([first, _]) = &counted.conflict {
+            cx.recent_votes.on_reported(first);
             self.vote_batcher.distrust(cx.fx.now);
         }
         cx.fx.ready.events.extend(counted.conflict.map(|both| Event::Equivocation(both.into())));
