@@ -46,8 +46,9 @@ impl Simulation {
         let mut steady = self.watch.steady & fit;
         // The block that only others hold may have to be decided again, by its own committee.
         let best = steady.filter_map(|machine| Some(self.process(machine)?.height)).max();
-        let earlier = self.judge.committee_at(best.unwrap_or(height).next()).clone();
-        steady = steady & self.fit_in(&earlier);
+        let open = best.unwrap_or(height).next();
+        let earlier = self.judge.committee_at(open).clone();
+        steady = (steady & self.fit_in(&earlier)) - self.stranded_standbys(open, &earlier);
         let is_promised = [committee, earlier]
             .iter()
             .all(|committee| is_quorum(self.weight_of(steady, committee), committee));
@@ -67,6 +68,19 @@ impl Simulation {
             self.standings()
         );
         self.check(verdict);
+    }
+
+    /// A halt that the guarantees leave: standbys cannot go back to the `open` height, which their signers
+    /// have left behind. They count as down only if they weigh a third by themselves.
+    fn stranded_standbys(&self, open: Height, committee: &Committee) -> Group {
+        let ahead = self.machines_that(|it| {
+            it.disk.log.merged.last().is_some_and(|last| last.height > open.next())
+        });
+        if is_under_a_third(self.weight_of(ahead, committee), committee) {
+            Group::default()
+        } else {
+            ahead
+        }
     }
 
     /// The liars, and the machines that have lost records or certificates, or forgotten statements.
