@@ -54,7 +54,10 @@ impl Guarded {
 
 impl Guard {
     pub fn init(dir: &Path, coverage: Coverage) -> io::Result<()> {
-        SigningRecord::init_as(dir, &Label { coverage, ..Label::default() })
+        SigningRecord::init_as(
+            dir,
+            &Label { coverage, signer: Mirrored::signer_in(dir), ..Label::default() },
+        )
     }
 
     pub fn open(dir: &Path) -> Result<Self> {

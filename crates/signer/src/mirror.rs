@@ -17,11 +17,14 @@ use keyturn_storage::{Log, Record, Recovered};
 use keyturn_store::{Coverage, Found, Label, SigningRecord};
 
 use crate::guard::GuardLog;
+use crate::{Credential, Role};
 
 const FORMAT: u32 = 1;
 
 pub struct Mirrored {
     dir: PathBuf,
+    /// As [`Self::signer_in`] gave it at the start.
+    signer: Option<Hash>,
     record: SigningRecord,
     copy: File,
     held: Vec<Record>,
@@ -31,6 +34,12 @@ impl Mirrored {
     /// The record's file and the copy's.
     pub fn paths(dir: &Path) -> [PathBuf; 2] {
         [SigningRecord::path(dir), dir.join("signing.copy")]
+    }
+
+    /// What nodes know the signer by. A node's record stands in for a new guard only if no other signer
+    /// has served it, so the label names this, and no two guards pass under one name.
+    pub fn signer_in(dir: &Path) -> Option<Hash> {
+        Credential::read(&Role::Node.file_in(dir)).ok().map(|it| it.fingerprint())
     }
 
     /// Gives all that either file holds, once both hold it, and how much that is.
@@ -52,8 +61,18 @@ impl Mirrored {
         }
         held.extend(lacking);
         // An earlier release's guard does not say whether it was reset, or its keys imported.
-        let unlabelled = if held.is_empty() { Coverage::SinceMade } else { Coverage::All };
+        let unlabelled = if held.is_empty() { Coverage::UnusedCopy } else { Coverage::All };
+        let signer = Self::signer_in(dir);
+        let is_anothers =
+            label.as_ref().is_some_and(|it| it.signer.is_some() && it.signer != signer);
+        if is_anothers {
+            tracing::warn!(
+                "{} was made with other credentials, so it may lack votes",
+                record_path.display()
+            );
+        }
         let coverage = match label.as_ref().map_or(unlabelled, |label| label.coverage) {
+            _ if is_anothers => Coverage::Unknown,
             coverage if !is_copy => coverage,
             coverage if held.is_empty() && coverage != Coverage::Unknown => Coverage::UnusedCopy,
             _ => Coverage::Unknown,
@@ -63,9 +82,9 @@ impl Mirrored {
         }
         let is_unused = held.is_empty() && coverage == Coverage::All;
         let fresh_keys = label.filter(|_| is_unused).map(|it| it.fresh_keys).unwrap_or_default();
-        let label = Label { coverage, fresh_keys, ..Label::default() };
+        let label = Label { coverage, signer, fresh_keys };
         let record = Self::write(dir, &held, &label)?;
-        let mut both = Self { dir: dir.to_owned(), record, copy, held: held.clone() };
+        let mut both = Self { dir: dir.to_owned(), signer, record, copy, held: held.clone() };
         both.append_and_sync(&[])?;
         Ok((both, held, label))
     }
@@ -79,7 +98,8 @@ impl Mirrored {
 
 impl GuardLog for Mirrored {
     fn set_label(&mut self, label: &Label) -> io::Result<()> {
-        self.record = Self::write(&self.dir, &self.held, label)?;
+        self.record =
+            Self::write(&self.dir, &self.held, &Label { signer: self.signer, ..label.clone() })?;
         Ok(())
     }
 }

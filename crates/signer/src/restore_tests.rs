@@ -1,6 +1,7 @@
 //! A signer that has started again, perhaps from a backup of its whole directory.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use keyturn_chain::{
@@ -14,7 +15,7 @@ use keyturn_store::{Keeper, SigningRecord};
 use tempfile::TempDir;
 
 use crate::tests::{A, B, Running, at, of_suite, take, vote};
-use crate::{Coverage, Guard, KeyStore, Renewal, Role, Tenure};
+use crate::{Coverage, Guard, KeyStore, Renewal, Role, Server, Tenure};
 
 const ME: ValidatorId = ValidatorId(0);
 const OPEN: Height = Height(9);
@@ -257,4 +258,28 @@ fn a_backup_of_a_guard_that_had_not_signed_yet_does_not_leave_it_to_the_nodes_re
     assert_eq!(Node::served_by(&guard).in_a_stall(), Standing::HeldBack);
     prepare(&mut guard, OPEN);
     assert_eq!(Node::served_by(&guard).in_a_stall(), Standing::HeldBack);
+}
+
+#[test]
+fn a_new_guard_does_not_pass_for_that_of_a_signer_whose_credentials_are_put_beside_it() {
+    let [old, new] = [(); 2].map(|()| TempDir::new().unwrap());
+    for dir in [&old, &new] {
+        Server::init(dir.path(), "127.0.0.1:1", None).unwrap();
+    }
+    fs::copy(Role::Node.file_in(old.path()), Role::Node.file_in(new.path())).unwrap();
+    for _ in 0..2 {
+        let standing =
+            |dir: &TempDir| Node::served_by(&Guard::open(dir.path()).unwrap()).in_a_stall();
+        assert_eq!([&old, &new].map(standing), [Standing::Voting, Standing::HeldBack]);
+    }
+}
+
+#[test]
+fn an_empty_guard_of_an_earlier_release_may_have_been_reset() {
+    let dir = TempDir::new().unwrap();
+    Guard::init(dir.path(), Coverage::All).unwrap();
+    // Earlier releases left all of the first page blank but its preamble.
+    let record = fs::File::options().write(true).open(SigningRecord::path(dir.path())).unwrap();
+    record.write_all_at(&[0; 4096 - 50], 50).unwrap();
+    assert_eq!(Node::served_by(&Guard::open(dir.path()).unwrap()).in_a_stall(), Standing::HeldBack);
 }

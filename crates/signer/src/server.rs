@@ -67,9 +67,9 @@ impl Server {
         token.map(|token| Token::open(token, dir, None)).transpose()?;
         files::create_directory(dir, 0o700)?;
         token.map(|token| token.create(dir)).transpose()?;
-        Guard::init(dir, Coverage::SinceMade)?;
         Credential::create(dir, Role::Node, address)?;
         Credential::create(dir, Role::Operator, address)?;
+        Guard::init(dir, Coverage::SinceMade)?;
         Fingerprints::of(dir, &[])?.write(dir)
     }
 

@@ -25,7 +25,7 @@ pub enum Coverage {
 pub struct Label {
     /// A node's record uses only [`Coverage::UnusedCopy`], and otherwise its mark of being lost.
     pub coverage: Coverage,
-    /// The signer that last served the node, and so may have served others.
+    /// The signer that last served the node, and so may have served others. A guard names its own.
     pub signer: Option<Hash>,
     /// While it holds no vote: the keys that were made with it. It says nothing of older ones.
     pub fresh_keys: Vec<Hash>,
