@@ -122,9 +122,13 @@ impl SigningRecord {
     }
 
     /// Has the record say that `keys`, which were made just now, have never signed. One that holds
-    /// votes is left as it is.
+    /// votes is left as it is. So is an earlier release's, whose node would go on writing to the old file.
     pub fn init_for(data: &Path, keys: Vec<Hash>) -> io::Result<()> {
-        if keys.is_empty() || Self::read(data)?.0.recovered.votes().next().is_some() {
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let (found, spoilt) = Self::read(data)?;
+        if found.recovered.votes().next().is_some() || (found.label.is_none() && spoilt.is_none()) {
             return Ok(());
         }
         let label = Label { fresh_keys: keys, ..Label::default() };

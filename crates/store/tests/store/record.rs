@@ -271,3 +271,16 @@ fn new_keys_get_an_intact_record_that_names_them_and_never_cost_a_vote() {
     assert_eq!(reopen(empty.path()), Recovered { fresh_keys: keys, ..Recovered::default() });
     assert_eq!(reopen(used.path()).records, [vote(1, 64)]);
 }
+
+#[test]
+fn new_keys_leave_the_record_of_an_earlier_release_to_the_node_that_has_it_open() {
+    let (data, mut running) = fresh();
+    // Earlier releases left all of the first page blank but its preamble.
+    let mut unlabelled = bytes(&data);
+    unlabelled[50..4096].fill(0);
+    fs::write(SigningRecord::path(data.path()), unlabelled).unwrap();
+
+    SigningRecord::init_for(data.path(), vec![Hash([1; 32])]).unwrap();
+    running.append_and_sync(&[vote(1, 64)]).unwrap();
+    assert_eq!(reopen(data.path()).records, [vote(1, 64)]);
+}
