@@ -48,6 +48,8 @@ pub struct Recovery {
     /// Whether the chain has stalled since the inquiry's current attempt began.
     stalled: bool,
     resumed: bool,
+    /// The height at which its operator resumed it, if it is a quorum by itself.
+    resumed_alone_at: Option<Height>,
     /// Whether it was its operator who resumed it last.
     is_overruled: bool,
     /// Whether it resumed on the word of a superseded committee, which holds for that height alone.
@@ -85,6 +87,7 @@ impl Recovery {
             seating: None,
             stalled: false,
             resumed: false,
+            resumed_alone_at: None,
             is_overruled: false,
             resumed_for_handover: false,
             held_back: false,
@@ -204,6 +207,8 @@ impl Recovery {
         if self.held_back {
             self.resume(open);
             self.is_overruled = true;
+            let is_alone = is_quorum(open, self.inquiry.about.into_iter());
+            self.resumed_alone_at = is_alone.then_some(open.height);
         }
     }
 
@@ -327,7 +332,8 @@ impl Recovery {
             is_quorum(open, voters.chain(with))
         };
         let heights = BTreeSet::from_iter(self.voters().map(|(_, at)| at));
-        let highest = heights.into_iter().find(has_quorum)?;
+        let own = with.and(self.resumed_alone_at);
+        let highest = heights.into_iter().chain(own).find(has_quorum)?;
         // The two quorums meet only if the next height has the same committee.
         let stays = open.height > highest || !open.schedule.epochs().is_last(highest);
         stays.then_some(highest + 2)

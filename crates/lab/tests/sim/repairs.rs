@@ -25,6 +25,20 @@ fn a_validator_that_every_quorum_needs_loses_its_mark_and_later_restarts_by_itse
 }
 
 #[test]
+fn a_lone_validator_that_was_resumed_loses_its_mark_and_later_restarts_by_itself() {
+    let mut network = running(3, 1);
+    network.lose_record(0);
+    network.start(0);
+    network.resume_once_held_back(0);
+    network.run_until(network.height() + 5);
+    assert!(!network.status(0).record_lost);
+
+    network.kill(0);
+    network.start(0);
+    network.run_until(network.height() + 5);
+}
+
+#[test]
 fn a_node_that_kept_only_its_record_helps_to_decide_its_last_block_again() {
     let mut network = running(13, 4);
     let open = network.height().next();
