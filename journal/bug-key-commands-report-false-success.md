@@ -9,6 +9,7 @@
 | Both commands sent nothing if an open proposal named the key | Any state of a key counted as done | A key that is only proposed does not count |
 | A claim was erased, with its grant, at the next cut-off | A step that adds a scheme takes all keys from a member that is not keyed yet | `claim` is refused while such a step is pending |
 | `--wait` passed a key that the node could not open | It read `voting` of the height before the activation | It needs a vote above that height |
+| `--wait` through another validator's node passed a node that was down | It asked nothing about the home's node | That other node must see its votes (`wait_for_a_key_through_another_node_fails_until_the_homes_own_votes`) |
 
 **Tests.** `a_key_that_is_only_proposed_does_not_count_as_registered`, `a_claim_that_the_pending_step_would_erase_is_refused`,
 `wait_for_a_key_does_not_take_the_votes_of_an_earlier_height`.

@@ -57,21 +57,46 @@ impl OperatorClient {
         // A late key enters the committee with no report that its node can use it.
         loop {
             let status = self.link.status().await?;
+            let absence = if status.validator == Some(self.validator) {
+                // A standby shares its signer, which has just signed with the key, with the node that votes.
+                if status.standby {
+                    return Ok(());
+                }
+                (!status.voting).then(|| status.reason.unwrap_or_default())
+            } else {
+                self.absence().await?
+            };
             // Until a later block, the node may speak of a height that had the old keys.
-            let votes = status.voting && status.height > since;
-            // A standby shares its signer, which has just signed with the key, with the node that votes.
-            if votes || status.standby || status.validator != Some(self.validator) {
+            if absence.is_none() && status.height > since {
                 return Ok(());
             }
-            if status.caught_up && status.height.since(since) > VOTES_WITHIN_BLOCKS {
-                let why = status.reason.unwrap_or_default();
-                let hint = "it must be able to read the key's file, under the same passphrase";
+            if let Some(why) = absence
+                && status.caught_up
+                && status.height.since(since) > VOTES_WITHIN_BLOCKS
+            {
+                let hint =
+                    "it must run, and be able to read the key's file, under the same passphrase";
                 let message = format!(
                     "the key is in the committee, but the node does not vote: {why}; {hint}"
                 );
                 return Err(failure("missing_key", message));
             }
             tokio::time::sleep(PAUSE).await;
+        }
+    }
+
+    /// Why another's node does not see the validator vote, unless it does.
+    async fn absence(&self) -> Result<Option<String>> {
+        let (committee, url) = (self.link.validators().await?, self.link.node().url());
+        match committee.validators.iter().find(|it| it.validator == self.validator) {
+            Some(own) if own.voting => Ok(None),
+            Some(own) if own.unknown => {
+                let message = format!(
+                    "the key is in the committee, but {url} cannot see whether the node votes with it: ask a validator's node"
+                );
+                Err(failure(BAD_INPUT, message))
+            }
+            _ => Ok(Some(format!("{url} sees no votes of it"))),
         }
     }
 

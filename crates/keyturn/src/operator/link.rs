@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyturn_api::{ErrorCode, Status};
+use keyturn_api::{ErrorCode, Status, Validators};
 use keyturn_chain::Height;
 use keyturn_chain::control::view::{Ending, GovernanceView, Stage};
 use keyturn_chain::control::{Control, ProposalId, Ruling};
@@ -52,6 +52,10 @@ impl NodeAccess {
 
     pub(super) async fn status(&self) -> Result<Status> {
         Ok(self.persist(|node| async move { node.status().await }).await?)
+    }
+
+    pub(super) async fn validators(&self) -> Result<Validators> {
+        Ok(self.persist(|node| async move { node.validators().await }).await?)
     }
 
     /// Checks that the node that gave `view` runs the genesis whose hash is `network`.

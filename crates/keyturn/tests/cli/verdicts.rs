@@ -66,6 +66,32 @@ fn wait_for_a_key_does_not_take_the_votes_of_an_earlier_height() {
 }
 
 #[test]
+fn wait_for_a_key_through_another_node_fails_until_the_homes_own_votes() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    sandbox.ok(&format!("{REGISTER} {}", homes(0..3)));
+    net.kill(&[3]).unwrap();
+    activation(&sandbox, &net, &pass(&sandbox, 0..3, "--suite hybrid --min-ready 0.7"));
+    let register = format!("{REGISTER} --home net/node3 --wait --node {}", api(&net, 0));
+    assert!(sandbox.fails("missing_key", &register).contains("sees no votes"));
+
+    keyturn::commands::block_on(net.up()).unwrap();
+    until("it votes", || get(&net, 3, "/v1/status")["voting"] == true);
+    sandbox.ok(&register);
+}
+
+#[test]
+fn the_schedule_is_shown_in_a_halt() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    net.kill(&[2, 3]).unwrap();
+    let supply = || crate::support::ask(async { Ok(net.node(0)?.supply().await?) });
+    until("its state is no longer current", || supply().is_err());
+    let shown = sandbox.ok(&format!("schedule show --node {}", api(&net, 0)));
+    assert_eq!(shown["classical"]["accounts"], 100);
+}
+
+#[test]
 fn wait_for_a_key_does_not_wait_for_a_standby_to_vote() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));

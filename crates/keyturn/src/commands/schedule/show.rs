@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write};
 
+use keyturn_api::{StateQuery, Supply, paths};
 use keyturn_chain::control::view::{
     GovernanceView, NotReady, ParametersView, PendingView, ProposalView, QuotasView, ValidatorView,
 };
@@ -25,8 +26,10 @@ struct Classical {
 }
 
 pub async fn report(node: &Node) -> Result<Report> {
-    let (mut report, genesis, supply) =
-        tokio::try_join!(node.schedule(), node.genesis(), node.supply())?;
+    // Like the schedule, the supply is as of the node's height, so that both are there in a halt.
+    let query = StateQuery { stale: Some(true) };
+    let supply = node.get::<Supply>(paths::SUPPLY, &query);
+    let (mut report, genesis, supply) = tokio::try_join!(node.schedule(), node.genesis(), supply)?;
     proposals::correct(&mut report.governance);
     let view = &report.governance;
     let blocks = view.parameters.as_ref().map_or(genesis.first_block_settings(), |set| set.blocks);
