@@ -115,7 +115,7 @@ before the replica can refuse it.
 | Sync served | up to `sync_mbit_s` | a quarter of that |
 
 Votes, pings and requests go before transfers that have not left yet, and history goes last. A peer whose queue is full loses its own messages, and fetches what it missed. Half-read messages and unsent sync answers
-of all links together may take 64 MiB more than one longest message; past that, the link that holds most is closed.
+of all links together may take 64 MiB more than one longest message; past that, the link that holds most is closed, and guests' links first.
 A link that is silent for 5 s is closed. One whose votes come through [relays](../docs/architecture.md#from-entry-to-block) may be silent for longer.
 An address with no link is dialled again every few seconds. A node accepts 200 connections a second, after a burst of 512.
 

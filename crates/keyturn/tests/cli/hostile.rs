@@ -191,6 +191,38 @@ fn guests_that_forward_forgeries_stop_nothing() {
     });
 }
 
+/// Twelve guests send `message` over and over.
+fn withstands_from_guests(message: &Message) {
+    let message = Encoded::new(message);
+    assert!(message.bytes() < Allowance::GUEST.message_bytes);
+    withstands(("keyturn_p2p_received_bytes_total", 120 << 20), |net| {
+        let mut guests: Vec<_> = (0..12).map(|_| TestPeer::new(net, None, &[0])).collect();
+        move || {
+            for guest in &mut guests {
+                if guest.mesh.is_flushed() {
+                    guest.mesh.send(EVERYONE, &message);
+                }
+                guest.poll();
+            }
+        }
+    });
+}
+
+#[test]
+fn guests_whose_answers_are_far_larger_in_memory_than_on_the_wire_stop_nothing() {
+    let piece = sync::Piece { bytes: Vec::new(), is_last: true, certificate: None };
+    let holdings = sync::Holdings { extent: Default::default(), snapshots: Vec::new() };
+    let reply = sync::Reply::Bodies(vec![piece; 690_000]);
+    withstands_from_guests(&Message::Response(sync::Response { id: 1, holdings, reply }));
+}
+
+#[test]
+fn guests_that_relay_many_empty_items_stop_nothing() {
+    let batch = Batch::new(ValidatorId(3), Height(1), Bundle::default());
+    let items = vec![Item::Batch(batch.into()); 199_000];
+    withstands_from_guests(&Message::Consensus(Consensus::Relayed(items.into())));
+}
+
 #[test]
 fn callers_that_say_nothing_stop_nothing() {
     withstands(("keyturn_p2p_refused_links_total", 100), |net| {

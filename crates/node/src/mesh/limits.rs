@@ -70,6 +70,9 @@ pub const THROTTLED_BYTES_A_SECOND: usize = 1 << 20;
 pub const THROTTLE_TICKS: u32 = 6000;
 
 pub const READ_BYTES: usize = 128 << 10;
+/// Long messages wait for the next turn once this one has brought so many bytes of messages. Decoded they can
+/// take several times as much, and many links may finish their longest at once.
+pub const MESSAGE_BYTES_A_TURN: usize = 2 << 20;
 /// The most that one link writes before the others get a turn.
 pub const WRITE_BYTES: usize = 256 << 10;
 /// What may go along with a vote, and so delay it for the peers that follow.
@@ -82,6 +85,9 @@ pub const MAX_SIGNAL_BYTES: usize = 32 << 10;
 /// What an announcement costs of a link's rate besides, for its signatures. A second's rate covers
 /// those of the largest committee.
 pub const SIGNATURE_COST_BYTES: usize = 32 << 10;
+
+/// When links hold too much memory, guests lose theirs first unless together they hold less than this.
+pub const GUESTS_HELD_BYTES: usize = 16 << 20;
 
 /// More than a stored header, or a vote without its signatures.
 const ITEM_BYTES: usize = 128;

@@ -53,7 +53,7 @@ use keyturn_chain::{Committee, Genesis, ValidatorId};
 use keyturn_crypto::Keyring;
 use keyturn_protocol::{Message, Peer};
 pub use limits::{Allowance, RECENT_COMMITTEES};
-use limits::{COSTLY_STEPS_A_TURN, READ_BYTES, WRITE_BYTES};
+use limits::{COSTLY_STEPS_A_TURN, MESSAGE_BYTES_A_TURN, READ_BYTES, WRITE_BYTES};
 use link::{Link, LinkId};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -303,15 +303,22 @@ impl Mesh {
     }
 
     fn read(&mut self) {
-        let mut handshake_steps = 0;
+        let (mut handshake_steps, mut message_bytes) = (0, 0);
         for id in mem::take(&mut self.to_read) {
             let Some(link) = self.links.get(&id) else { continue };
             let is_handshake = link.peer().is_none();
             handshake_steps += usize::from(is_handshake);
-            if is_handshake && handshake_steps > COSTLY_STEPS_A_TURN {
+            if (is_handshake && handshake_steps > COSTLY_STEPS_A_TURN)
+                || (message_bytes >= MESSAGE_BYTES_A_TURN
+                    && link.channel.deframer.unfinished_bytes() > READ_BYTES)
+            {
                 self.to_read.insert(id);
-            } else {
-                self.step(id, Self::receive);
+                continue;
+            }
+            let told = self.news.len();
+            self.step(id, Self::receive);
+            for news in &self.news[told..] {
+                message_bytes += if let News::Message(.., bytes) = news { *bytes } else { 0 };
             }
         }
     }

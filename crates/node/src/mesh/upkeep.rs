@@ -2,9 +2,11 @@
 
 use std::time::Instant;
 
+use keyturn_protocol::Peer;
+
 use super::fault::Fault;
 use super::frame::Signal;
-use super::limits::{ACCEPT_BURST, ACCEPTS_A_TICK, Allowance, TICK};
+use super::limits::{ACCEPT_BURST, ACCEPTS_A_TICK, Allowance, GUESTS_HELD_BYTES, TICK};
 use super::link::LinkId;
 use super::{Mesh, News};
 
@@ -80,18 +82,26 @@ impl Mesh {
         Ok(())
     }
 
-    /// Closes the links that hold most, until all together hold no more than they may.
-    fn shed_memory(&mut self, mut held_bytes: usize) {
+    /// Closes the links that hold most, until all together hold no more than they may. Anyone can be a
+    /// guest, so guests must not fill that room and have a validator pay for it.
+    fn shed_memory(&mut self, held_bytes: usize) {
         let most = Allowance::known(&self.genesis, &self.credentials).held_bytes();
-        while held_bytes > most
-            && let Some((bytes, id)) =
-                self.links.iter().map(|(id, it)| (it.channel.held_bytes(), *id)).max()
-        {
-            held_bytes = self.links.values().map(|link| link.channel.held_bytes()).sum();
-            if held_bytes > most {
-                self.close(id, Fault::Full("large message"));
-                held_bytes -= bytes;
-            }
+        if held_bytes <= most {
+            return;
+        }
+        let (mut validators, mut guests) = (Vec::new(), Vec::new());
+        for (&id, link) in &self.links {
+            let is_validator = matches!(link.peer(), Some(Peer::Validator(_)));
+            let kind = if is_validator { &mut validators } else { &mut guests };
+            kind.push((link.channel.held_bytes(), id));
+        }
+        validators.sort_unstable();
+        guests.sort_unstable();
+        let sum = |links: &[(usize, LinkId)]| links.iter().map(|(bytes, _)| bytes).sum::<usize>();
+        while sum(&validators) + sum(&guests) > most {
+            let kind = if sum(&guests) > GUESTS_HELD_BYTES { &mut guests } else { &mut validators };
+            let (_, id) = kind.pop().expect("some link holds those bytes");
+            self.close(id, Fault::Full("large message"));
         }
     }
 }

@@ -75,7 +75,10 @@ impl Net {
     fn hear(&mut self, now: Duration, news: News) {
         match news {
             News::Linked(peer, trip) => self.carry(now, Mail::Replica(Input::Linked(peer, trip))),
-            News::Unlinked(peer) => self.carry(now, Mail::Replica(Input::Unlinked(peer))),
+            News::Unlinked(peer) => {
+                self.post.forget_requests(peer);
+                self.carry(now, Mail::Replica(Input::Unlinked(peer)));
+            }
             News::Arriving(peer) => {
                 _ = self.post.offer_executor(executor::Input::Arriving(peer), 0)
             }

@@ -7,10 +7,11 @@ use std::sync::mpsc::{self, Receiver, Sender};
 
 use keyturn_protocol::executor::{self, Committed, Slice};
 use keyturn_protocol::wiring::{Chore, Mail};
-use keyturn_protocol::{Check, Event, Gated, Peer, sync};
+use keyturn_protocol::{Check, Event, Gated, Peer};
 use tokio::sync::broadcast;
 
 use super::inbox::{Command, Inbox};
+use super::serve::Asking;
 use crate::mesh::Encoded;
 
 /// The most bytes of peers' responses that may wait for the executor.
@@ -28,7 +29,7 @@ pub struct Post {
     checks: Sender<Vec<Check>>,
     executor: Sender<(executor::Input, usize)>,
     verifier: Sender<Slice>,
-    serve: Sender<(Peer, sync::Request)>,
+    serve: Sender<(Peer, Asking)>,
     upkeep: Sender<Chore>,
     pub backlog_bytes: Arc<AtomicUsize>,
     pub commits: broadcast::Sender<Arc<Committed>>,
@@ -41,7 +42,7 @@ pub struct Receivers {
     /// Each input comes with the bytes that it adds to the backlog.
     pub executor: Receiver<(executor::Input, usize)>,
     pub verifier: Receiver<Slice>,
-    pub serve: Receiver<(Peer, sync::Request)>,
+    pub serve: Receiver<(Peer, Asking)>,
     pub upkeep: Receiver<Chore>,
 }
 
@@ -79,7 +80,7 @@ impl Post {
             Mail::Checks(checks) => drop(self.checks.send(checks)),
             Mail::Executor(input) => drop(self.executor.send((input, 0))),
             Mail::Verifier(slice) => drop(self.verifier.send(slice)),
-            Mail::Serve(peer, request) => drop(self.serve.send((peer, request))),
+            Mail::Serve(peer, request) => drop(self.serve.send((peer, Asking::For(request)))),
             Mail::Upkeep(chore) => drop(self.upkeep.send(chore)),
             Mail::Admission(block) => drop(self.commits.send(block)),
             Mail::Event(event) => drop(self.events.send(event)),
@@ -87,6 +88,11 @@ impl Post {
         if !commands.is_empty() {
             self.inbox.extend(commands);
         }
+    }
+
+    /// Drops the requests of a peer that has gone.
+    pub fn forget_requests(&self, peer: Peer) {
+        let _ = self.serve.send((peer, Asking::Gone));
     }
 
     /// Queues a peer's input of `bytes` for the executor, unless too many bytes wait for it.

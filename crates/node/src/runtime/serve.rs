@@ -16,16 +16,27 @@ const MAX_WAITING_A_PEER: usize = 32;
 /// How much unused time may be made up for.
 const BURST: Duration = Duration::from_millis(50);
 
+pub enum Asking {
+    For(sync::Request),
+    /// Each new link of a guest has turns of its own, so the requests of closed ones would pile up.
+    Gone,
+}
+
 pub fn run(
     store: &ChainStore,
     mbit_s: NonZeroU32,
-    requests: &Receiver<(Peer, sync::Request)>,
+    requests: &Receiver<(Peer, Asking)>,
     inbox: &Inbox,
 ) {
     let (mut turns, mut has_warned) = (FairQueue::new(mbit_s, Instant::now()), false);
     while let Some(requests) = take_all(requests, turns.patience(Instant::now())) {
         let now = Instant::now();
-        requests.into_iter().for_each(|(peer, request)| turns.push(now, peer, request));
+        for (peer, asking) in requests {
+            match asking {
+                Asking::For(request) => turns.push(now, peer, request),
+                Asking::Gone => turns.forget(peer),
+            }
+        }
         let Some((peer, request)) = turns.pop(now) else { continue };
         let bytes = match wiring::answer(store, peer, request) {
             Ok(Outgoing { to, message }) => {
@@ -74,6 +85,10 @@ impl<T> FairQueue<T> {
         }
     }
 
+    fn forget(&mut self, peer: Peer) {
+        self.peers.entry(peer).and_modify(|waiting| waiting.requests.clear());
+    }
+
     fn next(&self) -> Option<(Instant, Peer)> {
         let waiting = self.peers.iter().filter(|(_, waiting)| !waiting.requests.is_empty());
         let (free_at, peer) = waiting.map(|(peer, waiting)| (waiting.free_at, *peer)).min()?;
@@ -106,6 +121,19 @@ mod tests {
     use keyturn_chain::ValidatorId;
 
     use super::*;
+
+    #[test]
+    fn guests_that_have_gone_are_not_served_before_a_validator() {
+        let (validator, start) = (Peer::Validator(ValidatorId(1)), Instant::now());
+        let mut turns = FairQueue::new(NonZeroU32::new(80).unwrap(), start);
+        for guest in (0..100).map(Peer::Guest) {
+            turns.push(start, guest, ());
+            turns.forget(guest);
+        }
+        let now = start + BURST;
+        turns.push(now, validator, ());
+        assert_eq!((turns.pop(now), turns.peers.len()), (Some((validator, ())), 1));
+    }
 
     #[test]
     fn greedy_peers_share_the_rate_and_a_guest_gets_less() {

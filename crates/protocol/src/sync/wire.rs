@@ -1,5 +1,6 @@
 //! The requests and responses of sync.
 
+use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -72,15 +73,18 @@ pub struct Holdings {
 pub enum Reply {
     Nothing,
     Next {
+        #[borsh(deserialize_with = "short_list")]
         stretches: Vec<Stretch>,
+        #[borsh(deserialize_with = "short_list")]
         pieces: Vec<Piece>,
     },
     Handovers {
+        #[borsh(deserialize_with = "short_list")]
         handovers: Vec<Handover>,
         tip: Option<Box<(Header, Certificate)>>,
     },
-    Runs(Vec<HeaderRun>),
-    Bodies(Vec<Piece>),
+    Runs(#[borsh(deserialize_with = "short_list")] Vec<HeaderRun>),
+    Bodies(#[borsh(deserialize_with = "short_list")] Vec<Piece>),
     Part(Vec<u8>),
     Certificate(Certificate),
     NextCommittee(Box<(Header, Committee)>),
@@ -91,6 +95,16 @@ pub enum Reply {
     },
     /// What the sender keeps for good, and has just read back.
     Promise(Stock),
+}
+
+/// An empty item takes twenty times the memory that it takes on the wire, so the count is checked first.
+fn short_list<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > MAX_ITEMS {
+        let cause = format!("a reply has {count} items, and may have {MAX_ITEMS}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+    }
+    (0..count).map(|_| T::deserialize_reader(reader)).collect()
 }
 
 /// Proves where an epoch starts, to a node that trusts one of its headers.

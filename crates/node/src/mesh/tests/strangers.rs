@@ -78,3 +78,19 @@ fn a_flooding_guest_is_read_no_faster_than_its_rate() {
     // A second's worth is the burst, and the other five megabytes take over a second.
     assert!(started.elapsed() > Duration::from_secs(1));
 }
+
+#[test]
+fn guests_that_leave_their_answers_unread_cost_a_validator_no_link() {
+    let mut nodes = full_mesh(&[0, 1]);
+    let host = [nodes[0].address];
+    nodes.extend((0..MAX_GUESTS_A_HOST).map(|_| TestNode::dialing(None, &host)));
+    run_until(&mut nodes, |nodes| {
+        nodes[0].peers.len() == MAX_GUESTS_A_HOST + 1 && nodes[1].mesh.links.len() == 1
+    });
+    let mesh = &mut nodes[0].mesh;
+    mesh.send(EVERYONE, &Encoded::of(&large(8 << 20), true));
+    (0..2).for_each(|_| mesh.send(To::Guests, &Encoded::of(&large(3 << 20), true)));
+    mesh.tick();
+    assert!(mesh.routes.contains_key(&validator(1)));
+    assert!((2..=MAX_GUESTS_A_HOST).contains(&mesh.routes.len()), "{}", mesh.routes.len());
+}

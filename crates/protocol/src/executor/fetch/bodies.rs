@@ -167,7 +167,10 @@ impl Bodies {
 
     fn add(&mut self, peer: Peer, height: Height, piece: Piece) {
         let bytes = match self.begun.remove(&(height, peer)) {
-            Some(begun) => [begun, piece.bytes].concat(),
+            Some(mut begun) => {
+                begun.extend(piece.bytes);
+                begun
+            }
             None => piece.bytes,
         };
         // Of those who began this body, only the two furthest on are worth the memory.
