@@ -28,8 +28,9 @@ pub(crate) struct Downloads {
     idlers: Mutex<HashSet<String>>,
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug)]
 struct Pace {
+    node: String,
     began: Instant,
     /// No other download begins before this.
     turn_ends: Instant,
@@ -42,7 +43,6 @@ struct Pace {
 /// It ends when it is dropped.
 pub(crate) struct Download<'a> {
     all: &'a Downloads,
-    node: &'a Node,
     id: u64,
 }
 
@@ -71,21 +71,29 @@ impl Downloads {
         }
     }
 
-    /// Waits for its turn.
-    pub async fn begin<'a>(&'a self, node: &'a Node) -> Download<'a> {
+    /// Waits for its turn. A node gets no second one while its first gets on.
+    pub async fn begin(&self, node: &Node) -> Download<'_> {
         let id = rand::random();
         let begin = |paces: &mut HashMap<_, Pace>| {
-            let (began, is_idler) = (Instant::now(), self.idlers.lock().contains(node.url()));
+            let (began, node) = (Instant::now(), node.url().to_owned());
+            let is_over = |other: &Pace| {
+                other.turn_ends <= began && (other.node != node || other.due <= began)
+            };
+            if !paces.values().all(is_over) {
+                return false;
+            }
+            let is_idler = self.idlers.lock().contains(&node);
             let due = if is_idler { began } else { began + patience(paces.len()) };
-            let pace = Pace { began, turn_ends: due, due, handovers: 0, paused: Duration::ZERO };
-            let is_free = paces.values().all(|other| other.turn_ends <= began);
-            is_free.then(|| paces.insert(id, pace)).is_some()
+            let paused = Duration::ZERO;
+            paces.insert(id, Pace { node, began, turn_ends: due, due, handovers: 0, paused });
+            true
         };
         loop {
             self.wait().await;
             if self.paces.send_if_modified(begin) {
-                return Download { all: self, node, id };
+                return Download { all: self, id };
             }
+            sleep(PAUSE).await;
         }
     }
 }
@@ -126,9 +134,8 @@ impl Drop for Download<'_> {
     fn drop(&mut self) {
         let mut pace = None;
         self.all.paces.send_modify(|paces| pace = paces.remove(&self.id));
-        if pace.is_some_and(|pace| pace.due <= Instant::now()) {
-            self.all.idlers.lock().insert(self.node.url().to_owned());
-        }
+        let overdue = pace.filter(|pace| pace.due <= Instant::now());
+        self.all.idlers.lock().extend(overdue.map(|pace| pace.node));
     }
 }
 
@@ -144,10 +151,10 @@ mod tests {
     /// seconds until one has given all, and how many pages were asked for.
     async fn race(nodes: &[(usize, u64)]) -> (u64, usize) {
         let (downloads, start, pages) = (Downloads::default(), Instant::now(), Cell::new(0));
-        let node = &Node::new("http://127.0.0.1:1").unwrap();
         let fetch = async |(place, &(page, seconds)): (u32, &(usize, u64))| {
             sleep(place * PAUSE).await;
-            let download = downloads.begin(node).await;
+            let node = Node::new(&format!("http://127.0.0.1:{}", place + 1)).unwrap();
+            let download = downloads.begin(&node).await;
             for _ in 0..320 / page {
                 pages.set(pages.get() + 1);
                 sleep(Duration::from_secs(seconds)).await;
