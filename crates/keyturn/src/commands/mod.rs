@@ -21,6 +21,7 @@ mod schedule;
 mod signer;
 mod status;
 mod transfer;
+mod unfinished;
 
 use tokio::signal::unix::{SignalKind, signal};
 

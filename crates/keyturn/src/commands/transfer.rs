@@ -11,6 +11,7 @@ use keyturn_client::{Drawn, Light, Paid, Payment, Record, ReferenceText, Standin
 use super::interruptible;
 use super::pay::results::judge;
 use super::receipt::report_receipt;
+use super::unfinished::Unfinished;
 use crate::destination::Destination;
 use crate::failure::{Result, code_of, failure};
 use crate::output::{Report, progress};
@@ -69,6 +70,14 @@ impl Sending {
         let work = async |light: Light| {
             let check = check_receiver(&light, &action).map(Ok);
             let (next, ()) = tokio::try_join!(sender.next_payment(&source.roots, &light), check)?;
+            let unfinished = match (sender, &action) {
+                (Party::Path(wallet), &Action::Pay { receiver, amount }) => {
+                    Some(Unfinished::new(wallet, light.network(), receiver, amount))
+                }
+                _ => None,
+            };
+            let drawn_note = unfinished.as_ref().filter(|_| named.is_none());
+            let _running = drawn_note.map(|it| it.begin(reference)).transpose()?;
             has_begun = true;
             let paid = match named {
                 Some(text) => {
@@ -79,7 +88,13 @@ impl Sending {
                     next.send_new(drawn, action).await
                 }
             };
-            report_paid(&light, paid.map_err(explain_pruned)?, out.as_ref()).await
+            let paid = paid.map_err(explain_pruned)?;
+            let is_finished_by_name = named.is_some() && !matches!(paid, Paid::Refused(_));
+            let report = report_paid(&light, paid, out.as_ref()).await;
+            if let Some(unfinished) = unfinished.filter(|_| report.is_ok() || is_finished_by_name) {
+                unfinished.end(reference);
+            }
+            report
         };
         let sent = source.run("a receipt", async |light| interruptible(work(light)).await);
         sent.map_err(|error| {
