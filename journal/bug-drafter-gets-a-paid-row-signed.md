@@ -15,4 +15,4 @@ now signs no reference again before the chain has reached its earlier signature.
 
 Tests: those of `wallets/signing.rs`.
 
-Cost: where nodes have pruned, holders of a joint account cannot sign offline. An offline owner signs a reference a second time only in a long draft.
+Cost: where nodes have pruned, nobody can sign offline.

@@ -12,6 +12,9 @@ or no other is up. Even then the row is `unknown`, since the bytes are out.
 **An earlier payment was reported as paid now.** The search ended at a slow node's height, and the resend got the first receipt. A receipt now counts as this run's only if it is of
 an attempt that this run signed. Each run shortens its attempts' life by a random part of a sixteenth of the window, so that two runs seldom make the same id.
 
-Left: if two runs send the very same bytes, as with one draft, and the second names only nodes that lag, both report `paid_now`. The money moves once.
+Two runs that submit one draft send the very same bytes. On one machine they now take turns, in both clients, and the second starts from the first one's receipts. So a run that is paused holds up another of the same draft.
+
+Left, with no fix: on two machines, both may report `paid_now`. The money moves once. Each sees just what it would see alone, and a receipt does not say who delivered the bytes.
+`known_limit_of_two_machines_that_submit_one_draft_only_one_has_paid_now` shows it.
 
 Tests: those of `wallets/verdicts.rs`. Cost: more rows end as `unknown`.

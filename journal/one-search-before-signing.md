@@ -15,17 +15,8 @@ could skip it. Testers paid twice in a dozen ways. They had one cause, so there 
 A long order takes effect only right after its `after`, which is a hash of all the account's earlier orders. So a draft that carries those orders proves itself, also if
 `after` is a hash that is still to come. That costs about 115 bytes of the file for each order, and a reading of them all for each draft. Past 2^20 it is left out.
 
-A short order binds no history. Three designs were weighed for a sole owner's short drafts:
-
-| Design | Why not |
-|---|---|
-| Make every draft long | Two open drafts, or a draft beside a direct payment, would void each other, and on pruning nodes no offline owner could pay |
-| Carry a certified statement | It needs every change of committee since genesis, at up to 0.6 MB each |
-| Keep `--again` | An option that skips the check is the bug |
-
-So a sole owner with no network and no history refuses every reference in its own `signed/` or `sent/`. What is left: a drafter can get a row signed by an offline *copy* of
-a sole owner's wallet that never saw the first payment. `payment submit` does not send it, but the drafter can post it. The signer is told so, and `checked` is false. The test
-`known_limit_an_offline_copy_of_a_sole_wallet_refuses_a_short_draft_of_a_paid_row` shows it.
+A short order binds no history, so its draft carries one together with a proof of the account's state in a certified block. It must expire within a window of that block.
+A payment that is made after the block then holds its reference for as long as the draft lives. [A draft with neither proof is not signed](bug-offline-copy-signs-a-paid-row.md).
 
 ## An account whose orders are gone
 

@@ -5,6 +5,8 @@ import pickle
 import re
 import runpy
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import combinations
 from pathlib import Path
@@ -28,6 +30,7 @@ from keyturn import (
     Wallet,
     WrongHolder,
 )
+from keyturn.approving import Approval, approve_checked
 from local_network import Counter, LocalNetwork
 from test_payments import wait_for
 
@@ -270,37 +273,79 @@ def test_a_sole_signer_signs_no_paid_row_and_none_is_sent(
     draft = client.draft(bank, rows(shop, 2))
     lines = (draft.payments[0]._replace(reference="PAY-0", line=1), *draft.payments)
     forged = replace(draft, payments=lines)
-    for wallet, unsigned in (
-        (bank, forged),
-        (restored, replace(forged, since=draft.unpaid_through)),
-        (Wallet(bank.signer(bank.keys)), forged),
-    ):
-        with pytest.raises(Unchecked):
-            sign(unsigned, wallet)
-    informed = Wallet.load(shutil.copytree(restored.directory, tmp_path / "informed"))
+    for wallet in (bank, restored, Wallet(bank.signer(bank.keys))):
+        with pytest.raises(Invalid, match="has had an outcome"):
+            sign(forged, wallet)
     with pytest.raises(Invalid, match="have had an outcome"):
-        client.sign_draft(forged, informed)
-    with pytest.raises(Invalid, match="record shows"):
-        sign(forged, informed)
-    # Offline, the restored copy cannot know. Whoever submits does.
+        client.sign_draft(forged, restored)
+    # Earlier releases signed it.
+    signed = forged._sign(restored, network.genesis, lambda _: Approval(0))
     with pytest.raises(NodeError, match="would be paid again"):
-        client.submit_draft(sign(forged, restored))
+        client.submit_draft(signed)
     assert client.account(bank.account).balance == 999
 
 
+def test_a_short_draft_is_signed_offline_only_with_a_whole_and_recent_history(
+    network, client, bank, shop, sign, tmp_path
+):
+    copy = Wallet.load(shutil.copytree(bank.directory, tmp_path / "copy"))
+    early = client.draft(bank, rows(shop, 1))
+    paid = client.pay_many(bank, rows(shop, 1))[0]
+    wait_for(client, paid.height + network.genesis.window_blocks + 1)
+    strangers = client.draft(shop, rows(bank.account, 1))
+    forged = replace(client.draft(bank, rows(shop, 1, "NEW")), payments=early.payments)
+    uncertified = replace(
+        early.proof.block, subject=replace(early.proof.block.header, height=forged.unpaid_through)
+    )
+    for error, history, proof in (
+        (Unchecked, None, forged.proof),
+        (Unchecked, early.history, None),
+        (AlteredDraft, early.history, forged.proof),
+        (Unchecked, early.history, early.proof),
+        (Unchecked, early.history, replace(early.proof, block=forged.proof.block)),
+        (Unchecked, early.history, replace(early.proof, block=uncertified)),
+        (Unchecked, strangers.history, strangers.proof),
+    ):
+        with pytest.raises(error):
+            sign(replace(forged, history=history, proof=proof), copy)
+
+
 def test_no_date_gets_a_reference_signed_twice_offline(network, client, bank, shop, sign):
-    long = replace(client.draft(bank, rows(shop, 1), valid_hours=1), history=None)
+    long = client.draft(bank, rows(shop, 1), valid_hours=1)
     sign(long, bank)
     last_valid = long.last_valid + network.genesis.window_blocks
     with pytest.raises(Unchecked):
         sign(replace(long, after=None, unpaid_through=long.last_valid, last_valid=last_valid), bank)
 
 
-def test_a_draft_that_is_dated_ahead_holds_back_its_payment(client, bank, shop, sign):
+def test_a_draft_that_is_dated_ahead_holds_back_its_payment(network, client, bank, shop, sign):
     draft = client.draft(bank, rows(shop, 1))
-    sign(replace(draft, unpaid_through=10**6, last_valid=10**6 + 1), bank)
+    ahead = replace(draft, unpaid_through=10**6, last_valid=10**6 + 1)
+    with pytest.raises(Unchecked):
+        sign(ahead, bank)
+    # Earlier releases signed it.
+    ahead._sign(bank, network.genesis, lambda _: approve_checked(ahead, network.genesis))
     with pytest.raises(NodeError, match="undecided"):
         client.pay_many(bank, rows(shop, 1))
+    with pytest.raises(Unchecked, match="this wallet has signed"):
+        sign(draft, bank)
+
+
+def test_of_calls_on_one_machine_that_submit_one_draft_only_one_has_made_it(
+    network, client, bank, shop, sign
+):
+    class Slow(httpx.HTTPTransport):
+        def handle_request(self, request):
+            time.sleep(1 if request.method == "POST" else 0)
+            return super().handle_request(request)
+
+    def submit(_):
+        with network.client(transport=Slow()) as own:
+            return own.submit_draft(draft)[0].earlier
+
+    draft = sign(client.draft(bank, rows(shop, 1), valid_hours=1), bank)
+    with ThreadPoolExecutor(3) as pool:
+        assert sorted(pool.map(submit, range(3))) == [False, True, True]
 
 
 def test_a_draft_is_not_half_paid_after_the_balance_has_fallen(client, bank, shop, sign):

@@ -7,7 +7,7 @@ from hashlib import sha256
 
 import pytest
 
-from keyturn import Draft, Invalid, NodeError, Order, Pay, Payment, Wallet
+from keyturn import Draft, Invalid, NodeError, Order, Pay, Payment, Unchecked, Wallet
 from keyturn.parts import FileParts
 from keyturn.sent_store import Coverage, SentStore
 from local_network import Counter, LocalNetwork
@@ -72,8 +72,13 @@ def test_a_wallet_whose_orders_are_gone_signs_only_a_new_reference(tmp_path, ver
         with network.client() as later:
             again = later.pay(backup, heir.account, 500, pickle.loads(pickle.dumps(new)))
         assert (again, moved.earlier, again.earlier) == (moved, False, True)
-        rest = client.draft_move(backup, heir.account, 501).sign(backup, network.genesis)
-        assert client.submit_draft(rest)[0].settled
+        rest = client.draft_move(backup, heir.account, 501)
+        if version >= 4:
+            assert client.submit_draft(rest.sign(backup, network.genesis))[0].settled
+        else:
+            with pytest.raises(Unchecked):
+                rest.sign(backup, network.genesis)
+            assert client.pay(backup, heir.account, 501, client.new_reference(backup)).settled
         assert client.account(bank.account).balance == 0
 
 
@@ -113,3 +118,15 @@ def test_a_draft_finds_what_was_paid_under_a_padded_reference(client, bank, shop
     assert client.draft(bank, [Payment(shop, 1, padded)]).payments == ()
     with pytest.raises(Invalid, match="have had an outcome"):
         client.check_draft(Draft.from_text(unsigned.to_text()))
+
+
+def test_either_client_signs_the_others_short_draft_offline(network, client, bank, shop, tmp_path):
+    client.pay(bank, shop, 1, "INV-0")
+    file = tmp_path / "draft.json"
+    client.draft(bank, [Payment(shop, 1, "INV-1")]).save(file)
+    assert network.run_offline("payment", "sign", file, "--from", bank.directory, "--out", file)[
+        "checked"
+    ]
+    payment = ("--to", shop.hex(), "--amount=1", "--reference=INV-2")
+    network.run("payment", "draft", "--from", bank.directory, *payment, "--out", file)
+    assert Draft.load(file).sign(bank, network.genesis).lacking == 0

@@ -2,7 +2,6 @@
 
 import shutil
 import time
-from dataclasses import replace
 
 import pytest
 
@@ -40,7 +39,7 @@ def test_neither_client_repeats_what_the_other_has_paid(network, client, bank, s
 def test_offline_neither_client_signs_what_the_other_has_signed(
     network, client, bank, shop, tmp_path, first
 ):
-    """Nothing is sent, so only `signed/` can stop the second."""
+    """Nothing is sent, and the second draft's history ends before the first one's life begins."""
 
     def by_python():
         Draft.load(file).sign(bank, network.genesis)
@@ -52,9 +51,11 @@ def test_offline_neither_client_signs_what_the_other_has_signed(
 
     sign, sign_again = (by_python, by_command_line)[:: 1 if first == "python" else -1]
     draft = client.draft(bank, [Payment(shop, 1, "INV-1")])
-    draft.save(file := tmp_path / "draft.json")
+    while client.tip().height <= draft.proof.block.header.height + network.genesis.window_blocks:
+        time.sleep(0.1)
+    client.draft(bank, [Payment(shop, 1, "INV-1")]).save(file := tmp_path / "draft.json")
     sign()
-    replace(draft, last_valid=draft.last_valid + 1).save(file)
+    draft.save(file)
     with pytest.raises((AssertionError, Unchecked), match="this wallet has signed"):
         sign_again()
     shutil.rmtree(bank.directory / "signed")

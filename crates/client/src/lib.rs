@@ -34,6 +34,6 @@ pub use light::{
 };
 pub use pay::{Drawn, NextPayment, Paid, Payer, Payment, Payments};
 pub use reference::ReferenceText;
-pub use sent::{Attempt, History, Point, Record, Search, Signed};
+pub use sent::{Attempt, History, Point, ProvedState, Record, Search, Signed};
 pub use submit::{Answer, Client, Pending, Statistics};
 pub use wallet::{AccountFile, Wallet, require_unreplaced};

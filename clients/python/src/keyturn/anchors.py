@@ -1,16 +1,17 @@
 """The newest committee that a client has verified, kept in a file between runs."""
 
+import errno
 import os
 import warnings
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from .blocks import Header
 from .committee import Committee
 from .encoding import FORMAT_VERSION, U16, U64, Hash, decode, encode
-from .errors import Fork, Invalid, require
+from .errors import Fork, Invalid, Timeout, require
 from .files import locked, make_directory, write_file
 from .hashing import digest
 from .keys import Suite
@@ -71,6 +72,21 @@ class AnchorFile:
             (self._receipts / str(height)).touch()
             for lower in (it for it in self._acknowledged() if it < height):
                 (self._receipts / str(lower)).unlink(missing_ok=True)
+
+    @contextmanager
+    def turn_to_submit(self, first: bytes) -> Iterator[None]:
+        """Calls on this machine that send the transfer `first` take turns, so that only one of them
+        reports it as its own. A place that cannot be written does without."""
+        file = self.path.with_suffix(".submitting") / first.hex()
+        with ExitStack() as turn:
+            try:
+                make_directory(file.parent)
+                turn.enter_context(locked(file))
+                turn.callback(file.unlink, missing_ok=True)
+            except OSError as error:
+                if error.errno == errno.EBUSY:
+                    raise Timeout("another call is still sending the same transfer") from None
+            yield
 
     def _acknowledged(self) -> list[int]:
         with suppress(OSError):

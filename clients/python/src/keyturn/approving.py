@@ -4,21 +4,16 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from .attempts import Attempts
-from .errors import Invalid, Unchecked
+from .errors import AlteredDraft, Invalid, Unchecked
 from .genesis import Genesis
 from .owners import Joint
-from .record_files import RecordFiles
-from .sent_store import Coverage
 from .transfers import LONG_WINDOWS
-from .wallet import Wallet
+from .verifier import Verifier
 
 if TYPE_CHECKING:
     from .drafts import Draft
 
-_REMEDY = (
-    "Sign it with Client.sign_draft, which asks the chain. Or, once any earlier draft has expired, "
-    "draft it with the longest valid_hours"
-)
+_REMEDY = "Sign it with Client.sign_draft, which asks the chain"
 
 
 @dataclass(frozen=True)
@@ -35,45 +30,43 @@ def approve_checked(draft: "Draft", genesis: Genesis) -> Approval:
     return Approval(0 if is_long else max(0, draft.last_valid - genesis.window_blocks))
 
 
-def approve_offline(
-    draft: "Draft", genesis: Genesis, wallet: Wallet, attempts: Attempts
-) -> Approval:
+def approve_offline(draft: "Draft", verifier: Verifier, attempts: Attempts) -> Approval:
     """Goes by what the draft proves of itself, and by what the wallet has signed before."""
-    checked, is_joint = approve_checked(draft, genesis), isinstance(draft.keys, Joint)
+    genesis = verifier.genesis
     if not draft.payments:
-        return checked
-    signed = attempts.heights(draft.all_references)
+        return approve_checked(draft, genesis)
     if draft.proves_unpaid():
-        # A short order that is dated ahead could wake after this one has released its reference.
-        first_valid = max(0, draft.last_valid - LONG_WINDOWS * genesis.window_blocks)
-        if not is_joint and any(height > first_valid for _, height in signed):
-            raise _signed_before()
-        return checked
-    if is_joint:
+        earliest = max(0, draft.last_valid - LONG_WINDOWS * genesis.window_blocks)
+    else:
+        earliest = _unpaid_through(draft, verifier)
+    # A short order that is dated ahead could wake after this one has released its reference.
+    signed = () if isinstance(draft.keys, Joint) else attempts.heights(draft.all_references)
+    if any(height > earliest for _, height in signed):
+        problem = (
+            "this wallet has signed one of the references in a draft that may still take effect"
+        )
+        raise Unchecked(f"{problem}. {_REMEDY}, or draft it anew once that one has expired")
+    return approve_checked(draft, genesis)
+
+
+def _unpaid_through(draft: "Draft", verifier: Verifier) -> int:
+    """The proved height of a short draft's history, which has none of its references.
+
+    A payment that is made after it holds its reference for as long as the draft lives.
+    """
+    history, proof = draft.history, draft.proof
+    if draft.after is not None or history is None or proof is None:
         raise Unchecked(f"the draft does not show that its payments are unpaid. {_REMEDY}")
-    if draft.since > 0:
-        raise Unchecked(f"its drafter searched only from height {draft.since}. Draft it again")
-    if not attempts.is_kept():
-        raise Unchecked(f"the wallet cannot keep a record of what it signs. {_REMEDY}")
-    if signed:
-        raise _signed_before()
-    if _is_in_record(draft, wallet):
-        raise Invalid("the wallet's record shows that one of the references has had an outcome")
-    # Its `after` may be a hash that is still to come.
-    return checked if draft.after is None else Approval(draft.last_valid)
-
-
-def _is_in_record(draft: "Draft", wallet: Wallet) -> bool:
-    """The record also has what the wallet has read of another copy's orders."""
-    if wallet.directory is None or wallet.account != draft.sender:
-        return False
-    files = RecordFiles(wallet.directory, Coverage(draft.network, draft.sender, 0, 0, None, 0))
-    while True:
-        store, held = files.open()
-        if (found := store.find(held, draft.all_references)) is not None:
-            return bool(found)
-
-
-def _signed_before() -> Unchecked:
-    problem = "this wallet has signed one of the references in another draft or payment"
-    return Unchecked(f"{problem}, so it may be paid. {_REMEDY}")
+    try:
+        verifier.verify(proof.block)
+        proof.state.check(header := proof.block.header, draft.sender)
+    except Invalid as error:
+        remedy = "Give the drafter's checkpoint, or draft it with valid_hours"
+        raise Unchecked(f"the draft's history is not proved: {error}. {remedy}") from None
+    if history.hash != proof.state.sent_record.hash:
+        raise AlteredDraft("the draft's history is not the sender's")
+    if draft.last_valid > header.height + verifier.genesis.window_blocks:
+        problem = f"the draft's history ends at height {header.height}, which is too early for it"
+        raise Unchecked(f"{problem}. Draft it anew")
+    draft.require_absent_from(history)
+    return header.height

@@ -6,7 +6,6 @@ signer with no network ask it. The command line shares the record.
 
 import errno
 import logging
-import os
 import re
 from collections.abc import Collection, Iterable
 from pathlib import Path
@@ -81,13 +80,6 @@ class Attempts:
                     _log.warning("cannot write in %s, so %s", self._directory, cost)
         for reference, height in attempts:
             self._in_memory[reference] = max(height, self._in_memory.get(reference, height))
-
-    def is_kept(self) -> bool:
-        """Whether what is added outlasts this process."""
-        if self._directory is None:
-            return False
-        made = next(it for it in (self._directory, *self._directory.parents) if it.exists())
-        return os.name == "posix" and os.access(made, os.W_OK)
 
     def heights(self, references: Collection[bytes]) -> list[Item]:
         """Every attempt that is recorded under one of these."""

@@ -21,7 +21,7 @@ from .receivers import require_covered, require_known
 from .searching import Intent, Search, Unpaid, check_intents, require_awake
 from .sending import Conflict
 from .sent import SentOrder, hash_after
-from .sent_history import fetch_history, fresh_reference
+from .sent_history import fetch_history, fetch_proved_history, fresh_reference
 from .signer import check_can_receive
 from .transfers import LONG_WINDOWS, MAX_BULK_PAYMENTS, Pay
 
@@ -48,11 +48,20 @@ def draft_payments(
             cause = f"was rejected before as {result.reason.name}; give it a new reference"
             raise Invalid(f"payment {line.line}, {line.reference!r}, {cause}")
     _require_no_rejection(queries, account, unpaid)
-    history = fetch_history(queries, account) if unpaid and draft.after else None
-    if unpaid and draft.after and history is None:
-        cost = "a joint account's holders must sign it with Client.sign_draft"
+    return _with_history(queries, account, replace(draft, payments=tuple(unpaid)))
+
+
+def _with_history(queries: Queries, account: Account, draft: Draft) -> Draft:
+    if not draft.payments:
+        return draft
+    if draft.after is not None:
+        draft = replace(draft, history=fetch_history(queries, account))
+    elif proved := fetch_proved_history(queries, account.id):
+        draft = replace(draft, history=proved[0], proof=proved[1])
+    if draft.history is None:
+        cost = "it must be signed with Client.sign_draft"
         _log.warning("the draft lacks the account's orders, which are pruned or too many: %s", cost)
-    return replace(draft, payments=tuple(unpaid), history=history)
+    return draft
 
 
 def draft_move(queries: Queries, sender: bytes, payment: Pay, hours: float | None) -> Draft:
@@ -63,7 +72,8 @@ def draft_move(queries: Queries, sender: bytes, payment: Pay, hours: float | Non
     reference = fresh_reference(draft.after) if draft.after else secrets.token_bytes(16)
     line = Line(payment.receiver, payment.amount, reference.hex(), 1)
     _require_no_rejection(queries, account, [line])
-    return replace(draft, payments=(line,))
+    draft = replace(draft, payments=(line,))
+    return draft if draft.after else _with_history(queries, account, draft)
 
 
 def draft_rekey(

@@ -25,10 +25,12 @@ from .files import parse_json, read_json, write_file
 from .genesis import Genesis
 from .holders import Approvals, Signing
 from .owners import Joint, Owner, owner_from_json
+from .proofs import Checkpoint
 from .references import Reference, known_as, make_reference
 from .sent import link
-from .sent_history import SentHistory, is_fresh
+from .sent_history import ProvedState, SentHistory, is_fresh
 from .transfers import MAX_BULK_PAYMENTS, Action, Claim, Order, Outcome, Pay, Rekey, Transfer
+from .verifier import Verifier
 from .wallet import Wallet
 
 _KIND = "keyturn-payments"
@@ -79,7 +81,9 @@ class Draft:
     after: bytes | None
     """Makes its orders long: the hash of the sender's sent record when it was drafted."""
     history: SentHistory | None = field(default=None, repr=False)
-    """The sender's orders that lead to `after`, by which a signer needs no node."""
+    """The sender's orders that lead to `after` or `proof`, by which a signer needs no node."""
+    proof: ProvedState | None = field(default=None, repr=False)
+    """The state that `history` leads to, if its orders are short."""
     bulk_size: int
     payments: tuple[Line, ...] = ()
     rekey: KeyChange | None = None
@@ -127,6 +131,7 @@ class Draft:
             ],
             "keys": self.keys.to_json(),
             "history": self.history and encode(self.history).hex(),
+            "proof": self.proof and encode(self.proof).hex(),
         }
         if rekey := self.rekey:
             new = {"reference": rekey.reference.hex(), "keys": rekey.keys.to_json()}
@@ -185,13 +190,22 @@ class Draft:
             lines.append("Any other order of the account that comes first voids it.")
         return "\n".join(lines)
 
-    def sign(self, wallet: Wallet, genesis: Genesis, *, again: bool = False) -> Self:
+    def sign(
+        self,
+        wallet: Wallet,
+        genesis: Genesis,
+        *,
+        checkpoint: Checkpoint | None = None,
+        again: bool = False,
+    ) -> Self:
         """The draft with all the signatures that the wallet can give by now.
 
-        It asks no node, and raises `Unchecked` if the payments may be paid already. `again` has no
-        effect.
+        It asks no node, and raises `Unchecked` unless the draft proves its payments unpaid. A short
+        draft needs its drafter's `checkpoint`, if that had one. `again` has no effect.
         """
-        return self._sign(wallet, genesis, partial(approve_offline, self, genesis, wallet))
+        return self._sign(
+            wallet, genesis, partial(approve_offline, self, Verifier(genesis, checkpoint))
+        )
 
     def _sign(
         self, wallet: Wallet, genesis: Genesis, approve: Callable[[Attempts], Approval]
@@ -258,13 +272,16 @@ class Draft:
         if self.history is None:
             return len(self.references) == 1 and is_fresh(self.references[0], self.after)
         self._check_history()
-        for line in self.payments:
-            is_unused = self.history.references.isdisjoint(known_as(line.reference))
-            require(is_unused, f"payment {line.line}, {line.reference!r}, has had an outcome")
+        self.require_absent_from(self.history)
         return True
 
+    def require_absent_from(self, history: SentHistory) -> None:
+        for line in self.payments:
+            is_unused = history.references.isdisjoint(known_as(line.reference))
+            require(is_unused, f"payment {line.line}, {line.reference!r}, has had an outcome")
+
     def _check_history(self) -> None:
-        if self.history is not None and self.history.hash != self.after:
+        if self.history is not None and self.after not in (None, self.history.hash):
             raise AlteredDraft("the draft's history does not lead to its `after`")
 
     def _check_references(self) -> None:
@@ -328,7 +345,7 @@ class Draft:
             approvals = fields.get("approvals", {})
         else:
             approvals = {"0": fields["signatures"]} if fields.get("signatures") else {}
-        history = fields.get("history")
+        history, proof = fields.get("history"), fields.get("proof")
         draft = cls(
             network=from_hex(fields["network"]),
             sender=from_hex(fields["sender"]),
@@ -338,6 +355,7 @@ class Draft:
             last_valid=fields["last_valid"],
             after=None if after is None else encode(from_hex(after), Hash),
             history=None if history is None else decode(SentHistory, from_hex(history)),
+            proof=None if proof is None else decode(ProvedState, from_hex(proof)),
             bulk_size=fields["bulk_size"],
             payments=tuple(map(_read_line, fields["payments"])),
             rekey=rekey,

@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection, Iterator
 from typing import TypeVar
 
 from .accounts import Statement
-from .blocks import Evidence
+from .blocks import Evidence, Header
 from .deadline import Deadline
 from .node import Node
 from .nodes import Nodes
@@ -111,7 +111,7 @@ class Queries:
         return max(1, self.trust.height)
 
     def _reader(self, node: Node, floor: int, stalled_at: int = 0) -> Reader:
-        return Reader(self.trust, self._write_proof, node, floor, stalled_at)
+        return Reader(self.trust, self.write_proof, node, floor, stalled_at)
 
-    def _write_proof(self, receipt: Receipt, evidence: Evidence | None) -> ProofFile:
-        return self.ask(lambda reader: self._writer.write(reader.node, receipt, evidence))
+    def write_proof(self, subject: Header | Receipt, evidence: Evidence | None = None) -> ProofFile:
+        return self.ask(lambda reader: self._writer.write(reader.node, subject, evidence))

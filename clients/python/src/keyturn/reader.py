@@ -162,6 +162,13 @@ class Reader:
         return header
 
     def account(self, account: bytes, stale: bool = False) -> Account:
+        proof, header, is_frozen = self.account_proof(account, stale)
+        return Account.of(proof.posting, proof.keys, header, is_frozen, proof.sent_record)
+
+    def account_proof(
+        self, account: bytes, stale: bool = False
+    ) -> tuple[AccountProof, Header, bool]:
+        """With its trusted header, and whether the node calls the account frozen."""
         try:
             answer = _get_state(self.node.get, f"/v1/accounts/{account.hex()}?", stale)
         except NodeError as error:
@@ -175,8 +182,7 @@ class Reader:
         self.trust.prove(self.node, header)
         if not stale:
             self._check_current(header)
-        is_frozen = answer.get("frozen") is True
-        return Account.of(proof.posting, proof.keys, header, is_frozen, proof.sent_record)
+        return proof, header, answer.get("frozen") is True
 
     def unverified_account(self, account: bytes) -> AccountProof:
         return encoded_field(self.node.get(f"/v1/accounts/{account.hex()}"), "proof", AccountProof)

@@ -8,8 +8,9 @@ from pathlib import Path
 
 from .errors import Damaged, KeyFileError
 from .parts import FileParts, MemoryParts
-from .sent_directory import SentDirectory
+from .sent_directory import SentDirectory, of_network
 from .sent_store import Coverage, SentStore
+from .unanswered import Unanswered
 
 Store = SentStore | SentDirectory
 
@@ -45,6 +46,10 @@ class RecordFiles:
             self._copy = copy
         self._in_use = self._copy
         return self._copy, self._copy.begin(self._empty)
+
+    def unanswered(self) -> Unanswered:
+        """It may raise `OSError`."""
+        return Unanswered(of_network(self._top, self._empty.network, may_write=False))
 
     def set_aside(self, cause: Damaged) -> None:
         """Takes the files that were opened last out of use, and keeps them under another name."""

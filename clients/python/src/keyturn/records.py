@@ -1,13 +1,14 @@
 """The records of orders that one client holds."""
 
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from threading import Lock
 
 from . import forks
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
+from .transfers import Order
 from .used import Record
 
 # How many records a client keeps that it could read again, from a file or for a look-up.
@@ -55,13 +56,21 @@ class Records:
 
     def note(self, sender: bytes, receipts: Iterable[VerifiedReceipt]) -> None:
         """Tells each record of the sender about its own orders."""
+        if orders := [receipt.sent_order() for receipt in receipts]:
+            for record in self._of(sender):
+                record.note(orders)
+
+    def keep_unanswered(self, sender: bytes, orders: Sequence[Order]) -> list[Path]:
+        """Tells each record of the sender about orders that are about to be sent."""
+        after = self._queries.trust.height
+        return [file for it in self._of(sender) for file in it.keep_unanswered(orders, after)]
+
+    def _of(self, sender: bytes) -> list[Record]:
+        """None before protocol version 4, where no hash could show that own orders are all."""
         with self._lock:
             held = [record for (account, *_), record in self._spare.items() if account == sender]
             held += filter(None, [self._only_copies.get(sender)])
-        if self._queries.trust.committee.version >= 4:
-            orders = [receipt.sent_order() for receipt in receipts]
-            for record in held if orders else ():
-                record.note(orders)
+        return held if self._queries.trust.committee.version >= 4 else []
 
     def _keep(self, key: _Key, start: Account | None = None) -> Record:
         record = self._spare.pop(key, None) or Record(self._queries, *key, start=start)

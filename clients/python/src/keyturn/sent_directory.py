@@ -101,7 +101,7 @@ class SentDirectory:
         self._empty = empty
         self._directory = top
         with self._naming_faults():
-            self._directory = _of_network(top, empty.network, may_write)
+            self._directory = of_network(top, empty.network, may_write)
 
     def coverage(self) -> Coverage:
         with self._naming_faults():
@@ -203,7 +203,7 @@ class SentDirectory:
 
     def _manifest(self) -> _Manifest | None:
         """None also for one that is damaged, another account's or begun late by an earlier release."""
-        held = _read(self._directory / "manifest", _Manifest)
+        held = read_summed(self._directory / "manifest", _Manifest)
         is_own = held and (held.network, held.account) == (self._empty.network, self._empty.account)
         return held if held and is_own and held.first <= 1 else None
 
@@ -216,16 +216,15 @@ class SentDirectory:
         return [_OrderRun(self._directory, name.id, name.count) for name in names]
 
     def _recent(self) -> _Recent:
-        return _read(self._directory / "recent", _Recent) or _Recent()
+        return read_summed(self._directory / "recent", _Recent) or _Recent()
 
     def _recent_to_replace(self) -> _Recent:
-        if (recent := _read(self._directory / "recent", _Recent)) is None:
+        if (recent := read_summed(self._directory / "recent", _Recent)) is None:
             self._move_aside([*self._directory.glob("recent")])
         return recent or _Recent()
 
     def _write(self, name: str, value: _Manifest | _Recent) -> None:
-        content = encode(value)
-        write_file(self._directory / name, content + sha256(content).digest())
+        write_summed(self._directory / name, value)
 
     @contextmanager
     def _writing(self) -> Iterator[None]:
@@ -242,12 +241,12 @@ class SentDirectory:
             raise KeyFileError(f"cannot use {self._directory} now: {error}") from error
 
 
-def _of_network(top: Path, network: bytes, may_write: bool) -> Path:
+def of_network(top: Path, network: bytes, may_write: bool) -> Path:
     """The first network that a wallet pays on has `top` itself, and each other a directory in it."""
     own, marker, name = top / network.hex(), top / "network", f"{network.hex()}\n".encode()
     if own.exists():
         return own
-    manifest = _read(top / "manifest", _Manifest)
+    manifest = read_summed(top / "manifest", _Manifest)
     owner = f"{manifest.network.hex()}\n".encode() if manifest else name
     if may_write and not marker.exists():
         make_directory(top)
@@ -258,7 +257,12 @@ def _of_network(top: Path, network: bytes, may_write: bool) -> Path:
     return top if owner == name else own
 
 
-def _read(file: Path, kind: type[T]) -> T | None:
+def write_summed(file: Path, value: object) -> None:
+    content = encode(value)
+    write_file(file, content + sha256(content).digest())
+
+
+def read_summed(file: Path, kind: type[T]) -> T | None:
     """None if it is missing or damaged. A file that cannot be read is neither."""
     try:
         data = file.read_bytes()

@@ -7,10 +7,11 @@ from dataclasses import dataclass
 from hashlib import sha256
 
 from . import lacking
-from .accounts import Entry, Role
+from .accounts import AccountProof, Entry, Role
 from .caching import cached_property
-from .encoding import Hash
+from .encoding import Hash, encode
 from .errors import NodeError, require
+from .proofs import ProofFile
 from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, Reader
 from .references import Reference
@@ -19,6 +20,7 @@ from .transfers import Outcome
 
 # A draft carries no longer one.
 MAX_LENGTH = 1 << 20
+MAX_PROOF_BYTES = 256 << 20
 _SALT_BYTES = 4
 
 _log = logging.getLogger("keyturn")
@@ -57,6 +59,14 @@ class SentHistory:
         return own | {order.reference for order in self.orders}
 
 
+@dataclass(frozen=True)
+class ProvedState:
+    """An account as a committed block left it. It ties a short draft's history to a height."""
+
+    state: AccountProof
+    block: ProofFile
+
+
 def fresh_reference(after: bytes) -> bytes:
     """A new reference that none of the orders which lead to the hash `after` can have."""
     return _salted(after, secrets.token_bytes(_SALT_BYTES))
@@ -79,6 +89,16 @@ def fetch_history(queries: Queries, account: Account) -> SentHistory | None:
     except NodeError as error:
         _log.info("no node gives all the orders of %s: %s", account.id.hex(), error)
         return None
+
+
+def fetch_proved_history(queries: Queries, sender: bytes) -> tuple[SentHistory, ProvedState] | None:
+    """The present history, with the proof that it is whole. None also if that is too long."""
+    state, header, _ = queries.ask(lambda reader: reader.account_proof(sender))
+    account = Account.of(state.posting, state.keys, header, sent=state.sent_record)
+    if (history := fetch_history(queries, account)) is None:
+        return None
+    proof = ProvedState(state, queries.write_proof(header))
+    return (history, proof) if len(encode(proof)) <= MAX_PROOF_BYTES else None
 
 
 def _read(reader: Reader, account: Account, sent: Sent) -> SentHistory:

@@ -37,7 +37,7 @@ def submit_signed(
     require(len(set(references)) == len(references), "the bulk repeats a reference")
     search = Search(queries, records, order.sender, wallet.directory if wallet else None)
     tally = Tally(queries, records, order.sender, len(members))
-    with tally.noting_doubt():
+    with tally.noting_doubt(), queries.trust.turn_to_submit(members[0].id):
         # A payment that the search is too early for must hold its reference until this one expires.
         account = search.newest_account()
         if order.after is None and order.last_valid > account.height + window:
@@ -70,7 +70,9 @@ class Submission:
         self._results = self._tally.results
 
     def run(self) -> list[Result]:
-        with self._tally.noting_doubt():
+        if not self._members:
+            return []
+        with self._tally.noting_doubt(), self._queries.trust.turn_to_submit(self._members[0][0].id):
             self._run(self._queries.deadline())
         return [self._results[intent.references[0]] for intent in self._intents]
 

@@ -1,7 +1,7 @@
 """The account that one call keeps of its payments."""
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from math import inf
 
 from .deadline import Deadline
@@ -38,6 +38,7 @@ class Tally:
         self, transfers: Sequence[Transfer], deadline: Deadline, give_up_on: Collection[str] = ()
     ) -> None:
         sending, height = Sending(self._queries, transfers), self._queries.trust.height
+        files = self._records.keep_unanswered(self._sender, [it.order for it in transfers])
         try:
             sending.run(deadline, give_up_on)
         finally:
@@ -47,6 +48,9 @@ class Tally:
             if receipts := _receipts_of(sending.results):
                 self._records.note(self._sender, receipts)
                 self._queries.trust.acknowledge(max(receipt.height for receipt in receipts))
+        for file in files:
+            with suppress(OSError):
+                file.unlink()
 
     @contextmanager
     def noting_doubt(self) -> Iterator[None]:

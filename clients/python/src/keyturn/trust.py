@@ -9,7 +9,7 @@ import time
 import warnings
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import replace
 from threading import Lock
 
@@ -78,6 +78,9 @@ class Trust:
     def acknowledge(self, height: int) -> None:
         if self._file is not None:
             self._file.acknowledge(height)
+
+    def turn_to_submit(self, first: bytes) -> AbstractContextManager[None]:
+        return self._file.turn_to_submit(first) if self._file else nullcontext()
 
     @property
     def hint(self) -> str:

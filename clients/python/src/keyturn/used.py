@@ -10,6 +10,7 @@ orders that came from elsewhere.
 
 import logging
 from collections.abc import Callable, Collection, Iterable
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -24,6 +25,7 @@ from .reader import Account
 from .record_files import RecordFiles, Store
 from .sent import ZERO, SentOrder, hash_after
 from .sent_store import Coverage, Found, SentStore
+from .transfers import Order
 
 T = TypeVar("T")
 
@@ -80,6 +82,15 @@ class Record:
         except KeyFileError as error:
             _log.warning("the next payment must read %d orders again: %s", len(orders), error)
 
+    def keep_unanswered(self, orders: Iterable[Order], after: int) -> list[Path]:
+        """Comes before they are sent, and returns their files. Without those, a later call relies on
+        nodes alone to learn what became of them."""
+        with suppress(OSError):
+            if self._files is not None:
+                unanswered = self._files.unanswered()
+                return [unanswered.add(order, after) for order in orders]
+        return []
+
     def entries_read(self) -> int:
         """At least how many of the account's first entries no search has to read again."""
         tied = self._tied.least_entries if self._tied else 0
@@ -131,11 +142,26 @@ class Record:
                 raise Damaged("it is of another history")
             elif listed_from is None or listed_from < activation == held.end:
                 listed_from, listing = held.end, lacking.Listing(self._queries, account)
-                if (orders := _join(listing, held, account, recent)) is not None:
+                if (orders := _join(listing, held, account, recent)) is None:
+                    orders = self._guess(held, account, recent)
+                if orders is not None:
                     self._tie(store, held, account, orders)
                 activation = listing.activation
             else:
                 self._read_pages(store, held, account, activation)
+
+    def _guess(
+        self, held: Coverage, account: Account, recent: list[SentOrder]
+    ) -> list[SentOrder] | None:
+        """The orders after `held`, if they are the wallet's own, though some receipts never came."""
+        if self._files is None or account.sent is None:
+            return None
+        with suppress(OSError):
+            unanswered = self._files.unanswered()
+            for start in _starts(held):
+                if orders := unanswered.guess_path(start, held.end, account.sent.hash, recent):
+                    return orders
+        return None
 
     def _account_at(self, held: Coverage) -> Account:
         """Another process has read further than the node that this one has asked."""
@@ -180,6 +206,9 @@ class Record:
         """Moves the end to the account's height, over heights at which it sent only `orders`."""
         self._tied = _through(account, held)
         store.extend(held, self._tied, orders)
+        if self._files is not None:
+            with suppress(OSError):
+                self._files.unanswered().forget(held.end - 1)
 
 
 def _join(
@@ -201,10 +230,14 @@ def _between(orders: list[SentOrder], held: Coverage, account: Account) -> list[
 
 def _leads(held: Coverage, account: Account, orders: list[SentOrder]) -> bool:
     """Whether `orders` are all that the account has sent since `held`."""
-    # The hash of its entries leads on only if the account's sent record started there.
-    starts = (ZERO,) if held.entries_hash is None else (held.sent_hash, held.entries_hash)
-    ends = (hash_after(start, orders) for start in starts if start)
+    ends = (hash_after(start, orders) for start in _starts(held))
     return account.sent is not None and account.sent.hash in ends
+
+
+def _starts(held: Coverage) -> list[bytes]:
+    """The hash of its entries leads on only if the account's sent record started there."""
+    starts = (ZERO,) if held.entries_hash is None else (held.sent_hash, held.entries_hash)
+    return [start for start in starts if start]
 
 
 def _is_state_of(held: Coverage, account: Account) -> bool:

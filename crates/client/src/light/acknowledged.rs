@@ -12,13 +12,13 @@ use super::Light;
 
 impl Light {
     /// Raises the floor to the remembered height.
-    pub(super) fn recall_acknowledged(&self) {
+    pub(crate) fn recall_acknowledged(&self) {
         self.acknowledged().into_iter().for_each(|(height, _)| self.expect_height(height));
     }
 
     /// If it cannot be written, a later run only relies on the nodes' word that they are current.
     pub(crate) fn note_acknowledged(&self, height: Height) {
-        let Some(dir) = self.acknowledged_dir() else { return };
+        let Some(dir) = self.state_dir("acknowledged") else { return };
         let write = || -> io::Result<()> {
             fs::create_dir_all(&dir)?;
             fs::write(dir.join(height.to_string()), [])?;
@@ -29,12 +29,8 @@ impl Light {
     }
 
     fn acknowledged(&self) -> Vec<(Height, PathBuf)> {
-        let entries = self.acknowledged_dir().and_then(|dir| fs::read_dir(dir).ok());
+        let entries = self.state_dir("acknowledged").and_then(|dir| fs::read_dir(dir).ok());
         let named = |it: fs::DirEntry| Some((it.file_name().to_str()?.parse().ok()?, it.path()));
         entries.into_iter().flatten().flatten().filter_map(named).collect()
-    }
-
-    fn acknowledged_dir(&self) -> Option<PathBuf> {
-        Some(self.0.options.anchors.as_ref()?.join(format!("{}.acknowledged", self.network())))
     }
 }

@@ -185,8 +185,12 @@ impl Light {
 
     /// Where this machine keeps what it knows of `sender`'s orders apart from any wallet.
     pub(crate) fn sent_dir(&self, sender: AccountId) -> Option<PathBuf> {
-        let state = self.0.options.anchors.as_ref()?;
-        Some(state.join(format!("{}.sent", self.network())).join(sender.to_string()))
+        Some(self.state_dir("sent")?.join(sender.to_string()))
+    }
+
+    /// Where this machine keeps one `kind` of state for this network.
+    pub(crate) fn state_dir(&self, kind: &str) -> Option<PathBuf> {
+        Some(self.0.options.anchors.as_ref()?.join(format!("{}.{kind}", self.network())))
     }
 
     pub(crate) fn pool(&self) -> &Pool {

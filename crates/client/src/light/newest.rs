@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{AccountRecord, ErrorCode, StateQuery, Status, Supply};
-use keyturn_chain::{Account, AccountId, Header, Height};
+use keyturn_chain::{Account, AccountId, AccountProof, Header, Height};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -66,6 +66,10 @@ impl Light {
 
     /// As [`Self::account`], with the block's whole header, which has its time.
     pub async fn account_with_block(&self, id: AccountId) -> Result<(Account, Header)> {
+        self.account_proof(id).await.map(|(proof, header)| (proof.account, header))
+    }
+
+    pub(crate) async fn account_proof(&self, id: AccountId) -> Result<(AccountProof, Header)> {
         let claim = async |node: &Node| {
             let record: AccountRecord = self.current(node, &fill(paths::ACCOUNT, id)).await?;
             let (header, proof) =
@@ -74,18 +78,18 @@ impl Light {
             if proof.account.posting.account != id {
                 return Err(node.bad_answer("its proof is of another account"));
             }
-            Ok((header.height, (header, proof.account)))
+            Ok((header.height, (header, proof)))
         };
-        let prove = async |node: &Node, _, (header, account)| {
-            self.confirm(node, &header, Duration::ZERO).await.map(|()| (header, account))
+        let prove = async |node: &Node, _, (header, proof)| {
+            self.confirm(node, &header, Duration::ZERO).await.map(|()| (header, proof))
         };
         let read = self.persist(|| self.newest_of(&claim, &prove)).await;
         if let Err(Error::Api { .. } | Error::BadAnswer { .. } | Error::Mixed { .. }) = &read {
             self.require_network().await?;
         }
-        let (header, account) = read?;
-        *self.0.last_account.lock() = Some((account.clone(), header.height));
-        Ok((account, header))
+        let (header, proof) = read?;
+        *self.0.last_account.lock() = Some((proof.account.clone(), header.height));
+        Ok((proof, header))
     }
 
     /// What [`Self::account`] gave last, if that was of `id`.

@@ -4,6 +4,7 @@ mod flow;
 mod next;
 mod signed;
 mod tally;
+mod turn;
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -161,6 +162,9 @@ impl Client {
                 let orders = Payment::orders(open, payer.account, last_valid, light.bulk_size());
                 let signed = orders.into_iter().map(|it| it.sign(&light.network(), &payer.signer));
                 let signed: Vec<_> = signed.collect();
+                for transfer in &signed {
+                    tally.keep_unanswered(&transfer.order, unused.through()).await;
+                }
                 // Signing takes long, and a caller that gave up meanwhile must have nothing more sent.
                 tokio::task::yield_now().await;
                 let mut pending = Vec::new();

@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use super::flow::Flow;
 use super::tally::Tally;
+use super::turn::Turn;
 use super::{Ending, Paid, Payment, Payments, conclude};
 use crate::{Client, Error, Light, Point, Record, Result, Search};
 
@@ -66,6 +67,7 @@ impl Client {
     ) -> Result<Vec<Paid>> {
         let Some(Transfer { order: first, .. }) = transfers.first() else { return Ok(Vec::new()) };
         let (light, window) = (self.light(), self.light().genesis().window_blocks);
+        let _turn = Turn::take(light, first.member(0).id()).await;
         let life = Search::since(first.id().first_valid(window).max(Height(1)));
         let drafted = payments.search.and_then(|search| search.after).map(|point| point.height);
         let drafted = drafted.unwrap_or(life.since.back(1));
@@ -163,6 +165,7 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             while flow.has_room()
                 && let Some((transfer, places)) = unsent.next()
             {
+                self.tally.keep_unanswered(&transfer.order, self.start).await;
                 let bytes = flow.open(&transfer);
                 let sent = self.send(transfer, places).into_iter();
                 attempts.extend(sent.map(|attempt| attempt.map(move |ended| (bytes, ended))));
@@ -202,6 +205,7 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
         drafted: Height,
     ) -> Result<()> {
         let (light, Order { sender, last_valid, .. }) = (self.client.light(), &transfer.order);
+        self.tally.keep_unanswered(&transfer.order, self.start).await;
         let mut turns = 1..TURNS;
         let open = loop {
             let attempts = FuturesUnordered::from_iter(self.send(transfer.clone(), places.clone()));

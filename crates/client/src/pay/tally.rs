@@ -10,11 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{AccountId, Height, Order, Outcome, Reference};
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, Rule};
 use tokio::time::Instant;
 
 use super::{Drawn, Paid, Payments};
-use crate::sent::{Extent, Recent, Sent, Wanted};
+use crate::light::off_thread;
+use crate::sent::{Extent, Recent, Sent, Unanswered, Wanted};
 use crate::{Light, Record, Result, Search};
 
 /// What is known of each payment.
@@ -31,6 +32,8 @@ pub(super) struct Tally<'a> {
     sent_until: HashSet<Height>,
     /// The orders whose receipts have come.
     pub recent: Recent,
+    /// The files of what this run has sent.
+    unanswered: Vec<PathBuf>,
 }
 
 /// A verified height up to which no payment that a [`Tally`] has open had an outcome. Only a search
@@ -68,6 +71,7 @@ impl<'a> Tally<'a> {
             was_sent: vec![false; count],
             sent_until: HashSet::new(),
             recent: Recent::default(),
+            unanswered: Vec::new(),
         }
     }
 
@@ -81,6 +85,9 @@ impl<'a> Tally<'a> {
         if let Some(record) = &self.record {
             self.light.note_sent(self.sender, record, std::mem::take(&mut self.recent)).await;
         }
+        if !self.results.iter().any(|paid| matches!(paid, Some(Paid::Refused(_)))) {
+            self.unanswered.iter().for_each(|file| _ = std::fs::remove_file(file));
+        }
         self.results.drain(..).map(|paid| paid.expect("each has ended")).collect()
     }
 
@@ -92,6 +99,16 @@ impl<'a> Tally<'a> {
     pub fn open_references(&self) -> impl Iterator<Item = Reference> {
         let places = self.payments.list.iter().enumerate();
         places.filter(|&(place, _)| self.is_open(place)).map(|(_, payment)| payment.reference)
+    }
+
+    /// Comes before `order` is sent, which had no outcome up to the height `after`. If that cannot be
+    /// written, a later run relies on nodes alone to learn what became of it.
+    pub async fn keep_unanswered(&mut self, order: &Order, after: Height) {
+        let has_hash = self.light.version().has(Rule::SentRecords);
+        if let Some(top) = self.record.clone().filter(|_| has_hash) {
+            let (order, network) = (Unanswered::new(order, after), self.light.network());
+            self.unanswered.extend(off_thread(move || order.write(&top, network)).await);
+        }
     }
 
     pub fn note_sending(&mut self, place: usize, last_valid: Height) {

@@ -1,11 +1,14 @@
 //! All that an account has sent, in a form that proves itself to a signer with no network.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Account, Entry, Height, Reference, SentOrder};
+use keyturn_chain::{
+    Account, AccountId, AccountProof, Entry, Height, ProofFile, Reference, SentOrder, Subject,
+    Trust,
+};
 use keyturn_crypto::Hash;
 
 use super::{ORIGIN, Point, Sent};
-use crate::{Light, Result};
+use crate::{Error, Light, Result};
 
 /// What leads from zero to a hash of an account's sent record. A long order takes effect only right
 /// after its `after`, so a history that leads there is all that the account will have sent before it.
@@ -14,6 +17,26 @@ pub struct History {
     /// Those from before protocol version 4, of any role.
     entries: Vec<Entry>,
     orders: Vec<SentOrder>,
+}
+
+/// An account as a committed block left it. A short order follows no hash, so this ties a [`History`]
+/// to a height in its place.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProvedState {
+    state: AccountProof,
+    block: ProofFile,
+}
+
+impl ProvedState {
+    /// In hex, this and the longest history fit in a file that a signer reads.
+    const MAX_BYTES: usize = 256 << 20;
+
+    /// The account, and the height that it is proved at.
+    pub fn verify(&self, trust: &mut Trust) -> Result<(&Account, Height)> {
+        let header = self.block.verify(trust)?;
+        self.state.check(&header)?;
+        Ok((&self.state.account, header.height))
+    }
 }
 
 impl History {
@@ -51,8 +74,22 @@ fn salted(after: Hash, salt: [u8; 4]) -> Reference {
 }
 
 impl Light {
-    /// The history of `account`, which is proved at `height` under protocol version 4. `None` if it
-    /// is too long, or no node has it.
+    /// The present history of the account `id`, with the proof that it is whole. `None` if either is
+    /// too long, or no node has it.
+    pub async fn proved_history(&self, id: AccountId) -> Result<Option<(History, ProvedState)>> {
+        let (state, header) = self.account_proof(id).await?;
+        let Some(history) = self.history(&state.account, header.height).await? else {
+            return Ok(None);
+        };
+        let block = match self.prove(Subject::Block(header.into())).await {
+            Err(Error::ProofTooLong) => return Ok(None),
+            block => block?,
+        };
+        let fits = borsh::object_length(&block).is_ok_and(|bytes| bytes <= ProvedState::MAX_BYTES);
+        Ok(fits.then_some((history, ProvedState { state, block })))
+    }
+
+    /// The history of `account`, which is proved at `height`. `None` if it is too long, or no node has it.
     pub async fn history(&self, account: &Account, height: Height) -> Result<Option<History>> {
         if account.sent().count > History::MAX_LINKS {
             return Ok(None);
@@ -68,6 +105,11 @@ impl Light {
             entries,
             orders: orders.into_iter().map(Sent::link).collect(),
         };
+        // Such an account has had no entry under version 4, which may not be in force yet.
+        if account.sent.is_none() && account.posting.entries > 0 {
+            let all = self.statement(account.posting.account, Height::GENESIS, height).await?;
+            return Ok(Some(history(all.entries, Vec::new())));
+        }
         if let Some(orders) = self.listed_path(account, ORIGIN).await {
             return Ok(Some(history(Vec::new(), orders)));
         }

@@ -1,17 +1,17 @@
 //! Searching by the account's sent record, from protocol version 4. A wallet that knows every order
 //! which leads to the proved hash reads no statement, so strangers' payments cost it nothing.
 
-use std::io;
 use std::path::Path;
 
-use keyturn_chain::{Account, AccountId, Height, Receipt, Reference};
-use keyturn_crypto::{Hash, Rule};
-use keyturn_files::FileError;
+use keyturn_chain::{Account, AccountId, Height, Receipt};
+use keyturn_crypto::Rule;
 
 use super::cache::{Cache, Range};
 use super::recent::{Recent, with_retries};
 use super::statement::Scan;
+use super::unanswered::{Unanswered, guess_path};
 use super::{Extent, ORIGIN, Point, Sent, Wanted, place};
+use crate::light::off_thread;
 use crate::{Light, Result, Wallet};
 
 /// An account as the block at `height` left it, and what a wallet has of its orders.
@@ -119,27 +119,6 @@ impl Light {
 }
 
 impl Wallet {
-    /// One of `references` that its record of the account's orders on `network` has. This asks no
-    /// node, so the account may have used others.
-    pub fn recorded_among(
-        &self,
-        network: Hash,
-        references: impl IntoIterator<Item = Reference>,
-    ) -> Result<Option<Reference>> {
-        let (top, references) = (self.cache_dir(), references.into_iter());
-        let wanted = Wanted::new(references.map(|reference| (reference, 0)));
-        let read = || {
-            if !top.try_exists()? {
-                return Ok(None);
-            }
-            let dir = place::of_network(&top, network)?;
-            let recent = Recent::read(&dir)?;
-            let cached = Cache::open(&dir, network, self.id)?.find(&wanted.0)?;
-            io::Result::Ok(cached.into_iter().chain(recent.orders()).find(|sent| wanted.has(sent)))
-        };
-        Ok(read().map_err(FileError::at(&top))?.map(|sent| sent.reference))
-    }
-
     /// Adds to its record of the account's orders one that the program has signed and sent by itself.
     pub async fn note_receipt(&self, light: &Light, receipt: &Receipt) {
         let mut recent = Recent::default();
@@ -196,7 +175,10 @@ impl Matching<'_> {
                 if !has_hash && self.since == Height::GENESIS {
                     points.push(ORIGIN);
                 }
-                self.fetch_path(&points).await?
+                match self.fetch_path(&points).await {
+                    Some(path) => path,
+                    None => self.guess_path(&points).await?,
+                }
             }
         };
         let mut found = found.unwrap_or_default();
@@ -222,6 +204,23 @@ impl Matching<'_> {
         light.fetch_path(account, points).await
     }
 
+    /// As [`Self::known_path`], with the orders whose receipts never came.
+    async fn guess_path(&self, points: &[Point]) -> Option<(Point, Vec<Sent>)> {
+        let (Scan { light, sender, cache, .. }, proved) = (&self.scan, self.account.sent().hash);
+        let own = cache.as_ref()?.dir().to_owned();
+        let dirs = Vec::from_iter(
+            light.sent_dir(*sender).filter(|it| *it != own).into_iter().chain([own]),
+        );
+        let (known, points) =
+            (self.recent.clone().joined(light.receipts_on_machine(*sender)), points.to_vec());
+        let guess = move |start: Point| {
+            let unanswered =
+                Vec::from_iter(dirs.iter().flat_map(|it| Unanswered::read(it, start.height)));
+            Some((start, guess_path(start, proved, known.orders().collect(), &unanswered)?))
+        };
+        off_thread(move || points.into_iter().find_map(guess)).await
+    }
+
     /// As [`Light::fetch_path`], from the receipts that the wallet or this machine has had.
     fn known_path(&self, points: &[Point]) -> Option<(Point, Vec<Sent>)> {
         let path = |recent: &Recent| {
@@ -240,5 +239,6 @@ impl Matching<'_> {
         let (through, entries_hash) = (self.height, self.account.posting.entries_hash);
         let range = Range { from: Height::GENESIS, through, entries_hash };
         self.scan.save(range, new, Some(self.account.sent().hash));
+        self.scan.cache.iter().for_each(|cache| Unanswered::forget(cache.dir(), through));
     }
 }

@@ -11,6 +11,7 @@ mod recent;
 mod run;
 mod signed;
 mod statement;
+mod unanswered;
 
 use std::cmp::Reverse;
 use std::io;
@@ -24,9 +25,10 @@ use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
 use self::cache::Cache;
-pub use self::history::History;
+pub use self::history::{History, ProvedState};
 pub(crate) use self::recent::Recent;
 pub use self::signed::{Attempt, Signed};
+pub(crate) use self::unanswered::Unanswered;
 use crate::light::off_thread;
 use crate::{Error, Light, Notice, Result};
 

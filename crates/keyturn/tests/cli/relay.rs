@@ -25,6 +25,8 @@ pub enum Fault {
     Hang,
     /// It takes the request, and then says nothing.
     Swallow,
+    /// It passes the request on, and keeps the answer.
+    Mute,
     /// Its answer keeps coming, and never ends.
     Drip,
     /// The answer comes steadily, at 128 KB a second.
@@ -153,6 +155,10 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
                 (!piece.is_empty()).then_some((Ok::<_, Infallible>(piece), rest))
             };
             (status, Body::from_stream(futures_util::stream::unfold(bytes, next))).into_response()
+        }
+        Some(Fault::Mute) => {
+            onward.send().await?.bytes().await?;
+            std::future::pending().await
         }
         Some(Fault::Hang) => std::future::pending().await,
         Some(Fault::Swallow) => {

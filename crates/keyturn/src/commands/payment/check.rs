@@ -4,12 +4,13 @@
 use std::collections::HashMap;
 
 use keyturn_chain::{Height, Order, Reference};
-use keyturn_client::{Attempt, History, Light, Search, Signed, Wallet};
+use keyturn_client::{History, Light, Search, Signed, Wallet};
 
 use super::document::Document;
 use crate::commands::pay::file::Payroll;
 use crate::commands::transfer::explain_pruned;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
+use crate::source::Roots;
 
 /// The code of a draft that this signer cannot show to be unpaid.
 const UNCHECKED: &str = "unchecked";
@@ -24,8 +25,7 @@ enum Ground {
     Chain(u64),
     /// Its own history proves that it is unpaid.
     History,
-    /// The sole owner's wallet has signed none of its references, or it has none.
-    OwnRecord,
+    NoPayments,
 }
 
 pub struct Check<'a> {
@@ -40,7 +40,7 @@ pub struct Check<'a> {
 
 impl Cleared {
     pub fn is_proved(self) -> bool {
-        !matches!(self.0, Ground::OwnRecord)
+        !matches!(self.0, Ground::NoPayments)
     }
 
     pub fn seconds_left(self) -> Option<u64> {
@@ -58,7 +58,7 @@ impl Check<'_> {
         if !payroll.rows.is_empty() && !document.is_fresh(payroll) {
             match light.earlier_attempts(document.sender, payroll.payments(search)).await {
                 Ok((earlier, _)) => self.refuse_used(earlier.iter().position(Option::is_some))?,
-                Err(error) if error.is_pruned() && document.history.is_some() => {
+                Err(error) if error.is_pruned() && document.has_own_history() => {
                     self.search_history()?;
                 }
                 Err(error) => return Err(explain_pruned(error)),
@@ -71,55 +71,60 @@ impl Check<'_> {
         Ok(Cleared(Ground::Chain(light.block_time().mul_f64(blocks as f64).as_secs())))
     }
 
-    /// Checks all that the draft and the wallet can show with no node.
-    pub fn offline(&self) -> Result<Cleared> {
+    /// Has the draft itself prove that it is unpaid.
+    pub fn offline(&self, roots: &Roots) -> Result<Cleared> {
         let Self { document, payroll, window, .. } = *self;
         if payroll.rows.is_empty() {
-            return Ok(Cleared(Ground::OwnRecord));
+            return Ok(Cleared(Ground::NoPayments));
         }
-        if document.history.is_some() || document.is_fresh(payroll) {
-            self.search_history()?;
-            // The history shows what has taken effect. A short signature may still be waiting to.
-            let earliest = document.last_valid.back(Order::LONG_WINDOWS * window);
-            self.refuse_signed(|attempt| attempt.after > earliest)?;
-            return Ok(Cleared(Ground::History));
-        }
-        let doubt = if document.keys.sole().is_none() {
-            "it has no history, so other holders may have made its payments"
-        } else if document.since > Height::GENESIS {
-            "its drafter skipped some of the account's orders, so it may be paid"
+        let earliest = if document.has_own_history() || document.is_fresh(payroll) {
+            document.last_valid.back(Order::LONG_WINDOWS * window)
         } else {
-            let places = self.references();
-            let recorded =
-                self.own.map(|it| it.recorded_among(document.network, places.keys().copied()));
-            self.refuse_used(recorded.transpose()?.flatten().map(|reference| places[&reference]))?;
-            self.refuse_signed(|_| true)?;
-            return Ok(Cleared(Ground::OwnRecord));
+            self.end_of_history(roots)?
         };
-        let remedy =
-            "Name nodes that check it, or draft it anew through nodes that keep all bodies";
-        Err(failure(UNCHECKED, format_args!("{doubt}. {remedy}")))
+        self.search_history()?;
+        // The history shows what has taken effect. A short signature may still be waiting to.
+        self.refuse_signed_above(earliest)?;
+        Ok(Cleared(Ground::History))
+    }
+
+    /// The proved height of a short draft's history. A payment that is made after it holds its
+    /// reference for as long as the draft lives.
+    fn end_of_history(&self, roots: &Roots) -> Result<Height> {
+        let document = self.document;
+        let (None, Some(history), Some(proof)) =
+            (document.after, &document.history, &document.proof)
+        else {
+            let cause = "it has no history, so its payments may have been made. Name nodes that \
+                         check it, or draft it anew through nodes that keep all bodies";
+            return Err(failure(UNCHECKED, cause));
+        };
+        let (account, height) = proof.0.verify(&mut roots.trust()?).map_err(|error| {
+            let remedy = "Give the drafter's --checkpoint, or draft it with --valid-hours";
+            failure(UNCHECKED, format_args!("its history is not proved: {error}. {remedy}"))
+        })?;
+        if (account.posting.account, account.sent().hash) != (document.sender, history.0.hash()) {
+            return Err(failure(
+                BAD_INPUT,
+                "the file was changed: its history is not the sender's",
+            ));
+        }
+        if document.last_valid > height + self.window {
+            let cause = format!("its history ends at height {height}, which is too early for it");
+            return Err(failure(UNCHECKED, format_args!("{cause}. Draft it anew")));
+        }
+        Ok(height)
     }
 
     /// Notes the draft's references in the wallet, by a height that the signature covers.
-    pub fn record(&self, cleared: Cleared) -> Result<()> {
+    pub fn record(&self) -> Result<()> {
         let (Some(signed), Document { after, last_valid, .. }) = (self.signed, self.document)
         else {
             return Ok(());
         };
-        let after = match after {
-            None => last_valid.back(self.window),
-            Some(_) if cleared.is_proved() => Height::GENESIS,
-            // Its `after` may be a hash that is still to come, so no other order is sure to void it.
-            Some(_) => *last_valid,
-        };
+        let after = if after.is_some() { Height::GENESIS } else { last_valid.back(self.window) };
         let references = self.payroll.payments.iter().map(|payment| payment.reference);
-        if !signed.add(references, after).code(BAD_INPUT)? && !cleared.is_proved() {
-            let cause = "the wallet is read-only, so it cannot tell what it has signed. Name nodes \
-                         that check this draft, or draft it with --valid-hours";
-            return Err(failure(UNCHECKED, cause));
-        }
-        Ok(())
+        signed.add(references, after).map(drop).code(BAD_INPUT)
     }
 
     /// Returns a proved height at which the draft can take effect.
@@ -160,7 +165,7 @@ impl Check<'_> {
         Ok(height)
     }
 
-    /// [`Document::read`] has seen that the history leads to the draft's `after`.
+    /// The history must be known to be whole. [`Document::read`] sees to that for a long draft.
     fn search_history(&self) -> Result<()> {
         let places = self.references();
         let used = self.document.history.iter().flat_map(|it| History::references(&it.0));
@@ -174,17 +179,18 @@ impl Check<'_> {
         Err(failure("conflict", format_args!("{cause}, so it would be paid twice")))
     }
 
-    /// Fails if a sole owner has given a signature for one of the references that `is_in_the_way`.
-    fn refuse_signed(&self, is_in_the_way: impl Fn(&Attempt) -> bool) -> Result<()> {
+    /// Fails if a sole owner has given a signature for one of the references that wakes above `height`.
+    fn refuse_signed_above(&self, height: Height) -> Result<()> {
         let Some(signed) = self.signed_alone() else { return Ok(()) };
         let places = self.references();
         let attempts = signed.attempts(places.keys().copied()).code(BAD_INPUT)?;
-        let Some(attempt) = attempts.into_iter().find(is_in_the_way) else { return Ok(()) };
+        let Some(attempt) = attempts.into_iter().find(|it| it.after > height) else {
+            return Ok(());
+        };
         let reference = self.payroll.rows[places[&attempt.reference]].reference.as_str();
         let cause = format!(
-            "this wallet has signed the reference {reference:?} before, so it may be paid. Name \
-             nodes that check this draft. From protocol version 4, you can also wait until the \
-             earlier one has expired, and draft it with --valid-hours 9999"
+            "this wallet has signed the reference {reference:?} in a draft that may still take \
+             effect. Name nodes that check this one, or draft it anew once that one has expired"
         );
         Err(failure(UNCHECKED, cause))
     }

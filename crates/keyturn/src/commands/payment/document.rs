@@ -9,7 +9,7 @@ use keyturn_chain::control::GrantPath;
 use keyturn_chain::{
     AccountId, Action, Amount, Format, Height, Order, Reference, Rekeying, Transfer,
 };
-use keyturn_client::{History, Payment, Point};
+use keyturn_client::{History, Payment, Point, ProvedState};
 use keyturn_crypto::{Hash, Keyring, Owner, Signatures};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -54,9 +54,12 @@ pub struct Document {
     /// One for each order, once a sole holder has signed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signatures: Vec<Encoded<Signatures>>,
-    /// All that the account had sent before `after`, for a signer with no network.
+    /// All that the account had sent before `after` or `proof`, for a signer with no network.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<Encoded<History>>,
+    /// The state that `history` leads to, if the orders are short.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Encoded<ProvedState>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,7 +109,12 @@ impl Document {
         if kinds.into_iter().filter(|&has| has).count() > 1 {
             return Err(bad("it has more than one of payments, a rekey and a claim"));
         }
-        if document.history.as_ref().is_some_and(|it| Some(it.0.hash()) != document.after) {
+        if document
+            .history
+            .as_ref()
+            .zip(document.after)
+            .is_some_and(|(it, after)| it.0.hash() != after)
+        {
             return Err(bad("the file was changed: its history does not lead to its `after`"));
         }
         let (mut payroll, mut seen) = (Payroll::default(), HashSet::new());
@@ -146,6 +154,11 @@ impl Document {
     /// What its first order follows, if that is long.
     pub fn start(&self) -> Option<Point> {
         self.after.map(|hash| Point { height: self.unpaid_through, hash })
+    }
+
+    /// Whether its orders can follow only the history that it carries.
+    pub fn has_own_history(&self) -> bool {
+        self.after.is_some() && self.history.is_some()
     }
 
     /// Whether it is one payment, under a reference that the account cannot have used.

@@ -153,21 +153,24 @@ impl Draft {
             Some(blocks) => (forecast.height, forecast.height + blocks),
             None => (forecast.through, light.last_valid(forecast.through)),
         };
-        let mut history = None;
+        let (mut history, mut proof) = (None, None);
         match (after, &mut payments[..]) {
+            (_, []) => {}
             (Some(after), [only]) if !is_named => {
                 only.reference = History::fresh_reference(after).to_string();
             }
-            (Some(_), [_, ..]) => {
-                history = light.history(account, forecast.height).await?.map(Encoded);
+            _ => {
+                (history, proof) = match after {
+                    Some(_) => (light.history(account, forecast.height).await?, None),
+                    None => light.proved_history(sender).await?.unzip(),
+                };
                 if history.is_none() {
                     progress(
                         "warning: the account's history is pruned or too long for a draft, so \
-                         holders must name nodes when they sign",
+                         its signers must name nodes",
                     );
                 }
             }
-            _ => {}
         }
         let rows = payments.len();
         let total: u128 = payments.iter().map(|line| u128::from(line.amount.0)).sum();
@@ -186,7 +189,8 @@ impl Draft {
             approvals: Approvals::default(),
             keys,
             signatures: Vec::new(),
-            history,
+            history: history.map(Encoded),
+            proof: proof.map(Encoded),
         };
         out.write_json(&document)?;
         let seconds = light.block_time().mul_f64(last_valid.since(light.height()) as f64).as_secs();

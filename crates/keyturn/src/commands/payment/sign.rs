@@ -27,7 +27,7 @@ pub struct Sign {
     /// The file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// Ask no node, and check only what the draft and the wallet can show
+    /// Ask no node, and sign only a draft that proves itself unpaid
     #[arg(long)]
     offline: bool,
     /// Has no effect
@@ -85,12 +85,12 @@ impl Sign {
         let own = wallet.as_ref().filter(|wallet| wallet.id == sender);
         let check = Check { document: &document, payroll, window, signed, own };
         let cleared = if self.offline || !self.source.has_nodes() {
-            check.offline()?
+            check.offline(roots)?
         } else {
             self.source.run("the account", async |light| check.online(&light).await)?
         };
         document.sign(payroll, &keyring, cleared)?;
-        Check { document: &document, payroll, window, signed, own }.record(cleared)?;
+        Check { document: &document, payroll, window, signed, own }.record()?;
         out.write_json(&document)?;
         Summary { document: &document, payroll, cleared: Some(cleared) }
             .report("signed", LISTED_ROWS)

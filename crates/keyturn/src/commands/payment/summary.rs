@@ -64,13 +64,9 @@ impl Summary<'_> {
         write!(text, "\nvalid through height {last_valid}, {}", self.life())?;
         text.extend(document.after.map(|_| VOIDING));
         if rows > 0 {
-            text += match (is_proved, cleared) {
-                (true, _) => "\nit is proved that none of these payments has been made",
-                (false, Some(_)) => {
-                    "\nthis wallet has made none of these payments; that no copy of it has is the \
-                     drafter's word"
-                }
-                (false, None) => "\n`payment sign` checks whether these payments have been made",
+            text += match is_proved {
+                true => "\nit is proved that none of these payments has been made",
+                false => "\n`payment sign` checks whether these payments have been made",
             };
         }
         let mut lacking = 0;

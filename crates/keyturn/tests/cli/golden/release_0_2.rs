@@ -149,14 +149,12 @@ fn the_differences_lead_from_genesis_to_the_committee_of_each_anchor() {
 }
 
 #[test]
-fn the_draft_is_signed_to_the_same_bytes() {
+fn the_signed_draft_holds_and_the_unsigned_one_is_not_signed_unchecked() {
     let sandbox = scratch_copy();
+    let shown = ok(&sandbox, "payment show signed.json --genesis genesis.json");
+    assert_eq!((&shown["signatures"], &shown["lacking"]), (&json!(1), &json!(0)));
     let sign = "payment sign draft.json --genesis genesis.json --from bank --out again.json";
-    // The wallet's record is from after the draft was paid.
-    sandbox.fails("conflict", &format!("{sign} --offline"));
-    std::fs::remove_dir_all(sandbox.path("bank/sent")).unwrap();
-    ok(&sandbox, sign);
-    assert_eq!(read(&sandbox, "again.json"), read(&sandbox, "signed.json"));
+    sandbox.fails("unchecked", &format!("{sign} --offline"));
 }
 
 #[test]
@@ -249,6 +247,10 @@ fn the_wallet_finds_its_keys_in_the_token() {
     let [account, mut draft] = ["token/wallet/account.json", "draft.json"]
         .map(|file| serde_json::from_slice::<Value>(&read(&sandbox, file)).unwrap());
     (draft["sender"], draft["keys"]) = (account["id"].clone(), account["keys"].clone());
+    let after = keyturn_crypto::Hash::default();
+    let reference = keyturn_client::History::fresh_reference(after);
+    draft["after"] = json!(after);
+    draft["payments"] = json!([{"line": 1, "to": PAYEE, "amount": "1", "reference": reference}]);
     fs::write(sandbox.path("draft.json"), draft.to_string()).unwrap();
     let sign = "payment sign draft.json --genesis genesis.json --from token/wallet --out out.json";
     let mut sign = sandbox.keyturn(sign);

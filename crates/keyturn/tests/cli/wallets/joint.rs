@@ -3,6 +3,7 @@
 use keyturn::localnet::Localnet;
 use keyturn_api::{ErrorCode, paths};
 
+use super::signing::sign_unchecked;
 use super::{balance, edit_draft, shell, with_bank};
 use crate::operators::{activation, api, pass};
 use crate::paying::{short_window, write_payments};
@@ -128,9 +129,9 @@ fn a_file_that_may_still_settle_is_not_called_void_or_in_conflict() {
         it["payments"][0]["reference"] = "rent".into();
         it.as_object_mut().unwrap().remove("history");
     });
-    sandbox.ok("payment sign draft --from cold --offline --out draft");
+    sign_unchecked(&sandbox, "cold");
     let pruned = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
-    let (_, report) = sandbox.run(&format!("payment submit draft --node {}", pruned.url));
+    let (_, report) = sandbox.run(&format!("payment submit signed --node {}", pruned.url));
     assert!(report.to_string().contains("may still take"), "{report}");
 }
 

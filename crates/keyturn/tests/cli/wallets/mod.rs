@@ -8,6 +8,8 @@ mod frozen;
 mod joint;
 #[cfg(feature = "protocol-2")]
 mod kept_record;
+#[cfg(feature = "protocol-2")]
+mod killed;
 mod many_receivers;
 mod outputs;
 mod pipes;

@@ -1,7 +1,11 @@
 //! No drafter, outage or lack of a network gets a paid row signed.
 
 use keyturn::localnet::Localnet;
-use keyturn_api::ErrorCode;
+use keyturn_api::{Encoded, ErrorCode};
+use keyturn_chain::{Action, Height, Order};
+use keyturn_client::{Payment, ReferenceText, Wallet};
+use keyturn_crypto::Owner;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::joint::{sign, with_board};
@@ -9,7 +13,9 @@ use super::{balance, edit_draft, shell, with_bank};
 use crate::operators::{activation, api, pass};
 use crate::paying::short_window;
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{Sandbox, before_version_4, height, quick, until, wait_blocks};
+use crate::support::{
+    Sandbox, before_and_from_version_4, before_version_4, height, quick, until, wait_blocks,
+};
 
 const DRAFT: &str = "payment draft --from bank/account.json --to test:1 --amount 7 --out draft";
 const PAY: &str = "transfer --from bank --to test:1 --amount 7 --reference";
@@ -22,6 +28,33 @@ fn draft_rent_again(sandbox: &Sandbox, options: &str) {
 
 fn drop_history(draft: &mut Value) {
     draft.as_object_mut().unwrap().remove("history");
+}
+
+/// Signs the one bulk of `draft` into `signed`, as earlier releases did with no check.
+pub fn sign_unchecked(sandbox: &Sandbox, wallet: &str) {
+    let (wallet, mut draft) = (sandbox.path(wallet), edit_draft(sandbox, |_| ()));
+    let payment = |line: &Value| Payment {
+        reference: line["reference"]
+            .as_str()
+            .unwrap()
+            .parse::<ReferenceText>()
+            .unwrap()
+            .reference(),
+        action: Action::Pay { receiver: field(line, "to"), amount: field(line, "amount") },
+    };
+    let payments: Vec<_> = draft["payments"].as_array().unwrap().iter().map(payment).collect();
+    let orders =
+        Payment::orders(&payments, field(&draft, "sender"), field(&draft, "last_valid"), 256);
+    let order = Order::in_a_row(field(&draft, "after"), orders).next().unwrap();
+    let keyring = Wallet::open(&wallet).unwrap().keyring().unwrap();
+    let signer = keyring.signer(field::<Owner>(&draft, "keys").sole().unwrap()).unwrap();
+    draft["signatures"] =
+        json!([Encoded(order.sign(&field(&draft, "network"), &signer).signatures)]);
+    std::fs::write(sandbox.path("signed"), draft.to_string()).unwrap();
+}
+
+fn field<T: DeserializeOwned>(object: &Value, name: &str) -> T {
+    serde_json::from_value(object[name].clone()).unwrap()
 }
 
 /// Ann and Bob have paid the rent, its hold has lapsed, and `draft` has it again.
@@ -93,51 +126,68 @@ fn a_sole_owner_signs_no_paid_row_with_nodes_or_without() {
     draft_rent_again(&sandbox, "--valid-hours 1");
     sandbox.fails("conflict", "payment sign draft --from copy --out signed");
     draft_rent_again(&sandbox, "");
-    let offline = "payment sign draft --from bank --offline --again --out signed";
-    shell(&sandbox, "mv bank/sent sent");
-    sandbox.fails("unchecked", offline);
-    shell(&sandbox, "mv sent bank/sent; rm -r bank/signed");
-    sandbox.fails("conflict", offline);
-    shell(&sandbox, "rm -r bank/sent");
-    edit_draft(&sandbox, |it| it["since"] = it["unpaid_through"].clone());
-    sandbox.fails("unchecked", offline);
+    shell(&sandbox, "rm -r bank/sent bank/signed");
+    sandbox.fails("conflict", "payment sign draft --from bank --offline --again --out signed");
 }
 
 #[test]
-#[should_panic(expected = "it signs a paid row")]
-fn known_limit_an_offline_copy_of_a_sole_wallet_refuses_a_short_draft_of_a_paid_row() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    shell(&sandbox, "cp -a bank copy");
-    sandbox.ok(&format!("{PAY} rent"));
-    draft_rent_again(&sandbox, "");
-    let (status, _) = sandbox.run("payment sign draft --from copy --offline --out signed");
-    assert!(status != 0, "it signs a paid row");
+fn an_offline_copy_of_a_sole_wallet_refuses_a_short_draft_of_a_paid_row() {
+    for init in before_and_from_version_4(short_window(1)) {
+        let (sandbox, net) = with_bank(&init);
+        let offline = "payment sign draft --from copy --offline --out signed";
+        shell(&sandbox, "cp -a bank copy");
+        sandbox.ok(&format!("{DRAFT} --reference rent"));
+        let early = edit_draft(&sandbox, |_| ());
+        sandbox.ok(&format!("{PAY} rent"));
+        wait_blocks(&net, 0, 45);
+        sandbox.ok("payment draft --from test:2 --to test:1 --amount 7 --reference a --out draft");
+        let strangers = edit_draft(&sandbox, |_| ());
+        for (code, source, fields) in [
+            ("conflict", &early, &[][..]),
+            ("bad_input", &early, &["history"]),
+            ("unchecked", &early, &["history", "proof"]),
+            ("bad_input", &strangers, &["history", "proof"]),
+            ("unchecked", &Value::Null, &["history"]),
+            ("unchecked", &Value::Null, &["proof"]),
+        ] {
+            draft_rent_again(&sandbox, "");
+            edit_draft(&sandbox, |it| {
+                fields.iter().for_each(|field| it[field] = source[field].clone())
+            });
+            sandbox.fails(code, offline);
+        }
+        sandbox.ok(&format!("{DRAFT} --reference tax"));
+        assert_eq!(sandbox.ok(offline)["checked"], true);
+    }
 }
 
 #[test]
 fn an_expired_draft_is_signed_anew_offline_once_its_history_proves_it_unpaid() {
     let (sandbox, net) = with_bank(&short_window(1));
     let offline = "payment sign draft --from bank --offline --out signed";
-    let last_valid = sandbox.ok(&format!("{DRAFT} --reference rent"))["last_valid"].as_u64();
-    sandbox.ok(offline);
-    until("it has expired", || Some(height(&net, 0)) > last_valid.map(|it| it + 1));
-    sandbox.ok(&format!("{DRAFT} --reference rent"));
-    let advice = sandbox.fails("unchecked", offline);
-    assert!(advice.contains("--valid-hours 9999"), "{advice}");
-    sandbox.ok(&format!("{DRAFT} --reference rent --valid-hours 9999"));
-    sandbox.ok(offline);
+    for options in ["", "", "--valid-hours 9999"] {
+        let signed = std::fs::read(sandbox.path("signed")).unwrap_or_default();
+        let last_valid =
+            serde_json::from_slice::<Value>(&signed).unwrap_or_default()["last_valid"].as_u64();
+        until("it has expired", || Some(height(&net, 0)) > last_valid.map(|it| it + 1));
+        sandbox.ok(&format!("{DRAFT} --reference rent {options}"));
+        sandbox.ok(offline);
+    }
     assert_eq!(sandbox.ok("payment submit signed")["paid_now"], "7");
 }
 
 #[test]
 fn a_reference_whose_signature_lies_dormant_is_not_signed_again() {
-    let (sandbox, _net) = with_bank(&short_window(1));
+    let (sandbox, net) = with_bank(&short_window(1));
     let offline = "payment sign draft --from bank --offline --out signed";
     sandbox.ok(&format!("{DRAFT} --reference rent"));
     edit_draft(&sandbox, |it| {
         (it["unpaid_through"], it["last_valid"]) = (json!(100_000), json!(100_030));
     });
-    sandbox.ok(offline);
+    sandbox.fails("unchecked", offline);
+    // Earlier releases signed such a draft.
+    let signed = Wallet::open(&sandbox.path("bank")).unwrap().signed(net.genesis().unwrap().hash());
+    signed.add(["rent".parse::<ReferenceText>().unwrap().reference()], Height(99_990)).unwrap();
     sandbox.fails("undecided", &format!("{PAY} rent"));
     sandbox.ok(&format!("{DRAFT} --reference rent --valid-hours 9999"));
     sandbox.fails("unchecked", offline);
@@ -150,7 +200,7 @@ fn a_short_draft_that_starts_where_a_signed_long_one_ends_is_not_signed() {
     let (sandbox, _net) = with_bank(&short_window(1));
     let offline = "payment sign draft --from bank --offline --out signed";
     sandbox.ok(&format!("{DRAFT} --reference rent --valid-hours 1"));
-    let end = edit_draft(&sandbox, drop_history)["last_valid"].as_u64().unwrap();
+    let end = edit_draft(&sandbox, |_| ())["last_valid"].as_u64().unwrap();
     sandbox.ok(offline);
     edit_draft(&sandbox, |it| {
         it.as_object_mut().unwrap().remove("after");
@@ -184,7 +234,8 @@ fn a_signed_bulk_that_has_a_paid_row_is_not_sent() {
         it["payments"].as_array_mut().unwrap().push(rent);
         drop_history(it);
     });
-    sandbox.ok("payment sign draft --from cold --offline --out signed");
+    sandbox.fails("unchecked", "payment sign draft --from cold --offline --out signed");
+    sign_unchecked(&sandbox, "cold");
     let (status, report) = sandbox.run("payment submit signed");
     assert!(status == 1 && report.to_string().contains("would repeat"), "{report}");
     assert_eq!(balance(&sandbox), 993);

@@ -10,6 +10,7 @@ use keyturn_crypto::Hash;
 use parking_lot::Mutex;
 use serde_json::{Value, from_value, json};
 
+use super::signing::sign_unchecked;
 use super::{balance, edit_draft, shell, with_bank};
 use crate::operators::api;
 use crate::paying::write_payments;
@@ -47,7 +48,8 @@ fn a_draft_that_follows_an_order_which_the_nodes_lack_is_not_called_void() {
         it["payments"][0]["reference"] = json!("second");
         it.as_object_mut().unwrap().remove("history");
     });
-    sandbox.ok("payment sign draft --from bank --offline --out second");
+    sign_unchecked(&sandbox, "bank");
+    shell(&sandbox, "mv signed second");
     let (_, report) = sandbox.run("payment submit second");
     assert_eq!(report["unpaid"][0]["outcome"], "unknown", "{report}");
     sandbox.fails("undecided", "payment sign draft --from bank --out signed");
@@ -115,8 +117,21 @@ fn a_payment_that_another_run_makes_after_the_search_is_not_claimed_by_this_one(
 }
 
 #[test]
+fn of_runs_on_one_machine_that_submit_one_draft_at_once_only_one_has_paid_now() {
+    let (sandbox, _net) = with_bank(&keyturn::localnet::Init { block_ms: Some(500), ..quick(1) });
+    sandbox.ok(&format!("{DRAFT} rent"));
+    sandbox.ok("payment sign draft --from bank --out draft");
+    let reports = std::thread::scope(|scope| {
+        [(); 4]
+            .map(|()| scope.spawn(|| sandbox.ok("payment submit draft")))
+            .map(|it| it.join().unwrap())
+    });
+    assert_eq!(reports.iter().filter(|report| report["paid_now"] == "1").count(), 1);
+}
+
+#[test]
 #[should_panic(expected = "both runs claim the payment")]
-fn known_limit_of_two_runs_that_submit_one_draft_only_one_has_paid_now() {
+fn known_limit_of_two_machines_that_submit_one_draft_only_one_has_paid_now() {
     let (sandbox, net) = with_bank(&quick(1));
     sandbox.ok(&format!("{DRAFT} rent"));
     sandbox.ok("payment sign draft --from bank --out draft");

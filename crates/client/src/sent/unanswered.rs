@@ -1,0 +1,223 @@
+//! The directory `sent/unanswered`: each order that has left and whose receipts are not in the record.
+//!
+//! If its run is killed and nodes then prune its block, nobody can say what became of it. But there
+//! are few possibilities, and only the true one leads to the account's proved hash
+//! (journal/bug-killed-payment-stops-a-wallet.md).
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+use std::{fs, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Format, Height, Order, Outcome, Reference, TransferId};
+use keyturn_crypto::Hash;
+use keyturn_files::files;
+
+use super::{Point, Record, Sent, place};
+use crate::checksummed;
+
+const DIR: &str = "unanswered";
+/// A guess has at most this many orders that were dropped, rejected or overtaken.
+const MAX_SURPRISES: usize = 4;
+/// Guessing ends after this many hashes, beyond those of the first guess.
+const MAX_HASHES: usize = 1 << 21;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Unanswered {
+    format: Format,
+    /// It had no outcome up to this height.
+    after: Height,
+    members: Vec<(TransferId, Reference)>,
+}
+
+/// Orders that follow each other in the account's sent record, if they are in it.
+#[derive(Clone, Copy)]
+struct Step<'a> {
+    orders: &'a [Sent],
+    is_guessed: bool,
+}
+
+struct Guessing {
+    proved: Hash,
+    hashes_left: usize,
+}
+
+impl Unanswered {
+    pub fn new(order: &Order, after: Height) -> Self {
+        let members = order.members().map(|member| (member.id(), member.reference)).collect();
+        Self { format: Format, after, members }
+    }
+
+    /// Adds it durably to the record in `top`, and returns its file.
+    pub fn write(&self, top: &Path, network: Hash) -> io::Result<PathBuf> {
+        let dir = place::of_network(top, network)?.join(DIR);
+        files::create_directory(&dir, 0o700)?;
+        let nanos = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        let last_valid = self.members[0].0.last_valid();
+        let path = dir.join(format!("{nanos:020}-{:08x}-{last_valid}", rand::random::<u32>()));
+        files::replace(&path, &checksummed::encode(self)).map(|()| path)
+    }
+
+    /// Those in the record `dir` that can have taken effect above `height`, oldest first.
+    pub(super) fn read(dir: &Path, height: Height) -> Vec<Self> {
+        let live = list(dir).into_iter().filter(|(_, last_valid)| *last_valid > height);
+        live.filter_map(|(path, _)| checksummed::decode(&fs::read(path).ok()?)).collect()
+    }
+
+    /// Removes those that had expired by `height`, up to which the record `dir` has all orders.
+    pub(super) fn forget(dir: &Path, height: Height) {
+        let expired = list(dir).into_iter().filter(|(_, last_valid)| *last_valid <= height);
+        expired.for_each(|(path, _)| _ = fs::remove_file(path));
+    }
+
+    fn if_settled(&self) -> Vec<Sent> {
+        let (height, outcome) = (Height::GENESIS, Outcome::Settled);
+        let sent = |&(id, reference)| Sent { reference, record: Record { id, height, outcome } };
+        self.members.iter().map(sent).collect()
+    }
+}
+
+/// Each file with its last valid height.
+fn list(dir: &Path) -> Vec<(PathBuf, Height)> {
+    let named = |entry: fs::DirEntry| {
+        Some((entry.path(), entry.file_name().to_str()?.rsplit_once('-')?.1.parse().ok()?))
+    };
+    let entries = fs::read_dir(dir.join(DIR)).into_iter().flatten().flatten();
+    let mut files: Vec<_> = entries.filter_map(named).collect();
+    files.sort();
+    files
+}
+
+/// The orders that lead from `start` to the hash `proved`, if those are the `known` ones and some of
+/// the `unanswered`. The latter come with no height.
+pub(super) fn guess_path(
+    start: Point,
+    proved: Hash,
+    mut known: Vec<Sent>,
+    unanswered: &[Unanswered],
+) -> Option<Vec<Sent>> {
+    let answered: HashSet<_> = known.iter().map(|sent| sent.record.id).collect();
+    let is_open = |it: &&Unanswered| it.members.iter().any(|(id, _)| !answered.contains(id));
+    let open: Vec<_> =
+        unanswered.iter().filter(is_open).map(|it| (it.after, it.if_settled())).collect();
+    if open.is_empty() {
+        return None;
+    }
+    let guessed: HashSet<_> = open.iter().flat_map(|(_, it)| it).map(|it| it.record.id).collect();
+    known.retain(|sent| sent.record.height > start.height && !guessed.contains(&sent.record.id));
+    let blocks = known.chunk_by(|one, next| one.record.height == next.record.height);
+    let known_steps =
+        blocks.map(|orders| (orders[0].record.height, Step { orders, is_guessed: false }));
+    let open_steps = open.iter().map(|(after, orders)| (*after, Step { orders, is_guessed: true }));
+    let mut steps: Vec<_> = known_steps.chain(open_steps).collect();
+    steps.sort_by_key(|(height, _)| *height);
+    let steps: Vec<_> = steps.into_iter().map(|(_, step)| step).collect();
+    let mut guessing = Guessing { proved, hashes_left: MAX_HASHES + known.len() + guessed.len() };
+    (0..=MAX_SURPRISES).find_map(|surprises| guessing.search(start.hash, &steps, surprises))
+}
+
+impl Guessing {
+    /// The start of `steps` that leads from `hash` to the proved one, with at most so many `surprises`.
+    fn search(&mut self, mut hash: Hash, steps: &[Step], surprises: usize) -> Option<Vec<Sent>> {
+        let mut taken = 0;
+        let tail = loop {
+            if hash == self.proved {
+                break Vec::new();
+            }
+            let (step, later) = steps[taken..].split_first()?;
+            if step.is_guessed
+                && surprises > 0
+                && let Some(tail) = self.search_otherwise(hash, *step, later, surprises - 1)
+            {
+                break tail;
+            }
+            self.hashes_left = self.hashes_left.saturating_sub(step.orders.len());
+            if self.hashes_left == 0 {
+                return None;
+            }
+            hash = step.orders.iter().fold(hash, |hash, sent| sent.link().hash_after(&hash));
+            taken += 1;
+        };
+        Some(steps[..taken].iter().flat_map(|step| step.orders).copied().chain(tail).collect())
+    }
+
+    /// As [`Self::search`], if `step` was dropped, rejected, or overtaken by some `later` ones.
+    fn search_otherwise(
+        &mut self,
+        hash: Hash,
+        step: Step,
+        later: &[Step],
+        surprises: usize,
+    ) -> Option<Vec<Sent>> {
+        if let Some(path) = self.search(hash, later, surprises) {
+            return Some(path);
+        }
+        if let &[Sent { reference, record }] = step.orders {
+            for reason in (0..=u8::MAX).map_while(|code| borsh::from_slice(&[code]).ok()) {
+                let record = Record { outcome: Outcome::Rejected(reason), ..record };
+                let rejected = Step { orders: &[Sent { reference, record }], is_guessed: false };
+                if let Some(path) = self.search(hash, &[&[rejected], later].concat(), surprises) {
+                    return Some(path);
+                }
+            }
+        }
+        (1..=later.len()).find_map(|place| {
+            let moved = (self.hashes_left > 0)
+                .then(|| [&later[..place], &[step], &later[place..]].concat());
+            self.search(hash, &moved?, surprises)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+    use keyturn_chain::Reason;
+
+    use super::super::ORIGIN;
+    use super::*;
+
+    fn signed(count: u8, members: u8) -> Vec<Unanswered> {
+        let member = |order, member| {
+            (TransferId(Hash::raw(&[order, member]).0), Reference([order ^ member; 16]))
+        };
+        let members = |order| (0..members).map(|it| member(order, it)).collect();
+        (0..count)
+            .map(|it| Unanswered { format: Format, after: Height(1), members: members(it) })
+            .collect()
+    }
+
+    fn is_found(truth: &[Sent], known: &[Sent], signed: &[Unanswered]) -> bool {
+        let proved = truth.iter().fold(ORIGIN.hash, |hash, sent| sent.link().hash_after(&hash));
+        guess_path(ORIGIN, proved, known.to_vec(), signed).is_some_and(|path| path == truth)
+    }
+
+    #[test]
+    fn any_of_four_bulks_are_found_in_any_order() {
+        let signed = signed(4, 16);
+        for order in (1..=4).flat_map(|count| signed.iter().permutations(count)) {
+            let truth: Vec<_> = order.into_iter().flat_map(Unanswered::if_settled).collect();
+            assert!(is_found(&truth, &[], &signed));
+        }
+    }
+
+    #[test]
+    fn a_rejection_is_found_before_or_after_a_receipt_and_a_strangers_order_never() {
+        let signed = signed(2, 1);
+        let [mut lost, mut known] = [0, 1].map(|it| signed[it].if_settled()[0]);
+        (lost.record.outcome, known.record.height) =
+            (Outcome::Rejected(Reason::NoQuota), Height(5));
+        assert!(is_found(&[lost, known], &[known], &signed));
+        assert!(is_found(&[known, lost], &[known], &signed));
+        assert!(!is_found(&[lost, known], &[], &signed[..1]));
+    }
+
+    #[test]
+    #[should_panic(expected = "too many orders to try")]
+    fn known_limit_many_bulks_that_were_in_flight_are_found_in_any_order() {
+        let signed = signed(30, 16);
+        let truth: Vec<_> = signed.iter().rev().flat_map(Unanswered::if_settled).collect();
+        assert!(is_found(&truth, &[], &signed), "too many orders to try");
+    }
+}
