@@ -10,7 +10,8 @@ its row. `payment sign` had the same fault, and `expired` was a node's word too:
 or no other is up. Even then the row is `unknown`, since the bytes are out.
 
 **An earlier payment was reported as paid now.** The search ended at a slow node's height, and the resend got the first receipt. A receipt now counts as this run's only if it is of
-an attempt that this run signed. Each run shortens its attempts' life by a random part of a sixteenth of the window, so that two runs seldom make the same id.
+an attempt that this run signed. Each run shortens its attempts' life by up to a sixteenth of the window, so that two runs make different ids. When that part was drawn at random, a later tester saw 1 pair in 76 collide.
+A run now locks one of those 76 remainders on its machine.
 
 Two runs that submit one draft send the very same bytes. On one machine they now take turns, in both clients, and the second starts from the first one's receipts. So a run that is paused holds up another of the same draft.
 

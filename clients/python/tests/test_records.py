@@ -4,19 +4,34 @@ import errno
 import os
 import sqlite3
 import threading
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
+from itertools import count
 from pathlib import Path
 
 import httpx
 import pytest
 
-from keyturn import KeyFileError, NodeError, Payment, Timeout, Wallet, parts
+from keyturn import Client, KeyFileError, NodeError, Payment, Timeout, Wallet, parts
 from local_network import Counter, LocalNetwork, Replayer, as_of_an_earlier_release
 from test_long_life import in_a_child
 from test_pruning import new_wallet, prune
 from test_sent_record import NoStatements
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+
+
+class Gone(httpx.HTTPTransport):
+    """Its nodes have pruned the account's orders and entries below a height."""
+
+    def __init__(self, below=2**63):
+        super().__init__()
+        self.below = below
+
+    def handle_request(self, request):
+        is_history = request.url.path.endswith(("/statement", "/sent"))
+        if is_history and int(request.url.params.get("from", 0)) < self.below:
+            return httpx.Response(410, json={"error": {"code": "pruned", "message": "it is gone"}})
+        return super().handle_request(request)
 
 
 @pytest.fixture(scope="module")
@@ -187,3 +202,58 @@ def test_a_wallets_last_receipt_is_joined_to_a_nodes_list(network, client, blind
         other = elsewhere.pay(Wallet(bank.signer(bank.keys)), shop, 1, "OTHER")
     with network.client(transport=Pruned()) as later:
         assert later.pay(bank, shop, 1, "OTHER") == other
+
+
+def test_an_earlier_releases_record_takes_the_command_lines_receipts(network, client, bank, shop):
+    for name in ("INV-1", "INV-2"):
+        client.pay(bank, shop, 1, name)
+    as_of_an_earlier_release(bank, network.genesis)
+    network.run("account", "rekey", bank.directory, "--suite=hybrid")
+    with network.client(transport=NoStatements()) as blind:
+        assert blind.pay(Wallet.load(bank.directory), shop, 1, "INV-3").settled
+
+
+@pytest.mark.parametrize("times", [1, 2])
+def test_a_wallet_takes_over_the_orders_that_its_machine_has_submitted(
+    network, client, bank, shop, tmp_path, times
+):
+    draft = client.draft(bank, [Payment(shop, 1, "INV-1")]).sign(bank, network.genesis)
+    draft.save(file := tmp_path / "draft.json")
+    for _ in range(times):
+        network.run("payment", "submit", file)
+    with network.client(transport=Gone(), state_dir=network.directory / "keyturn") as blind:
+        assert [blind.pay(bank, shop, 1, it).earlier for it in ("INV-2", "INV-1")] == [False, True]
+
+
+def test_the_last_payments_block_does_not_hide_the_wallets_receipts(network, client, bank, shop):
+    client.pay(bank, shop, 1, "INV-1")
+    for _ in range(3):
+        network.run("transfer", "--from", bank.directory, "--to", shop.hex(), "--amount=1")
+    with network.client(transport=Gone(below=client.account(bank.account).sent.height)) as blind:
+        assert blind.pay(bank, shop, 1, "INV-2").settled
+
+
+@pytest.mark.parametrize("trouble", ["busy", "down"])
+def test_nodes_that_have_pruned_do_not_outvote_one_that_has_the_history(network, bank, trouble):
+    class OneKeeper(Gone):
+        def handle_request(self, request):
+            is_keeper = request.url.path.startswith("/keeper")
+            request.url = request.url.copy_with(path="/" + request.url.path.split("/", 2)[2])
+            if not is_keeper:
+                return super().handle_request(request)
+            if request.url.path.endswith("/statement") and next(tries) < 4:
+                if trouble == "down":
+                    raise httpx.ConnectError("the connection was refused")
+                return httpx.Response(429, json={"error": {"code": "busy", "message": ""}})
+            return httpx.HTTPTransport.handle_request(self, request)
+
+    tries, urls = count(), [f"{network.urls[0]}/{name}" for name in ("a", "b", "keeper")]
+    with Client(network.genesis, urls, transport=OneKeeper()) as client:
+        assert len(client.statement(bank.account).entries) == 1
+
+
+def test_calls_on_one_machine_hold_different_slots(client):
+    with ExitStack() as held:
+        assert {held.enter_context(client._queries.trust.slot(20)) for _ in range(20)} == {
+            *range(20)
+        }

@@ -1,5 +1,6 @@
 //! Why a request failed.
 
+use itertools::Itertools;
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::{Checkpoint, Distrust, Height, Reference, Rejection};
 use keyturn_files::FileError;
@@ -138,7 +139,7 @@ impl Error {
     /// For a read of something that is known to be committed: a node that lacks it is behind.
     pub(crate) fn if_absent_behind(mut self) -> Self {
         if let Self::Mixed { wrong, transient } = self {
-            return wrong.if_absent_behind().and(*transient);
+            return Self::of_all([wrong.if_absent_behind(), *transient]);
         }
         if let Self::Api { error, .. } = &mut self
             && error.code == ErrorCode::NotFound
@@ -153,7 +154,9 @@ impl Error {
         if let Self::Mixed { wrong, transient } = self {
             // A halted node would otherwise delay every refusal.
             let is_halted = transient.api_code() == Some(ErrorCode::Stalled);
-            return transient.is_passing() && !(is_halted && wrong.api_code().is_some());
+            // The one node that keeps old blocks may be restarting.
+            return wrong.is_pruned()
+                || (transient.is_passing() && !(is_halted && wrong.api_code().is_some()));
         }
         matches!(
             self.api_code(),
@@ -161,10 +164,10 @@ impl Error {
         )
     }
 
-    /// The failure of a read that one node failed with this, and another with `other`. No node's
-    /// answer hides that the read is worth another try.
-    pub(crate) fn and(self, other: Self) -> Self {
-        let parts = [self, other].into_iter().flat_map(|error| match error {
+    /// The failure of a read that nodes have failed with `errors`. No node's answer hides that the
+    /// read is worth another try, nor what most others say.
+    pub(crate) fn of_all(errors: impl IntoIterator<Item = Self>) -> Self {
+        let parts = errors.into_iter().flat_map(|error| match error {
             Self::Mixed { wrong, transient } => vec![*wrong, *transient],
             error => vec![error],
         });
@@ -172,15 +175,18 @@ impl Error {
             parts.partition(|error| error.is_transient() && !error.is_pruned());
         let transient =
             transient.into_iter().rev().max_by_key(|it| (it.is_passing(), it.gravity()));
-        match (lasting.into_iter().rev().max_by_key(Self::gravity), transient) {
+        let counts = lasting.iter().counts_by(Self::code);
+        let rank = |it: &Self| {
+            // Callers go on after these two, so they win a tie.
+            let is_absent = it.is_pruned() || it.api_code() == Some(ErrorCode::NotFound);
+            let agreeing = if it.is_unproved() { counts[&it.code()] } else { usize::MAX };
+            (agreeing, is_absent, it.gravity())
+        };
+        match (lasting.into_iter().rev().max_by_key(rank), transient) {
             (Some(wrong), Some(transient)) if wrong.is_unproved() => {
                 Self::Mixed { wrong: wrong.into(), transient: transient.into() }
             }
-            (lasting, transient) => transient
-                .into_iter()
-                .chain(lasting)
-                .max_by_key(Self::gravity)
-                .expect("there are two"),
+            (lasting, transient) => lasting.or(transient).unwrap_or(Self::NoNodes),
         }
     }
 
@@ -233,8 +239,6 @@ impl Error {
 
 #[cfg(test)]
 mod tests {
-    use itertools::Itertools;
-
     use super::*;
     use crate::Node;
 
@@ -244,10 +248,19 @@ mod tests {
         let (wrong, busy) = (node.bad_answer("a lie"), node.lacks(ErrorCode::Busy, "busy"));
         let errors = [wrong.clone(), wrong.clone(), busy, node.unreachable("down")];
         for order in errors.into_iter().permutations(4) {
-            let error = order.into_iter().fold(Error::NoNodes, Error::and);
+            let error = Error::of_all(order);
             assert!(error.code() == "bad_answer" && error.is_transient(), "{error}");
         }
-        assert!(!wrong.and(node.lacks(ErrorCode::Pruned, "old")).is_transient());
+    }
+
+    #[test]
+    fn one_node_outranks_neither_most_others_nor_one_that_lacks_what_is_wanted() {
+        let node = Node::new("http://127.0.0.1:1").unwrap();
+        let (absent, pruned) =
+            (node.lacks(ErrorCode::NotFound, "no"), node.lacks(ErrorCode::Pruned, "old"));
+        assert_eq!(Error::of_all([node.bad_answer("a lie"), absent.clone()]), absent);
+        assert_eq!(Error::of_all([node.bad_answer("a lie"), pruned.clone()]), pruned);
+        assert_eq!(Error::of_all([pruned, absent.clone(), absent.clone()]), absent);
     }
 
     #[test]
@@ -256,7 +269,7 @@ mod tests {
         for code in [ErrorCode::NotFound, ErrorCode::Malformed, ErrorCode::Pruned] {
             let errors = [node.lacks(code, "no"), node.unreachable("down")];
             for order in errors.into_iter().permutations(2) {
-                let error = order.into_iter().fold(Error::NoNodes, Error::and);
+                let error = Error::of_all(order);
                 assert!(matches!(error, Error::Mixed { .. }), "{error}");
                 assert_eq!(error.api_code(), Some(code));
             }

@@ -90,7 +90,7 @@ impl Pool {
         let least_patience = (2 * usual).clamp(LEAST_PATIENCE, MOST_PATIENCE);
         let mut untried = self.by_nearness().into_iter();
         let mut asked = FuturesUnordered::new();
-        let (mut failure, mut denials) = (Error::NoNodes, 0);
+        let (mut failures, mut denials) = (Vec::new(), 0);
         loop {
             let next = untried.next().filter(|_| denials < MAX_DENIALS);
             asked.extend(next.map(|node| {
@@ -101,12 +101,12 @@ impl Pool {
             let patience = patience.unwrap_or_default() * asked.len() as u32;
             tokio::select! {
                 answer = asked.next() => match answer {
-                    None => return Err(failure),
+                    None => return Err(Error::of_all(failures)),
                     Some(Ok(value)) => return Ok(value),
                     Some(Err(error)) if error.is_final() => return Err(error),
                     Some(Err(error)) => {
                         denials += usize::from(error.api_code() == Some(ErrorCode::NotFound));
-                        failure = failure.and(error);
+                        failures.push(error);
                     }
                 },
                 () = self.wait_out(patience), if next.is_some() => {}

@@ -69,6 +69,11 @@ impl ReferenceText {
         former
     }
 
+    /// The one of [`Self::former`] that needs the white space around the text, if it has any.
+    pub fn padded(&self) -> Option<Reference> {
+        (self.as_given() != self.as_str()).then(|| hashed(self.as_given()))
+    }
+
     fn literal(&self) -> Option<Reference> {
         let text = self.as_str().to_ascii_lowercase();
         let braced = text.strip_prefix('{').and_then(|inner| inner.strip_suffix('}'));

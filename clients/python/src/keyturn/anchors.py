@@ -2,6 +2,7 @@
 
 import errno
 import os
+import secrets
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -72,6 +73,25 @@ class AnchorFile:
             (self._receipts / str(height)).touch()
             for lower in (it for it in self._acknowledged() if it < height):
                 (self._receipts / str(lower)).unlink(missing_ok=True)
+
+    def record_of(self, sender: bytes) -> Path:
+        """Where the command line keeps the orders that it has sent with no wallet."""
+        return self.path.with_suffix(".sent") / sender.hex()
+
+    @contextmanager
+    def slot(self, count: int) -> Iterator[int]:
+        """A number below `count` that no other call on this machine holds, if one is free."""
+        directory, first = self.path.with_suffix(".slots"), secrets.randbelow(count)
+        with ExitStack() as held:
+            for slot in (it % count for it in range(first, first + count + 1)):
+                try:
+                    make_directory(directory)
+                    held.enter_context(locked(directory / str(slot), waits=False))
+                    break
+                except OSError as error:
+                    if error.errno != errno.EBUSY:
+                        break
+            yield slot
 
     @contextmanager
     def turn_to_submit(self, first: bytes) -> Iterator[None]:

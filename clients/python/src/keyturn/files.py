@@ -67,9 +67,9 @@ def make_directory(directory: Path) -> None:
 
 
 @contextmanager
-def locked(file: Path) -> Iterator[None]:
+def locked(file: Path, *, waits: bool = True) -> Iterator[None]:
     """Holds an exclusive `flock` on the file, which is made if it is missing."""
-    with _flock(file, os.O_WRONLY | os.O_CREAT):
+    with _flock(file, os.O_WRONLY | os.O_CREAT, waits):
         yield
 
 
@@ -80,7 +80,7 @@ def locked_directory(directory: Path) -> Iterator[None]:
 
 
 @contextmanager
-def _flock(path: Path, flags: int) -> Iterator[None]:
+def _flock(path: Path, flags: int, waits: bool = True) -> Iterator[None]:
     if os.name != "posix":
         raise OSError(errno.ENOSYS, "this system has no flock")
     import fcntl
@@ -93,7 +93,7 @@ def _flock(path: Path, flags: int) -> Iterator[None]:
                 fcntl.flock(handle, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 break
             except BlockingIOError:
-                if time.monotonic() >= gives_up_at:
+                if not waits or time.monotonic() >= gives_up_at:
                     raise OSError(errno.EBUSY, "another process keeps it locked") from None
                 time.sleep(_LOCK_PAUSE_S)
         yield

@@ -1,7 +1,6 @@
 """Chooses which node to ask, and when to give up on it."""
 
 import time
-from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import Future, wait
 from contextlib import contextmanager
@@ -14,6 +13,7 @@ from .connections import Connections
 from .deadline import Deadline
 from .errors import Invalid, NodeError, Timeout, require
 from .node import Address, Node, field
+from .refusals import LASTING_CODES, pruned_at_last, refusal
 
 T = TypeVar("T")
 
@@ -26,28 +26,6 @@ SILENT_NODE_PATIENCE = 1 / 8
 # A node may make progress slowly on purpose. So a long attempt is ended, and the next gets this many
 # times as long.
 TURN_GROWTH = 2
-
-# Once a node has had time to catch up, asking it again will not change these.
-_LASTING_CODES = frozenset(
-    {
-        "malformed",
-        "forged",
-        "expired",
-        "unknown_sender",
-        "not_found",
-        "conflict",
-        "pruned",
-        "refused",
-        "frozen",
-        "not_granted",
-        "out_of_turn",
-        "needs_version4",
-        "too_large",
-        "unauthorized",
-        "wrong_network",
-        "bad_answer",
-    }
-)
 
 
 class _Attempt(Generic[T]):
@@ -127,15 +105,17 @@ class Nodes:
         """Asks one node after another, from the last that answered well, until `question` returns.
 
         After a round of all nodes it raises a refusal whose code is in `give_up_on`. It also
-        raises what more than half refuse for a lasting reason, if they still do a block later.
+        raises their common `refusal`, if they still give it a block later.
         """
         patience_s, turn_s, pause_s = self.patience_s, self.patience_s, RETRY_PAUSE_S
         failures: dict[int, NodeError] = {}
-        refusal_stands_at = float("inf")
+        refusal_stands_at, began = float("inf"), time.monotonic()
         while True:
             first, count, round_began = self._first, len(self._addresses), time.monotonic()
             for index in ((first + step) % count for step in range(count)):
                 if deadline.left() <= 0:
+                    if pruned := pruned_at_last(failures.values(), count):
+                        raise pruned
                     causes = (f"; {self._addresses[i].url}: {e}" for i, e in failures.items())
                     raise Timeout("no node gave a good answer in time" + "".join(causes))
                 try:
@@ -148,8 +128,8 @@ class Nodes:
                     return answer
             # The first node may be what led the caller astray, as with an old height.
             self._first = (first + 1) % count
-            refused = self._refusal(list(failures.values()))
-            if refused is not None:
+            waited_s = time.monotonic() - began
+            if refused := refusal(failures.values(), count, waited_s, self.patience_s):
                 if round_began >= refusal_stands_at:
                     raise refused
                 refusal_stands_at = min(refusal_stands_at, time.monotonic() + self._block_s())
@@ -185,7 +165,7 @@ class Nodes:
                     asked = partial(ask, claims[index])
                     answer = self._start(index, asked, deadline, self.patience_s).result()
                 except NodeError as error:
-                    if error.code in _LASTING_CODES or error.code in ("timeout", "stalled"):
+                    if error.code in LASTING_CODES or error.code in ("timeout", "stalled"):
                         break
                 else:
                     self._first = index
@@ -224,13 +204,6 @@ class Nodes:
         address = self._addresses[index]
         node = Node(self._connections.http, address, Deadline(patience_s), deadline, turn)
         return _Attempt(node, question, self._abandoned[index])
-
-    def _refusal(self, failures: list[NodeError]) -> NodeError | None:
-        lasting = [error for error in failures if error.code in _LASTING_CODES]
-        if 2 * len(lasting) <= len(self._addresses):
-            return None
-        counts = Counter(error.code for error in lasting)
-        return max(lasting, key=lambda error: counts[error.code])
 
 
 def _claimed_height(node: Node) -> int:

@@ -1,6 +1,5 @@
 """Makes each payment take effect once, however often and whenever it is asked for."""
 
-import secrets
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -8,7 +7,7 @@ from threading import Lock
 
 from . import forks
 from .encoding import FORMAT_VERSION
-from .errors import NodeError
+from .errors import NodeError, OrdersPruned
 from .keys import Keys
 from .last_payment import LastPayment
 from .queries import Queries
@@ -65,14 +64,18 @@ class Payer:
         forks.renew_if_forked()
         search = Search(self._queries, self._records, wallet.account, wallet.directory, new)
         tally = Tally(self._queries, self._records, wallet.account, len(intents))
-        with tally.noting_doubt():
-            yield _Run(self._queries, wallet, search, tally)
+        trust = self._queries.trust
+        with tally.noting_doubt(), trust.slot(_slots(trust.genesis.window_blocks)) as slot:
+            yield _Run(self._queries, wallet, search, tally, slot)
 
 
 class _Run:
     """One call's payments from one wallet."""
 
-    def __init__(self, queries: Queries, wallet: Wallet, search: Search, tally: Tally) -> None:
+    def __init__(
+        self, queries: Queries, wallet: Wallet, search: Search, tally: Tally, slot: int
+    ) -> None:
+        self._slot = slot
         self._queries, self._wallet, self._search, self._tally = queries, wallet, search, tally
         self._genesis = queries.trust.genesis
         self._attempts = wallet.attempts(self._genesis.hash)
@@ -88,7 +91,13 @@ class _Run:
         last, sender = LastPayment.take(directory), self._wallet.account
         read = self._search.record.entries_read()
         then = last.account_then(self._queries, sender, read) if last else None
-        signed_as = self.pay_group([intent], self.account(then))
+        try:
+            signed_as = self.pay_group([intent], self.account(then))
+        except OrdersPruned:
+            if then is None:
+                raise
+            # Only the present state has the hash that the wallet's own receipts lead to.
+            signed_as = self.pay_group([intent], self.account())
         result, keys = self.results[intent.references[0]], signed_as.keys
         if not (isinstance(intent.action, Pay | Open) and isinstance(keys, Keys)):
             return
@@ -127,9 +136,10 @@ class _Run:
     def _sign(self, unpaid: Unpaid) -> list[Transfer]:
         (account, intents), window = unpaid, self._genesis.window_blocks
         # None of these has had an outcome up to the account's height. So an attempt that commits
-        # holds its reference past this expiry, whether alone or in a bulk. It is drawn so that two
-        # calls seldom sign the same order, and each can tell whose has settled.
-        last_valid = account.height + window - secrets.randbelow(window // 16 + 1)
+        # holds its reference past this expiry, whether alone or in a bulk. Calls with other slots
+        # sign other orders, so each can tell whose has settled.
+        latest = account.height + window
+        last_valid = latest - (latest - self._slot) % _slots(window)
         orders = [intent.order(account.id, last_valid) for intent in intents]
         action = intents[0].action
         has_bulks = self._queries.trust.committee.version >= 3
@@ -156,6 +166,10 @@ class _Run:
         results, unpaid = self._search.sort(account, intents)
         self._tally.take(results)
         return unpaid
+
+
+def _slots(window: int) -> int:
+    return window // 16 + 1
 
 
 def _payments(intents: Sequence[Intent]) -> list[Pay]:

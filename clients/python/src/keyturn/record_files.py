@@ -42,7 +42,8 @@ class RecordFiles:
             with suppress(Damaged):
                 store, held = self._open(may_write=False)
                 copy.extend(self._empty, held, store.orders())
-                copy.add_recent(store.recent())
+                shared = SentDirectory(self._top, self._empty, may_write=False)
+                copy.add_recent({*store.recent(), *shared.recent()})
             self._copy = copy
         self._in_use = self._copy
         return self._copy, self._copy.begin(self._empty)
@@ -75,6 +76,10 @@ class RecordFiles:
             ):
                 # Some were begun at a `since`, and show nothing about the orders before it.
                 if own.first <= 1 and own.end > held.end:
+                    # The command line leaves its receipts only in `sent/`.
+                    theirs = {it for it in shared.recent() if it.height >= own.end}
+                    if may_write and (new := theirs - set(old.recent())):
+                        old.add_recent(new)
                     return old, own
                 if may_write:
                     shared.add_recent(it for it in old.recent() if it.height >= held.end)

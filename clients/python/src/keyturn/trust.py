@@ -5,12 +5,14 @@ ones. So no signature under older keys can mislead the client, or stop it.
 """
 
 import logging
+import secrets
 import time
 import warnings
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import replace
+from pathlib import Path
 from threading import Lock
 
 from . import fetching, forks
@@ -78,6 +80,12 @@ class Trust:
     def acknowledge(self, height: int) -> None:
         if self._file is not None:
             self._file.acknowledge(height)
+
+    def record_on_machine(self, sender: bytes) -> Path | None:
+        return self._file.record_of(sender) if self._file else None
+
+    def slot(self, count: int) -> AbstractContextManager[int]:
+        return self._file.slot(count) if self._file else nullcontext(secrets.randbelow(count))
 
     def turn_to_submit(self, first: bytes) -> AbstractContextManager[None]:
         return self._file.turn_to_submit(first) if self._file else nullcontext()

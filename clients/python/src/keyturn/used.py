@@ -18,12 +18,13 @@ from threading import Lock
 from typing import TypeVar
 
 from . import forks, lacking
-from .errors import Damaged, KeyFileError, Timeout
+from .errors import Damaged, KeyFileError, NodeError, Timeout
 from .parts import MemoryParts
 from .queries import Queries
 from .reader import Account
 from .record_files import RecordFiles, Store
 from .sent import ZERO, SentOrder, hash_after
+from .sent_directory import SentDirectory
 from .sent_store import Coverage, Found, SentStore
 from .transfers import Order
 
@@ -73,6 +74,11 @@ class Record:
 
     def find(self, account: Account, references: Collection[bytes]) -> Found:
         """Their transfers, at least up to the account's height."""
+        try:
+            return self._use(partial(self._find, account, references))
+        except NodeError as error:
+            if error.code != "pruned" or not self._use(self._adopt_machines_record):
+                raise
         return self._use(partial(self._find, account, references))
 
     def note(self, orders: Collection[SentOrder]) -> None:
@@ -149,6 +155,25 @@ class Record:
                 activation = listing.activation
             else:
                 self._read_pages(store, held, account, activation)
+
+    def _adopt_machines_record(self) -> bool:
+        """Takes what `keyturn payment submit` has sent, and says whether that is anything new."""
+        top = self._queries.trust.record_on_machine(self._empty.account)
+        if top is None or self._empty.first > 0:
+            return False
+        store, held = self._open()
+        try:
+            other = SentDirectory(top, self._empty, may_write=False)
+            further, recent = other.coverage(), other.recent()
+            orders = other.orders() if further.end > held.end else ()
+            new = [it for it in orders if not 0 < it.height < held.end]
+        except (Damaged, KeyFileError):
+            return False
+        if further.end > held.end:
+            store.extend(held, further, new)
+        if receipts := {it for it in recent if it.height >= held.end} - set(store.recent()):
+            store.add_recent(receipts)
+        return further.end > held.end or bool(receipts)
 
     def _guess(
         self, held: Coverage, account: Account, recent: list[SentOrder]

@@ -221,9 +221,9 @@ impl Light {
         let up = (0..pool.nodes.len()).filter(|&node| pool.health(node).reach != Reach::Down);
         // Nodes that were down are waited for only once the others' best is old.
         let (mut awaited, mut grace) = (Some(HashSet::<usize>::from_iter(up)), GRACE);
-        let (mut best, mut failure) = (None::<Proved<T>>, Error::NoNodes);
+        let (mut best, mut failures) = (None::<Proved<T>>, Vec::new());
         let mut stalled = Vec::new();
-        let mut note = |error| failure = failure.clone().and(error);
+        let mut note = |error| failures.push(error);
         while !asked.is_empty() {
             let mut claims = Vec::new();
             let mut deadline = best.is_some().then(|| Instant::now() + grace);
@@ -255,7 +255,7 @@ impl Light {
                 None => {}
             }
         }
-        let Proved { node, header, value } = best.ok_or(failure)?;
+        let Proved { node, header, value } = best.ok_or_else(|| Error::of_all(failures))?;
         // This machine's clock may be wrong, so the node has the last word. But in a halt only a liar
         // gives a state at all, and the others can then say that they are further on.
         let is_further = async |other: &&Node| matches!(timeout(STALE_GRACE, other.status()).await, Ok(Ok(it)) if it.height > header.height);

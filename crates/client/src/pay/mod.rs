@@ -18,6 +18,7 @@ use keyturn_crypto::{Rule, Signer};
 use self::flow::Flow;
 pub use self::next::{Drawn, NextPayment};
 use self::tally::{Tally, Unused};
+use self::turn::Slot;
 use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search, Signed};
 
 /// The most payments that wait for receipts at one time.
@@ -140,8 +141,7 @@ impl Client {
             light.require_none_dormant(&Signed::new(dir, light.network()), open.clone()).await?;
             light.note_signing(dir, open, unused.through()).await?;
         }
-        // Two runs that sign at one height would make the same id, and both claim its receipt.
-        let shortening = rand::random_range(0..=window / 16);
+        let slot = Slot::take(light);
         let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
         unsent.retain(|&place| tally.is_open(place));
         let (mut attempts, mut flow) = (FuturesUnordered::new(), Flow::new(self.copied()));
@@ -158,7 +158,7 @@ impl Client {
                     std::iter::from_fn(|| unsent.pop_front()).filter(|&at| tally.is_open(at));
                 let places: Vec<_> = open.take(light.bulk_size()).collect();
                 let open = places.iter().map(|&at| &payments.list[at]);
-                let last_valid = light.last_valid(unused.through()).back(shortening);
+                let last_valid = slot.last_valid(light.last_valid(unused.through()));
                 let orders = Payment::orders(open, payer.account, last_valid, light.bulk_size());
                 let signed = orders.into_iter().map(|it| it.sign(&light.network(), &payer.signer));
                 let signed: Vec<_> = signed.collect();

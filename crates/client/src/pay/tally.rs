@@ -9,14 +9,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyturn_api::ErrorCode;
 use keyturn_chain::{AccountId, Height, Order, Outcome, Reference};
 use keyturn_crypto::{Hash, Rule};
 use tokio::time::Instant;
 
 use super::{Drawn, Paid, Payments};
 use crate::light::off_thread;
-use crate::sent::{Extent, Recent, Sent, Unanswered, Wanted};
-use crate::{Light, Record, Result, Search};
+use crate::sent::{Extent, Recent, Sent, Unanswered, Wanted, afters};
+use crate::{Error, Light, Record, Result, Search};
 
 /// What is known of each payment.
 pub(super) struct Tally<'a> {
@@ -106,8 +107,12 @@ impl<'a> Tally<'a> {
     pub async fn keep_unanswered(&mut self, order: &Order, after: Height) {
         let has_hash = self.light.version().has(Rule::SentRecords);
         if let Some(top) = self.record.clone().filter(|_| has_hash) {
-            let (order, network) = (Unanswered::new(order, after), self.light.network());
-            self.unanswered.extend(off_thread(move || order.write(&top, network)).await);
+            let (order, network) = (order.clone(), self.light.network());
+            let write = move || {
+                afters::keep(&top, &order)?;
+                Unanswered::new(&order, after).write(&top, network)
+            };
+            self.unanswered.extend(off_thread(write).await);
         }
     }
 
@@ -215,15 +220,30 @@ impl<'a> Tally<'a> {
         let mut found: Vec<_> = found.into_iter().flat_map(places).collect();
         found.sort_unstable_by_key(|&(place, sent)| (place, sent.record.height, sent.record.id));
         // An id covers a long order's `after`, which all of one sender's share in a block.
-        let mut afters = HashMap::new();
+        let (mut afters, mut kept_after) = (HashMap::new(), None);
         for outcomes in found.chunk_by(|one, next| one.0 == next.0) {
             let (place, mut judged) = (outcomes[0].0, Vec::new());
             for (_, sent @ Sent { record, .. }) in outcomes {
                 let known = afters.get(&record.height).filter(|_| record.id.is_long());
                 let mut paid = self.judge(place, sent, known.cloned().flatten());
+                if record.id.is_long() && matches!(paid, Paid::Conflict(_)) {
+                    let is_own = |it: &Hash| {
+                        !matches!(self.judge(place, sent, Some(Arc::new(*it))), Paid::Conflict(_))
+                    };
+                    let kept = || self.kept_afters(record.id.last_valid()).find(is_own);
+                    kept_after = kept_after.filter(is_own).or_else(kept);
+                    paid = self.judge(place, sent, kept_after.map(Arc::new));
+                }
                 // A record may lack a height, so only its own receipt shows a long order to differ.
                 if record.id.is_long() && matches!(paid, Paid::Conflict(_)) {
-                    let after = self.light.receipt_of(record).await?.transfer.order.after;
+                    let after = self
+                        .light
+                        .receipt_of(record)
+                        .await
+                        .map_err(|error| used_by_long_order(error, place, sent))?
+                        .transfer
+                        .order
+                        .after;
                     paid = self.judge(place, sent, after.clone());
                     afters.insert(record.height, after);
                 }
@@ -233,6 +253,13 @@ impl<'a> Tally<'a> {
             self.note(place, paid.expect("it has one"), on_result);
         }
         Ok(())
+    }
+
+    /// The hashes that a long order with `last_valid` is known here to have followed.
+    fn kept_afters(&self, last_valid: Height) -> impl Iterator<Item = Hash> {
+        let drafted = self.payments.search.and_then(|search| search.after).map(|it| it.hash);
+        let tops = self.record.clone().into_iter().chain(self.light.sent_dir(self.sender));
+        drafted.into_iter().chain(tops.flat_map(move |top| afters::candidates(&top, last_valid)))
     }
 
     /// Whether a transfer under one of this payment's references is the payment or another.
@@ -267,6 +294,21 @@ impl<'a> Tally<'a> {
             *known = Some(paid);
         }
     }
+}
+
+/// Names the payment that cannot be told from a rival, if `error` says that its receipt is pruned.
+fn used_by_long_order(mut error: Error, place: usize, sent: &Sent) -> Error {
+    if let Error::Api { error: said, .. } = &mut error
+        && said.code == ErrorCode::Pruned
+    {
+        said.message += &format!(
+            ". The reference of payment {}, {}, has had an outcome, and only its receipt shows \
+             whether that was this payment. Check that in your books, and leave it out",
+            place + 1,
+            sent.reference
+        );
+    }
+    error
 }
 
 /// A run that fails or is dropped keeps its receipts too.

@@ -1,11 +1,12 @@
-//! Runs on one machine that send the same signed bytes take turns, so that only the first reports the
-//! payments as its own (journal/bug-live-draft-called-void.md).
+//! A run reports a payment as its own if the receipt is of an order that it has sent. So runs on one
+//! machine sign different orders, and take turns to send the same one
+//! (journal/bug-live-draft-called-void.md).
 
 use std::fs::{self, File, TryLockError};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use keyturn_chain::TransferId;
+use keyturn_chain::{Height, TransferId};
 use tokio::time::sleep;
 
 use crate::Light;
@@ -36,5 +37,32 @@ impl Turn {
 impl Drop for Turn {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.path);
+    }
+}
+
+/// The remainder that all of one run's last valid heights leave. It is held until it is dropped.
+pub(super) struct Slot {
+    number: u64,
+    count: u64,
+    _lock: Option<File>,
+}
+
+impl Slot {
+    /// One that no other run on this machine holds, or else any.
+    pub fn take(light: &Light) -> Self {
+        let count = light.genesis().window_blocks / 16 + 1;
+        let first = rand::random_range(0..count);
+        let dir = light.state_dir("slots").filter(|dir| fs::create_dir_all(dir).is_ok());
+        let hold = |number: u64| {
+            let lock = File::create(dir.as_ref()?.join(number.to_string())).ok()?;
+            lock.try_lock().is_ok().then(|| Self { number, count, _lock: Some(lock) })
+        };
+        let free = (first..count).chain(0..first).find_map(hold);
+        free.unwrap_or(Self { number: first, count, _lock: None })
+    }
+
+    /// Its last height up to `latest`.
+    pub fn last_valid(&self, latest: Height) -> Height {
+        latest.back((latest.0 + self.count - self.number) % self.count)
     }
 }

@@ -112,6 +112,10 @@ impl Cache {
         Ok(found)
     }
 
+    pub fn orders(&self) -> impl Iterator<Item = io::Result<Sent>> {
+        self.runs.iter().flat_map(Run::items)
+    }
+
     /// Adds the transfers by which `range` goes beyond its own. `sent_hash` is the account's at the
     /// end of `range`, if that is proved. Returns `None`, and writes nothing, if another process is
     /// writing or has written.

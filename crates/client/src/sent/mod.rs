@@ -1,6 +1,8 @@
 //! Searching what an account has sent for some references. The chain is the truth, and a record of
 //! the account's orders saves reading it again (journal/paying-once.md).
 
+mod adopting;
+pub(crate) mod afters;
 mod cache;
 mod heights;
 mod history;
@@ -170,7 +172,16 @@ impl Light {
         extent: Extent<'_>,
         to: Height,
     ) -> Result<Vec<Sent>> {
-        let mut found = self.scan(sender, wanted, extent, to).await?;
+        let adopts = |top| {
+            let adopted = self.adopt_machines_record(top, sender);
+            adopted.inspect_err(|error| self.warn_of_record(top, error)).unwrap_or(false)
+        };
+        let mut found = match (self.scan(sender, wanted, extent, to).await, extent) {
+            (Err(error), Extent::Whole(Some(top))) if error.is_pruned() && adopts(top) => {
+                self.scan(sender, wanted, extent, to).await?
+            }
+            (found, _) => found?,
+        };
         found.sort_unstable_by_key(|sent| (sent.record.id, Reverse(sent.record.height)));
         found.dedup_by_key(|sent| sent.record.id);
         self.prove_heights(sender, &mut found).await;

@@ -70,6 +70,10 @@ impl<T: Item> Run<T> {
         Ok(merged)
     }
 
+    pub fn items(&self) -> impl Iterator<Item = io::Result<T>> {
+        (0..self.pages()).map(|page| self.page(page)).flatten_ok()
+    }
+
     fn pages(&self) -> u64 {
         self.name.count.div_ceil(T::PER_PAGE as u64)
     }
@@ -81,7 +85,7 @@ impl<T: Item> Run<T> {
         let mut sources: Vec<Box<dyn Iterator<Item = io::Result<T>>>> =
             vec![Box::new(new.into_iter().map(Ok))];
         for run in old {
-            sources.push(Box::new((0..run.pages()).map(|page| run.page(page)).flatten_ok()));
+            sources.push(Box::new(run.items()));
         }
         let key = |item: &io::Result<T>| item.as_ref().ok().map(|item| item.reference());
         let merged = sources.into_iter().kmerge_by(|one, other| key(one) < key(other));

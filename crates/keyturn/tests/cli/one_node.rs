@@ -181,3 +181,13 @@ fn a_node_that_gives_true_handovers_slowly_is_overtaken() {
     sandbox.ok(&format!("account show test:0 --node {},{}", liar.url, far.url));
     assert!((1..8).contains(&liar.requests("handovers").len()));
 }
+
+#[test]
+fn a_node_that_has_pruned_does_not_speak_for_one_that_is_busy() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let pruned = Relay::new(api(&net, 0), "statement", Fault::Refuse(ErrorCode::Pruned));
+    let busy = Fault::Times(3, Fault::Refuse(ErrorCode::Busy).into());
+    let keeper = Relay::new(api(&net, 0), "statement", busy);
+    sandbox.ok(&format!("account statement test:0 --node {},{}", pruned.url, keeper.url));
+}

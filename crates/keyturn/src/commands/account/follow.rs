@@ -267,8 +267,9 @@ impl Args {
     }
 }
 
+/// Whether every node has said so.
 fn is_pruned(error: &anyhow::Error) -> bool {
-    error.downcast_ref().and_then(Error::api_code) == Some(keyturn_api::ErrorCode::Pruned)
+    error.downcast_ref().is_some_and(Error::is_pruned) && !is_outage(error)
 }
 
 fn is_outage(error: &anyhow::Error) -> bool {

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::Context;
 use keyturn_chain::Height;
@@ -12,6 +13,9 @@ use keyturn_chain::Height;
 use crate::destination::{Destination, is_same_file};
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
+
+const IDENTITY_OFFSET: u64 = 16;
+const IDENTITY_BYTES: usize = 24;
 
 /// The lock beside a cursor. It also holds the height of the last line that was begun, so it shows
 /// when lines have gone out that the cursor does not know of.
@@ -49,6 +53,18 @@ impl Lock {
         self.file.sync_data()
     }
 
+    /// Notes which empty file is about to get its first line, or that none is.
+    fn note_empty(&self, file: Option<[u8; IDENTITY_BYTES]>) -> io::Result<()> {
+        self.file.write_all_at(&file.unwrap_or_default(), IDENTITY_OFFSET)
+    }
+
+    /// Whether the last line that was begun was to be the first of `file`, and is not known to be there.
+    fn was_first_of(&self, file: &File) -> bool {
+        let mut noted = [0; IDENTITY_BYTES];
+        self.file.read_exact_at(&mut noted, IDENTITY_OFFSET).is_ok()
+            && identity(file) == Some(noted)
+    }
+
     fn last_begun(&self) -> Option<Height> {
         let mut words = [[0; 8]; 2];
         self.file.read_exact_at(words.as_flattened_mut(), 0).ok()?;
@@ -77,6 +93,7 @@ impl<'a> Lines<'a> {
         }
         self.reached = self.length()?;
         match self.reached {
+            0 if self.lock.was_first_of(&self.file) => Ok(0),
             0 if self.lock.last_begun() >= Some(next) => Err(self.in_doubt(next)),
             0 => Ok(0),
             length if length < end => Err(self.mismatch("is shorter than the cursor says")),
@@ -95,6 +112,8 @@ impl<'a> Lines<'a> {
         }
         let noted = self.lock.last_begun();
         let begun = noted.map_or(last, |noted| noted.max(last));
+        let empty = identity(&self.file).filter(|_| self.reached == 0);
+        self.to.blame(self.lock.note_empty(empty))?;
         // The note is on disk first, or a loss of power could keep the lines without it.
         let written = self.lock.note(begun).and_then(|()| self.file.write_all_at(lines, end));
         // On a full disk no line may have gone out, and an empty file then shows no rotation.
@@ -108,6 +127,9 @@ impl<'a> Lines<'a> {
         // A file that still has its name holds these lines before anyone compresses it.
         let was_moved = self.is_moved();
         self.to.blame(self.file.sync_data())?;
+        if empty.is_some() {
+            self.to.blame(self.lock.note_empty(None).and_then(|()| self.lock.note(begun)))?;
+        }
         if was_moved {
             return Err(self.in_doubt(first));
         }
@@ -155,6 +177,13 @@ impl<'a> Lines<'a> {
                       file with --from";
         failure(BAD_INPUT, format_args!("{} {how}. {remedy}", self.to))
     }
+}
+
+/// A new file may get the number of one that was removed, but not its time of birth.
+fn identity(file: &File) -> Option<[u8; IDENTITY_BYTES]> {
+    let metadata = file.metadata().ok()?;
+    let born = metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos();
+    [&metadata.ino().to_be_bytes()[..], &born.to_be_bytes()].concat().try_into().ok()
 }
 
 fn open(path: &Path, mode: u32) -> io::Result<File> {

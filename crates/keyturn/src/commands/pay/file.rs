@@ -44,6 +44,8 @@ pub struct Row {
     pub reference: ReferenceText,
     pub to: AccountId,
     pub amount: Amount,
+    /// Its reference in release 0.1, if that hashed white space which the text may since have lost.
+    pub padded: Option<Reference>,
 }
 
 impl Payroll {
@@ -53,7 +55,11 @@ impl Payroll {
 
     pub fn push(&mut self, row: Row) {
         let place = self.rows.len() as u32;
-        self.former.extend(row.reference.former().into_iter().map(|former| (former, place)));
+        let mut former = row.reference.former();
+        former.extend(
+            row.padded.filter(|it| !former.contains(it) && *it != row.reference.reference()),
+        );
+        self.former.extend(former.into_iter().map(|former| (former, place)));
         let action = Action::Pay { receiver: row.to, amount: row.amount };
         self.payments.push(Payment { reference: row.reference.reference(), action });
         self.total += u128::from(row.amount.0);
@@ -77,7 +83,8 @@ impl Payroll {
                     row.error(format_args!("line {first} has the same reference, {text:?}"))
                 );
             }
-            payroll.push(Row { line: row.line, reference, to, amount });
+            let padded = row.optional("former_hex")?.or(reference.padded());
+            payroll.push(Row { line: row.line, reference, to, amount, padded });
             Ok(())
         })?;
         Ok(payroll)

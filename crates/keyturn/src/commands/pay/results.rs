@@ -36,6 +36,7 @@ const COLUMNS: &[&str] = &[
     "earlier",
     "time",
     "from",
+    "former_hex",
 ];
 
 /// The outcomes so far, and the file that they go to.
@@ -224,7 +225,7 @@ line {}: {outcome}: {reason}",
             "line": row.line, "reference": row.reference.as_str(),
             "reference_hex": self.0.payments[place].reference, "to": row.to, "amount": row.amount,
             "outcome": outcome, "reason": reason, "height": height, "id": id,
-            "earlier": matches!(paid, Some(Paid::Before(_))), "from": self.1.sender,
+            "earlier": matches!(paid, Some(Paid::Before(_))), "from": self.1.sender, "former_hex": row.padded,
             "time": height.and_then(|height| self.1.times.get(&height)),
         })
     }

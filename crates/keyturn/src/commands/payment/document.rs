@@ -9,7 +9,7 @@ use keyturn_chain::control::GrantPath;
 use keyturn_chain::{
     AccountId, Action, Amount, Format, Height, Order, Reference, Rekeying, Transfer,
 };
-use keyturn_client::{History, Payment, Point, ProvedState};
+use keyturn_client::{History, Payment, Point, ProvedState, ReferenceText};
 use keyturn_crypto::{Hash, Keyring, Owner, Signatures};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -91,7 +91,7 @@ fn is_genesis(height: &Height) -> bool {
 }
 
 impl Line {
-    pub fn of(Row { line, reference, to, amount }: &Row) -> Self {
+    pub fn of(Row { line, reference, to, amount, .. }: &Row) -> Self {
         Self { line: *line, to: *to, amount: *amount, reference: reference.as_given().to_owned() }
     }
 }
@@ -119,7 +119,8 @@ impl Document {
         }
         let (mut payroll, mut seen) = (Payroll::default(), HashSet::new());
         for &Line { line, to, amount, ref reference } in &document.payments {
-            let row = Row { line, reference: reference.parse().map_err(bad)?, to, amount };
+            let text: ReferenceText = reference.parse().map_err(bad)?;
+            let row = Row { line, padded: text.padded(), reference: text, to, amount };
             if !seen.insert(row.reference.reference()) {
                 return Err(bad(&format!("two payments have the reference {reference:?}")));
             }

@@ -121,7 +121,13 @@ impl Draft {
             }
             let reference = self.reference.clone();
             let reference = reference.unwrap_or_else(|| Reference(rand::random()).into());
-            payroll.push(Row { line: 1, reference, to: to.id(&self.source.roots)?, amount });
+            payroll.push(Row {
+                line: 1,
+                reference,
+                to: to.id(&self.source.roots)?,
+                amount,
+                padded: None,
+            });
         }
         self.expected.check(&payroll)?;
         self.source.run("the nodes", async |light| self.write(&light, &payroll, &out).await)

@@ -152,3 +152,31 @@ fn an_interrupt_says_what_is_in_doubt() {
     }
     assert_eq!(balance(&sandbox), 1000);
 }
+
+/// Pays 1 to `test:1` as the Python client of release 0.1 did for the text `"INV-1    "`.
+fn with_padded_payment() -> (Sandbox, keyturn::localnet::Localnet) {
+    let (sandbox, net) = with_bank(&quick(1));
+    let hex = &keyturn_crypto::Hash::raw(b"INV-1    ").to_string()[..32];
+    sandbox.ok(&format!("transfer --from bank --to test:1 --amount 1 --reference {hex}"));
+    (sandbox, net)
+}
+
+#[test]
+fn a_file_of_results_keeps_what_finds_a_padded_reference() {
+    let (sandbox, _net) = with_padded_payment();
+    write(&sandbox, "to,amount,reference\nTO,1,INV-1    \n");
+    for (file, results) in [("day.csv", "a.csv"), ("a.csv", "b.csv"), ("b.csv", "c.csv")] {
+        assert_eq!(
+            sandbox.ok(&format!("pay {file} --from bank --results {results}"))["earlier"],
+            1
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is paid again")]
+fn known_limit_a_trimmed_reference_finds_what_release_0_1_paid_with_any_padding() {
+    let (sandbox, _net) = with_padded_payment();
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference INV-1");
+    assert_eq!(super::balance(&sandbox), 999, "it is paid again");
+}

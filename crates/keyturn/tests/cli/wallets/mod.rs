@@ -19,6 +19,8 @@ mod rotation;
 mod sent_record;
 #[cfg(feature = "protocol-2")]
 mod signing;
+#[cfg(feature = "protocol-2")]
+mod submitted;
 mod two_networks;
 #[cfg(feature = "protocol-2")]
 mod verdicts;

@@ -52,3 +52,19 @@ fn a_rotation_after_a_crash_repeats_no_line() {
     sandbox.ok(&once);
     assert_eq!(shell(&sandbox, "cat in").lines().count(), 2);
 }
+
+#[test]
+fn a_crash_just_before_the_first_line_of_a_file_is_no_rotation() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    fs::write(sandbox.path("note.c"), include_str!("note_syncs.c")).unwrap();
+    shell(&sandbox, "cc -shared -fPIC -o note.so note.c");
+    let once = format!("keyturn {FOLLOW} --once");
+    for number in 1..=2 {
+        shell(
+            &sandbox,
+            &format!("KILL_AT=cursor.lock LD_PRELOAD=./note.so {once} || true; test ! -s in"),
+        );
+        shell(&sandbox, &format!("{once}; mv in in.{number}; keyturn {PAY}"));
+    }
+    assert_eq!(shell(&sandbox, "cat in.*").lines().count(), 2);
+}

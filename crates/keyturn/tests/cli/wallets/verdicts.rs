@@ -130,6 +130,22 @@ fn of_runs_on_one_machine_that_submit_one_draft_at_once_only_one_has_paid_now() 
 }
 
 #[test]
+fn of_runs_on_one_machine_that_pay_one_file_at_once_only_one_has_paid_now() {
+    // This window leaves a run three last valid heights to choose from.
+    let init = keyturn::localnet::Init { block_ms: Some(500), window_blocks: Some(40), ..quick(1) };
+    let (sandbox, _net) = with_bank(&init);
+    for rows in 1..=8 {
+        write_payments(&sandbox, rows);
+        let reports = std::thread::scope(|scope| {
+            [(); 3]
+                .map(|()| scope.spawn(|| sandbox.ok("pay day.csv --from bank")))
+                .map(|it| it.join().unwrap())
+        });
+        assert_eq!(reports.iter().filter(|report| report["paid_now"] == "1").count(), 1);
+    }
+}
+
+#[test]
 #[should_panic(expected = "both runs claim the payment")]
 fn known_limit_of_two_machines_that_submit_one_draft_only_one_has_paid_now() {
     let (sandbox, net) = with_bank(&quick(1));

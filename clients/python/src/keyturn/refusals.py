@@ -1,0 +1,62 @@
+"""What several nodes' failures amount to."""
+
+from collections import Counter
+from collections.abc import Collection
+
+from .errors import NodeError
+
+# How long a node that is down is waited for, if the others have pruned what is wanted.
+RESTART_S = 10
+
+# Once a node has had time to catch up, asking it again will not change these.
+LASTING_CODES = frozenset(
+    {
+        "malformed",
+        "forged",
+        "expired",
+        "unknown_sender",
+        "not_found",
+        "conflict",
+        "pruned",
+        "refused",
+        "frozen",
+        "not_granted",
+        "out_of_turn",
+        "needs_version4",
+        "too_large",
+        "unauthorized",
+        "wrong_network",
+        "bad_answer",
+    }
+)
+
+# Callers go on after these, so one node's failure must not hide them.
+_ABSENT = ("not_found", "pruned")
+
+
+def refusal(
+    failures: Collection[NodeError], nodes: int, waited_s: float, patience_s: float
+) -> NodeError | None:
+    """What more than half of the nodes refuse for a lasting reason.
+
+    If most of those lack what is wanted, nodes that have had their time to answer do not count.
+    """
+    lasting = [error for error in failures if error.code in LASTING_CODES]
+    if not lasting:
+        return None
+    counts = Counter(error.code for error in lasting)
+    common = max(lasting, key=lambda it: (counts[it.code], it.code in _ABSENT, it.code == "pruned"))
+    passing = [error.code for error in failures if error.code not in LASTING_CODES]
+    if common.code == "pruned" and passing:
+        # That some have pruned says nothing of one that is slow, busy or restarting.
+        is_down = {*passing} <= {"unreachable", "stalled"} and waited_s > RESTART_S
+        return common if is_down else None
+    if common.code == "not_found" and waited_s > patience_s:
+        nodes -= sum(code in ("unreachable", "stalled", "timeout") for code in passing)
+    return common if 2 * len(lasting) > nodes else None
+
+
+def pruned_at_last(failures: Collection[NodeError], nodes: int) -> NodeError | None:
+    """What to raise at the deadline, if at least half of the nodes have pruned what is wanted."""
+    pruned = [error for error in failures if error.code == "pruned"]
+    return pruned[0] if 2 * len(pruned) >= nodes else None
