@@ -6,7 +6,7 @@ from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-FAULTS = ("delay", "replay", "shorten", "alter")
+FAULTS = ("delay", "replay", "shorten", "alter", "empty")
 # It never ends, so a fault takes what comes first.
 _STREAM = "GET /v1/commits"
 
@@ -39,6 +39,8 @@ class Spoiler(ThreadingHTTPServer):
         elif self.fault == "replay":
             earlier = self.earlier.get(self.route, {path: answer})
             return earlier.get(path) or next(iter(earlier.values()))
+        elif self.fault == "empty":
+            return 200, "application/json", b"{}"
         elif self.fault == "shorten":
             body = body[: len(body) // 2]
         elif body:
