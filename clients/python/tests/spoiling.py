@@ -12,15 +12,18 @@ _STREAM = "GET /v1/commits"
 
 
 class Spoiler(ThreadingHTTPServer):
-    """Passes all on after `delay_s`. Once `fault` is set, it spoils each answer of the kind `route`."""
+    """Once `fault` is set, it spoils each answer of the kind `route`.
+
+    One that stands `behind` another is slower, so that a client asks the other too.
+    """
 
     request_queue_size = 256
 
-    def __init__(self, upstream, delay_s=0):
+    def __init__(self, upstream, behind=None):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.url, self.upstream = f"http://127.0.0.1:{self.server_port}", upstream
-        self.delay_s, self.route, self.fault = delay_s, None, None
-        self.earlier, self.spoiled, self.is_over = {}, 0, threading.Event()
+        self.behind, self.route, self.fault = behind, None, None
+        self.earlier, self.has_spoiled, self.is_over = {}, threading.Event(), threading.Event()
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
 
     def __exit__(self, *exception):
@@ -33,7 +36,7 @@ class Spoiler(ThreadingHTTPServer):
 
     def spoil(self, path, answer):
         status, kind, body = answer
-        self.spoiled += 1
+        self.has_spoiled.set()
         if self.fault == "delay":
             self.is_over.wait()
         elif self.fault == "replay":
@@ -62,7 +65,9 @@ class _Handler(BaseHTTPRequestHandler):
         route = f"{self.command} {re.sub('/[0-9a-f]+(?=/|$)', '/*', path.partition('?')[0])}"
         sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         headers = {it: self.headers[it] for it in ("Accept", "Content-Type") if it in self.headers}
-        server.is_over.wait(server.delay_s)
+        if server.behind is not None:
+            server.is_over.wait(0.03)
+            server.behind.has_spoiled.wait(1.5 if route == server.behind.route else 0)
         link = HTTPConnection(server.upstream.removeprefix("http://"), timeout=300)
         with closing(link), suppress(OSError, HTTPException):
             link.request(self.command, path, sent or None, headers)

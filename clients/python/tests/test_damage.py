@@ -26,6 +26,7 @@ FILES = {
     "state/*.anchor": (HARMS[:5], "restore it"),
     "state/*.acknowledged/*": ((), None),
     "state/*.lock": ((), None),
+    "state/*.slots/*": ((), None),
 }
 
 

@@ -47,9 +47,10 @@ def test_the_next_payment_fetches_only_its_own_certificate(patient, tmp_path):
 def test_a_rekey_elsewhere_is_noticed(patient, tmp_path):
     bank = patient.fund(tmp_path / "bank")
     fetches_the_tip(patient, bank, "A")
+    elsewhere = Wallet(bank.signer(bank.keys))
     bank.add(signer := Signer.generate("lattice"))
     with patient.client() as client:
-        client.rekey(Wallet(bank.signer(bank.keys)), signer, "KEYS")
+        client.rekey(elsewhere, signer, "KEYS")
     assert fetches_the_tip(patient, bank, "B")
 
 

@@ -121,7 +121,9 @@ fn on_a_pruning_node_a_wallet_pays_by_every_command_and_its_backup_stops() {
     assert_eq!(sandbox.ok("payment submit draft")["earlier"], 1);
     sandbox.ok(&pay("bank", "water"));
 
+    // The backup is on another machine, which has no record either.
     shell(&sandbox, "cp -a bank/keys backup");
+    sandbox.forget_anchors();
     let late = format!("{} --since {}", pay("backup", "rent"), height(&net, 0));
     let advice = sandbox.fails("pruned", &late);
     assert!(advice.contains("archive") && !advice.contains("forget"), "{advice}");
