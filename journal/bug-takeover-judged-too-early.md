@@ -12,6 +12,13 @@ the lease of 2 s, and then the 3 s in which the restarted process had to see the
 
 **Fix.** A process that restarts itself for its signer tells its heir how long the open height has stood. The heir needs the same evidence as before: that height has been open for a whole stall, and a quorum answers from it afterwards.
 
-**Test.** `a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed`. The seeds themselves take another course on today's code.
+With the judge put back, one seed in 2,500 still failed, as the first two had: a validator that had just got its seat, a moving chain, and slow blocks. So the node that is served now tells its signer the height of rule R3, once it has
+reached it. That node started after the signer did, so only this run of the signer can have signed there or above, and a standby knows its votes from that height on. A guard that is lost gains nothing by it.
 
-**What lost.** To spare the standby the wait. It cannot know whether the first node had waited for new heights, or had resumed in a stall on a restored guard.
+**Tests.** `a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed`, `a_standby_waits_for_no_new_heights_that_the_first_node_has_waited_for_already`,
+`a_restarted_guard_spares_a_standby_its_wait_only_from_the_height_that_a_node_has_found_unsigned`. The seeds themselves take another course on today's code.
+The model check does not explore the last rule, which is R9 with one more condition.
+
+**What is left.** If the first node fails between a signer's start and its own first report of that height, the standby waits for two new blocks. At the default block time that is within the limit, and with slow blocks it may not be.
+
+**What lost.** To spare the standby every wait once the signer has signed anything. The first node may have resumed in a stall on a restored guard.

@@ -42,6 +42,8 @@ pub enum Guarding {
     Partial,
     /// It lacks no vote of its two heights, unless the signer was rolled back with no trace.
     Intact,
+    /// As `Intact`, and no earlier run of the signer can have signed at this height or above.
+    WholeFrom(Height),
     /// It lacks no vote of its two heights.
     Whole,
 }

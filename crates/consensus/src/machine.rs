@@ -30,7 +30,8 @@ pub struct Core {
 impl Core {
     pub fn new(start: Start) -> Self {
         let Start { validator, signer, nonce, signed, record_lost, unused, guarding } = start;
-        let is_guarded = matches!(guarding, Guarding::Intact | Guarding::Whole);
+        let is_guarded =
+            matches!(guarding, Guarding::Intact | Guarding::WholeFrom(_) | Guarding::Whole);
         Self {
             validator,
             signer,
@@ -241,6 +242,11 @@ impl Core {
     /// Whether this process is past all that an earlier one can have signed.
     pub fn is_settled(&self) -> bool {
         self.recovery.is_settled(self.height())
+    }
+
+    /// Once it is settled, the height from which no earlier process can have signed.
+    pub fn settled_from(&self) -> Option<Height> {
+        self.recovery.settled_from(self.height())
     }
 
     /// Whether a later committee is known than that of the open height, whose keys may so be broken.

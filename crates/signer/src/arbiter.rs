@@ -46,13 +46,13 @@ pub struct Arbiter<L> {
 }
 
 /// What a process says of itself when it asks to be served. Only the guard keeps votes from
-/// conflicting, so a false claim costs no more than time.
+/// conflicting, so a false claim costs no more than time, unless the guard was rolled back too.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Claim {
     /// It can take the guard's votes now. `after` is the process that restarted to become this one.
     Starting { after: Option<ProcessId> },
-    /// It took them at its start.
-    Serving { is_stuck: bool },
+    /// It took them at its start. By rule R3, nothing was signed at `settled_from` or above before then.
+    Serving { is_stuck: bool, settled_from: Option<Height> },
     /// It would have to restart to take them.
     Waiting { could_take_over: bool },
     /// The first protocol has no claims.
@@ -131,7 +131,10 @@ impl<L: GuardLog> Arbiter<L> {
             Claim::Serving { .. } if !is_kept => Claim::Waiting { could_take_over: true },
             claim => claim,
         };
-        if self.claim == (Claim::Serving { is_stuck: false }) {
+        if let Claim::Serving { settled_from: Some(height), .. } = self.claim {
+            self.guard.on_settled(height);
+        }
+        if matches!(self.claim, Claim::Serving { is_stuck: false, .. }) {
             self.contested = None;
             if self.newest_height() > self.taken_at.next() {
                 (self.start_time, self.patience) = (FIRST_START_TIME, FIRST_PATIENCE);
@@ -150,7 +153,7 @@ impl<L: GuardLog> Arbiter<L> {
 
     /// Whether the node that is served must give way to one that asks with `claim`.
     fn wins_contest(&mut self, now: Duration, claim: Claim) -> bool {
-        if self.claim != (Claim::Serving { is_stuck: true })
+        if !matches!(self.claim, Claim::Serving { is_stuck: true, .. })
             || claim != (Claim::Waiting { could_take_over: true })
         {
             return false;

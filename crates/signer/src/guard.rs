@@ -29,6 +29,8 @@ pub struct Guard<L = Mirrored> {
     fresh_keys: Vec<Hash>,
     /// The height of the first vote that this process has signed.
     began_at: Option<Height>,
+    /// No earlier process of the signer has signed at this height or above.
+    whole_from: Option<Height>,
     /// After a failed write, what the file holds is unknown.
     is_broken: bool,
 }
@@ -41,6 +43,8 @@ pub struct Guarded {
     pub coverage: Coverage,
     /// Whether the signer's process has itself seen all that was signed at their heights or above.
     pub is_whole: bool,
+    /// Or else the height from which it has, if a node has found that out.
+    pub whole_from: Option<Height>,
     /// If there are any, `coverage` holds only for a validator that votes with one of these keys.
     pub fresh_keys: Vec<Hash>,
 }
@@ -79,6 +83,7 @@ impl<L: GuardLog> Guard<L> {
             coverage,
             fresh_keys: Vec::new(),
             began_at: None,
+            whole_from: None,
             is_broken: false,
         };
         guard.forget_old()?;
@@ -94,6 +99,7 @@ impl<L: GuardLog> Guard<L> {
             votes: self.votes.clone(),
             coverage: self.coverage,
             is_whole: self.is_whole(),
+            whole_from: self.whole_from,
             fresh_keys: self.fresh_keys.clone(),
         }
     }
@@ -102,6 +108,11 @@ impl<L: GuardLog> Guard<L> {
     /// that this process has seen from their beginning.
     fn is_whole(&self) -> bool {
         self.began_at.is_some_and(|began_at| began_at < self.floor())
+    }
+
+    /// A node that started after this process has found that nothing had been signed at `height` or above.
+    pub fn on_settled(&mut self, height: Height) {
+        self.whole_from.get_or_insert(height);
     }
 
     /// The signer has made `key`, which so has never signed. It `is_first` if there is no other.

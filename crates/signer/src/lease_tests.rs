@@ -18,7 +18,7 @@ use crate::{
     Verdict,
 };
 
-const STUCK: Claim = Claim::Serving { is_stuck: true };
+const STUCK: Claim = Claim::Serving { is_stuck: true, settled_from: None };
 const ABLE: Claim = Claim::Waiting { could_take_over: true };
 const STRANDED: Claim = Claim::Waiting { could_take_over: false };
 const TICK: Duration = Duration::from_millis(200);

@@ -115,7 +115,7 @@ impl Guarded {
     pub(crate) fn from_wire(votes: Vec<Vote>) -> Self {
         let is_whole = votes.first().is_some_and(|vote| vote.signer == Self::WHOLE);
         let coverage = if votes.is_empty() { Coverage::SinceMade } else { Coverage::All };
-        Self { votes, coverage, is_whole, fresh_keys: Vec::new() }
+        Self { votes, coverage, is_whole, whole_from: None, fresh_keys: Vec::new() }
     }
 }
 

@@ -15,7 +15,7 @@ use keyturn_store::{Keeper, SigningRecord};
 use tempfile::TempDir;
 
 use crate::tests::{A, B, Running, at, of_suite, take, vote};
-use crate::{Coverage, Guard, KeyStore, Renewal, Role, Server, Tenure};
+use crate::{Claim, Coverage, Guard, KeyStore, Renewal, Role, Server, Tenure};
 
 const ME: ValidatorId = ValidatorId(0);
 const OPEN: Height = Height(9);
@@ -282,4 +282,33 @@ fn an_empty_guard_of_an_earlier_release_may_have_been_reset() {
     let record = fs::File::options().write(true).open(SigningRecord::path(dir.path())).unwrap();
     record.write_all_at(&[0; 4096 - 50], 50).unwrap();
     assert_eq!(Node::served_by(&Guard::open(dir.path()).unwrap()).in_a_stall(), Standing::HeldBack);
+}
+
+#[test]
+fn a_restarted_guard_spares_a_standby_its_wait_only_from_the_height_that_a_node_has_found_unsigned()
+{
+    let prepares = [None, Some(OPEN.next()), Some(OPEN)].map(|settled_from| {
+        let (_dir, mut guard) = restarted(guard_up_to(OPEN.back(1)));
+        settled_from.into_iter().for_each(|height| guard.on_settled(height));
+        standby_prepares_another(&guard)
+    });
+    assert_eq!(prepares, [false, false, true]);
+
+    let mut copy = Guard::open(copy_of(&guard_up_to(OPEN.back(1)).0).path()).unwrap();
+    copy.on_settled(OPEN);
+    assert!(!standby_prepares_another(&copy));
+}
+
+#[test]
+fn only_a_node_that_has_read_this_runs_guard_says_from_where_it_is_whole() {
+    let signer = Running::new();
+    let settled = |height| Claim::Serving { is_stuck: false, settled_from: Some(Height(height)) };
+    let mut earlier = signer.lease();
+    while matches!(earlier.renew(settled(3)).unwrap(), Renewal::Busy) {}
+    earlier.renew(settled(3)).unwrap();
+    let mut active = signer.lease();
+    assert_eq!(take(&mut active).1.whole_from, None);
+    active.renew(settled(7)).unwrap();
+    drop(active);
+    assert_eq!(take(&mut signer.lease()).1.whole_from, Some(Height(7)));
 }

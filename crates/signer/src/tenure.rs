@@ -2,7 +2,7 @@
 
 use std::io;
 
-use keyturn_chain::Vote;
+use keyturn_chain::{Height, Vote};
 use keyturn_consensus::Guarding;
 use keyturn_crypto::{Keyring, PublicKey};
 use keyturn_storage::{Log, Record, Recovered};
@@ -40,7 +40,9 @@ impl Tenure {
             (coverage_beside(&guarded, recovered), recovered.votes().next().is_none());
         let (guarding, lost) = match coverage {
             Coverage::All if guarded.is_whole => (Guarding::Whole, false),
-            Coverage::All => (Guarding::Intact, false),
+            Coverage::All => {
+                (guarded.whole_from.map_or(Guarding::Intact, Guarding::WholeFrom), false)
+            }
             Coverage::SinceMade => (Guarding::Partial, recovered.lost),
             Coverage::UnusedCopy | Coverage::Unknown => (Guarding::Partial, true),
         };
@@ -66,8 +68,17 @@ impl Tenure {
     }
 
     /// What this process says of itself after its start.
-    pub fn claim(&self, is_stuck: bool, could_take_over: bool) -> Claim {
-        if self.may_sign { Claim::Serving { is_stuck } } else { Claim::Waiting { could_take_over } }
+    pub fn claim(
+        &self,
+        is_stuck: bool,
+        could_take_over: bool,
+        settled_from: Option<Height>,
+    ) -> Claim {
+        if self.may_sign {
+            Claim::Serving { is_stuck, settled_from }
+        } else {
+            Claim::Waiting { could_take_over }
+        }
     }
 
     /// Takes a later answer, and says whether [`Self::keyring`] has changed.

@@ -21,7 +21,7 @@ const ME: ValidatorId = ValidatorId(7);
 pub const A: Hash = Hash([0xa; 32]);
 pub const B: Hash = Hash([0xb; 32]);
 pub const STARTING: Claim = Claim::Starting { after: None };
-pub const VOTING: Claim = Claim::Serving { is_stuck: false };
+pub const VOTING: Claim = Claim::Serving { is_stuck: false, settled_from: None };
 
 /// A signer with a hybrid pair of keys, which runs until the tests end.
 pub struct Running(pub TempDir);

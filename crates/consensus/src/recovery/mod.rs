@@ -39,6 +39,8 @@ pub struct Recovery {
     key_is_silent: bool,
     /// Whether its record is known to lack none of this validator's recent votes.
     knows_its_votes: bool,
+    /// The lowest height for which that is known.
+    knows_from: Height,
     has_signer: bool,
     unused: Unused,
     /// Whether its record was lost at the start, as that of a home's copy is.
@@ -80,7 +82,12 @@ impl Recovery {
             last_shown: None,
             last_lacked: None,
             key_is_silent: false,
-            knows_its_votes: guarding == Guarding::Whole,
+            knows_its_votes: matches!(guarding, Guarding::Whole | Guarding::WholeFrom(_)),
+            knows_from: if let Guarding::WholeFrom(from) = guarding {
+                from
+            } else {
+                Height::GENESIS
+            },
             has_signer: guarding != Guarding::None,
             unused,
             began_lost,
@@ -116,6 +123,10 @@ impl Recovery {
     /// Whether this process is past all that an earlier one can have signed.
     pub fn is_settled(&self, open: Height) -> bool {
         self.fresh_from.is_some_and(|from| open >= from) && (self.key_is_silent || self.resumed)
+    }
+
+    pub fn settled_from(&self, open: Height) -> Option<Height> {
+        self.fresh_from.filter(|_| self.is_settled(open) && !self.has_copy())
     }
 
     /// Rule R8: whether a later committee is known than that of `height`.
@@ -344,7 +355,10 @@ impl Recovery {
     fn resume_with_known_votes(&mut self, open: &OpenHeight, own: &OwnVotes) {
         let vouching = self.reports.values().filter(|report| report.voting || self.caught_up);
         let ids = vouching.map(|report| report.signer).chain(self.inquiry.about);
-        if self.knows_its_votes && open.height >= own.newest() && is_quorum(open, ids) {
+        if self.knows_its_votes
+            && open.height >= own.newest().max(self.knows_from)
+            && is_quorum(open, ids)
+        {
             self.caught_up = true;
             self.resume(open);
         }

@@ -117,7 +117,7 @@ fn take_over(
     let votes = votes.iter().map(|id| world.vote(0, id.statement())).collect();
     let renewal = Renewal::Taken(
         Keyring::default(),
-        Guarded { votes, coverage, is_whole, fresh_keys: Vec::new() },
+        Guarded { votes, coverage, is_whole, whole_from: None, fresh_keys: Vec::new() },
     );
     let mut log = MemoryLog::lost();
     let mut recovered = log.held.clone();

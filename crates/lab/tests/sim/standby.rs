@@ -192,3 +192,19 @@ fn a_node_that_ran_on_counts_its_record_as_lost_once_its_signer_is_restored_from
     network.run_for(seconds(1));
     assert!(network.status(3).record_lost && !is_voting(&network, 3));
 }
+
+#[test]
+fn a_standby_waits_for_no_new_heights_that_the_first_node_has_waited_for_already() {
+    let mut network = with_standby(10);
+    network.restart_signer(3, None);
+    network.wait_for(|network| matches!(network.status(3).standing, Standing::Waiting(_)));
+    network.wait_for(|network| is_voting(network, 3));
+    // The time of one renewal.
+    network.run_for(Duration::from_millis(200));
+    network.kill(3);
+    network.wait_for(|network| {
+        assert!(!matches!(network.status(4).standing, Standing::Waiting(_)));
+        is_voting(network, 4)
+    });
+    network.run_until(network.height() + 5);
+}

@@ -77,6 +77,8 @@ pub struct Status {
     /// Whether blocks commit, but take no payments until their time has caught up with the clocks.
     pub time_is_behind: bool,
     pub record_lost: bool,
+    /// The height from which no process before this one can have signed, once it has reached that.
+    pub settled_from: Option<Height>,
     pub open_height: Height,
     pub round: Round,
 }

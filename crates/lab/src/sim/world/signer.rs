@@ -262,7 +262,9 @@ impl Simulation {
         for machine in self.guarded() {
             let Some(process) = self.machines[machine].running() else { continue };
             let Some(Remote { connection, tenure }) = &process.remote else { continue };
-            let claim = tenure.claim(process.status.is_stuck(), process.status.could_take_over());
+            let status = &process.status;
+            let claim =
+                tenure.claim(status.is_stuck(), status.could_take_over(), status.settled_from);
             let connection = connection.clone();
             let (has_failed, renewal) =
                 (connection.has_failed.swap(false, Relaxed), self.ask_signer(&connection, claim));

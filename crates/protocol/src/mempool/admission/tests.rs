@@ -51,6 +51,7 @@ fn status() -> Status {
         attendance,
         backlogged,
         record_lost,
+        settled_from: None,
         open_height,
         round,
     }
