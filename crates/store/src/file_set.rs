@@ -216,6 +216,13 @@ impl FileSet {
         }
     }
 
+    /// Lets the next use open the file by its name, which may be gone or another file's by now.
+    pub fn reopen(&self, number: u64) -> io::Result<()> {
+        let slot = self.slot(number);
+        let mut file = slot.file.lock();
+        file.as_mut().map_or(Ok(()), FrameFile::sync).map(|()| *file = None)
+    }
+
     /// Gives a damaged file a name under which it is neither read nor deleted.
     pub fn set_aside(&self, number: u64) -> io::Result<()> {
         let path = self.folder.path(number);

@@ -56,9 +56,10 @@ impl Bodies {
         let (mut held, mut still_whole) = (RangeSet::new(), RangeSet::new());
         let unsigned = Unsigned::open(data, network)?;
         for epoch in files.folder.numbers()? {
-            if whole.epochs.contains(&epoch) {
-                let heights = epochs.first_header(epoch).0..epochs.start(epoch + 1).0;
-                unsigned.guess_unless_noted(&files.folder.path(epoch), heights.clone());
+            let heights = epochs.first_header(epoch).0..epochs.start(epoch + 1).0;
+            if whole.epochs.contains(&epoch)
+                && unsigned.answers_for(&files.folder.path(epoch), heights.clone())
+            {
                 held.insert(heights);
                 still_whole.insert(epoch..epoch + 1);
                 continue;
@@ -138,6 +139,15 @@ impl Bodies {
             Err(error) if is_damage(&error) => self.forget_damaged(height).and(Err(error)),
             read => read.map(Some),
         }
+    }
+
+    /// As [`Self::bytes`], but an epoch's first body is not read from a file that is only still open.
+    pub fn read_back(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
+        let epoch = self.epochs.of(height);
+        if height == self.epochs.first_header(epoch) {
+            self.files.reopen(epoch)?;
+        }
+        self.bytes(height)
     }
 
     /// Stops holding a damaged body, and any others that its file has lost, so that sync fetches

@@ -128,7 +128,7 @@ impl ChainStore {
             let height = Height(left.start);
             left.start += 1;
             let epoch = self.0.epochs.of(height);
-            match self.body_bytes(height) {
+            match self.0.bodies.read_back(height) {
                 Ok(body) => bytes += body.map_or(0, |it| it.len()),
                 // The store has forgotten a damaged body. After any error, a peer has to ask anew.
                 Err(error) => {

@@ -40,15 +40,23 @@ impl Unsigned {
         Ok(Self { heights, synced: Mutex::default(), file, noted: Mutex::new(noted) })
     }
 
+    /// Whether it knows which bodies of a whole epoch are unsigned. It does not if it names some and
+    /// the first is signed, since an operator may have put back a signed copy.
+    ///
     /// With no file to say so, an epoch's first body stands for all. Earlier releases had only
     /// epochs that were pruned whole.
-    pub fn guess_unless_noted(&self, epoch_file: &Path, heights: Range<u64>) {
-        if self.noted.lock().is_none() {
+    pub fn answers_for(&self, epoch_file: &Path, heights: Range<u64>) -> bool {
+        let starts_unsigned = || {
             let (mut bytes, at) = ([0; TELLING_BYTES], (Preamble::BYTES + Head::BYTES) as u64);
             let read =
                 std::fs::File::open(epoch_file).and_then(|it| it.read_exact_at(&mut bytes, at));
-            self.set(heights, read.is_ok() && Body::is_pruned_encoding(&bytes));
+            read.is_ok() && Body::is_pruned_encoding(&bytes)
+        };
+        if self.noted.lock().is_none() {
+            self.set(heights, starts_unsigned());
+            return true;
         }
+        !self.heights.read().overlaps(&heights) || starts_unsigned()
     }
 
     pub fn heights(&self) -> RangeSet<u64> {

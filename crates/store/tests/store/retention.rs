@@ -283,3 +283,16 @@ fn every_run_of_missing_certificates_is_named_whole() {
     drop(store);
     assert_eq!(missing(&chain.open(data.path())), [(4, 7), (8, 19), (21, 35)]);
 }
+
+#[test]
+fn a_store_promises_nothing_of_a_removed_file_that_it_still_has_open() {
+    let data = tempdir().unwrap();
+    let (store, _) = with_old_epochs(data.path(), Custodian::Peer);
+    maintain(&store, Retention::default());
+    store.body_bytes(Height(35)).unwrap().unwrap();
+    std::fs::remove_file(data.path().join("bodies/000000000003.bodies")).unwrap();
+    store.promise(3..4);
+    maintain(&store, Retention::default());
+    assert_eq!(store.promise(3..4), Stock::default());
+    assert_eq!(runs(&store), [(1, 30), (40, 96)]);
+}

@@ -123,3 +123,22 @@ fn dropped_signatures_are_missing_once_they_are_wanted_again_and_can_be_put_back
     maintain(&store, PRUNING);
     assert_eq!(pruned(&store), Vec::from_iter(10..40));
 }
+
+#[test]
+fn a_signed_file_that_is_put_back_counts_as_signed() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(TIP));
+    let store = store(&chain, data.path());
+    let file = data.path().join("bodies/000000000001.bodies");
+    let backup = fs::read(&file).unwrap();
+    maintain(&store, PRUNING);
+    maintain(&store, PRUNING);
+    let lacks = |store: &ChainStore, epoch: u64| {
+        let signed = keyturn_storage::ChainReader::stock(store).signed;
+        signed.gaps(&(10 * epoch..10 * epoch + 10)).next().is_some()
+    };
+    assert!(lacks(&store, 1));
+    drop(store);
+    fs::write(file, backup).unwrap();
+    let store = chain.open(data.path());
+    assert_eq!([1, 2].map(|epoch| lacks(&store, epoch)), [false, true]);
+}
