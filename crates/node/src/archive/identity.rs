@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use keyturn_archive::{Archive, ArchiveId, Location, is_loss};
@@ -15,6 +14,17 @@ use crate::Home;
 
 /// It is in the home, so that a wiped node still knows its archive.
 const FILE: &str = "archive.id";
+
+/// Uploads that are under way go on into whatever takes the archive's place, so an older copy may
+/// have one of the newest epochs.
+pub const TELLING_EPOCHS: usize = 3;
+
+/// The epochs that a node has seen whole in its archive.
+pub struct Filled {
+    pub first: u64,
+    /// The newest [`TELLING_EPOCHS`], falling.
+    pub newest: Vec<u64>,
+}
 
 pub struct Identity {
     path: PathBuf,
@@ -38,12 +48,11 @@ impl Identity {
     }
 
     /// Fails unless the place is the archive that the node has written to, or the node has had none.
-    /// `filled` are the first and the last epoch that it has seen whole there.
     pub fn claim(
         &mut self,
         archive: &Archive,
         genesis: &Genesis,
-        filled: Option<RangeInclusive<u64>>,
+        filled: Option<Filled>,
     ) -> io::Result<()> {
         let network = match archive.claimed_network() {
             Err(error) if !is_loss(&error) => return Err(error),
@@ -64,16 +73,17 @@ impl Identity {
         } else if network != Some(archive.network()) {
             archive.claim(genesis)?;
         }
-        if let Some((first, last)) = filled.map(RangeInclusive::into_inner) {
-            // Earlier releases gave no id, and only nodes write indexes.
-            let is_recent = match is_named {
-                true => archive.has_trace_of(last)?,
-                false => archive.has_index_of(first)? && archive.has_index_of(last)?,
-            };
-            if !is_recent {
-                return Err(not_its_own(&format!(
-                    "it lacks epoch {last}, or is no node's archive"
-                )));
+        if let Some(Filled { first, newest }) = filled {
+            for epoch in newest {
+                // Earlier releases gave no id, and only nodes write indexes.
+                let is_there = match is_named {
+                    true => archive.has_trace_of(epoch)?,
+                    false => archive.has_index_of(first)? && archive.has_index_of(epoch)?,
+                };
+                if !is_there {
+                    let why = format!("it lacks epoch {epoch}, or is no node's archive");
+                    return Err(not_its_own(&why));
+                }
             }
         } else if self.is_known() && !is_named {
             return Err(not_its_own("it has no id"));

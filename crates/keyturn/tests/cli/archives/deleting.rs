@@ -190,3 +190,23 @@ fn no_peer_prunes_what_has_rotted_unnoticed_on_its_keepers_disk() {
     until("node 0 prunes the epoch", || !net.home(0).dir().join(&file).exists());
     sandbox.ok(&format!("{AUDIT} --node {} --to {last}", keeper.url()));
 }
+
+#[test]
+fn an_older_copy_does_not_pass_for_the_archive_by_an_upload_that_went_into_it() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let node = net.node(0).unwrap();
+    await_status(&node, "it has begun", |now| now.archived > Some(Height(50)));
+    restart_with(&sandbox, &net, |_| {
+        let has_root =
+            |epoch: &u64| sandbox.path(&format!("history/index/0/{epoch:012}.root")).exists();
+        let last = (0..).take_while(has_root).last().unwrap();
+        // The node may not have noted the last.
+        let epoch = last - 2;
+        for name in ["index/0/#.root", "headers/#.headers", "bodies/#/table"] {
+            let name = name.replace('#', &format!("{epoch:012}"));
+            fs::remove_file(sandbox.path("history").join(name)).unwrap();
+        }
+    });
+    await_status(&node, "it refuses the place", is_troubled("is not the one"));
+}

@@ -18,7 +18,7 @@ use rangemap::RangeSet;
 
 use self::merger::Merger;
 use super::epoch::Copier;
-use super::identity::Identity;
+use super::identity::{Filled, Identity, TELLING_EPOCHS};
 use super::lacks::{self, LackFile};
 use super::roots::RootFile;
 use super::tasks::{Failed, Task};
@@ -233,9 +233,10 @@ impl<'a> Uploader<'a> {
 
     fn claim(&mut self) -> io::Result<()> {
         let known = self.state.known.lock();
-        let mut rooted = known.roots.range(Span::epoch(0)..=Span::epoch(u64::MAX));
-        let (first, last) = (rooted.clone().next(), rooted.next_back());
-        let filled = first.zip(last).map(|(first, last)| first.0.number..=last.0.number);
+        let rooted = known.roots.range(Span::epoch(0)..=Span::epoch(u64::MAX));
+        let mut rooted = rooted.map(|(span, _)| span.number);
+        let newest = rooted.clone().rev().take(TELLING_EPOCHS).collect();
+        let filled = rooted.next().map(|first| Filled { first, newest });
         drop(known);
         self.identity.claim(&self.copier.archive, &self.node.genesis, filled)
     }
