@@ -156,6 +156,12 @@ impl ExportArgs {
         if selection.bodies && lacking > 0 {
             progress(format!("warning: the node lacks {lacking} bodies; export another too"));
         }
+        if selection.bodies && unsigned_bodies > 0 {
+            progress(format!("warning: the node lacks the signatures of {unsigned_bodies} bodies"));
+        }
+        if selection.certificates && certificates < headers {
+            progress(format!("warning: the node lacks {} certificates", headers - certificates));
+        }
         let unsigned = match unsigned_bodies {
             0 => String::new(),
             count => format!(", and {count} more without their signatures"),

@@ -26,7 +26,12 @@ impl Args {
         let location = self.archive.or(own).ok_or_else(unnamed)?;
         let tell = |what| progress(format_args!("Restoring {what}"));
         let restored = keyturn_node::restore(&home, &location, &tell).code(BAD_INPUT)?;
-        let Restored { height, snapshot, bodies_from } = restored;
+        let Restored { height, snapshot, bodies_from, left_out } = restored;
+        if left_out > 0 {
+            progress(format_args!(
+                "warning: {left_out} later blocks are left out, since the archive lacks the handover after them"
+            ));
+        }
         let text = format!(
             "Restored {height} blocks, with the state at height {snapshot} and the bodies from height {bodies_from} on."
         );

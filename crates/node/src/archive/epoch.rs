@@ -55,10 +55,16 @@ impl Copier {
         let mirrors = Mirrors::new(&self.mirrors, &self.genesis);
         let at = |height: u64| (height - heights.start) as usize;
         for kind in [Kind::Bodies, Kind::Unsigned] {
-            let mut from_mirrors = mirrors.supply((kind, epochs.last(epoch)), |height, body| {
-                matches!(body.witnesses, Witnesses::Pruned(_)) == (kind == Kind::Unsigned)
-                    && body.contents().hash() == run.headers[at(height.0)].contents
-            });
+            let mut from_mirrors = mirrors.supply(
+                |source, from| match kind {
+                    Kind::Unsigned => source.unsigned_bodies(from..=epochs.last(epoch)),
+                    _ => source.bodies(from..=epochs.last(epoch)),
+                },
+                |height, body| {
+                    matches!(body.witnesses, Witnesses::Pruned(_)) == (kind == Kind::Unsigned)
+                        && body.contents().hash() == run.headers[at(height.0)].contents
+                },
+            );
             let supply = |height| match places[at(height)] {
                 Some(_) => Ok(None),
                 None => Ok(self.own_body(Height(height), kind)?.or_else(|| {
@@ -93,7 +99,8 @@ impl Copier {
                 copied.unsigned.get_or_insert(height);
             }
         }
-        copied.lacks_certificates = self.keeps_certificates && !self.copy_certificates(epoch)?;
+        copied.lacks_certificates =
+            self.keeps_certificates && !self.copy_certificates(epoch, &mirrors)?;
         // They go last, so an audit that finds an epoch's headers also finds the rest.
         copied.damage = self.copy_headers(&run)?.or(copied.damage);
         Ok(copied)
@@ -109,23 +116,38 @@ impl Copier {
         Ok(bytes.filter(fits).map(|bytes| Encoded(bytes.into())))
     }
 
-    /// The node never prunes these, so their checksums are all that it checks. Says whether the
-    /// archive has them all.
-    fn copy_certificates(&self, epoch: u64) -> io::Result<bool> {
+    /// The node never prunes these, so it checks the archive's only by their checksums. Says whether
+    /// the archive has them all.
+    fn copy_certificates(&self, epoch: u64, mirrors: &Mirrors<'_>) -> io::Result<bool> {
         let (epochs, series) =
             (self.store.epochs(), self.archive.series(Kind::Certificates, epoch));
         let heights = epochs.first_header(epoch).0..epochs.last(epoch).0;
-        let filled =
-            series.fill(heights, |at| self.store.certificate(Height(at)), |_, _| Ok(()))?;
+        let schedule = self.schedule_of(epoch)?;
+        let mut from_mirrors = mirrors.supply(
+            |source, from| source.certificates(from..=epochs.last(epoch)),
+            |height, found| {
+                let header = self.store.header(height).ok().flatten();
+                header.is_some_and(|header| schedule.verify_commit(&header, found).is_ok())
+            },
+        );
+        let supply =
+            |at| Ok(self.store.certificate(Height(at))?.or_else(|| from_mirrors(Height(at))));
+        let filled = series.fill(heights, supply, |_, _| Ok(()))?;
         series.note_places(&filled.places).map(|()| !filled.places.contains(&None))
+    }
+
+    /// One that has only the committee of `epoch`.
+    fn schedule_of(&self, epoch: u64) -> io::Result<Schedule> {
+        let first = self.store.epochs().first_header(epoch);
+        let committee =
+            self.store.committee_at(first)?.ok_or_else(|| damaged("a committee is missing"))?;
+        self.schedule.starting_with(&committee).map_err(damaged)
     }
 
     /// Another node's seal has other signers, and stays if it is valid. Returns any damage found.
     fn copy_headers(&self, own: &HeaderRun) -> io::Result<Option<io::Error>> {
-        let first = self.store.epochs().first_header(own.epoch);
-        let committee =
-            self.store.committee_at(first)?.ok_or_else(|| damaged("a committee is missing"))?;
-        let schedule = self.schedule.starting_with(&committee).map_err(damaged)?;
+        let schedule = self.schedule_of(own.epoch)?;
+        let committee = schedule.newest();
         if own.next_committee != committee.hash()
             && let Some(own) = self.store.handover(committee.number + 1)?
         {

@@ -1,4 +1,4 @@
-//! Other copies of history, which supply the bodies that both the archive and this node lack.
+//! Other copies of history, which supply the bodies and certificates that both the archive and this node lack.
 
 use std::cell::OnceCell;
 use std::path::Path;
@@ -6,9 +6,9 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
-use keyturn_archive::{Kind, Location};
+use keyturn_archive::Location;
 use keyturn_audit::{ArchiveSource, NodeSource, Source, Stream};
-use keyturn_chain::{Body, Genesis, Height};
+use keyturn_chain::{Genesis, Height};
 
 /// How long a node may be busy or silent. No epoch is uploaded meanwhile.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -84,28 +84,26 @@ impl<'a> Mirrors<'a> {
         })
     }
 
-    /// Gives a body of this `kind` that `is_right` for each of rising heights up to `last`, from
-    /// whichever mirror has one. It ends once those that none has have used up its patience.
-    pub fn supply(
+    /// Gives an item that `is_right` for each of rising heights, from whichever mirror has one.
+    /// `stream` asks a mirror for those from a height on. It ends once those that none has have used
+    /// up its patience.
+    pub fn supply<T>(
         &self,
-        (kind, last): (Kind, Height),
-        is_right: impl Fn(Height, &Body) -> bool,
-    ) -> impl FnMut(Height) -> Option<Body> {
-        let (mut open, mut wasted) = (None::<(Height, Stream<'_, Body>)>, Duration::ZERO);
+        stream: impl Fn(&dyn Source, Height) -> Stream<'_, T>,
+        is_right: impl Fn(Height, &T) -> bool,
+    ) -> impl FnMut(Height) -> Option<T> {
+        let (mut open, mut wasted) = (None::<(Height, Stream<'_, T>)>, Duration::ZERO);
         move |height| {
             if wasted >= PATIENCE {
                 return None;
             }
             let began = Instant::now();
             let going_on = open.take().filter(|(next, _)| *next == height).map(|(_, it)| it);
-            let anew = self.sources().map(|source| match kind {
-                Kind::Unsigned => source.unsigned_bodies(height..=last),
-                _ => source.bodies(height..=last),
-            });
-            let found = going_on.into_iter().chain(anew).find_map(|mut bodies| {
-                let body = bodies.next()?.ok().filter(|body| is_right(height, body))?;
-                open = Some((height.next(), bodies));
-                Some(body)
+            let anew = self.sources().map(|source| stream(source, height));
+            let found = going_on.into_iter().chain(anew).find_map(|mut items| {
+                let item = items.next()?.ok().filter(|item| is_right(height, item))?;
+                open = Some((height.next(), items));
+                Some(item)
             });
             if found.is_none() {
                 wasted += began.elapsed();

@@ -50,7 +50,7 @@ impl App {
             HistoryKind::GenesisAccounts => (Some("snapshots"), 0),
         };
         let backup = folder.map(|folder| {
-            format!(", or stop this node and put back data/{folder}/{epoch:012}.{folder}")
+            format!(", or stop this node and put back data/{folder}/{epoch:012}.{folder}, or run `keyturn restore` on an archive that has it")
         });
         let remedy = format!(
             "If the gap stays, add a node that holds it to `peers` in config.toml{}",

@@ -40,7 +40,8 @@ fn a_history_against_the_anchor_is_refused_before_anything_is_kept() {
         assert!(error.contains(words) && !error.contains("remove"), "{error}");
     }
     // This export ends before a handover, so its last epoch is left to peers.
-    assert_eq!(sandbox.ok("restore --home wiped --archive true")["height"], moved - 11);
+    let restored = sandbox.ok("restore --home wiped --archive true");
+    assert_eq!([&restored["height"], &restored["left_out"]], [moved - 11, 10]);
 }
 
 #[test]
@@ -72,4 +73,69 @@ fn a_node_with_a_fresh_checkpoint_gets_all_the_bodies_and_certificates_that_it_k
     await_status(&new, "it is whole", |now| now.caught_up && now.earliest.headers == Height(1));
     let audit = format!("audit --genesis net/genesis.json --node {} --depth all", new.url());
     sandbox.ok(&format!("{audit} --to {}", restored["height"]));
+}
+
+#[test]
+fn the_unfinished_last_epoch_of_an_export_is_restored_and_a_later_export_extends_it() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { epoch_blocks: Some(10_000), ..quick(1) });
+    let home = |name| new_home(&sandbox, name, &[net.network.validators[0].p2p.clone()], "");
+    home("new");
+    let mut paid = Vec::new();
+    for name in ["first", "second"] {
+        paid.push(sandbox.ok(&format!("{PAY} {name}")));
+        export(&sandbox, &net, name);
+        let blocks = &sandbox.ok(&format!("{AUDIT} --archive {name}"))["blocks"];
+        let restored = sandbox.ok(&format!("restore --home new --archive {name}"));
+        assert_eq!(&restored["height"], blocks);
+        assert_eq!(sandbox.ok("restore --home new --archive first"), restored);
+    }
+    net.down().unwrap();
+    let (_, new) = start_home(&sandbox, &net, "new");
+    for paid in &paid {
+        until("it has the receipt", || look_up(&new, &paths_of(paid)[0][0]) == Ok(height_of(paid)));
+    }
+}
+
+#[test]
+fn bodies_below_a_hole_are_restored_and_the_hole_is_named() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 45);
+    for options in ["--to 19", "--to 29 --no-bodies", "--from 30"] {
+        export(&sandbox, &net, &format!("backup {options}"));
+    }
+    new_home(&sandbox, "new", &[net.network.validators[0].p2p.clone()], "");
+    let error = sandbox.fails("bad_input", "restore --home new --archive backup");
+    assert!(error.contains("lacks block 20"), "{error}");
+    let is_held =
+        |epoch: u64| sandbox.path(&format!("new/data/bodies/{epoch:012}.bodies")).exists();
+    assert_eq!([0, 1, 2, 3].map(is_held), [true, true, false, true]);
+}
+
+#[test]
+fn certificates_that_a_wiped_node_and_its_archive_have_lost_come_back_from_a_replica() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { keep_certificates: true, ..quick(1) });
+    wait_blocks(&net, 0, 40);
+    export(&sandbox, &net, "replica");
+    restart_with(&sandbox, &net, |config| config.retention.keep_certificates = false);
+    await_status(&net.node(0).unwrap(), "it prunes", |now| now.earliest.certificates > Height(29));
+    let node = follower(&sandbox, &net, "new", |config| {
+        (config.archive, config.retention.keep_certificates) = (Some(directory(&sandbox)), true);
+        config.mend_from = vec!["../replica".parse().unwrap()];
+    });
+    let audit = "audit --genesis net/genesis.json --depth certificates --to 29";
+    until("the archive has them", || sandbox.run(&format!("{audit} --archive history")).0 == 0);
+
+    let gaps = await_status(&node, "it has its past", |now| now.earliest.headers == Height(1));
+    assert!(gaps.history_gaps.iter().any(|gap| gap.remedy.contains("keyturn restore")));
+    let home = Home::new(sandbox.path("new"));
+    let process = keyturn::localnet::Process { log: home.dir().join("log"), home };
+    let pid = process.signal(rustix::process::Signal::TERM).unwrap().unwrap();
+    process.await_exit(pid, std::time::Instant::now() + crate::support::DEADLINE).unwrap();
+    sandbox.ok("restore --home new");
+    let (_, node) = start_home(&sandbox, &net, "new");
+    await_status(&node, "it has caught up", |now| now.caught_up);
+    sandbox.ok(&format!("{audit} --node {}", node.url()));
 }

@@ -5,7 +5,7 @@ use std::io;
 use anyhow::{Context, Result, ensure};
 use keyturn_archive::{Archive, Kind};
 use keyturn_chain::{
-    Checkpoint, Genesis, Handover, Header, HeaderRun, History, Schedule, TrustAnchor,
+    Checkpoint, Genesis, Handover, Header, HeaderRun, Height, History, Schedule, TrustAnchor,
 };
 use keyturn_crypto::Hash;
 use keyturn_storage::{Append, ChainReader, ChainWriter, EpochStart, Proofs};
@@ -46,13 +46,13 @@ struct Walk<'a> {
 }
 
 impl Walk<'_> {
-    /// Verifies the epochs that follow `history`, up to `last_epoch`, and shows `take` each that has
-    /// ended, with its last header and root. Returns the last header that it has seen.
+    /// Verifies the epochs that follow `history`, up to `last_epoch`, and shows `take` each with
+    /// its last header, and its root if it has ended. Returns the last header that it has seen.
     fn run(
         &self,
         mut history: History,
         last_epoch: u64,
-        mut take: impl FnMut(HeaderRun, &Header, Hash) -> Result<()>,
+        mut take: impl FnMut(HeaderRun, &Header, Option<Hash>) -> Result<()>,
     ) -> Result<Option<Header>> {
         let (epochs, end) = (self.archive.epochs(), self.end.min(last_epoch.saturating_add(1)));
         let mut seen = None;
@@ -76,13 +76,14 @@ impl Walk<'_> {
                 }
                 // An export may end with a part of an epoch, or before a handover.
                 let next = self.schedule.committee_at(last.height.next());
-                match root.filter(|_| next.hash() == last.next_committee) {
-                    Some(root) => take(run, last, root)?,
-                    None => ensure!(
-                        run.epoch + 1 == self.end,
-                        "the archive lacks the end of epoch {}, or the handover after it",
-                        run.epoch
-                    ),
+                let has_next = next.hash() == last.next_committee;
+                ensure!(
+                    (has_next && root.is_some()) || run.epoch + 1 == self.end,
+                    "the archive lacks the end of epoch {}, or the handover after it",
+                    run.epoch
+                );
+                if has_next {
+                    take(run, last, root)?;
                 }
             }
         }
@@ -116,14 +117,14 @@ impl Walk<'_> {
     }
 }
 
-/// Returns the schedule of the archive's committees.
+/// Returns the schedule of the archive's committees, and the height of its last header.
 pub fn restore_headers(
     archive: &Archive,
     genesis: &Genesis,
     trusted: &Trusted,
     store: &mut ChainStore,
     progress: &dyn Fn(String),
-) -> Result<Schedule> {
+) -> Result<(Schedule, Height)> {
     let mut schedule = Schedule::new(genesis)?;
     let end = archive.numbers(Kind::Headers)?.last().map_or(0, |last| last + 1);
     for epoch in archive.numbers(Kind::Handovers)?.into_iter().filter(|&epoch| epoch <= end) {
@@ -132,10 +133,24 @@ pub fn restore_headers(
             .and_then(|it| schedule.hand_over(&it).map_err(io::Error::other));
         handed_over.with_context(|| format!("cannot take the handover to epoch {epoch}"))?;
     }
-    let history: History = store.history(genesis.hash())?.expect("it has no gap");
+    let mut history: History = store.history(genesis.hash())?.expect("it has no gap");
+    // The store may hold a part of an epoch, and a run is verified from the epoch's start.
+    if let Some(start) = store.epoch_start(history.sealed().size())? {
+        history = History::after_epochs(genesis.epochs(), history.sealed().clone(), start.parent);
+    }
     let walk = Walk { archive, schedule: &schedule, trusted, end };
     walk.require_trusted(store, history.clone())?;
-    walk.run(history, u64::MAX, |run, last, root| {
+    let seen = walk.run(history, u64::MAX, |run, last, root| {
+        let (first, tip) = (store.epochs().first_header(run.epoch), store.extent().headers);
+        let held = if tip < first { Vec::new() } else { store.stored_headers(first..=tip)? };
+        ensure!(
+            held.iter().zip(&run.headers).all(|(held, found)| held == found),
+            "the archive holds another history of epoch {} than this node",
+            run.epoch
+        );
+        if last.height <= tip {
+            return Ok(());
+        }
         let next = schedule.committee_at(last.height.next());
         if next.number > store.newest_committee() {
             let (header, seal, committee) =
@@ -144,10 +159,10 @@ pub fn restore_headers(
         }
         store.append_headers(Append {
             start: EpochStart { parent: run.parent, earlier_epochs: run.earlier_epochs },
-            headers: &run.headers,
+            headers: &run.headers[held.len()..],
             last,
             certificate: &run.certificate,
-            epoch_root: Some(root),
+            epoch_root: root,
         })?;
         if (run.epoch + 1).is_multiple_of(WINDOW_EPOCHS) {
             store.sync()?;
@@ -156,5 +171,5 @@ pub fn restore_headers(
         Ok(())
     })?;
     store.sync()?;
-    Ok(schedule)
+    Ok((schedule, seen.map_or(Height::GENESIS, |last| last.height)))
 }

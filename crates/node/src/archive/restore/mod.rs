@@ -1,4 +1,4 @@
-//! Fills a new node's data directory from an archive, with no peer.
+//! Fills a node's data directory from an archive, with no peer.
 
 mod headers;
 
@@ -25,9 +25,11 @@ pub struct Restored {
     pub snapshot: Height,
     /// It has every body from this one on.
     pub bodies_from: Height,
+    /// The archive's blocks above `height`. It lacks the handover that ends their epoch.
+    pub left_out: u64,
 }
 
-/// Takes every header of the archive's ended epochs, its newest snapshot, and the bodies and
+/// Takes every header of the archive, its newest snapshot, and the bodies and
 /// certificates that the node's retention keeps. All is verified, as sync does. It resumes if it
 /// was stopped.
 pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> Result<Restored> {
@@ -38,33 +40,41 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
         "{location} is no archive of this network"
     );
     let mut store = ChainStore::open_in_home(home.dir(), &home.data_dir(), &genesis)?;
-    let (epochs, held) = (genesis.epochs(), store.extent().headers);
+    let epochs = genesis.epochs();
     ensure!(
-        store.gap().is_none() && (held == Height::GENESIS || epochs.is_last(held)),
-        "{} holds a chain already; only a new or wiped node can be restored",
+        store.gap().is_none(),
+        "{} holds a chain whose past is not checked yet; restore once the node has done that",
         home.data_dir().display()
     );
     // Its first start would take the bodies of a short chain for a sign that it has kept all.
     home.require_retention(&store, &config)?;
     let trusted = Trusted { checkpoint: config.checkpoint, anchor: store.anchor()? };
-    let schedule = restore_headers(&archive, &genesis, &trusted, &mut store, progress)?;
+    let (schedule, last) = restore_headers(&archive, &genesis, &trusted, &mut store, progress)?;
     let height = store.extent().headers;
-    ensure!(height > Height::GENESIS, "the archive has no whole epoch");
+    ensure!(height > Height::GENESIS, "the archive has no block that can be taken");
     let snapshot = restore_state(&archive, &genesis, &mut store, progress)?;
 
     // The newest come first, so that the node can start even if this is stopped.
     let first_kept = store.first_kept(config.retention.body_blocks, genesis.window_blocks, height);
+    let mut lack = None;
     for epoch in (epochs.of(first_kept.min(snapshot.next()))..=epochs.of(height)).rev() {
         progress(format!("the bodies from height {}", epochs.first_header(epoch)));
         let restored = restore_bodies(&archive, &mut store, epoch, snapshot);
-        restored.with_context(|| format!("cannot take the bodies of epoch {epoch}"))?;
+        let context = || format!("cannot take the bodies of epoch {epoch}");
+        lack = restored.with_context(context)?.map(|it| it.context(context())).or(lack);
     }
     for epoch in (0..=epochs.of(height)).rev().filter(|_| config.retention.keep_certificates) {
         progress(format!("the certificates from height {}", epochs.first_header(epoch)));
         let restored = restore_certificates(&archive, &schedule, &mut store, epoch);
         restored.with_context(|| format!("cannot take the certificates of epoch {epoch}"))?;
     }
-    Ok(Restored { height, snapshot, bodies_from: store.extent().earliest_body(height) })
+    if let Some(lack) = lack {
+        return Err(
+            lack.context("all else is restored, but the node needs a peer to get its state")
+        );
+    }
+    let bodies_from = store.extent().earliest_body(height);
+    Ok(Restored { height, snapshot, bodies_from, left_out: last.since(height) })
 }
 
 /// Takes the genesis accounts and the newest snapshot that is intact. Returns the height of that.
@@ -76,6 +86,8 @@ fn restore_state(
 ) -> Result<Height> {
     let mut heights = Vec::from_iter(archive.numbers(Kind::Snapshots)?.into_iter().map(Height));
     heights.retain(|&it| it <= store.extent().headers);
+    heights.extend(store.snapshots());
+    heights.sort();
     let mut take = |at: Height| {
         if store.snapshots().contains(&at) {
             return Ok(at);
@@ -119,15 +131,16 @@ fn restore_snapshot(
     Ok(draft.finish()?)
 }
 
-/// Only the bodies after `snapshot` must be there, and have their signatures. The node shows any
-/// other that the archive lacks as a gap.
+/// Returns what is lacking of the bodies after `snapshot`, which the node needs with their
+/// signatures. It shows any other that the archive lacks as a gap.
 fn restore_bodies(
     archive: &Archive,
     store: &mut ChainStore,
     epoch: u64,
     snapshot: Height,
-) -> Result<()> {
-    let (first, last) = (store.epochs().first_header(epoch), store.epochs().last(epoch));
+) -> Result<Option<anyhow::Error>> {
+    let first = store.epochs().first_header(epoch);
+    let last = store.epochs().last(epoch).min(store.extent().headers);
     let (heights, headers) = (first.0..last.next().0, store.stored_headers(first..=last)?);
     let mut damage = None;
     for kind in [Kind::Bodies, Kind::Unsigned] {
@@ -146,13 +159,10 @@ fn restore_bodies(
     store.sync()?;
     let needed = first.max(snapshot.next()).0..last.next().0;
     let lacking = (!needed.is_empty()).then(|| store.stock().signed.gaps(&needed).next());
-    match (lacking.flatten(), damage) {
-        (None, _) => Ok(()),
-        (Some(_), Some(damage)) => Err(damage.into()),
-        (Some(gap), None) => {
-            Err(anyhow!("the archive lacks block {} or its signatures", gap.start))
-        }
-    }
+    Ok(lacking.flatten().map(|gap| match damage {
+        Some(damage) => damage.into(),
+        None => anyhow!("the archive lacks block {} or its signatures", gap.start),
+    }))
 }
 
 /// Takes those that the archive has, and that verify.
