@@ -31,8 +31,6 @@ fn a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended() {
         fault();
         net.start(&[0]).unwrap();
         await_status(&node, "it votes", |now| now.voting && now.caught_up);
-        // Until its first commit it is stalled, and says so of a look-up by reference.
-        wait_blocks(&net, 0, 2);
     };
 
     let flip = || {

@@ -123,10 +123,16 @@ fn height_of(paid: &Value) -> Height {
     Height(paid["height"].as_u64().unwrap())
 }
 
-/// The height that the node gives for a path of a transfer, or its error.
+/// The height that the node gives for a path of a transfer, or its error. A node that has just
+/// started answers no look-up by reference until its first commit.
 fn look_up(node: &Node, path: &str) -> Result<Height, Option<ErrorCode>> {
-    let answer = block_on(async { Ok(node.get::<Value>(path, &()).await) }).unwrap();
-    answer.map(|found| height_of(&found)).map_err(|error| error.api_code())
+    let mut answer = Err(None);
+    until("the node is not stalled", || {
+        let found = block_on(async { Ok(node.get::<Value>(path, &()).await) }).unwrap();
+        answer = found.map(|found| height_of(&found)).map_err(|error| error.api_code());
+        answer != Err(Some(ErrorCode::Stalled))
+    });
+    answer
 }
 
 /// The paths of a payment by its id and by its reference, and of two like them that were never made.
