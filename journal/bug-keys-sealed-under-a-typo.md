@@ -13,3 +13,5 @@ enough, so that a damaged key does not stand in the way of its replacement.
 **Test.** `no_key_is_written_that_the_passphrase_of_the_others_does_not_open`.
 
 **Cost.** One more run of scrypt for each new key. A typo in a directory's first passphrase has nothing to be compared with.
+
+A later tester read that Python's `Signer.save` had no such check. It now has: `test_no_key_is_saved_beside_encrypted_ones_that_its_passphrase_does_not_open`.

@@ -10,3 +10,6 @@
 
 **Left, with no fix.** Whoever trims such a text, or pays the results of an earlier release, gives the client no trace of the padding. There is no end of paddings, and the chain has only a hash.
 `known_limit_a_trimmed_reference_finds_what_release_0_1_paid_with_any_padding` shows it.
+
+**Two leads of the same tester** proved true. `payment submit` sent a signed bulk although a row had just been paid under a former spelling, which does not hold the row's own reference. It now refuses that, as Python did.
+And `pay` refused results of release 0.1 with UUIDs, whose `reference_hex` is a former spelling's. Tests: `a_signed_bulk_is_not_sent_once_a_row_is_paid_under_a_former_spelling` and `results_of_release_0_1_with_a_uuid_are_read_back`.

@@ -28,8 +28,7 @@ def issue(name, *, depends_on_timing=False):
 
 @pytest.mark.parametrize(
     "name",
-    [
-    ],
+    [],
 )
 def test_the_system_is_right(name, worker_id, tmp_path):
     shared = REPRO / f"{name}.py"

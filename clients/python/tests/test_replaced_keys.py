@@ -51,3 +51,12 @@ def test_a_flipped_bit_never_reads_as_another_key(network, tmp_path, maker):
         except KeyFileError as error:
             is_right = file.name in str(error)
         assert is_right, place
+
+
+@pytest.mark.parametrize("wrong", [None, "a typo"])
+def test_no_key_is_saved_beside_encrypted_ones_that_its_passphrase_does_not_open(tmp_path, wrong):
+    Signer.generate("classical").save(tmp_path / "keys", "the passphrase")
+    with pytest.raises(KeyFileError, match="opens none"):
+        Signer.generate("classical").save(tmp_path / "keys", wrong)
+    Signer.generate("classical").save(tmp_path / "keys", "the passphrase")
+    assert len(list((tmp_path / "keys").iterdir())) == 2

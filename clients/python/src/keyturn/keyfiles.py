@@ -7,6 +7,7 @@ which is what OpenSSL writes. So the structure is read here, and the library get
 import os
 import re
 from base64 import b64decode, b64encode
+from contextlib import suppress
 from hashlib import shake_256
 from pathlib import Path
 from textwrap import wrap
@@ -77,6 +78,20 @@ def read_key(file: Path, passphrase: str | None) -> PrivateKey:
         raise KeyFileError(f"cannot read the key {file}: {error}") from None
     except ValueError:
         raise KeyFileError(f"cannot read the key {file}: it is damaged, or not PKCS#8") from None
+
+
+def check_passphrase(directory: Path, passphrase: str | None) -> None:
+    """A directory with encrypted keys gets a new one only under a passphrase that opens one of them."""
+    has_encrypted = False
+    for file in directory.glob("*.key"):
+        with suppress(Invalid, ValueError):
+            if pbes2.is_encrypted(der := _der(file.read_bytes())):
+                has_encrypted = True
+                _open(der, passphrase)
+                return
+    if has_encrypted:
+        problem = f"{directory} has encrypted keys, and the passphrase opens none of them"
+        raise KeyFileError(f"{problem}. Give the right one, or move those files away")
 
 
 def write_key(file: Path, key: PrivateKey, passphrase: str | None) -> None:

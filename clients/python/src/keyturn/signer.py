@@ -7,7 +7,7 @@ from typing import Self
 
 from .errors import Invalid, KeyFileError, TooFewSignatures, require
 from .files import make_directory
-from .keyfiles import read_key, write_key
+from .keyfiles import check_passphrase, read_key, write_key
 from .keys import UNSAVED, Keys, PublicKey, Suite
 from .owners import Joint, Owner, digest_statement, join_parts
 from .schemes import SCHEMES, PrivateKey, find_scheme
@@ -41,6 +41,7 @@ class Signer:
         """Writes each key to a new file `SCHEME.N.key`, and returns once all are on disk."""
         try:
             make_directory(Path(directory))
+            check_passphrase(Path(directory), passphrase)
             files = [_save_key(Path(directory), key, passphrase) for key in self.private_keys]
         except OSError as error:
             raise KeyFileError(f"cannot save keys in {directory}: {error.strerror}") from error

@@ -125,9 +125,12 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
         true
     }
 
-    /// Whether a member of `order` has an outcome whose hold the order may outlive.
+    /// Whether a member of `order` has an outcome that does not hold its reference for the order's whole life.
     fn would_repeat(&self, order: &Order, places: Range<usize>) -> bool {
         let window = self.client.light().genesis().window_blocks;
+        if places.clone().any(|place| self.tally.under_former.contains(&place)) {
+            return true;
+        }
         let used = self.tally.results[places].iter().filter_map(|paid| match paid {
             Some(Paid::Before(Record { height, .. }) | Paid::Conflict(Record { height, .. })) => {
                 Some(*height)

@@ -29,6 +29,8 @@ pub(super) struct Tally<'a> {
     record: Option<PathBuf>,
     pub results: Vec<Option<Paid>>,
     was_sent: Vec<bool>,
+    /// The places with an outcome under a former reference, which does not hold their own.
+    pub under_former: HashSet<usize>,
     /// The last valid heights of what this run has sent, which tell its attempts from others.
     sent_until: HashSet<Height>,
     /// The orders whose receipts have come.
@@ -70,6 +72,7 @@ impl<'a> Tally<'a> {
             record: record.or_else(|| light.sent_dir(sender)),
             results: vec![None; count],
             was_sent: vec![false; count],
+            under_former: HashSet::new(),
             sent_until: HashSet::new(),
             recent: Recent::default(),
             unanswered: Vec::new(),
@@ -246,6 +249,9 @@ impl<'a> Tally<'a> {
                         .after;
                     paid = self.judge(place, sent, after.clone());
                     afters.insert(record.height, after);
+                }
+                if sent.reference != self.payments.list[place].reference {
+                    self.under_former.insert(place);
                 }
                 judged.push(paid);
             }

@@ -152,10 +152,13 @@ fn reference_of(row: &table::Row) -> Result<ReferenceText> {
     };
     let bare = table::unescaped(text).and_then(|bare| bare.parse().ok());
     let mut readings = bare.into_iter().chain([written.clone()]);
-    readings.find(|it: &ReferenceText| it.reference() == hex).ok_or_else(|| {
-        row.error(format_args!(
+    // Results of release 0.1 have the hash of a UUID.
+    readings
+        .find(|it: &ReferenceText| it.reference() == hex || it.former().contains(&hex))
+        .ok_or_else(|| {
+            row.error(format_args!(
             "the reference {text:?} is not that of reference_hex, so the row could be paid twice. \
              Put back what a spreadsheet has changed. For a new payment, empty reference_hex"
         ))
-    })
+        })
 }

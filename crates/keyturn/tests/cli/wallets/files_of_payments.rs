@@ -178,5 +178,28 @@ fn a_file_of_results_keeps_what_finds_a_padded_reference() {
 fn known_limit_a_trimmed_reference_finds_what_release_0_1_paid_with_any_padding() {
     let (sandbox, _net) = with_padded_payment();
     sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference INV-1");
-    assert_eq!(super::balance(&sandbox), 999, "it is paid again");
+    assert_eq!(balance(&sandbox), 999, "it is paid again");
+}
+
+#[test]
+fn results_of_release_0_1_with_a_uuid_are_read_back() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let uuid = "12345678-abcd-4234-8234-123456789012";
+    let hex = &keyturn_crypto::Hash::raw(uuid.as_bytes()).to_string()[..32];
+    sandbox.ok(&format!("transfer --from bank --to test:1 --amount 1 --reference {hex}"));
+    write(&sandbox, &format!("to,amount,reference,reference_hex\nTO,1,{uuid},{hex}\n"));
+    assert_eq!(sandbox.ok(PAY)["earlier"], 1);
+}
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn a_signed_bulk_is_not_sent_once_a_row_is_paid_under_a_former_spelling() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    write(&sandbox, "to,amount,reference\nTO,1,INV-1\nTO,1,INV-2\n");
+    sandbox.ok("payment draft day.csv --from bank --out draft");
+    sandbox.ok("payment sign draft --from bank --out draft");
+    let hex = &keyturn_crypto::Hash::raw(b"INV-1 ").to_string()[..32];
+    sandbox.ok(&format!("transfer --from bank --to test:1 --amount 1 --reference {hex}"));
+    sandbox.run("payment submit draft");
+    assert_eq!(balance(&sandbox), 999);
 }
