@@ -13,4 +13,7 @@ Reporting an unknown long order as a row's own outcome was the first idea. But a
 
 **Tests.** Those of `wallets/submitted.rs`, `test_a_wallet_takes_over_the_orders_that_its_machine_has_submitted`, `test_an_earlier_releases_record_takes_the_command_lines_receipts` and `test_the_last_payments_block_does_not_hide_the_wallets_receipts`.
 
-**Cost.** An empty file for each long order. The command line still does not read `sent.sqlite`, and Python, which returns receipts, still fails for a paid row whose receipt is pruned.
+**Cost.** An empty file for each long order. Python returns receipts, so it still fails for a paid row whose receipt is pruned.
+
+**Left.** The command line does not read `sent.sqlite`, which lacks the outcomes that it reports. Such a wallet pays through Python.
+`test_known_limit_the_command_line_pays_from_an_earlier_python_clients_record` shows it.

@@ -9,7 +9,11 @@ import httpx
 import pytest
 
 from keyturn import NodeError, Payment, Wallet
-from local_network import LocalNetwork
+from local_network import LocalNetwork, as_of_an_earlier_release
+
+
+class PrunedError(Exception):
+    pass
 
 
 @pytest.fixture(scope="module", params=[3, 4])
@@ -135,3 +139,21 @@ def test_following_outlasts_an_outage(network, client, tmp_path, caplog):
         incoming = impatient.follow(bank.account)
         is_down.set()
         assert next(incoming).entry.amount == 1000
+
+
+@pytest.mark.xfail(raises=PrunedError, strict=True)
+def test_known_limit_the_command_line_pays_from_an_earlier_python_clients_record(
+    network, client, tmp_path
+):
+    bank = new_wallet(network, client, tmp_path / "bank")
+    for name in ("INV-1", "INV-2"):
+        client.pay(bank, bank.account, 1, name)
+    as_of_an_earlier_release(bank, network.genesis)
+    prune(network, client)
+    paying = ("--from", bank.directory, "--to", bank.directory, "--amount=1", "--reference=INV-3")
+    try:
+        network.run("transfer", *paying)
+    except AssertionError as error:
+        if '"code":"pruned"' in str(error):
+            raise PrunedError from error
+        raise
