@@ -10,9 +10,10 @@ was shown as approved by a twentieth of the weight.
 **Fix.** The audit asks for the epoch after the last that was listed, and for the part after the last of an epoch that ends early. An error there fails it. The first fix missed the second case, which the tester of the fixes found. It checks frames past holes, and `unsigned/` wherever `bodies/` is not whole. It notes each approval that a block
 applies, and lists cancellers apart. A range's report carries those notes, so that a join gives what one audit gives.
 
-**Tests.** `headers_that_cannot_be_looked_at_do_not_shorten_a_passing_audit`, `later_headers_that_cannot_be_read_do_not_shorten_a_passing_audit`, `damage_to_the_only_copy_of_unsigned_bodies_is_found_also_past_a_hole`,
+**Tests.** `headers_that_cannot_be_looked_at_do_not_shorten_a_passing_audit`, `later_headers_that_cannot_be_read_do_not_pass_for_the_end_of_their_epoch`, `damage_to_the_only_copy_of_unsigned_bodies_is_found_also_past_a_hole`,
 `those_who_gave_a_change_its_turn_and_then_asked_to_cancel_are_among_its_approvers`, `an_approval_that_was_withdrawn_before_the_change_got_its_turn_is_reported`.
 
 **What failed.** The first fix read the approvals from the state between blocks, and only those of the pending proposal. It missed one that was withdrawn earlier, or in the block that gave it.
+A first test of the later part used a link to itself as the bad file, and passed without the fix.
 
 A range cannot know of an approval that was given and withdrawn before it. Its report marks such a canceller with `may_have_approved`, and the join settles that.

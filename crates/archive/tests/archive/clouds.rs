@@ -8,10 +8,10 @@ use std::{io, thread};
 
 use keyturn_archive::{Archive, Bucket, Kind, is_loss};
 
-use crate::support::genesis;
+use crate::support::{Scratch, genesis};
 
 /// Answers each request by its head, which it gives in lower case. Returns its URL.
-fn serve(answer: impl Fn(&str) -> (u16, String) + Send + 'static) -> String {
+fn serve<B: AsRef<[u8]>>(answer: impl Fn(&str) -> (u16, B) + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
@@ -22,8 +22,10 @@ fn serve(answer: impl Fn(&str) -> (u16, String) + Send + 'static) -> String {
             let sent = header(&head, "content-length").map_or(0, |it| it.parse().unwrap());
             io::copy(&mut client.by_ref().take(sent), &mut io::sink()).unwrap();
             let (status, body) = answer(&head);
-            let fields = format!("connection: close\r\ncontent-length: {}", body.len());
-            write!(client.get_mut(), "HTTP/1.1 {status} -\r\n{fields}\r\n\r\n{body}").unwrap();
+            let fields = format!("connection: close\r\ncontent-length: {}", body.as_ref().len());
+            write!(client.get_mut(), "HTTP/1.1 {status} -\r\n{fields}\r\n\r\n").unwrap();
+            // A client may hang up once it has the head.
+            let _ = client.get_mut().write_all(body.as_ref());
         }
     });
     url
@@ -201,4 +203,25 @@ fn headers_that_cannot_be_looked_at_do_not_shorten_a_passing_audit() {
     });
     let inventory = open("s3", &settings("s3", &url).concat()).unwrap().inventory().unwrap();
     assert_eq!(inventory.last_epoch, Some(0), "an epoch that the listing leaves out is claimed");
+}
+
+/// An epoch's headers may rightly end early, and a listing leaves out a file that it cannot look at.
+#[test]
+fn later_headers_that_cannot_be_read_do_not_pass_for_the_end_of_their_epoch() {
+    let scratch = Scratch::new();
+    let series = scratch.archive.series(Kind::Headers, 0);
+    series.fill(1..4, |key| Ok(Some(key)), |_, _| Ok(())).unwrap();
+    let first = std::fs::read(scratch.dir.path().join("headers/000000000000.headers")).unwrap();
+    let read_if_later_parts_give = |status| {
+        let first = first.clone();
+        let url = serve(move |head| match head {
+            _ if head.contains("list-type") => (200, b"<ListBucketResult/>".to_vec()),
+            _ if head.contains("headers/000000000000.headers") => (200, first.clone()),
+            _ => (status, Vec::new()),
+        });
+        let archive = open("s3", &settings("s3", &url).concat()).unwrap();
+        archive.series(Kind::Headers, 0).items()?.collect::<io::Result<Vec<u64>>>()
+    };
+    assert_eq!(read_if_later_parts_give(404).unwrap(), [1, 2, 3]);
+    assert!(read_if_later_parts_give(403).is_err());
 }

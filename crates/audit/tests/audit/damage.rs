@@ -75,14 +75,3 @@ fn damage_to_the_only_copy_of_unsigned_bodies_is_found_also_past_a_hole() {
     File::options().write(true).open(part).unwrap().write_all_at(b"damage", 80).unwrap();
     assert_eq!(archive.verdict(Seals), Some((Bad, 10)));
 }
-
-/// A link to itself stands in for a bad sector: the listing leaves it out, and no call can open it.
-#[test]
-fn later_headers_that_cannot_be_read_do_not_shorten_a_passing_audit() {
-    let archive = Network::new(25).export();
-    assert_eq!(archive.verdict(Seals), None);
-    let later = archive.dir.path().join("headers/000000000002/000000000026.headers");
-    fs::create_dir(later.parent().unwrap()).unwrap();
-    std::os::unix::fs::symlink(&later, &later).unwrap();
-    assert_eq!(archive.verdict(Seals), Some((Missing, 20)));
-}
