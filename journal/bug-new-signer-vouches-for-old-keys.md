@@ -8,6 +8,7 @@
 
 **Fix.** An empty guard names the keys that its signer has made, and gives those to its node, which applies rule R12 as it does to a record of its own. If the guard's first vote takes none of them, it counts as reset.
 So it no longer matters how or when a key arrives, and the special case for imports is gone.
+A second tester found one more special case, which forked the chain after `reset-guard`: beside a record with older votes the guard's keys were dropped, and that record decided. It is gone too.
 
 **Test.** `a_new_signer_that_has_made_a_key_does_not_vouch_for_an_older_one_that_is_put_back`.
 

@@ -243,7 +243,8 @@ fn a_new_signer_that_has_made_a_key_does_not_vouch_for_an_older_one_that_is_put_
         let (dir, mut guard) = guard_of(Coverage::SinceMade, Height::GENESIS);
         guard.on_new_key(key(made).public(), true).unwrap();
         let (dir, mut guard) = restarted((dir, guard));
-        for own in [None, Some(&[][..])] {
+        let stale = guard_up_to(OPEN.back(1)).1.guarded().by(ME).votes;
+        for own in [None, Some(&[][..]), Some(&stale)] {
             assert_eq!(Node::with_record(&guard, own).in_a_stall(), standing);
         }
         prepare(&mut guard, OPEN);

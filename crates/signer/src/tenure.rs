@@ -114,12 +114,9 @@ fn coverage_beside(guarded: &Guarded, record: &Recovered) -> Coverage {
     let is_guarded = |own: &Vote| guarded.votes.iter().any(|it| it.statement == own.statement);
     let lacks_votes =
         record.votes().any(|own| Some(own.statement.height) >= lowest && !is_guarded(own));
-    match (guarded.coverage, lowest) {
-        // The record's votes are by keys that the validator had before this signer.
-        (Coverage::All, None) if lacks_votes => Coverage::SinceMade,
-        (Coverage::All, Some(_)) if lacks_votes => Coverage::Unknown,
-        (coverage, _) => coverage,
-    }
+    // Beside an empty guard, such votes are by older keys than those that it names.
+    let covers_any_key = guarded.coverage == Coverage::All && guarded.fresh_keys.is_empty();
+    if covers_any_key && lacks_votes { Coverage::Unknown } else { guarded.coverage }
 }
 
 fn public_keys(keyring: &Keyring) -> impl Iterator<Item = &PublicKey> {
