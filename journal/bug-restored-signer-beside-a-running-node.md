@@ -20,4 +20,4 @@ The first story of a lost answer passed without the fix: only a node that was pa
 
 **What lost.** To restart the node only if the guard is known to be a copy. A volume's snapshot leaves no trace, but the node's own record and its peers can show what it lacks, and those are consulted at a start.
 
-**What is left.** A node of an earlier release does not say whether it is starting, so it is still told only once.
+**What is left.** A node of an earlier release does not say whether it is starting, so it is still told only once. Beside an intact guard it is not restarted, since that ended nodes of release 0.2 in an upgrade.

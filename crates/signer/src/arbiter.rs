@@ -10,7 +10,7 @@ use keyturn_crypto::{Hash, Signatures, Signer};
 use serde::{Deserialize, Serialize};
 
 use crate::link::ProcessId;
-use crate::{Guard, GuardLog, Guarded, Role, policy};
+use crate::{Coverage, Guard, GuardLog, Guarded, Role, policy};
 
 /// A node asks five times a second. One that is silent for this long gives way to a standby.
 pub const LEASE: Duration = Duration::from_secs(2);
@@ -108,7 +108,10 @@ impl<L: GuardLog> Arbiter<L> {
         // A node that is served says that it votes.
         self.guard.require_working()?;
         let is_last = self.last_served == Some(asker);
-        let is_kept = is_last && self.has_guard;
+        // A node of the first protocol would learn nothing new of an intact guard, and one of release 0.2
+        // cannot restart once its program has been replaced.
+        let is_spared = claim == Claim::Unstated && self.guard.guarded().coverage == Coverage::All;
+        let is_kept = is_last && (self.has_guard || is_spared);
         if !is_last {
             let is_heir = |last: Served| claim == Claim::Starting { after: Some(last.process) };
             let has_rival = self.last_served.is_some_and(|last| !is_heir(last));

@@ -147,6 +147,13 @@ fn a_signer_that_has_started_again_has_its_running_node_restart_and_read_the_gua
 }
 
 #[test]
+fn a_node_of_an_earlier_release_runs_on_through_the_restart_of_an_intact_signer() {
+    let mut desk = Desk::new();
+    desk.reopen(1);
+    assert!(desk.is_kept(1, Claim::Unstated) && desk.signs_for(1));
+}
+
+#[test]
 fn each_start_that_takes_too_long_doubles_the_time_for_the_next() {
     let mut desk = Desk::new();
     desk.close(1);
