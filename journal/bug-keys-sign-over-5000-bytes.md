@@ -10,4 +10,4 @@ The node now shows the report beside its digest, and the signer checks that the 
 **Tests.** `a_long_registration_is_signed_by_its_digest`, `from_version_4_a_long_report_is_signed_by_its_digest_or_else_whole`, `a_long_report_reaches_the_signer_with_its_digest`,
 `a_node_gets_a_digest_signed_only_if_it_shows_the_report_behind_it`. The tester's token with a limit of 5,000 bytes went through all three migrations.
 
-**Cost.** A signer of an earlier release refuses the node's digest and logs that. The node then has it sign the report whole, as before.
+**Cost.** A signer of an earlier release refuses a digest and logs that. It is then asked to sign the message whole, as before. At first only nodes did that, and a tester found that commands could no longer register through a signer of 0.2.

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use grant::{Grant, GrantPath, Grants, Holder};
 use keyturn_crypto::{
     Domain, Hash, Keys, Owner, ProtocolVersion, PublicKey, Rule, SecretKey, Signable,
-    SignatureError, Signatures, Signer, Suite,
+    SignatureError, Signatures, Signer, Suite, try_signing,
 };
 pub use parameters::{AccountRules, BlockSettings, ClassicalAccounts, Parameter};
 pub use proposal::{
@@ -135,7 +135,11 @@ impl Author {
     pub fn sign_in(&self, version: ProtocolVersion, request: Request) -> Control {
         let Self { validator, sequence, suite, .. } = *self;
         let authorization = Authorization(validator, sequence, suite, &request);
-        let signatures = self.signer.sign_in(version, &self.network, &authorization);
+        // A signer of an earlier release may refuse a digest.
+        let sign_short = || self.signer.sign_in(version, &self.network, &authorization);
+        let short =
+            version.has(Rule::SignedDigests).then(|| try_signing(sign_short).ok()).flatten();
+        let signatures = short.unwrap_or_else(|| self.signer.sign(&self.network, &authorization));
         Control { validator, sequence, suite, request, signatures }
     }
 

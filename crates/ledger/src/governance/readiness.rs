@@ -2,7 +2,7 @@
 
 use keyturn_chain::control::{Author, Control, ProposalId, Readiness, Refusal, Ruling};
 use keyturn_chain::{Height, ValidatorId};
-use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, PublicKey, Rule, Signer, try_signing};
+use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, PublicKey, Signer, try_signing};
 
 use super::agenda::Slot;
 use super::{Governance, Judgement, require};
@@ -134,13 +134,7 @@ impl Reporter {
         self.last = Some((subject, *height));
         let author =
             Author { network: *network, validator, sequence, suite: committee.suite, signer };
-        let report = try_signing(|| author.readiness(proposal, activation, &coming)).ok()?;
-        let sign_in = |version| try_signing(|| author.sign_in(version, report.clone())).ok();
-        // A signer of an earlier release signs no digest for a node.
-        let has_digests = committee.version.has(Rule::SignedDigests);
-        has_digests
-            .then(|| sign_in(committee.version))
-            .flatten()
-            .or_else(|| sign_in(report.since()))
+        let report = || author.readiness(proposal, activation, &coming);
+        try_signing(|| author.sign_in(committee.version, report())).ok()
     }
 }
