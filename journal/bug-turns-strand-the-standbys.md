@@ -6,7 +6,7 @@
 Those still ran, but with no keys they were guests, and addresses went only from validator to validator.
 
 **Fix.** A validator also tells its address to a guest that its operator has listed in `peers`, and asks one such guest for the addresses that it lacks.
-An announcement is signed, so the guest can only withhold it. A guest that merely calls in still learns nothing.
+An announcement is signed, so the guest can only withhold it. A validator that listens on all interfaces takes its address from such a link too, which the first fix had missed. A guest that merely calls in still learns nothing.
 
 **Tests.** `validators_find_each_other_through_a_keyless_node_that_they_list`, `a_guest_that_is_not_listed_is_told_no_address`.
 In the tester's run on real processes all four standbys still took over, and blocks came 2.0 s after the signers were back.

@@ -19,7 +19,7 @@ use crate::home::PeerAddress;
 
 /// Present on a validator that announces its address and dials those that others announce.
 pub struct Discovery {
-    /// The address to announce. Without one, it is this end's of the first link to a validator.
+    /// The address to announce. Without one, it is this end's of the first link to a validator or a listed guest.
     own_address: Option<PeerAddress>,
     pub own: Option<Announcement>,
     ticks_to_ask: u32,
@@ -73,10 +73,16 @@ impl Mesh {
         self.routes.range(..Peer::Guest(0)).flat_map(|(_, ids)| ids).copied()
     }
 
+    fn listed_guest_links(&self) -> impl Iterator<Item = LinkId> {
+        let guests = self.routes.range(Peer::Guest(0)..).flat_map(|(_, ids)| ids).copied();
+        guests.filter(|id| self.links[id].is_listed_guest(&self.dialer))
+    }
+
     /// Signs this node's address, at the start and again under new keys.
     fn sign_address(&mut self) {
         let local = || {
-            let local = self.validator_links().filter_map(|id| self.links[&id].channel.local_ip());
+            let links = self.validator_links().chain(self.listed_guest_links());
+            let local = links.filter_map(|id| self.links[&id].channel.local_ip());
             Some(
                 SocketAddr::new(local.min_by_key(|ip| ip.is_loopback())?, self.address.port())
                     .into(),
@@ -103,10 +109,11 @@ impl Mesh {
         let missing = self.other_members().filter(|id| !self.linked.validators.contains(id));
         let ask =
             Signal::WantAddresses(missing.map(|id| (id, self.directory.time_of(id))).collect());
-        let guests = self.routes.range(Peer::Guest(0)..).flat_map(|(_, ids)| ids).copied();
-        let listed = guests.filter(|id| self.links[id].is_listed_guest(&self.dialer));
         let rng = &mut rand::rng();
-        for id in [self.validator_links().choose(rng), listed.choose(rng)].into_iter().flatten() {
+        for id in [self.validator_links().choose(rng), self.listed_guest_links().choose(rng)]
+            .into_iter()
+            .flatten()
+        {
             self.step(id, |mesh, id| mesh.link(id).map(|link| link.signal(&ask)));
         }
     }

@@ -75,7 +75,12 @@ fn newcomers_that_know_one_address_get_a_full_mesh() {
 fn validators_find_each_other_through_a_keyless_node_that_they_list() {
     let mut nodes = vec![TestNode::dialing(None, &[])];
     let keyless = [nodes[0].address];
-    nodes.extend((0..4).map(|id| discovering(id, &keyless)));
+    nodes.extend((0..4).map(|id| TestNode::dialing(Some(id), &keyless)));
+    for node in &mut nodes[1..] {
+        // As if it listened on all interfaces, so that only its links show it its address.
+        node.mesh.address.set_ip(std::net::Ipv4Addr::UNSPECIFIED.into());
+        node.mesh.discover(None, [].into());
+    }
     run_until(&mut nodes, is_full_mesh);
 }
 
