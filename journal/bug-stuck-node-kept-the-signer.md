@@ -10,6 +10,7 @@ If its only peer was its own active node, one kill did the same.
 **Fix.** Each request carries a claim. The node that is served says whether it is stuck, and a standby whether it hears a validator and is about as far as its peers. After 10 s of both, the lease moves.
 That time doubles at each such move, and goes back once a node has voted at new heights. Only the guard prevents double votes, so no claim bears on safety.
 The node that is served also leaves its learned addresses with the signer, which gives them to the next.
+A later tester found a standby that had missed a rotation, and so lacked its key. That did not count as stuck, and now does in a stall (`a_stranded_standby_that_finds_its_key_missing_gives_the_signer_back`).
 
 **Tests.** `a_stranded_standby_gives_the_signer_back_to_a_node_that_has_restarted`, `a_node_that_reaches_its_signer_but_no_peer_gives_way_to_its_standby`,
 `a_standby_whose_only_peer_was_its_active_node_finds_the_others_when_it_takes_over`, `two_stuck_nodes_get_ever_longer_turns_until_one_has_voted`,

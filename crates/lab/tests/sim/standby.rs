@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
+use keyturn_crypto::Scheme;
 use keyturn_lab::sim::{Kind, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::Standing;
 
@@ -206,5 +207,23 @@ fn a_standby_waits_for_no_new_heights_that_the_first_node_has_waited_for_already
         assert!(!matches!(network.status(4).standing, Standing::Waiting(_)));
         is_voting(network, 4)
     });
+    network.run_until(network.height() + 5);
+}
+
+/// So it seems to one that has missed a rotation, once the old key is retired.
+#[test]
+fn a_stranded_standby_that_finds_its_key_missing_gives_the_signer_back() {
+    let mut network = with_standby(11);
+    network.kill(0);
+    network.impose(Rule::partition(4));
+    network.withhold_keys(4, Scheme::ED25519);
+    network.stop(3);
+    network.run_for(seconds(1));
+    network.start(3);
+    network.run_for(seconds(20));
+    // The two share their keys here, so these must be back to show which node is served.
+    network.return_keys(4);
+    network.run_for(seconds(1));
+    assert!(is_voting(&network, 3));
     network.run_until(network.height() + 5);
 }

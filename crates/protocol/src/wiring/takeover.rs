@@ -27,11 +27,11 @@ impl Status {
         match self.standing {
             Standing::Voting | Standing::Waiting(_) => self.stalled,
             Standing::CatchingUp | Standing::HeldBack | Standing::CutOff => true,
-            Standing::Twin
-            | Standing::Unregistered(_)
-            | Standing::MissingKey(_)
-            | Standing::NotAMember
-            | Standing::Stopping => false,
+            // It may have stalled under a committee whose keys have been replaced since.
+            Standing::Unregistered(_) | Standing::MissingKey(_) | Standing::NotAMember => {
+                self.stalled
+            }
+            Standing::Twin | Standing::Stopping => false,
         }
     }
 
