@@ -15,6 +15,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -240,7 +241,16 @@ impl SigningRecord {
         // A frame a height, so that each can go as early as it would have.
         let heights = contents.records.chunk_by(|a, b| a.height() == b.height());
         heights.chain([&[][..]]).try_for_each(|records| record.append_and_sync(records))?;
+        let replaced = OpenOptions::new().write(true).open(&path);
         durable::publish(&draft, &path)?;
+        // A hard link, as in a backup by `cp -al`, is the very file that its label names. It gets no
+        // further vote, so the label is spoilt.
+        if let Ok(old) = replaced
+            && old.metadata()?.nlink() > 0
+        {
+            old.write_all_at(&[0xff; Head::BYTES], Preamble::BYTES as u64)?;
+            old.sync_data()?;
+        }
         record.file = OpenOptions::new().write(true).open(&path)?;
         record.mark = Some((open_mark(data)?.0, preamble.owner));
         record.mark_synced().map(|()| record)

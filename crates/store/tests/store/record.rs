@@ -284,3 +284,17 @@ fn new_keys_leave_the_record_of_an_earlier_release_to_the_node_that_has_it_open(
     running.append_and_sync(&[vote(1, 64)]).unwrap();
     assert_eq!(reopen(data.path()).records, [vote(1, 64)]);
 }
+
+#[test]
+fn a_hard_link_from_before_the_last_start_is_lost_and_keeps_its_votes() {
+    let (data, backup) = (with_a_vote(), tempdir().unwrap());
+    let [live, link] = [&data, &backup].map(|dir| SigningRecord::path(dir.path()));
+    fs::hard_link(live, link).unwrap();
+    let (mut record, recovered) = SigningRecord::open(data.path(), KEEPER).unwrap();
+    assert!(!recovered.lost);
+    record.append_and_sync(&[vote(2, 64)]).unwrap();
+
+    let restored = reopen(backup.path());
+    assert!(restored.lost && restored.records == [vote(1, 64)]);
+    assert!(!reopen(data.path()).lost);
+}
