@@ -21,3 +21,5 @@ in the same way, so a rolling upgrade can still end in a new version.
 
 **Cost.** Other kinds of proposal can be shown and approved only through a node of this release. One whose proposer has since sent 4,096 messages
 must be made again. Closed proposals, and the page, remain a node's word.
+
+A later tester saw `--keys` pass for a proposal that had already activated with other keys. Nothing is signed then, but the command now fails (`a_late_approval_fails_if_other_keys_have_activated_than_it_names`).

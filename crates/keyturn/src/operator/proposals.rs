@@ -74,6 +74,17 @@ pub struct Expected {
 }
 
 impl Expected {
+    /// Of a proposal that has activated, a node has only its `action` in words. Nothing is signed for it.
+    pub fn check_past(&self, action: &str) -> Result<()> {
+        let root = self.grants.as_ref().map(|list| list.tree().root);
+        if self.keys.iter().chain(&root).all(|hash| action.contains(&hash.to_string())) {
+            return Ok(());
+        }
+        let cause =
+            format!("the proposal has activated, and was to {action}, which is not what was named");
+        Err(failure(BAD_INPUT, cause))
+    }
+
     pub fn check(&self, change: &Change) -> Result<()> {
         let given = Vec::from_iter(keys_in(change).into_iter().map(Keys::fingerprint));
         let includes = |all: &[Hash], some: &[Hash]| some.iter().all(|it| all.contains(it));

@@ -103,3 +103,15 @@ fn a_seats_keys_are_replaced_with_no_report_from_that_seat() {
     let id = pass(&sandbox, 0..3, "--replace-keys request.json");
     activation(&sandbox, &net, &id);
 }
+
+#[test]
+fn a_late_approval_fails_if_other_keys_have_activated_than_it_names() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let keys = sandbox.ok("key replace --home net/node3 --out request.json")["keys"].take();
+    let id = pass(&sandbox, 0..3, "--replace-keys request.json");
+    activation(&sandbox, &net, &id);
+    let approve = format!("schedule approve --home net/node0 --proposal {id} --keys");
+    sandbox.fails("bad_input", &format!("{approve} {}", "ab".repeat(32)));
+    sandbox.ok(&format!("{approve} {}", keys.as_str().unwrap()));
+}

@@ -148,6 +148,9 @@ impl Ballot {
             if view.closed(id).is_none_or(|past| past.ending != Ending::Activated) {
                 return Err(failure(REFUSED, format_args!("it has closed. {}", subject.1)));
             }
+            if let Some(past) = view.closed(id) {
+                expected.check_past(&past.action)?;
+            }
             let unchanged = async |client: &OperatorClient| Ok(client.unchanged(&view));
             return self.cast(subject, "approved it", unchanged);
         };
