@@ -11,5 +11,8 @@ A control message that the ledger would drop or refuse passes it too. The look-u
 
 **Cost.** A refusal takes a round trip to a quorum, and a forged transfer is verified twice. In a halt, a bad transfer gets `stalled` in place of its cause.
 
+**Missed at first.** A tester of this fix got `conflict` for a settled payment, from a node on which an earlier hold on its reference had not yet ended. A conflict with an earlier block now counts as a refusal:
+`a_conflict_with_an_earlier_block_waits_for_the_present_state_too`.
+
 **What lost.** Tying the confirmation to one verdict. Each block with an order of the sender voids the verdict on a long order, so a busy account's might never have been confirmed.
 Sparing the second check where no block has come between would have saved work only for transfers that fail.

@@ -23,7 +23,7 @@ The test is repeated as `h` rises, so a liar's high number only takes the liar o
 ## Earlier releases
 
 They close a link on a signal that they do not know, so they get a ping. Its pong shows that all they had sent before has arrived, and the first block that neither side has then stands in for an answer.
-Such a read waits for the next block. It can still be behind if those peers are, while blocks reach them. To count them for nothing would have left the first third of a rolling upgrade without reads.
+Such a read waits for the next block, and these peers count only toward a quorum, also for a follower. To count them for nothing would have left the first third of a rolling upgrade without reads.
 
 ## What lost
 

@@ -12,7 +12,7 @@ use keyturn_crypto::{Scheme, SecretKey, Signer};
 use serde_json::json;
 use tokio::time::sleep;
 
-use crate::harness::{Net, hex_of, settings};
+use crate::harness::{Net, PATIENCE, hex_of, settings};
 
 const VALIDATORS: usize = 4;
 const PAYMENTS: u64 = 12;
@@ -69,7 +69,12 @@ async fn flood(net: &Net, node: usize, next: impl Fn() -> Vec<Transfer>, outcome
 /// Every third of its transfers opens an account, and so needs the room that a flood of openings takes.
 async fn pay_once_a_second(net: &Net) {
     let address = IpAddr::from([127, 0, 0, 2]);
-    let http = reqwest::Client::builder().no_proxy().local_address(address).build().unwrap();
+    let http = reqwest::Client::builder()
+        .no_proxy()
+        .timeout(PATIENCE)
+        .local_address(address)
+        .build()
+        .unwrap();
     let pay = async |second: u64| {
         sleep(Duration::from_secs(second)).await;
         for node in 0..VALIDATORS {

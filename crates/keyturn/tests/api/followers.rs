@@ -266,15 +266,7 @@ async fn a_follower_of_an_earlier_release_gives_no_state_once_its_peer_is_cut_of
     net.localnet.0 = net.localnet.clone().with_binary(build);
     net.localnet.up().await.unwrap();
     let follower = Extra::start(&net, peer(&net, 0), None).await.ready().await;
-    until("it gives a state", async || {
-        (follower.get(paths::SUPPLY).await.status == 200).then_some(())
-    })
-    .await;
     net.localnet.pause(&[1, 2, 3]).unwrap();
-    // The votes that were under way can still decide a block or two, which confirm a read.
-    let mut statuses = Vec::new();
-    for _ in 0..4 {
-        statuses.push(follower.get(paths::SUPPLY).await.status);
-    }
-    assert_eq!(statuses[3], 503, "{statuses:?}");
+    assert_eq!(follower.get(paths::SUPPLY).await.status, 503);
+    follower.get(&format!("{}?stale=true", paths::SUPPLY)).await.ok();
 }

@@ -110,7 +110,7 @@ impl Net {
             }
             HeightNews::Drained(from, nonce) => {
                 if let Some(bound) = self.replica.presumed_bound(from) {
-                    self.barrier.note_answer(from, nonce, bound);
+                    self.barrier.presume_answer(from, nonce, bound);
                 }
             }
         }

@@ -126,3 +126,20 @@ fn it_stops_asking_once_nobody_waits() {
     asker.now += FORGET_PEER_AFTER;
     assert_eq!((asker.act(), asker.barrier.wake_at()), (vec![], None));
 }
+
+#[test]
+fn peers_that_cannot_answer_confirm_a_followers_read_only_as_a_quorum() {
+    for (peers, passes) in [(1, false), (4, false), (5, true)] {
+        let mut follower = Asker::new(None, peers);
+        let mut read = follower.read();
+        let (asked, question) = follower.asks();
+        for id in asked {
+            follower.barrier.presume_answer(ValidatorId(id), question.nonce, Height(11));
+        }
+        follower.act();
+        assert!(read.try_recv().is_err());
+        follower.tip = Height(11);
+        follower.act();
+        assert_eq!(read.try_recv().is_ok(), passes, "{peers} peers");
+    }
+}

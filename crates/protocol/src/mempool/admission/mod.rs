@@ -29,7 +29,7 @@ use self::gathering::Gathering;
 pub use self::openings::{Census, OpeningRation};
 pub use self::reply::Reply;
 pub use self::shares::{Client, Places};
-use self::waiting::{Doubt, Waiting};
+use self::waiting::Waiting;
 pub use self::waiting::{Member, RequestId, Ticket};
 use crate::mempool::OfferName;
 use crate::task::Committed;
@@ -89,6 +89,8 @@ impl Admission {
     pub fn take_outputs(&mut self) -> Vec<Output> {
         let ended = std::mem::take(&mut self.waiting.ended);
         self.waiting.outputs.extend((!ended.is_empty()).then_some(Output::Withdraw(ended)));
+        let doubted = std::mem::take(&mut self.waiting.doubted);
+        self.waiting.outputs.extend((!doubted.is_empty()).then_some(Output::Confirm(doubted)));
         std::mem::take(&mut self.waiting.outputs)
     }
 
@@ -152,21 +154,13 @@ impl Admission {
             }
         };
         let (mut fit, mut refused, mut verdicts) = (Vec::new(), Vec::new(), &verdicts[..]);
-        let mut doubted = Vec::new();
         for (ticket, transfer) in tickets.into_iter().zip(transfers) {
             let own = verdicts
                 .split_off(..transfer.order.member_count())
                 .expect("each payment has a verdict");
             let Some(was_offered) = self.waiting.was_offered(ticket) else { continue };
-            if own.iter().any(may_be_outdated) {
-                match self.waiting.doubt(ticket) {
-                    Doubt::Unasked => {
-                        doubted.push(ticket);
-                        continue;
-                    }
-                    Doubt::Asked => continue,
-                    Doubt::Confirmed => {}
-                }
+            if own.iter().any(may_be_outdated) && !self.waiting.may_refuse(ticket) {
+                continue;
             }
             for (place, verdict) in (0..).zip(own) {
                 let member = Member { ticket, place };
@@ -199,7 +193,6 @@ impl Admission {
         }
         self.waiting.offer(fit, false);
         self.waiting.refuse(refused);
-        self.waiting.outputs.extend((!doubted.is_empty()).then_some(Output::Confirm(doubted)));
     }
 
     /// Answers [`Output::Confirm`]. The attempts are judged again, or get the reason why the node

@@ -271,6 +271,22 @@ fn a_refusal_waits_for_the_present_state_which_may_take_the_transfer() {
 }
 
 #[test]
+fn a_conflict_with_an_earlier_block_waits_for_the_present_state_too() {
+    let (mut entry, rival) = (Entry::new(), pay(1, 6));
+    let call = entry.send(&[&pay(1, 5)]);
+    let meet_the_rival = |entry: &mut Entry, check| {
+        entry.judge(check, vec![Admissibility::Repeat(Place { height: Height(3), position: 0 })]);
+        let member = entry.repeats.pop().unwrap();
+        entry.admission.repeat(&block(Height(3), &[&rival]), vec![(member, 0)]);
+        entry.results(call)
+    };
+    let check = entry.unchecked();
+    assert_eq!(meet_the_rival(&mut entry, check), []);
+    let check = entry.confirm();
+    assert_eq!(meet_the_rival(&mut entry, check), [(0, Ok(rival.clone()))]);
+}
+
+#[test]
 fn a_confirmation_serves_no_resend_that_came_after_it_was_asked_for() {
     let (mut entry, transfer) = (Entry::new(), pay(1, 5));
     let first = entry.send(&[&transfer]);

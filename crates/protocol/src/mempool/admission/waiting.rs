@@ -60,7 +60,7 @@ struct Waiter {
 
 /// Whether the ledger is known to have every block that was committed when an attempt's requests came.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum Doubt {
+enum Doubt {
     #[default]
     Unasked,
     Asked,
@@ -90,6 +90,8 @@ pub struct Waiting {
     pub outputs: Vec<Output>,
     /// The attempts that were offered and have ended, since the outputs were last taken.
     pub ended: Vec<OfferName>,
+    /// Those for which a confirmation has become necessary since then.
+    pub doubted: Vec<Ticket>,
     requests: BTreeMap<RequestId, Request>,
     attempts: BTreeMap<AttemptId, Box<Attempt>>,
     holders: Holders,
@@ -212,14 +214,14 @@ impl Waiting {
         self.current(ticket).map(|attempt| attempt.first_offer.is_some())
     }
 
-    /// Notes that the ledger refuses an attempt, and returns how far its doubt had got.
-    pub fn doubt(&mut self, ticket: Ticket) -> Doubt {
+    /// Whether the ledger is current enough to refuse an attempt. If not, it asks for that to be confirmed.
+    pub fn may_refuse(&mut self, ticket: Ticket) -> bool {
         let attempt = self.attempts.get_mut(&ticket.attempt).expect("its verdict is wanted");
-        let before = attempt.doubt;
-        if before == Doubt::Unasked {
+        if attempt.doubt == Doubt::Unasked {
             attempt.doubt = Doubt::Asked;
+            self.doubted.push(ticket);
         }
-        before
+        attempt.doubt == Doubt::Confirmed
     }
 
     /// A block may have voided these tickets meanwhile, but the confirmation holds for their attempts.
@@ -244,7 +246,7 @@ impl Waiting {
     /// Notes that an attempt is fit, and is offered now.
     pub fn admit(&mut self, ticket: Ticket, time: Duration) {
         let attempt = self.attempts.get_mut(&ticket.attempt).expect("its verdict is wanted");
-        (attempt.offered_at, attempt.doubt) = (Some(self.height), Doubt::Unasked);
+        attempt.offered_at = Some(self.height);
         attempt.first_offer.get_or_insert(Moment { time, height: self.height });
     }
 
@@ -305,8 +307,14 @@ impl Waiting {
         self.refuse(members);
     }
 
+    /// A rival's hold may have ended in a later state, so a conflict counts as a refusal.
     pub fn repeat(&mut self, block: &Committed, mut repeats: Vec<(Member, u32)>) {
-        repeats.retain(|(member, _)| self.current(member.ticket).is_some());
+        repeats.retain(|&(Member { ticket, place }, position)| {
+            let Some(attempt) = self.current(ticket) else { return false };
+            let holder = &block.body.transfers[position as usize].0.order;
+            attempt.transfer.order.member(place as usize).is_same_payment(holder)
+                || self.may_refuse(ticket)
+        });
         let found =
             repeats.into_iter().map(|(it, position)| ((it.ticket.attempt, it.place), position));
         self.answer(block, found);
