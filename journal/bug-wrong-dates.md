@@ -15,7 +15,7 @@ if the clocks within 10 s of it are most of those heard and a third of the commi
 Later rounds take any clock, and with no common time none of this applies. So no clock decides validity or halts the chain.
 
 **Cost.** A halt stops payments for one more quick block for each two minutes of it. After a launch 14 days late, one validator on a busy machine took its first payment after 54 s.
-At 150 validators those 10,080 blocks should take over half an hour. Clients call the state stale meanwhile, since its time is old and the node is not ready.
+At 150 validators those 10,080 blocks should take over half an hour. Clients take no state as current meanwhile, since its time is old and the node is not ready.
 If most clocks jump ahead together, the chain now follows them quickly, where it used to creep.
 
 **What failed.** Leaders' clocks in proposals need no new message, but a third of 150 validators takes a minute to lead, and a restarted network is blind for that long. Corrected clocks also feed on each other, so a time
@@ -25,5 +25,5 @@ A new protocol version with no limit on the step would not help a network before
 **Open.** A lag of over 100 days is not made up first, so payments get early dates. No node can tell that from one wrong clock on most validators, and making up years would stop payments for days.
 While nodes of earlier releases weigh two thirds, they decide as before.
 
-**Tests.** The stories of `crates/lab/tests/sim/dates.rs`. The judge checks the date of every payment in every run, and seeds draw late launches and a wrong clock that the liars share.
+**Tests.** The stories of `crates/lab/tests/sim/dates.rs`, and `the_first_payment_after_a_late_launch_has_the_true_time` on real processes. The judge checks the date of every payment in every run, and seeds draw late launches and a wrong clock that the liars share.
 `known_limit_a_payment_has_the_right_date_after_a_launch_that_is_over_100_days_late` is expected to fail.

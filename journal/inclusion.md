@@ -36,6 +36,9 @@ trials were 42: a lane that gives its batch to the leader alone can still cost t
 **Relays that invent batches** could make most lanes look full, and a silent leader then cost 3.1 s and not 0.6. Only leaders are told which relayed batches are
 real, so a timeout now goes by the node's own column.
 
+**A second try at three blocks.** A pass is now taken back after one block if its peer's lane has stayed empty, which mends a pass that was lost on its way. A liar that fills its lane with
+other transfers still costs three blocks. A leader that waits 35 ms longer after a late block let 33 payments of 1,800 miss their block in place of 46, but took the p99 on thin links from 822 ms to 1,068, so it was left out.
+
 **What is left.** Liars that lead empty blocks make an honest node think that it is unheard, so it hands transfers back. Telling the two
 apart takes blocks from a third of the weight, which is too slow for a node that really is unheard. So the client sends again. A node
 that kept offering what it has handed back would close this gap.

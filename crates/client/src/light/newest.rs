@@ -21,6 +21,8 @@ use crate::{Error, Node, Result};
 const GRACE: Duration = Duration::from_secs(1);
 /// How long they get if the newest block so far is old.
 const STALE_GRACE: Duration = Duration::from_secs(5);
+/// How often a node that sees no commits is asked again whether it is ready.
+const RESTART_PROBES: u32 = 4;
 /// A block is old after this many block times, and this long. A node then fails its own probe too.
 const OLD_BLOCKS: u32 = 10;
 const OLD: Duration = Duration::from_secs(5);
@@ -259,14 +261,31 @@ impl Light {
         // This machine's clock may be wrong, so the node has the last word. But in a halt only a liar
         // gives a state at all, and the others can then say that they are further on.
         let is_further = async |other: &&Node| matches!(timeout(STALE_GRACE, other.status()).await, Ok(Ok(it)) if it.height > header.height);
-        let is_ready = async || {
-            matches!(timeout(STALE_GRACE, node.ready()).await, Ok(Ok(())))
-                && !join_all(stalled.iter().map(is_further)).await.contains(&true)
-        };
-        if self.0.options.allow_stale || self.is_recent(&header) || is_ready().await {
+        if self.0.options.allow_stale || self.is_recent(&header) {
             return Ok((header, value));
         }
-        Err(Error::Stale { height: header.height, age_s: age(&header).as_secs() })
+        match timeout(STALE_GRACE, node.ready()).await {
+            Ok(Ok(())) if !join_all(stalled.iter().map(is_further)).await.contains(&true) => {
+                Ok((header, value))
+            }
+            Ok(Err(cause)) if cause.api_code() == Some(ErrorCode::CatchingUp) => Err(cause),
+            Ok(Err(_)) if self.soon_gets_ready(node).await => {
+                Err(behind(node, header.height.next()))
+            }
+            _ => Err(Error::Stale { height: header.height, age_s: age(&header).as_secs() }),
+        }
+    }
+
+    /// A chain that has just restarted is about to commit.
+    async fn soon_gets_ready(&self, node: &Node) -> bool {
+        let pause = (self.block_time() / 2).clamp(GRACE / 3, GRACE);
+        for _ in 0..RESTART_PROBES {
+            tokio::time::sleep(pause).await;
+            if let Ok(Ok(())) = timeout(GRACE, node.ready()).await {
+                return true;
+            }
+        }
+        false
     }
 
     /// A false claim may hang instead of failing, so the next is tried beside one that takes long.

@@ -3,9 +3,7 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
-use crate::support::{
-    Sandbox, quick, reason, relabel_records, start_until_voting, until, wait_blocks,
-};
+use crate::support::{Sandbox, quick, reason, relabel_records, start_until_voting, until};
 
 const MOUNT: &str = "mkdir -p small && mount -t tmpfs -o size=8m tmpfs small";
 /// Runs the node on the small disk, fills that when its input ends, and then saves what is left.
@@ -52,8 +50,6 @@ fn a_full_disk_stops_the_node_with_the_cause_and_loses_no_acknowledged_transfer(
         let found = sandbox.ok(&format!("receipt get {}", receipt["id"].as_str().unwrap()));
         assert_eq!(found, receipt);
     }
-    // A payment is refused while the newest block is old.
-    wait_blocks(&net, 0, 1);
     sandbox.ok(pay);
     let url = &net.network.validators[0].api;
     sandbox.ok(&format!("audit --genesis net/genesis.json --node {url} --depth transfers"));

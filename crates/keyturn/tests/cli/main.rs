@@ -7,6 +7,7 @@ mod archives;
 mod auditing;
 mod ceremony;
 mod current_state;
+mod dates;
 mod demo;
 mod docs;
 mod equivocation;
