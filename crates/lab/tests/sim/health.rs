@@ -1,10 +1,12 @@
 //! Large committees with members that are slow, or that drop what they are passed.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
 use keyturn_lab::sim::{Effect, Group, Kind, Rule, Setup, Simulation};
-use keyturn_protocol::{Consensus, Message, Tuning};
+use keyturn_protocol::{Consensus, Feed, Message, Tuning};
 
 use crate::{ALL, running_with};
 
@@ -69,4 +71,44 @@ fn peers_that_drop_what_they_are_passed_get_no_more() {
     let late: Vec<_> = (0..30).map(|_| pay_at_each(&mut network, [0; 60].into_iter())).collect();
     let (first, last) = (late[..3].iter().sum::<usize>(), late[20..].iter().sum::<usize>());
     assert!(first >= 9 && last == 0, "{late:?}");
+}
+
+/// How often node 0 still passes transfers to a lane that has long kept its batches from it.
+fn passes_to_a_lane_that_withholds(relay_lies: bool) -> usize {
+    // The lane shares the node's column, and the relay is alone in its own.
+    let (node, relay, lane) = (0, 3, 4);
+    let (columns, reach) = (Some(4), Some(Duration::MAX));
+    let tuning = Tuning { columns, reach, keeps: Some(400), ..Tuning::default() };
+    let latency = Duration::from_millis(2);
+    let mut network = running_with(1, Setup { tuning, latency, outliers: false, ..Setup::new(7) });
+    network.run_until(Height(30));
+    network.corrupt(relay, []);
+    let withholding = network.impose(Rule::lose(lane, node).of_kinds([Kind::Batch]));
+    for _ in 0..16 {
+        network.run_for(Duration::from_millis(50));
+        if relay_lies {
+            // It claims to have started anew, so the node takes it for lost and then asks it again.
+            network.transmit(relay, node, &Message::Consensus(Consensus::Feed(Feed::Start)));
+        }
+        network.pay_at(lane);
+        network.run_until(network.height().next());
+    }
+    network.lift(withholding);
+
+    let passes = Rc::new(Cell::new(0));
+    let counted = passes.clone();
+    network.impose(Rule::lose(node, lane).only(move |message| {
+        let is_pass = matches!(message, Message::Consensus(Consensus::Forward(_)));
+        counted.set(counted.get() + usize::from(is_pass));
+        false
+    }));
+    (0..60).for_each(|_| _ = network.pay_at(node));
+    network.run_until(network.height() + 3);
+    passes.get()
+}
+
+#[test]
+fn a_lane_that_withholds_is_distrusted_whatever_a_relay_says() {
+    assert_eq!(passes_to_a_lane_that_withholds(false), 0);
+    assert_eq!(passes_to_a_lane_that_withholds(true), 0, "the relay has kept the lane from blame");
 }

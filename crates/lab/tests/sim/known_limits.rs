@@ -1,18 +1,16 @@
 //! Forks, halts and delays that are still open. Each story asserts what would be right, and is
 //! expected to fail at just that assertion.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use keyturn_chain::control::view::Stage;
 use keyturn_chain::{Height, Round};
 use keyturn_crypto::{Scheme, Suite};
 use keyturn_lab::sim::{Effect, Kind, Rule, Run, Seed, Setup, Simulation, Trace};
-use keyturn_protocol::{Consensus, Feed, Message, Standing, Tuning};
+use keyturn_protocol::Standing;
 
 use crate::lost_records::with_a_keyless_last_holder;
-use crate::{ALL, running_with, seconds, steady};
+use crate::{ALL, seconds, steady};
 
 /// Whether `height` commits before the judge would end the run for a halt.
 fn reaches(network: &mut Simulation, height: Height) -> bool {
@@ -180,45 +178,4 @@ fn known_limit_a_leader_that_always_proposes_just_within_the_timeout_is_passed_o
     let turns = (0..40).filter(leads).count();
     assert_eq!(network.counts().timeouts, 0);
     assert!(turns < 5, "the slow leader keeps its turns: {turns} of 40");
-}
-
-/// How often node 0 still passes transfers to a lane that has long kept its batches from it.
-fn passes_to_a_lane_that_withholds(relay_lies: bool) -> usize {
-    // The lane shares the node's column, and the relay is alone in its own.
-    let (node, relay, lane) = (0, 3, 4);
-    let (columns, reach) = (Some(4), Some(Duration::MAX));
-    let tuning = Tuning { columns, reach, keeps: Some(400), ..Tuning::default() };
-    let latency = Duration::from_millis(2);
-    let mut network = running_with(1, Setup { tuning, latency, outliers: false, ..Setup::new(7) });
-    network.run_until(Height(30));
-    network.corrupt(relay, []);
-    let withholding = network.impose(Rule::lose(lane, node).of_kinds([Kind::Batch]));
-    for _ in 0..16 {
-        network.run_for(Duration::from_millis(50));
-        if relay_lies {
-            // It claims to have started anew, so the node takes it for lost and then asks it again.
-            network.transmit(relay, node, &Message::Consensus(Consensus::Feed(Feed::Start)));
-        }
-        network.pay_at(lane);
-        network.run_until(network.height().next());
-    }
-    network.lift(withholding);
-
-    let passes = Rc::new(Cell::new(0));
-    let counted = passes.clone();
-    network.impose(Rule::lose(node, lane).only(move |message| {
-        let is_pass = matches!(message, Message::Consensus(Consensus::Forward(_)));
-        counted.set(counted.get() + usize::from(is_pass));
-        false
-    }));
-    (0..60).for_each(|_| _ = network.pay_at(node));
-    network.run_until(network.height() + 3);
-    passes.get()
-}
-
-#[test]
-#[should_panic(expected = "the relay has kept the lane from blame")]
-fn known_limit_a_lane_that_withholds_is_distrusted_whatever_a_relay_says() {
-    assert_eq!(passes_to_a_lane_that_withholds(false), 0);
-    assert_eq!(passes_to_a_lane_that_withholds(true), 0, "the relay has kept the lane from blame");
 }

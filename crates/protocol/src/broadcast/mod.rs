@@ -41,7 +41,7 @@ impl Columns {
         self.count > 1
     }
 
-    fn column(self, id: ValidatorId) -> u32 {
+    pub fn column(self, id: ValidatorId) -> u32 {
         id.0 % self.count
     }
 

@@ -166,9 +166,10 @@ impl Sources {
         self.relays.values().filter_map(|relay| relay.stand_ins.first().copied())
     }
 
-    /// Whether a relay of the open height or the one before has gone since.
-    pub fn has_lost_a_relay(&self) -> bool {
-        self.former.iter().any(|former| self.relay_of(*former) != Some(*former))
+    /// The columns whose relay of the open height or the one before has gone since.
+    pub fn columns_that_lost_a_relay(&self) -> impl Iterator<Item = u32> {
+        let gone = self.former.iter().filter(|former| self.relay_of(**former) != Some(**former));
+        gone.map(|former| self.columns.column(*former))
     }
 
     fn shun(&mut self, relay: ValidatorId, blocks: u64) {

@@ -32,6 +32,8 @@ pub struct Health {
     judged: Height,
     /// Until then, a batch that is missing here says nothing of its lane.
     excused_until: Height,
+    /// When each column was last excused for a relay that had gone.
+    columns_excused: BTreeMap<u32, Height>,
 }
 
 impl Health {
@@ -62,6 +64,7 @@ impl Health {
     pub fn advance(&mut self, open: Height, committee: &Committee) {
         self.open = open;
         self.records.retain(|id, _| committee.member(*id).is_some());
+        self.columns_excused.retain(|_, since| *since + WITHHOLDING_BLOCKS > open);
     }
 
     /// A new link may lead to a new process.
@@ -91,15 +94,22 @@ impl Health {
         }
     }
 
-    /// This node is catching up or changing its relays, and misses batches by its own fault.
+    /// This node is catching up, and misses batches by its own fault.
     pub fn excuse_lanes(&mut self) {
         self.excused_until = self.open + EXCUSED_BLOCKS;
     }
 
+    /// This node changes the relay of `column`, and may miss its batches. A relay can bring that about
+    /// at will, so it counts only now and then.
+    pub fn excuse_column(&mut self, column: u32) {
+        self.columns_excused.entry(column).or_insert(self.open);
+    }
+
     /// A batch of `lane` had to be pulled. Twice in a short while, and it is taken to withhold.
-    pub fn on_pulled(&mut self, lane: ValidatorId) {
+    pub fn on_pulled(&mut self, lane: ValidatorId, column: u32) {
         let open = self.open;
-        if open < self.excused_until {
+        let is_excused = |since: &Height| open < *since + EXCUSED_BLOCKS;
+        if open < self.excused_until || self.columns_excused.get(&column).is_some_and(is_excused) {
             return;
         }
         let last = self.record(lane).pulled.replace(open);
@@ -110,5 +120,22 @@ impl Health {
 
     pub fn on_withheld(&mut self, lane: ValidatorId) {
         self.record(lane).withholds_until = self.open + WITHHOLDING_BLOCKS;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relay_that_keeps_going_does_not_shield_the_lanes_of_its_own_column() {
+        let (mut health, lane) = (Health::default(), ValidatorId(4));
+        let mut is_distrusted_at = |open: &u64| {
+            health.open = Height(*open);
+            health.excuse_column(1);
+            health.on_pulled(lane, 1);
+            health.is_distrusted(lane)
+        };
+        assert_eq!((0..20).find(&mut is_distrusted_at), Some(EXCUSED_BLOCKS + 1));
     }
 }

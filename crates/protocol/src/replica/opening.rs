@@ -44,10 +44,10 @@ impl Replica {
         }
         cx.health.advance(open, committee);
         cx.recent_votes.advance(open, committee.first_height);
-        let has_missed = cx.sources.is_behind() || cx.sources.has_lost_a_relay();
-        if blocks > 1 || !cx.core.is_voting() || has_missed {
+        if blocks > 1 || !cx.core.is_voting() || cx.sources.is_behind() {
             cx.health.excuse_lanes();
         }
+        cx.sources.columns_that_lost_a_relay().for_each(|column| cx.health.excuse_column(column));
         cx.columns = cx.tuning.columns(committee.members.len());
         cx.outflow.advance(first_window(cx.columns), cx.fx.now);
         let wait = relay_wait(cx.pacemaker.to_prepared.typical());

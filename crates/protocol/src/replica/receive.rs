@@ -230,7 +230,7 @@ impl Replica {
         }
         let steady = cx.peers.validator(lane).is_some_and(|l| l.since + STEADY_LINK < cx.fx.now);
         if steady && !cx.is_backlogged() && rounds.blocks.blames(lane, &rounds.vote_set) {
-            cx.health.on_pulled(lane);
+            cx.health.on_pulled(lane, cx.columns.column(lane));
         }
     }
 
