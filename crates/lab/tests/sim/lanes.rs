@@ -131,15 +131,17 @@ fn a_busy_entry_node_spreads_its_excess_and_loses_nothing() {
     assert!(sent.borrow().iter().any(is_forward));
 }
 
-#[test]
-fn what_was_passed_to_a_lane_that_falls_silent_is_in_the_next_block() {
+/// Loses an entry node's passes to one peer, and the batches of that peer if it `falls_silent`.
+fn assert_that_lost_passes_cost_one_block(falls_silent: bool) {
     let mut network = passing(4, 7, 12_000);
     let height = network.height();
     let next_leaders = [0, 1].map(|round| network.leader(Round(round)));
     let mut others = (0..7).filter(|node| !next_leaders.contains(node));
     let (entry, helper) = (others.next().unwrap(), others.next().unwrap());
     network.impose(Rule::lose(entry, helper).only(is_forward));
-    network.impose(Rule::lose(helper, ALL).of_kinds([Kind::Batch]));
+    if falls_silent {
+        network.impose(Rule::lose(helper, ALL).of_kinds([Kind::Batch]));
+    }
     let sent = tap(&mut network);
     let payments: Vec<_> = (0..600).map(|_| network.pay_at(entry)).collect();
 
@@ -147,6 +149,16 @@ fn what_was_passed_to_a_lane_that_falls_silent_is_in_the_next_block() {
     assert!(sent.borrow().iter().any(is_forward));
     let heights = payments.iter().filter_map(|&payment| Some(network.outcome_of(payment)?.0));
     assert_eq!(BTreeSet::from_iter(heights), [height + 1, height + 2].into());
+}
+
+#[test]
+fn what_was_passed_to_a_lane_that_falls_silent_is_in_the_next_block() {
+    assert_that_lost_passes_cost_one_block(true);
+}
+
+#[test]
+fn what_was_passed_to_a_lane_that_never_got_it_is_in_the_next_block() {
+    assert_that_lost_passes_cost_one_block(false);
 }
 
 #[test]

@@ -200,6 +200,11 @@ impl BatchStore {
         self.lanes.get(&lane).into_iter().flat_map(|lane| &lane.waiting).map(|it| &it.batch)
     }
 
+    /// Whether `lane` had anything in the last block, or has anything waiting.
+    pub fn is_loaded(&self, lane: ValidatorId) -> bool {
+        self.lanes.get(&lane).is_some_and(|lane| lane.carried > 0 || !lane.waiting.is_empty())
+    }
+
     /// Whether the open height's block is the last that may name `batch`.
     pub fn is_on_last_try(&self, batch: &Batch) -> bool {
         batch.height() + BATCH_LIFE <= self.open

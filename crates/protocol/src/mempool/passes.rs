@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use keyturn_chain::{Height, Transfer, ValidatorId};
 
-use super::{OfferName, REOFFER_BLOCKS};
+use super::{BatchStore, OfferName, REOFFER_BLOCKS};
 
 /// A peer that has lost transfers is passed none for this long.
 const LOST_BLOCKS: u64 = 64;
@@ -16,6 +16,8 @@ struct Pass {
     due: Height,
     /// The open height when it left.
     left_at: Height,
+    /// Whether the peer's lane has held any transfers since, which may be these.
+    is_answered: bool,
     transfers: Vec<Transfer>,
 }
 
@@ -66,13 +68,26 @@ impl Passes {
 
     pub fn add(&mut self, peer: ValidatorId, due: Height, transfers: Vec<Transfer>) {
         *self.passed.entry(peer).or_default() += super::queue::size(&transfers);
-        self.passes.push(Pass { peer, due, left_at: self.open, transfers });
+        self.passes.push(Pass { peer, due, left_at: self.open, is_answered: false, transfers });
     }
 
-    /// Takes back what was passed to peers that `missed` the block for which it was due.
-    pub fn take_back(&mut self, missed: impl Fn(ValidatorId, Height) -> bool) -> Vec<Transfer> {
-        let lost = self.passes.extract_if(.., |pass| missed(pass.peer, pass.due));
-        lost.flat_map(|pass| pass.transfers).collect()
+    /// Takes back what was due below `open`, if its peer has sent no cut for that block or nothing but
+    /// empty batches.
+    pub fn take_back(&mut self, open: Height, batch_store: &BatchStore) -> Vec<Transfer> {
+        let mut lost = Vec::new();
+        self.passes.retain_mut(|pass| {
+            pass.is_answered |= batch_store.is_loaded(pass.peer);
+            let has_cut = batch_store.has_cut(pass.peer, pass.due);
+            if pass.due < open && !(pass.is_answered && has_cut) {
+                lost.append(&mut pass.transfers);
+            }
+            // It may have come just after the peer's cut, so only a second empty block tells.
+            if pass.due.next() < open && !pass.is_answered {
+                self.lost_until.insert(pass.peer, open + LOST_BLOCKS);
+            }
+            pass.due >= open || has_cut
+        });
+        lost
     }
 
     /// Takes transfers that have had no outcome for some blocks, and drops those that spent that time

@@ -66,8 +66,7 @@ impl Ticks {
                 cx.own_lane.shed_passed(first_window(cx.columns));
             }
             self.has_leftovers = cx.batch_store.waiting_in(lane).next().is_some();
-            let missed = |peer, due| due < open && !cx.batch_store.has_cut(peer, due);
-            let transfers = self.passes.take_back(missed);
+            let transfers = self.passes.take_back(open, &cx.batch_store);
             self.offer_again(Bundle { controls: Vec::new(), transfers }, cx);
         }
         self.find_peers(open, cx);
