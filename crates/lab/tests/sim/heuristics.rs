@@ -101,6 +101,14 @@ fn a_batch_that_trails_its_proposal_a_little_is_not_pulled() {
 }
 
 #[test]
+fn a_lane_that_keeps_reaching_only_some_causes_few_pulls() {
+    let mut network = steady(1, 7);
+    network.impose(Rule::lose(0, 3..7).of_kinds([Kind::Batch]));
+    pay_each_block(&mut network, 0, 1, 30);
+    assert!(network.counts().pulled_batches < 25, "{:?}", network.counts());
+}
+
+#[test]
 fn a_lane_that_keeps_reaching_only_some_is_no_longer_named_and_pulled() {
     for seed in 0..5 {
         let mut network = steady(seed, 7);
@@ -238,5 +246,5 @@ fn validators_on_thin_links_add_little_to_the_wait() {
     let mut thin = scenario(Name::ThinLinks, 10, 24);
     thin.rate = 500;
     let prediction = thin.predict(1);
-    assert!(prediction.unanswered == 0 && prediction.wait.p99 < 920.0, "{prediction}");
+    assert!(prediction.unanswered == 0 && prediction.wait.p99 < 890.0, "{prediction}");
 }

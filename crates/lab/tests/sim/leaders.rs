@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use keyturn_chain::Round;
+use keyturn_chain::{Height, Round};
 use keyturn_lab::sim::{Effect, Group, Kind, Rule, Setup, Simulation};
 
 use crate::{ALL, running_with, steady, vote_in};
@@ -46,8 +46,30 @@ fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
+fn commit_with_slow_prepares(network: &mut Simulation, open: Height) {
+    let slow = network.impose(Rule::new(ALL, ALL, Effect::Lag(ms(350))).of_kinds([Kind::Prepare]));
+    network.run_until(open);
+    network.lift(slow);
+}
+
+fn commit_with_a_pause(network: &mut Simulation, open: Height) {
+    network.wait_for(|network| {
+        let mut signed = (0..4).flat_map(|node| network.signed_by(node, open));
+        signed.any(|statement| Kind::of_ballot(statement) != Kind::Proposal)
+    });
+    network.pause(0..4);
+    network.run_for(ms(350));
+    network.resume(0..4);
+    network.run_until(open);
+}
+
 #[test]
 fn where_rounds_are_slow_a_leader_whose_last_vote_trails_a_little_keeps_its_turn() {
+    assert_that_a_trailing_leader_keeps_its_turn(commit_with_slow_prepares);
+    assert_that_a_trailing_leader_keeps_its_turn(commit_with_a_pause);
+}
+
+fn assert_that_a_trailing_leader_keeps_its_turn(commit_slowly: fn(&mut Simulation, Height)) {
     let (mut network, mut turns) = (in_one_room(4), 0);
     for block in 0..60 {
         let (open, leader) = (network.height().next(), network.leader(Round(0)));
@@ -59,10 +81,7 @@ fn where_rounds_are_slow_a_leader_whose_last_vote_trails_a_little_keeps_its_turn
             holding.borrow_mut().extend(vote_in(sent).map(|_| sent.clone()));
             vote_in(sent).is_some()
         }));
-        let slow =
-            network.impose(Rule::new(ALL, ALL, Effect::Lag(ms(350))).of_kinds([Kind::Prepare]));
-        network.run_until(open);
-        network.lift(slow);
+        commit_slowly(&mut network, open);
         assert_eq!(network.header_at(open).round, Round(0), "block {block}");
 
         network.run_for(ms(60));
