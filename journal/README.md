@@ -82,38 +82,45 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 
 Each says who found the bug, how it showed, its cause, the fix and the test. The README lists [those that are open](../README.md#known-issues).
 
+- [One node's refusal ended `account follow` in an outage](bug-a-refusal-hid-an-outage.md)
 - [A node took another validator's signing record for its own](bug-anothers-signing-record.md)
 - [The API differed from its page in four ways](bug-api-differs-from-its-page.md)
 - [Operators approved what a lying node described](bug-approval-of-a-liars-description.md)
 - [Readers of old statements use up a node's open files](bug-archive-reads-use-up-files.md)
 - [An audit failed a true history](bug-audit-failed-true-history.md)
-- [`audit` and `export` fail in a halt if the node has an `admin` address](bug-audit-in-a-halt.md)
+- [`audit` and `export` failed in a halt if the node had an `admin` address](bug-audit-in-a-halt.md)
 - [An audit passed data that it had not read, and left out approvers](bug-audit-passed-unread-data.md)
 - [A balance without the payment that had just been acknowledged](bug-balance-before-a-receipt.md)
 - [One burst all but stops the chain on slow links](bug-burst-halts-slow-links.md)
 - [Operators' commands reported failure though they had worked](bug-commands-report-false-failure.md)
 - [Damage was never mended, though a good copy existed](bug-damage-never-mended.md)
+- [A disk fault under accounts' lattice keys stops a node](bug-damaged-key-stops-a-node.md)
 - [A row of dead leaders halts a live quorum](bug-dead-leaders.md)
 - [A drafter got a paid row signed](bug-drafter-gets-a-paid-row-signed.md)
 - [Two drafts with no reference were one payment](bug-drafts-share-a-fresh-reference.md)
-- [One node that drips handovers stops a command](bug-dripped-handovers.md)
+- [One node that dripped handovers stopped a command](bug-dripped-handovers.md)
 - [A dry run passed without the keys, and a signer was told a wrong life](bug-dry-run-without-keys.md)
 - [Any error turned a holder's check off](bug-error-turns-check-off.md)
 - [An export left out bodies without signatures](bug-export-left-out-unsigned-bodies.md)
 - [An export misjudged a stranded node, and a slow one](bug-export-misjudged-its-node.md)
 - [An export stopped at a lost body](bug-export-stopped-at-a-lost-body.md)
+- [A flood got another client's transfer handed back, and its test had one client](bug-flood-test-had-one-client.md)
 - [`account follow` lost or repeated lines in a power cut](bug-follow-and-a-power-cut.md)
 - [Both clients' `follow` ended when their node came back by a snapshot](bug-follow-ended-when-its-node-refilled.md)
 - [`account follow` lost payments in a pipe, and a kill emptied its cursor](bug-follow-lost-lines.md)
+- [A crash at the first line of a file stopped `account follow` for good](bug-follow-wedged-at-a-first-line.md)
 - [A follower falls behind under its own clients' load](bug-follower-chokes.md)
+- [A follower of an earlier release's validator denied a payment](bug-follower-of-an-old-validator.md)
 - [`account forget` let a payment be made again](bug-forget-pays-again.md)
 - [A signer with a full disk voted on, and then served nobody](bug-full-signer-disk-stopped-takeover.md)
+- [Guests cost a node more than their limits say](bug-guests-outgrow-their-limits.md)
 - [Seed 62043466: a halt for a block whose last holder has no keys](bug-halt-for-a-keyless-holder.md)
+- [A backup by hard links passed for an intact signing record](bug-hard-linked-record-passes-for-intact.md)
 - [Nodes with lost records vouched for an old height](bug-held-back-nodes-vouch.md)
 - [`init` hid a lost signing record](bug-init-hides-a-lost-record.md)
 - [A joint account got its holders' replaced keys](bug-joint-account-takes-retired-keys.md)
 - [In JSON, a draft that gave the account away looked empty](bug-json-hides-new-keys.md)
-- [The JSON stream cannot pass a very large block](bug-json-stream-cut-at-a-large-block.md)
+- [The JSON stream could not pass a very large block](bug-json-stream-cut-at-a-large-block.md)
 - [`key register` and `key claim` reported success, and the validator got no vote](bug-key-commands-report-false-success.md)
 - [A key file whose first read failed was never read again](bug-key-file-never-read-again.md)
 - [A flipped bit made a key file another key](bug-key-file-without-checksum.md)
@@ -121,31 +128,43 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Keys stayed in the clear after `key encrypt` and `key retire`](bug-keys-left-in-the-clear.md)
 - [New keys were sealed under a mistyped passphrase](bug-keys-sealed-under-a-typo.md)
 - [Under version 4 a key still signs over 5,000 bytes](bug-keys-sign-over-5000-bytes.md)
-- [A node that lags refuses the resend of a settled payment](bug-lagging-node-refuses-a-resend.md)
+- [A wallet stopped with `pruned` after it was killed during a payment](bug-killed-payment-stops-a-wallet.md)
+- [A node that lagged refused the resend of a settled payment](bug-lagging-node-refuses-a-resend.md)
 - [Every node could prune the last copy](bug-last-copy-pruned.md)
-- [An equivocation is not reported if its second vote comes late](bug-late-equivocation.md)
+- [An equivocation was not reported if its second vote came late](bug-late-equivocation.md)
 - [A late `since` paid twice](bug-late-since.md)
 - [One liar and one lost disk forked the chain](bug-liar-and-lost-disk-fork.md)
 - [One node chose a payment's block and time, and a checkpoint's age](bug-liar-chooses-heights.md)
 - [In a halt, one liar chooses the balance that a client shows](bug-liar-chooses-the-balance-in-a-halt.md)
+- [`light` passed a node that lacked the remembered block](bug-light-passed-a-node-that-is-behind.md)
 - [Verdicts that rested on one node, or on an old state](bug-live-draft-called-void.md)
+- [A lone validator's record stayed lost for good](bug-lone-validator-stays-lost.md)
 - [One lost certificate kept out all older ones](bug-lost-certificate-kept-out-older.md)
 - [Lost history showed no gap](bug-lost-history-showed-no-gap.md)
 - [Keys that were lost long before the cut-off still counted as ready](bug-lost-keys-counted-as-ready.md)
+- [A merge of indexes stopped all uploads](bug-merge-stopped-uploads.md)
 - [A rehearsal with `--network` paid on the real network](bug-network-option-lost-to-variables.md)
 - [A validator never catches up under a load that it carried before](bug-never-catches-up.md)
 - [A new or reset guard counted as intact after one vote](bug-new-guard-counts-as-intact.md)
+- [A new signer that had made a key vouched for older keys](bug-new-signer-vouches-for-old-keys.md)
+- [An offline copy of a wallet signed a row that another copy had paid](bug-offline-copy-signs-a-paid-row.md)
 - [An offline owner signed a long draft, and then a short one of the same reference](bug-offline-long-then-short.md)
 - [An old outcome was given as a reference's newest](bug-old-outcome-below-a-gap.md)
+- [An older copy passed for the archive](bug-older-copy-passed-by-an-upload.md)
 - [One liar among four nodes stopped every command](bug-one-liar-stops-a-client.md)
+- [One node's failure outranked the others' answers](bug-one-node-outranked-the-others.md)
+- [An output replaced a node's files if they lay behind a link](bug-output-behind-a-link.md)
 - [An output lost its access control list](bug-output-drops-an-acl.md)
 - [`pay` flooded a thin uplink with its own resends](bug-pay-floods-its-uplink.md)
 - [A payer ignored its timeout, and ended under `nohup`](bug-payer-hangs-or-hangs-up.md)
+- [A payment was refused just after the chain had restarted](bug-payment-refused-after-a-restart.md)
 - [A node answered 410 for what it held or could get](bug-pruned-for-what-a-node-could-get.md)
 - [A node pruned into a place that was not its archive](bug-pruned-into-another-place.md)
+- [Signed bodies that were put back still counted as unsigned](bug-put-back-bodies-stayed-unsigned.md)
 - [Python printed a node's control codes, and one rejection was false in an `if`](bug-python-control-codes-and-false-reason.md)
 - [Python's statement of a day covered the wrong hours with a zone of `pytz`](bug-python-day-with-pytz.md)
 - [Python's drafts lacked two guards of the command line](bug-python-drafts-lacked-two-guards.md)
+- [Python's `Wallet.keys` gave keys that a rekey had replaced](bug-python-gave-a-wallets-replaced-keys.md)
 - [Python gave an account keys that were in no file](bug-python-gave-an-account-unsaved-keys.md)
 - [The Python client hung in the child of a `fork`](bug-python-hung-after-a-fork.md)
 - [The Python client deleted a wallet's record of orders](bug-python-lost-its-record.md)
@@ -158,26 +177,35 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One lying node stopped or misled the Python client](bug-python-took-one-nodes-word.md)
 - [The Python client called a live draft void, and an earlier payment new](bug-python-verdicts-from-an-old-state.md)
 - [A lower limit let one bank use up another's quota](bug-quotas-overbooked.md)
+- [A signer that was rebuilt from its backup trusted a record that a standby had outvoted](bug-rebuilt-signer-trusts-a-stale-record.md)
 - [A record that began above genesis paid twice](bug-record-above-genesis.md)
 - [The Rust client destroyed a wallet's only record](bug-record-deleted.md)
+- [`key replace` took the signing record from under a node of an earlier release](bug-record-replaced-under-an-old-node.md)
+- [A machine held all of an account's orders, and its wallet stopped with `pruned`](bug-records-that-did-not-join.md)
 - [A reference changed on its way, and was paid again](bug-references-changed-on-their-way.md)
 - [A node refuses every start after a fault that it could get over](bug-refused-starts.md)
 - [`key register` erased its key on one node's word](bug-register-erases-on-a-refusal.md)
 - [`key register` gives the seat a key that was stolen](bug-register-takes-a-stolen-key.md)
+- [A lying relay kept a node from blaming any lane](bug-relay-shields-a-lane.md)
 - [Repairs destroyed or hid intact bodies](bug-repairs-destroyed-bodies.md)
 - [After a key's replacement the new node never voted](bug-replaced-validator-never-votes.md)
 - [A restart hid an account's orders](bug-restart-hides-sent-orders.md)
+- [`restore` left behind history that its archive had](bug-restore-left-history-behind.md)
 - [`restore` took a forged history, and refused true ones](bug-restore-trusted-and-refused-wrongly.md)
 - [Backups that were restored in a stall forked the chain](bug-restored-backups-fork.md)
+- [A node that ran on never heard that its signer was restored, or that its standby had voted](bug-restored-signer-beside-a-running-node.md)
+- [A file of results paid a row again that release 0.1 had paid with a padded reference](bug-results-dropped-a-padding.md)
 - [A slip in the settings deleted history unasked](bug-retention-slips.md)
 - [`key retire` erased a key before the handover was safe](bug-retire-before-the-handover-is-safe.md)
 - [`key retire` erased keys that were needed](bug-retire-erases-a-needed-key.md)
 - [Rows were dropped, or paid against their columns, and a list was half paid](bug-rows-dropped-or-misread.md)
+- [`schedule show` failed in a halt](bug-schedule-not-shown-in-a-halt.md)
 - [`schedule check`, `show` and `wait` told what would not happen](bug-schedule-tells-what-will-not-happen.md)
 - [A second archive was called whole with epochs left out](bug-second-archive-skipped-epochs.md)
 - [A slip in `config.toml` printed a password](bug-settings-error-shows-a-password.md)
 - [Signatures were dropped before their upload](bug-signatures-dropped-before-upload.md)
 - [Commands replaced files that a signer needs](bug-signers-files-replaced.md)
+- [A key whose file the signer had lost counted as ready](bug-signers-lost-key-counted-as-ready.md)
 - [A validator with a slow signer cast no votes, and said that it voted](bug-slow-signer-raised-no-alert.md)
 - [A snapshot never arrives on a thin link](bug-snapshot-on-a-thin-link.md)
 - [Nodes denied payments that had receipts](bug-stale-answers.md)
@@ -187,6 +215,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node and its standby restarted each other for ever](bug-takeover-lost-its-lease.md)
 - [A thief could hold up the replacement of the keys it had stolen](bug-thief-keeps-the-report-out.md)
 - [Overlapping rekeys destroyed a token wallet's key](bug-token-rekey-destroys-the-new-key.md)
+- [A `transfer` with no reference paid again after a crash](bug-transfer-repeated-in-doubt.md)
 - [A true chain was reported as a fork](bug-true-chain-called-a-fork.md)
 - [In a long halt, all validators move to standbys that do not know each other](bug-turns-strand-the-standbys.md)
 - [Two copies of a home could both sign](bug-two-copies-both-sign.md)
@@ -195,8 +224,8 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node that nobody heard kept openings for 30 s](bug-unheard-node-keeps-openings.md)
 - [A key file that a node did not need stopped its start](bug-unneeded-key-stops-the-start.md)
 - [Nodes that could not write their home all ended at the next handover](bug-unwritable-home-halted-a-handover.md)
-- [A node vouched for an archive that it knew to be gone](bug-vouched-for-a-lost-archive.md)
+- [A node vouched for history that it had lost](bug-vouched-for-a-lost-archive.md)
 - [A wallet or a draft stopped with `pruned`, with no fault](bug-wallet-stops-with-no-fault.md)
 - [A wiped node fetched less than it should keep](bug-wiped-node-fetched-too-little.md)
-- [Blocks' times run ahead or behind](bug-wrong-dates.md)
+- [Blocks' times ran ahead or behind](bug-wrong-dates.md)
 - [Wallets used up a shared token's tries](bug-wrong-pins-lock-the-token.md)
