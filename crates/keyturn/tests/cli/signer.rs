@@ -262,7 +262,11 @@ fn a_validator_whose_keys_are_only_in_a_token_goes_through_both_migrations() {
 
     drop(signer);
     let _signer = Signer::start(&sandbox, with_token("signer --dir signer"), port);
-    let keys = sandbox.ok("key list --home net/node0")["keys"].take();
+    let mut keys = serde_json::Value::Null;
+    until("the node answers, which restarts with its signer", || {
+        keys = sandbox.ok("key list --home net/node0")["keys"].take();
+        keys[0]["state"] != "unknown"
+    });
     let [key] = &keys.as_array().unwrap()[..] else { panic!("{keys}") };
     let label = Vec::from_iter(key["file"].as_str().unwrap().rsplit(['/', ':']).take(3));
     let is_owned = matches!(label[..], ["ml-dsa-65.1", owner, "keyturn"] if !owner.is_empty());
