@@ -129,3 +129,29 @@ fn known_limit_a_payment_has_the_right_date_after_a_launch_that_is_over_100_days
     network.start(0..4);
     pay(&mut network, 0);
 }
+
+/// Three validators of weight 1, and one of weight 7.
+fn with_one_heavy(wrong: std::ops::Range<usize>, offset_ms: i64) -> Simulation {
+    let mut network =
+        Simulation::found(Seed(1), Setup { weights: vec![1, 1, 1, 7], ..Setup::new(4) });
+    wrong.for_each(|machine| network.skew_clock(machine, 1_000_000, offset_ms));
+    network
+}
+
+#[test]
+fn one_heavy_validators_fast_clock_holds_no_payment() {
+    let mut network = with_one_heavy(3..4, DAY_MS);
+    network.start(0..4);
+    pay(&mut network, 0);
+    assert!(network.height() < Height(10));
+}
+
+/// Every node sees the same clocks as in the story above.
+#[test]
+#[should_panic(expected = "the payment is dated early")]
+fn known_limit_one_heavy_validators_right_clock_dates_payments_against_all_others() {
+    let mut network = with_one_heavy(0..3, -DAY_MS);
+    network.launch_late(DAY);
+    network.start(0..4);
+    assert!(pay(&mut network, 0) < seconds(90), "the payment is dated early");
+}

@@ -10,7 +10,7 @@ use keyturn_protocol::Message;
 use keyturn_protocol::wiring::Mail;
 
 use super::{Simulation, trace};
-use crate::sim::judge::{Verdict, is_under_a_third, require};
+use crate::sim::judge::{Verdict, is_quorum, is_under_a_third, require};
 use crate::sim::rng::SimRng;
 use crate::sim::{Kind, Seed};
 
@@ -24,7 +24,8 @@ pub(super) struct Dates {
     launch_delay: Duration,
     /// The true time at which each block was first prepared.
     prepared_ms: BTreeMap<Hash, u64>,
-    /// Whether the clocks that can be wrong have weighed a third, or a round has taken any clock.
+    /// Whether the clocks that can be wrong have weighed a third, or been a quorum with one other, or a
+    /// round has taken any clock.
     is_excused: bool,
 }
 
@@ -91,7 +92,12 @@ impl Simulation {
         let block_time = self.genesis.block_settings(committee).block_time();
         let tolerance = (TOLERANCE + block_time * RECENT_CLOCKS as u32).as_millis() as u64;
         let is_late_round = header.round >= Leaders::FAST_ROUNDS;
-        self.dates.is_excused |= !is_under_a_third(self.weight_of(suspects, committee), committee)
+        let is_lone_witness = |machine: usize| {
+            is_quorum(self.weight_of(suspects | machine.into(), committee), committee)
+        };
+        let rests_on_one = !suspects.is_empty() && self.everyone().any(is_lone_witness);
+        self.dates.is_excused |= rests_on_one
+            || !is_under_a_third(self.weight_of(suspects, committee), committee)
             || (is_late_round && body.clock_ms > true_ms + tolerance);
         let is_right = header.time_ms.abs_diff(true_ms) <= tolerance;
         require!(
