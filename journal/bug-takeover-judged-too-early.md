@@ -19,6 +19,7 @@ reached it. That node started after the signer did, so only this run of the sign
 `a_restarted_guard_spares_a_standby_its_wait_only_from_the_height_that_a_node_has_found_unsigned`. The seeds themselves take another course on today's code.
 The model check does not explore the last rule, which is R9 with one more condition.
 
-**What is left.** If the first node fails between a signer's start and its own first report of that height, the standby waits for two new blocks. At the default block time that is within the limit, and with slow blocks it may not be.
+**What is left.** If the first node fails between a signer's start and its own first report of that height, the standby waits for two new blocks. At the default block time that is within the limit, and with slow blocks it is not:
+`known_limit_a_standby_takes_over_within_five_seconds_just_after_its_signers_start`. Nothing then shows that the guard was not rolled back.
 
 **What lost.** To spare the standby every wait once the signer has signed anything. The first node may have resumed in a stall on a restored guard.

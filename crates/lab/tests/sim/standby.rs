@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
 use keyturn_crypto::Scheme;
-use keyturn_lab::sim::{Kind, Rule, Seed, Setup, Simulation};
+use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::Standing;
 
 use crate::{ALL, seconds};
@@ -226,4 +226,21 @@ fn a_stranded_standby_that_finds_its_key_missing_gives_the_signer_back() {
     network.run_for(seconds(1));
     assert!(is_voting(&network, 3));
     network.run_until(network.height() + 5);
+}
+
+#[test]
+#[should_panic(expected = "the standby has waited for two slow blocks")]
+fn known_limit_a_standby_takes_over_within_five_seconds_just_after_its_signers_start() {
+    let takeover = |signer_restarts: bool| {
+        let mut network = with_standby(12);
+        network.impose(Rule::new(ALL, ALL, Effect::Lag(Duration::from_millis(400))));
+        network.run_until(network.height() + 5);
+        if signer_restarts {
+            network.restart_signer(3, None);
+        }
+        network.cut_power(3);
+        network.wait_for(|network| is_voting(network, 4))
+    };
+    assert!(takeover(false) < seconds(5));
+    assert!(takeover(true) < seconds(5), "the standby has waited for two slow blocks");
 }
