@@ -13,4 +13,4 @@
 
 **Tests.** `a_node_that_has_pruned_does_not_speak_for_one_that_is_busy`, `test_nodes_that_have_pruned_do_not_outvote_one_that_has_the_history`, and `test_one_liar.py`. That has a proxy hold back, replay, shorten and alter each kind of answer in turn, against each command and call of those who pay.
 
-**Cost.** Beside a dead node, `pruned` takes 10 s or more. That an account does not exist has no proof, so it stays the word of the nodes that answer.
+**Cost.** Beside a dead node, `pruned` takes 10 s or more. That an account does not exist has no proof, so it stays the word of the nodes that answer. [One node's word is not enough](bug-one-nodes-word-decided.md) beside two that cannot answer.

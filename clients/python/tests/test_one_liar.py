@@ -1,30 +1,47 @@
 """No one node holds up or misleads either client, whichever kind of answer it spoils in whichever way.
 
 Each use first runs through a proxy that spoils nothing, which shows the kinds of answer that it needs.
+Each kind meets a few of the further faults in each use, and all if KEYTURN_EVERY_FAULT is set.
 """
 
 import json
+import os
 import secrets
+import shutil
+import struct
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from datetime import UTC, datetime
 from itertools import product
 from pathlib import Path
 from queue import Queue
 
+import httpx
 import pytest
 
-from keyturn import Client, Order, Pay, Payment, Signer, Wallet
+from keyturn import Client, Order, Pay, Payment, Signer, Timeout, Wallet
 from local_network import LocalNetwork
-from spoiling import FAULTS, Spoiler
+from spoiling import FAULTS, FURTHER_FAULTS, Spoiler
+from test_payments import wait_for
 
 AT_ONCE = 6
+FURTHER_FAULTS_A_ROUTE = len(FURTHER_FAULTS) if "KEYTURN_EVERY_FAULT" in os.environ else 3
 USES = []
 
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    network = LocalNetwork(tmp_path_factory.mktemp("network"), "--validators=1", window_blocks=3000)
-    with network.running():
+    """The account of its wallet `old` has paid both before and under protocol version 4."""
+    options = ("--validators=1", "--protocol-version=3")
+    network = LocalNetwork(tmp_path_factory.mktemp("network"), *options, window_blocks=3000)
+    with network.running(), network.client(remember=False) as client:
+        old = network.fund(network.directory / "old")
+        client.pay(old, old.account, 1, "EARLY")
+        network.enact("--protocol-version=4")
+        client.pay(old, old.account, 1, "LATE")
+        shutil.rmtree(old.directory / "sent")
         network.localnet("migrate", "--suite=hybrid")
         yield network
 
@@ -68,6 +85,9 @@ class Scene:
         lines = (f"{to.hex()},{amount},{name}\n" for to, amount, name in self.rows())
         (self.directory / "rows.csv").write_text("to,amount,reference\n" + "".join(lines))
 
+    def old(self):
+        return Wallet.load(shutil.copytree(self.network.directory / "old", self.directory / "old"))
+
     def joint(self):
         holders = [
             Wallet.create(self.directory / name, "classical").keys for name in ("ann", "bob")
@@ -77,11 +97,13 @@ class Scene:
 
 def use(function):
     USES.append(pytest.param(function, id=function.__name__))
+    return function
 
 
 @use
 def account_show(it):
-    assert it.run("account show SHOP")["balance"] == str(it.income)
+    shown = it.run("account show SHOP")
+    assert (shown["balance"], shown["frozen"]) == (str(it.income), False)
 
 
 @use
@@ -124,6 +146,31 @@ def payment_draft_sign_and_submit(it):
     it.run("payment sign ./draft --from BANK --out ./draft")
     assert it.run("payment submit ./draft")["paid_now"] == "2"
     assert it.has_left(97)
+
+
+@use
+def payment_draft_for_a_signer_with_no_network(it):
+    draft, wallet = it.directory / "draft", it.old().directory
+    it.run("payment draft --from ./old --to SHOP --amount 1 --reference NEW --out ./draft")
+    offline = {"KEYTURN_NETWORK": None, "XDG_STATE_HOME": str(it.directory / "offline")}
+    sign = ("payment", "sign", draft, "--from", wallet, "--out", draft)
+    it.network.run(*sign, "--genesis=net/genesis.json", **offline)
+
+
+@use
+def payment_draft_of_new_holders(it):
+    Wallet.create(it.directory / "new", "hybrid")
+    it.run("payment draft --from BANK --new-keys ./new --out ./draft")
+    for signer in ("./new", "BANK"):
+        it.run(f"payment sign ./draft --from {signer} --out ./draft")
+    it.run("payment submit ./draft")
+    assert it.honest.account(it.bank.account).keys == Wallet.read_keys(it.directory / "new")
+
+
+@use
+def account_supply_and_statement_of_days(it):
+    assert it.run("account supply")["height"] >= it.paid.height
+    assert it.run("account statement BANK --from-date 2001-01-01")["closing_balance"] == "99"
 
 
 @use
@@ -185,12 +232,35 @@ def python_drafts_and_submit(it):
     assert it.has_left(96)
 
 
-@pytest.mark.parametrize("work", USES)
-def test_one_node_that_spoils_an_answer_costs_only_time(network, tmp_path, work):
+@use
+def python_draft_for_a_signer_with_no_network(it):
+    old = it.old()
+    assert not it.client.draft(old, it.rows()).sign(old, it.network.genesis).lacking
+
+
+@use
+def python_drafts_of_new_holders_and_of_a_move(it):
+    assert it.client.check_draft(it.client.draft_move(it.bank, it.to, 1)) > 0
+    new = Wallet.create(it.directory / "new", "hybrid")
+    draft = it.client.sign_draft(it.client.draft_rekey(it.bank, new.keys), new)
+    assert it.client.submit_draft(it.client.sign_draft(draft, it.bank))[0].settled
+
+
+@use
+def python_header_and_statement_of_days(it):
+    assert it.client.header(it.paid.height) == it.paid.header
+    since = datetime.fromtimestamp(it.paid.time_ms // 1000, UTC)
+    assert it.client.statement(it.bank.account, since).entries[-1].change == -1
+
+
+def spoil_each(network, directory, work, cases_of, is_harsh):
+    """If it `is_harsh`, only one honest node is named, and that falters where the liar lies."""
+
     def play(liar, index):
-        url = network.urls[0]
-        with Spoiler(url, behind=liar) as far, Spoiler(url, behind=liar) as further:
-            scene = Scene(network, [liar.url, far.url, further.url], index, tmp_path)
+        with ExitStack() as stack:
+            urls = network.urls * (1 if is_harsh else 2)
+            far = [stack.enter_context(Spoiler(url, liar, falters=is_harsh)).url for url in urls]
+            scene = Scene(network, [liar.url, *far], index, directory)
             with scene.client, scene.honest:
                 work(scene)
 
@@ -203,21 +273,53 @@ def test_one_node_that_spoils_an_answer_costs_only_time(network, tmp_path, work)
                 liar.route, liar.fault = case
                 play(liar, index)
                 return liar.has_spoiled.is_set()
-        except Exception as error:
-            error.add_note(f"The spoiled answer and the fault: {case}")
-            raise
+        except Exception as error:  # noqa: BLE001 (the test fails with all of them)
+            failures.append(f"{case}: {error!r}")
         finally:
             accounts.put(index)
 
-    accounts = Queue()
+    accounts, failures = Queue(), []
     for index in range(AT_ONCE):
         accounts.put(index)
     with Spoiler(network.urls[0]) as honest:
         play(honest, 0)
+    cases = list(cases_of(sorted(honest.earlier)))
     with ThreadPoolExecutor(AT_ONCE) as pool:
-        spoiled = list(pool.map(spoil, product(sorted(honest.earlier), FAULTS)))
+        spoiled = list(pool.map(spoil, cases))
+    assert not failures, "\n".join(failures)
     # A client need not ask every node for everything.
-    assert sum(spoiled) >= len(FAULTS)
+    assert sum(spoiled) >= len({fault for _, fault in cases})
+
+
+@pytest.mark.parametrize("work", USES)
+def test_one_node_that_spoils_an_answer_costs_only_time(network, tmp_path, work):
+    spoil_each(network, tmp_path, work, lambda routes: product(routes, FAULTS), is_harsh=False)
+
+
+@pytest.mark.parametrize("work", USES)
+def test_one_node_that_refuses_or_drips_does_not_outlast_one_that_falters(network, tmp_path, work):
+    def cases_of(routes):
+        first = FURTHER_FAULTS_A_ROUTE * [it.id for it in USES].index(work.__name__)
+        places = range(first, first + FURTHER_FAULTS_A_ROUTE)
+        return product(routes, (FURTHER_FAULTS[at % len(FURTHER_FAULTS)] for at in places))
+
+    spoil_each(network, tmp_path, work, cases_of, is_harsh=True)
+
+
+@pytest.mark.parametrize(
+    ("work", "route", "fault"),
+    [
+        (payment_draft_for_a_signer_with_no_network, "GET /v1/accounts/*/sent", "alter_first"),
+        (payment_draft_of_new_holders, "GET /v1/accounts/*", "pruned"),
+        (payment_draft_of_new_holders, "GET /v1/status", "alter_first"),
+        (python_open_and_rekey, "GET /v1/accounts/*", "pruned"),
+        (python_open_and_rekey, "GET /v1/accounts/*", "busy"),
+        (python_open_and_rekey, "GET /v1/status", "pruned"),
+        (python_drafts_and_submit, "POST /v1/transfers", "expired"),
+    ],
+)
+def test_a_lie_that_aims_at_one_step_costs_only_time(network, tmp_path, work, route, fault):
+    spoil_each(network, tmp_path, work, lambda _: [(route, fault)] * 3, is_harsh=True)
 
 
 def test_a_new_holder_is_taken_though_one_of_two_nodes_is_down(network, bank, tmp_path):
@@ -225,3 +327,56 @@ def test_a_new_holder_is_taken_though_one_of_two_nodes_is_down(network, bank, tm
         nodes = [down.url, network.urls[0]]
     with Client(network.genesis, nodes, timeout_s=60) as client:
         assert client.draft_rekey(bank, Wallet.create(tmp_path / "new", "hybrid").keys).rekey
+
+
+def test_a_silent_node_does_not_keep_a_new_holder_out(network, bank, tmp_path):
+    new = Wallet.create(tmp_path / "new", "hybrid")
+    with Spoiler(network.urls[0]) as silent:
+        silent.route, silent.fault = "GET /v1/accounts/*", "delay"
+        draft = ("--from", bank.directory, "--new-keys", new.directory, "--out", tmp_path / "draft")
+        network.run(
+            "payment", "draft", *draft, "--timeout=50", "--node", f"{silent.url},{network.urls[0]}"
+        )
+
+
+def test_one_node_of_three_does_not_vouch_for_a_new_holder(network, bank, tmp_path):
+    keys = Wallet.create(tmp_path / "new", "hybrid").keys
+
+    class TwoDown(httpx.HTTPTransport):
+        def handle_request(self, request):
+            if request.url.path.startswith("/down"):
+                raise httpx.ConnectError("the connection was refused")
+            return super().handle_request(request)
+
+    nodes = [network.urls[0] + path for path in ("", "/down/1", "/down/2")]
+    with (
+        Client(network.genesis, nodes, timeout_s=5, transport=TwoDown()) as client,
+        pytest.raises(Timeout),
+    ):
+        client.draft_rekey(bank, keys)
+
+
+class Dripper(httpx.HTTPTransport):
+    """Lists a made-up order every half second."""
+
+    pages = 0
+
+    def handle_request(self, request):
+        if not request.url.path.endswith("/sent"):
+            return super().handle_request(request)
+        time.sleep(0.5)
+        self.pages, height = self.pages + 1, int(request.url.params["from"])
+        order = secrets.token_bytes(48) + struct.pack("<QB", height, 0)
+        return httpx.Response(200, content=struct.pack("<QQI", 0, height, 1) + order)
+
+
+def test_made_up_orders_do_not_keep_a_call_past_its_timeout(network, client, bank, shop):
+    wait_for(client, 60)
+    elsewhere = Wallet(bank.signer(bank.keys))
+    client.pay_many(elsewhere, [Payment(shop, 1, f"PAY-{number}") for number in range(60)])
+    with (
+        network.client(timeout_s=10, transport=(liar := Dripper())) as lone,
+        pytest.raises(Timeout),
+    ):
+        lone.pay(bank, shop, 1, "NEW")
+    assert 0 < liar.pages < 25

@@ -23,9 +23,10 @@ pub enum Error {
     #[error("{node} gave a wrong answer: {cause}")]
     BadAnswer { node: String, cause: String },
     /// One node gave a wrong answer or a refusal, and another, which may be honest, could not answer
-    /// for now.
+    /// for now. It `is_lone` if only one node lacks what is wanted, and several could not answer. That
+    /// node's word then decides nothing.
     #[error("{wrong}; and {transient}")]
-    Mixed { wrong: Box<Self>, transient: Box<Self> },
+    Mixed { wrong: Box<Self>, transient: Box<Self>, is_lone: bool },
     #[error("two certified histories disagree: {node} has {block}, which contradicts {rival}")]
     Disagreement { node: String, block: Checkpoint, rival: String },
     #[error(
@@ -98,6 +99,7 @@ impl Error {
     pub fn api_code(&self) -> Option<ErrorCode> {
         match self {
             Self::Api { error, .. } => Some(error.code),
+            Self::Mixed { transient, is_lone: true, .. } => transient.api_code(),
             Self::Mixed { wrong, .. } => wrong.api_code(),
             _ => None,
         }
@@ -126,6 +128,11 @@ impl Error {
         self.api_code() == Some(ErrorCode::Pruned)
     }
 
+    /// Whether nodes lack what is wanted. Callers go on after that, so it wins a tie.
+    fn is_absent(&self) -> bool {
+        matches!(self.api_code(), Some(ErrorCode::Pruned | ErrorCode::NotFound))
+    }
+
     /// Whether two histories are both certified, so that nothing more can be believed.
     pub(crate) fn is_conflict(&self) -> bool {
         matches!(self, Self::AnchorConflict(_) | Self::Distrust(Distrust::Conflict { .. }))
@@ -138,7 +145,7 @@ impl Error {
 
     /// For a read of something that is known to be committed: a node that lacks it is behind.
     pub(crate) fn if_absent_behind(mut self) -> Self {
-        if let Self::Mixed { wrong, transient } = self {
+        if let Self::Mixed { wrong, transient, is_lone: false } = self {
             return Self::of_all([wrong.if_absent_behind(), *transient]);
         }
         if let Self::Api { error, .. } = &mut self
@@ -151,7 +158,7 @@ impl Error {
 
     /// Whether the node will soon be able to answer.
     pub(crate) fn is_passing(&self) -> bool {
-        if let Self::Mixed { wrong, transient } = self {
+        if let Self::Mixed { wrong, transient, .. } = self {
             // A halted node would otherwise delay every refusal.
             let is_halted = transient.api_code() == Some(ErrorCode::Stalled);
             // The one node that keeps old blocks may be restarting.
@@ -168,23 +175,24 @@ impl Error {
     /// read is worth another try, nor what most others say.
     pub(crate) fn of_all(errors: impl IntoIterator<Item = Self>) -> Self {
         let parts = errors.into_iter().flat_map(|error| match error {
-            Self::Mixed { wrong, transient } => vec![*wrong, *transient],
+            Self::Mixed { transient, is_lone: true, .. } => vec![*transient],
+            Self::Mixed { wrong, transient, .. } => vec![*wrong, *transient],
             error => vec![error],
         });
         let (transient, lasting): (Vec<_>, Vec<_>) =
             parts.partition(|error| error.is_transient() && !error.is_pruned());
+        let unheard = transient.len();
         let transient =
             transient.into_iter().rev().max_by_key(|it| (it.is_passing(), it.gravity()));
         let counts = lasting.iter().counts_by(Self::code);
         let rank = |it: &Self| {
-            // Callers go on after these two, so they win a tie.
-            let is_absent = it.is_pruned() || it.api_code() == Some(ErrorCode::NotFound);
             let agreeing = if it.is_unproved() { counts[&it.code()] } else { usize::MAX };
-            (agreeing, is_absent, it.gravity())
+            (agreeing, it.is_absent(), it.gravity())
         };
         match (lasting.into_iter().rev().max_by_key(rank), transient) {
             (Some(wrong), Some(transient)) if wrong.is_unproved() => {
-                Self::Mixed { wrong: wrong.into(), transient: transient.into() }
+                let is_lone = wrong.is_absent() && counts[&wrong.code()] == 1 && unheard > 1;
+                Self::Mixed { wrong: wrong.into(), transient: transient.into(), is_lone }
             }
             (lasting, transient) => lasting.or(transient).unwrap_or(Self::NoNodes),
         }
@@ -223,6 +231,7 @@ impl Error {
             Self::Unauthorized { .. } => "unauthorized",
             Self::Repeats => "conflict",
             Self::BadAnswer { .. } => "bad_answer",
+            Self::Mixed { transient, is_lone: true, .. } => return transient.code(),
             Self::Mixed { wrong, .. } => return wrong.code(),
             Self::Disagreement { .. }
             | Self::AnchorConflict(_)
@@ -261,6 +270,25 @@ mod tests {
         assert_eq!(Error::of_all([node.bad_answer("a lie"), absent.clone()]), absent);
         assert_eq!(Error::of_all([node.bad_answer("a lie"), pruned.clone()]), pruned);
         assert_eq!(Error::of_all([pruned, absent.clone(), absent.clone()]), absent);
+    }
+
+    #[test]
+    fn one_node_that_lacks_something_does_not_speak_for_two_that_cannot_answer() {
+        let node = Node::new("http://127.0.0.1:1").unwrap();
+        let troubles = [node.lacks(ErrorCode::Busy, "busy"), node.unreachable("down")];
+        for (code, trouble) in
+            [ErrorCode::NotFound, ErrorCode::Pruned].iter().cartesian_product(troubles)
+        {
+            let said_by = |nodes| {
+                Error::of_all(
+                    [vec![node.lacks(*code, "no"); nodes], vec![trouble.clone(); 2]].concat(),
+                )
+            };
+            let lone = said_by(1);
+            assert!(!lone.is_absent() && lone.is_transient(), "{lone}");
+            assert!(!Error::of_all([lone.clone(), lone.if_absent_behind()]).is_absent());
+            assert_eq!(said_by(2).api_code(), Some(*code));
+        }
     }
 
     #[test]

@@ -12,6 +12,9 @@ from .references import Reference
 from .sent import Sent, SentOrder
 from .transfers import Outcome
 
+# A node reads a full block for one order in less time than this.
+_ORDER_S = 0.05
+
 
 @dataclass(frozen=True)
 class _Own:
@@ -84,4 +87,4 @@ def read(reader: Reader, account: bytes, sent: Sent, first: int) -> Listed:
         # A page ends early only with an order, so a liar cannot go on for ever.
         require(bool(page.orders) and first == page.through < sent.height, "a page ends too early")
         first += 1
-        reader.node.note_progress()
+        reader.node.note_claim(len(page.orders) * _ORDER_S)

@@ -135,6 +135,11 @@ class Node:
     def note_progress(self) -> None:
         """Called when something new has been verified."""
         self.deadline.restart()
+        self.note_claim()
+
+    def note_claim(self, worth_s: float = 0) -> None:
+        """Called after an answer that is verified only later. The call gains at most `worth_s`."""
+        self.deadline.extend(min(worth_s, self.deadline.seconds - self.deadline.left()))
         if self.turn.left() > 0:
             self.patience.restart()
 

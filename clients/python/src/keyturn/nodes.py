@@ -13,7 +13,7 @@ from .connections import Connections
 from .deadline import Deadline
 from .errors import Invalid, NodeError, Timeout, require
 from .node import Address, Node, field
-from .refusals import LASTING_CODES, pruned_at_last, refusal
+from .refusals import LASTING_CODES, awaited_refusal, pruned_at_last, refusal
 
 T = TypeVar("T")
 
@@ -134,9 +134,12 @@ class Nodes:
                     raise refused
                 refusal_stands_at = min(refusal_stands_at, time.monotonic() + self._block_s())
             deadline.sleep(pause_s)
-            for failure in failures.values():
-                if failure.code in give_up_on:
-                    raise failure
+            # Nodes that have been silent before are not waited for.
+            heard = [
+                it for i, it in failures.items() if i not in self._silent or it.code in give_up_on
+            ]
+            if awaited := awaited_refusal(heard, give_up_on, waited_s > self.patience_s):
+                raise awaited
             patience_s, pause_s = patience_s * 1.5, min(pause_s * 2, MAX_RETRY_PAUSE_S)
 
     def ask_newest(self, question: Callable[[int, int, Node], T], deadline: Deadline) -> T:

@@ -174,6 +174,8 @@ class Reader:
         except NodeError as error:
             if error.code == "not_found":
                 self._check_network()
+            # That refusal would win a tie with another node's `not_found`.
+            require(error.code != "pruned", "no node prunes its state")
             raise
         proof = encoded_field(answer, "proof", AccountProof)
         self._check_recent(proof.state.height)
@@ -245,7 +247,7 @@ class Reader:
             raise NodeError("stalled", f"its newest block, {header.height}, is {age_s:.0f} s old")
 
     def _check_network(self) -> None:
-        network = field(self.node.get("/v1/status"), "network", str)
+        network = field(self.node.request("GET", "/v1/status"), "network", str)
         if network != self.trust.genesis.hash.hex():
             raise NodeError("wrong_network", "the node has another genesis")
 

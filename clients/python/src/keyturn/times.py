@@ -57,7 +57,7 @@ def first_height_at(queries: Queries, time_ms: int, tip: int) -> int:
 
     def search(reader: Reader) -> int:
         def claimed_time(height: int) -> int:
-            reader.node.patience.restart()
+            reader.node.note_claim()
             return fetching.unverified_header(reader.node, height).time_ms
 
         found = 1 + bisect_left(range(1, tip + 1), time_ms, key=claimed_time)

@@ -218,12 +218,18 @@ impl Light {
     /// is wanted: the caller may have learnt of it from a node that is a moment ahead.
     async fn persist<T, F: Future<Output = Result<T>>>(&self, read: impl Fn() -> F) -> Result<T> {
         let (give_up, mut was_absent) = (Instant::now() + READ_PATIENCE, false);
+        let mut was_lone = false;
         loop {
             let pause = match read().await {
                 Err(error) if error.is_passing() && Instant::now() < give_up => READ_PAUSE,
                 Err(error) if error.api_code() == Some(ErrorCode::NotFound) && !was_absent => {
                     was_absent = true;
                     self.block_time().min(MAX_LAG)
+                }
+                // One lost connection must not make a second faulty node.
+                Err(Error::Mixed { is_lone: true, .. }) if !was_lone => {
+                    was_lone = true;
+                    READ_PAUSE
                 }
                 answer => return answer,
             };

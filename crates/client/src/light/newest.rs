@@ -13,7 +13,7 @@ use keyturn_chain::{Account, AccountId, AccountProof, Header, Height};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{Light, behind};
+use super::{Light, READ_PATIENCE, behind};
 use crate::failover::Reach;
 use crate::{Error, Node, Result};
 
@@ -73,7 +73,7 @@ impl Light {
 
     pub(crate) async fn account_proof(&self, id: AccountId) -> Result<(AccountProof, Header)> {
         let claim = async |node: &Node| {
-            let record: AccountRecord = self.current(node, &fill(paths::ACCOUNT, id)).await?;
+            let record = self.account_record(node, id).await?;
             let (header, proof) =
                 (record.header.ok_or_else(|| behind(node, Height(1)))?.0, record.proof.0);
             proof.check(&header).map_err(|rejection| node.bad_answer(rejection))?;
@@ -114,20 +114,44 @@ impl Light {
         self.persist(ask).await
     }
 
-    /// Whether a node says that the account is frozen, and no other soon denies it. So one node
-    /// that lies cannot keep an account from paying. This has no proof.
+    /// Whether a node says that the account is frozen, and no other denies it. So one node that lies
+    /// cannot keep an account from paying. This has no proof.
     pub async fn is_said_to_be_frozen(&self, id: AccountId) -> Result<bool> {
-        let denies = async |node| match self.standing(&node, id).await? {
-            Standing::Frozen => Err(node.lacks(ErrorCode::NotFound, "it is frozen")),
-            _ => Ok(()),
-        };
         Ok(self.said_standing(id).await? == Standing::Frozen
-            && !matches!(timeout(GRACE, self.pool().ask(denies)).await, Ok(Ok(()))))
+            && !self.any_says(id, Standing::Open).await)
+    }
+
+    /// Whether any node says that the account is frozen. So one node that lies cannot keep an account
+    /// from its recovery. This has no proof.
+    pub async fn may_be_frozen(&self, id: AccountId) -> Result<bool> {
+        Ok(self.said_standing(id).await? == Standing::Frozen
+            || self.any_says(id, Standing::Frozen).await)
+    }
+
+    /// It waits only briefly for the rest once two nodes have said otherwise.
+    async fn any_says(&self, id: AccountId, wanted: Standing) -> bool {
+        let ask = |node| self.persist(move || self.standing(node, id));
+        let mut asked: FuturesUnordered<_> = self.pool().nodes.iter().map(ask).collect();
+        let (start, mut denials) = (Instant::now(), 0);
+        let patience = |denials| if denials < 2 { READ_PATIENCE } else { GRACE };
+        while let Ok(Some(said)) = timeout_at(start + patience(denials), asked.next()).await {
+            if said == Ok(wanted) {
+                return true;
+            }
+            denials += usize::from(said.is_ok());
+        }
+        false
     }
 
     async fn standing(&self, node: &Node, id: AccountId) -> Result<Standing> {
-        let record: AccountRecord = self.current(node, &fill(paths::ACCOUNT, id)).await?;
+        let record = self.account_record(node, id).await?;
         Ok(if record.frozen { Standing::Frozen } else { Standing::Open })
+    }
+
+    async fn account_record(&self, node: &Node, id: AccountId) -> Result<AccountRecord> {
+        // No node prunes its state, and that refusal would win a tie with another's "not found".
+        let record = self.current(node, &fill(paths::ACCOUNT, id)).await;
+        record.map_err(|error| if error.is_pruned() { node.bad_answer(error) } else { error })
     }
 
     /// All money by the suite of its keys. This alone is one node's word, with no proof.
@@ -173,7 +197,7 @@ impl Light {
     pub(super) async fn require_network(&self) -> Result<()> {
         let asked = timeout(GRACE, self.pool().ask(async |node| self.status_from(&node).await));
         match asked.await {
-            Ok(Err(other)) if other.code() == "bad_answer" => Err(other),
+            Ok(Err(other)) if other.code() == "bad_answer" && !other.is_passing() => Err(other),
             _ => Ok(()),
         }
     }
@@ -224,15 +248,28 @@ impl Light {
         // Nodes that were down are waited for only once the others' best is old.
         let (mut awaited, mut grace) = (Some(HashSet::<usize>::from_iter(up)), GRACE);
         let (mut best, mut failures) = (None::<Proved<T>>, Vec::new());
-        let mut stalled = Vec::new();
+        let (mut stalled, mut denials) = (Vec::new(), 0);
+        let mut unheard = HashSet::<usize>::from_iter(0..pool.nodes.len());
         let mut note = |error| failures.push(error);
         while !asked.is_empty() {
             let mut claims = Vec::new();
             let mut deadline = best.is_some().then(|| Instant::now() + grace);
             while awaited.as_ref().is_none_or(|it| !it.is_empty()) || deadline.is_none() {
-                let far = Instant::now() + Duration::from_secs(86_400);
+                // "Not found" is the usual answer for a new holder, which a silent node must not hold up.
+                let far = match denials {
+                    0 => Instant::now() + Duration::from_secs(86_400),
+                    1 => sent + READ_PATIENCE,
+                    _ => sent + STALE_GRACE,
+                };
                 let next = timeout_at(deadline.unwrap_or(far), asked.next()).await;
+                if next.is_err() && deadline.is_none() {
+                    unheard
+                        .drain()
+                        .for_each(|it| note(pool.nodes[it].unreachable("it does not answer")));
+                    asked.clear();
+                }
                 let Ok(Some((index, answer))) = next else { break };
+                unheard.remove(&index);
                 awaited.iter_mut().for_each(|awaited| _ = awaited.remove(&index));
                 match answer {
                     Ok(claim) => {
@@ -242,6 +279,7 @@ impl Light {
                     Err(error) => {
                         let is_stalled = error.api_code() == Some(ErrorCode::Stalled);
                         stalled.extend(is_stalled.then_some(&pool.nodes[index]));
+                        denials += usize::from(error.api_code() == Some(ErrorCode::NotFound));
                         note(error);
                     }
                 }

@@ -8,7 +8,7 @@ use keyturn_chain::AccountId;
 use parking_lot::Mutex;
 
 use super::{Light, Standing};
-use crate::{Node, Result};
+use crate::{Error, Node, Result};
 
 /// Enough to hide the round trips to a far node, and few enough for a proxy's connections.
 const REQUESTS_AT_ONCE: usize = 128;
@@ -37,7 +37,7 @@ impl Light {
         Ok(said)
     }
 
-    /// It is empty if the nodes lack the route, as those of release 0.2 do.
+    /// It is empty if the nodes lack the route, as those of release 0.2 do, or if too few answer.
     async fn standings_in_list(&self, ids: &[AccountId]) -> Result<Said> {
         let said = Mutex::new(Said::new());
         let query =
@@ -58,6 +58,7 @@ impl Light {
             }
         };
         match self.persist(|| self.pool().ask(&ask)).await {
+            Err(Error::Mixed { is_lone: true, .. }) => Ok(Said::new()),
             Err(error) if error.api_code() != Some(ErrorCode::NotFound) => Err(error),
             _ => Ok(said.into_inner()),
         }

@@ -52,7 +52,8 @@ impl Light {
             within_time(leader, self.require_ancestor(holder, header, leader, newest)).await?;
         }
         // The checkpoint's own block is trusted with no committee, and callers want its suite.
-        self.follow_committees(leader, newest.next_committee).await?;
+        self.read_known(async |any| self.follow_committees(&any, newest.next_committee).await)
+            .await?;
         // A forged header can commit to true ancestors, but not descend from their committee.
         if let Some(saved) = saved
             && let Ok(own) = self.schedule().signers_at(saved.height.next())
@@ -157,15 +158,19 @@ impl Light {
         } else if older.height == newest.height {
             newest.clone()
         } else {
-            let record = node.ancestry(older.height, newest.height).await?;
-            let (ancestor, path) = (record.header.0, record.ancestry.0);
-            let leads = path.descendant == *newest && ancestor.height == older.height;
-            if !leads || path.check(self.genesis().epochs(), &ancestor).is_err() {
-                return Err(node.bad_answer("its hash path does not lead to its tip"));
-            }
-            ancestor
+            self.read_known(async |any| self.ancestor_of(&any, older.height, newest).await).await?
         };
         if ancestor == *older { Ok(()) } else { Err(disagreement(node.url(), &ancestor, holder)) }
+    }
+
+    async fn ancestor_of(&self, node: &Node, height: Height, newest: &Header) -> Result<Header> {
+        let record = node.ancestry(height, newest.height).await?;
+        let (ancestor, path) = (record.header.0, record.ancestry.0);
+        let leads = path.descendant == *newest && ancestor.height == height;
+        if !leads || path.check(self.genesis().epochs(), &ancestor).is_err() {
+            return Err(node.bad_answer("its hash path does not lead to the newest block"));
+        }
+        Ok(ancestor)
     }
 }
 

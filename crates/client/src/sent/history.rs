@@ -43,6 +43,10 @@ impl History {
     /// The most entries and orders that are gathered, which makes a draft of about 120 MB.
     const MAX_LINKS: u64 = 1 << 20;
 
+    fn of(entries: Vec<Entry>, orders: Vec<Sent>) -> Self {
+        Self { entries, orders: orders.into_iter().map(Sent::link).collect() }
+    }
+
     /// The hash that it leads to.
     pub fn hash(&self) -> Hash {
         let start = self.entries.iter().fold(ORIGIN.hash, |hash, entry| entry.hash_after(&hash));
@@ -94,32 +98,40 @@ impl Light {
         if account.sent().count > History::MAX_LINKS {
             return Ok(None);
         }
-        match self.gather(account, height).await {
-            Err(error) if error.is_pruned() => Ok(None),
-            gathered => gathered,
+        // Such an account has had no entry under version 4, which may not be in force yet.
+        if account.sent.is_none() && account.posting.entries > 0 {
+            return self.history_if_version_3_ended(account, height).await;
+        }
+        if let Some(orders) = self.listed_path(account, ORIGIN).await {
+            return Ok(Some(History::of(Vec::new(), orders)));
+        }
+        let mut tried = Vec::new();
+        while let Some((node, end)) = self.said_end_of_version_3(account, height, &tried).await {
+            if let Some(history) = self.history_if_version_3_ended(account, end).await? {
+                return Ok(Some(history));
+            }
+            tried.push((node, end));
+        }
+        match tried.iter().any(|&(_, end)| end == Height::GENESIS) {
+            true => Ok(None),
+            false => self.history_if_version_3_ended(account, Height::GENESIS).await,
         }
     }
 
-    async fn gather(&self, account: &Account, height: Height) -> Result<Option<History>> {
-        let history = |entries, orders: Vec<Sent>| History {
-            entries,
-            orders: orders.into_iter().map(Sent::link).collect(),
+    /// `None` if the entries through `end` and the orders after it are pruned, or are not the history.
+    async fn history_if_version_3_ended(
+        &self,
+        account: &Account,
+        end: Height,
+    ) -> Result<Option<History>> {
+        let gather = async {
+            let (mut entries, mut start) = (Vec::new(), ORIGIN);
+            if end > Height::GENESIS {
+                let early = self.statement(account.posting.account, Height::GENESIS, end).await?;
+                (entries, start) = (early.entries, Point { height: end, hash: early.closing_hash });
+            }
+            Ok(self.orders_after(account, start).await?.map(|orders| History::of(entries, orders)))
         };
-        // Such an account has had no entry under version 4, which may not be in force yet.
-        if account.sent.is_none() && account.posting.entries > 0 {
-            let all = self.statement(account.posting.account, Height::GENESIS, height).await?;
-            return Ok(Some(history(all.entries, Vec::new())));
-        }
-        if let Some(orders) = self.listed_path(account, ORIGIN).await {
-            return Ok(Some(history(Vec::new(), orders)));
-        }
-        let (mut entries, mut start) = (Vec::new(), ORIGIN);
-        if let Some(end) = self.said_end_of_version_3(account, height).await
-            && end > Height::GENESIS
-        {
-            let early = self.statement(account.posting.account, Height::GENESIS, end).await?;
-            (entries, start) = (early.entries, Point { height: end, hash: early.closing_hash });
-        }
-        Ok(self.orders_after(account, start).await?.map(|orders| history(entries, orders)))
+        gather.await.or_else(|error: Error| if error.is_pruned() { Ok(None) } else { Err(error) })
     }
 }

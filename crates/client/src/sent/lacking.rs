@@ -104,13 +104,24 @@ impl Light {
         Ok(orders)
     }
 
-    /// The last height before protocol version 4, by a node's word. A lie only costs time.
+    /// The last height before protocol version 4, by a node's word, with that node's URL. It gives
+    /// none of the nodes and none of the heights that were `tried`.
     pub(super) async fn said_end_of_version_3(
         &self,
         account: &Account,
         tip: Height,
-    ) -> Option<Height> {
-        let read = async |node: Node| node.sent(account.posting.account, tip, tip).await;
-        Some(self.pool().ask(read).await.ok()?.activation.min(tip).back(1))
+        tried: &[(String, Height)],
+    ) -> Option<(String, Height)> {
+        let read = async |node: Node| {
+            if tried.iter().all(|(url, _)| url != node.url()) {
+                let page = node.sent(account.posting.account, tip, tip).await?;
+                let end = page.activation.min(tip).back(1);
+                if tried.iter().all(|&(_, height)| height != end) {
+                    return Ok((node.url().to_owned(), end));
+                }
+            }
+            Err(node.bad_answer("its first height of protocol version 4 leads nowhere"))
+        };
+        self.read_known(read).await.ok()
     }
 }

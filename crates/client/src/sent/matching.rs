@@ -137,8 +137,10 @@ impl Matching<'_> {
             return Ok(Vec::new());
         }
         // Only the statement has what came before version 4. The sent record goes on from its end.
+        // A lie about that end only costs time, since the rest of the statement is then read too.
         if self.scan.cache.is_some()
-            && let Some(end) = light.said_end_of_version_3(&self.account, self.height).await
+            && let Some((_, end)) =
+                light.said_end_of_version_3(&self.account, self.height, &[]).await
             && Height::GENESIS < end
             && self.scan.range().is_none_or(|it| it.through < end)
         {

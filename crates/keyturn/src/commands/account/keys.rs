@@ -12,7 +12,7 @@ use keyturn_crypto::{Owner, Signer, Suite};
 use keyturn_signer::{KeyStore, local_store};
 use serde_json::json;
 
-use super::is_frozen;
+use super::may_be_frozen;
 use crate::commands::interruptible;
 use crate::commands::transfer::report_paid;
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
@@ -89,7 +89,7 @@ impl Replace {
         let id = Wallet::open(&self.wallet)?.id;
         let old = self.source.run("the account", async |light| {
             let (account, _) = light.account(id).await?;
-            if !is_frozen(&light, &account).await? {
+            if !may_be_frozen(&light, &account).await? {
                 let cause = "the account is not frozen, so no grant could be claimed for it; \
                              `account rekey` replaces its keys";
                 return Err(failure("refused", cause));

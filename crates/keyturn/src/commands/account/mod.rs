@@ -133,6 +133,11 @@ pub async fn is_frozen(light: &Light, account: &Account) -> Result<bool> {
     Ok(is_classical(account) && light.is_said_to_be_frozen(account.posting.account).await?)
 }
 
+/// As [`is_frozen`], for a command that needs the account to be frozen.
+pub async fn may_be_frozen(light: &Light, account: &Account) -> Result<bool> {
+    Ok(is_classical(account) && light.may_be_frozen(account.posting.account).await?)
+}
+
 fn is_classical(account: &Account) -> bool {
     account.keys.suite().is_some_and(|suite| suite.strength() == 0)
 }

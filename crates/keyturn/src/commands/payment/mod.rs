@@ -20,7 +20,7 @@ use serde_json::json;
 use self::document::{Claim, Document, Line, Rekey};
 use self::holders::Approvals;
 use self::summary::VOIDING;
-use super::account::is_frozen;
+use super::account::{is_frozen, may_be_frozen};
 use super::pay::file::{Expected, Payroll, Row};
 use super::pay::forecast::{Forecast, Purpose};
 use super::pay::results::Results;
@@ -234,12 +234,12 @@ impl Draft {
             let cause = "an account is as strong as its weakest holder, and may not get weaker";
             return Err(failure("rejected", cause));
         }
-        match (is_frozen(light, account).await?, self.grant_keys.is_some()) {
-            (true, false) => {
+        match self.grant_keys {
+            None if is_frozen(light, account).await? => {
                 let remedy = "`account replace --new-keys` starts its recovery";
                 Err(failure("frozen", format!("the account is frozen; {remedy}")))
             }
-            (false, true) => {
+            Some(_) if !may_be_frozen(light, account).await? => {
                 Err(failure("refused", "the account is not frozen, so it needs no grant"))
             }
             _ => Ok(Some(keys)),

@@ -1,7 +1,7 @@
 //! What commands say of a frozen account.
 
 use keyturn::localnet::Init;
-use keyturn_api::AccountRecord;
+use keyturn_api::{AccountRecord, ErrorCode};
 use keyturn_crypto::ProtocolVersion;
 
 use super::{shell, with_bank};
@@ -24,6 +24,10 @@ fn every_command_knows_whether_an_account_is_frozen() {
         let shown = sandbox.ok(&format!("account show bank --node {},{api}", liar.url));
         assert_eq!(shown["frozen"], false);
     }
+    let busy = Fault::Times(15, Fault::Refuse(ErrorCode::Busy).into());
+    let honest = Relay::new(api, "/accounts/", busy);
+    let shown = sandbox.ok(&format!("account show bank --node {},{}", liar.url, honest.url));
+    assert_eq!(shown["frozen"], false);
     assert!(sandbox.fails("refused", "account replace bank").contains("not frozen"));
     assert_eq!(shell(&sandbox, "ls bank/keys"), "ed25519.0.key\n");
 
@@ -38,4 +42,8 @@ fn every_command_knows_whether_an_account_is_frozen() {
     }
     let load = sandbox.ok("load --rate 5 --seconds 1 --timeout 150");
     assert_eq!((&load["refused"], &load["unanswered"]), (&5.into(), &0.into()));
+
+    let thaw = Fault::json(|record: &mut AccountRecord| record.frozen = false);
+    let liar = Relay::new(api, "/accounts/", thaw);
+    sandbox.ok(&format!("account replace bank --node {},{api}", liar.url));
 }
