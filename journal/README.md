@@ -153,6 +153,8 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An older copy passed for the archive](bug-older-copy-passed-by-an-upload.md)
 - [One liar among four nodes stopped every command](bug-one-liar-stops-a-client.md)
 - [One node's failure outranked the others' answers](bug-one-node-outranked-the-others.md)
+- [One node's unproved word still decided](bug-one-nodes-word-decided.md)
+- [A burst still does harm where only one link is thin](bug-one-thin-link.md)
 - [An output replaced a node's files if they lay behind a link](bug-output-behind-a-link.md)
 - [An output lost its access control list](bug-output-drops-an-acl.md)
 - [`pay` flooded a thin uplink with its own resends](bug-pay-floods-its-uplink.md)

@@ -28,7 +28,11 @@ def issue(name, *, depends_on_timing=False):
 
 @pytest.mark.parametrize(
     "name",
-    [],
+    [
+        issue("core/burst-halts-with-one-down-and-one-thin", depends_on_timing=True),
+        issue("core/thin-validator-settles-nothing-after-a-burst", depends_on_timing=True),
+        issue("core/follower-chokes-on-a-thin-uplink", depends_on_timing=True),
+    ],
 )
 def test_the_system_is_right(name, worker_id, tmp_path):
     shared = REPRO / f"{name}.py"
