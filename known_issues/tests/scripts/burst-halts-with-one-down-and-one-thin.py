@@ -2,21 +2,39 @@
 
 The load is that of burst-halts-slow-links: 20 lattice transfers a second, 6,000 a second for 3 s, and 20 again. It enters at
 the two healthy validators. --control leaves the burst out; --all-thin gives all three the thin link. Rig: core. Needs `cc`."""
-import json, sys, time
+
+import json
+import sys
+import time
+from pathlib import Path
+
 from ktnet import Links, Net, SetupFailed, main
+
 ALLOWED, SECONDS = 30, 85
+
 
 def trial(control):
     with Net(4, "--accounts", 2000, "--epoch-blocks", 7200) as net:
         links = Links(net)
         net.start(0, 1, 2, 3)
         net.await_voting()
-        network = json.load(open(net.network))
+        network = json.loads(Path(net.network).read_text())
         for i, validator in enumerate(network["validators"]):
             validator["api"] = net.api(i % 2)
-        json.dump(network, open(net.network, "w"))
+        Path(net.network).write_text(json.dumps(network))
         net.kill(3)
-        load = net.load("--rate", f"20,{20 if control else 6000},20", "--seconds", f"12,3,{SECONDS}", "--suite", "lattice", "--accounts", 200, "--give-up", 2)
+        load = net.load(
+            "--rate",
+            f"20,{20 if control else 6000},20",
+            "--seconds",
+            f"12,3,{SECONDS}",
+            "--suite",
+            "lattice",
+            "--accounts",
+            200,
+            "--give-up",
+            2,
+        )
         time.sleep(4)
         links.set_all(ms=20)
         for i in range(3) if "--all-thin" in sys.argv else [2]:
@@ -34,6 +52,10 @@ def trial(control):
                 told = time.time()
                 net.watch(*net.text("load.err").splitlines()[-1:])
         net.say(f"height {height}; longest gap {longest:.0f} s")
-        return longest > ALLOWED and f"a quorum was up and linked, and no block came for {longest:.0f} s"
+        return (
+            longest > ALLOWED
+            and f"a quorum was up and linked, and no block came for {longest:.0f} s"
+        )
+
 
 main(trial)
