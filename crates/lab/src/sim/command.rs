@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::time::Instant;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
 use std::{iter, thread};
 
 use keyturn::failure::Result;
@@ -20,6 +21,8 @@ use super::{Finding, Inclusion, Promise, Schemes, Seed, Simulation, Trace};
 /// The most violations that a report lists.
 const MAX_LISTED: usize = 20;
 const PROGRESS_EVERY: u64 = 1000;
+/// In real time. A seed takes about a second, and the slowest under a minute.
+const SEED_PATIENCE: Duration = Duration::from_secs(900);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -173,12 +176,24 @@ impl Run {
     }
 }
 
+/// The count of events cannot end an event that never returns. Its thread is left running.
+fn run_or_abandon(seed: Seed, trace: Trace) -> Run {
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || sender.send(Run::of(seed, trace)).is_ok());
+    // A trace waits for its reader.
+    let patience = if trace == Trace::Nothing { SEED_PATIENCE } else { Duration::MAX };
+    receiver.recv_timeout(patience).unwrap_or_else(|error| {
+        let finding = Finding::Violation(Promise::Soundness, format!("no verdict came: {error}"));
+        Run { finding: Some(finding), ..Run::default() }
+    })
+}
+
 /// On plain threads: one of a pool could take up another seed, and its schemes, while it waits.
 fn run_all(seeds: Range<u64>, trace: Trace, threads: usize) -> BTreeMap<u64, Run> {
     let (seeds, runs) = (Mutex::new(seeds), Mutex::new(BTreeMap::new()));
     let work = || {
         for seed in iter::from_fn(|| seeds.lock().next()) {
-            let run = Run::of(Seed(seed), trace);
+            let run = run_or_abandon(Seed(seed), trace);
             runs.lock().insert(seed, run);
         }
     };

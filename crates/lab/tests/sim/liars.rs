@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId};
 use keyturn_crypto::Hash;
-use keyturn_lab::sim::{Group, Rule, Simulation};
+use keyturn_lab::sim::{Group, Kind, Rule, Setup, Simulation, Tactic};
 use keyturn_ledger::{Batch, Bundle};
 use keyturn_protocol::{Block, Consensus, Message, Proposal, Report};
 
-use crate::{ALL, running, seconds, skip, tap, vote_in};
+use crate::{ALL, running, running_with, seconds, skip, tap, vote_in};
 
 fn say(network: &mut Simulation, from: usize, to: Group, message: Consensus) {
     network.transmit(from, to & (0..7).into(), &Message::Consensus(message));
@@ -175,4 +175,37 @@ fn a_goodbye_outlasts_a_vote_that_it_overtook() {
     network.resume(others & (0..7).into());
     network.run_until(open);
     assert_eq!(network.counts().timeouts, before);
+}
+
+/// A liar's node adopts the statements that answers show it, and repeats them on each new link.
+#[test]
+fn liars_that_are_resumed_in_a_stall_do_not_multiply_each_others_lies() {
+    use Tactic::{Certify, DoubleVote, Equivocate, LieInRecovery, Replay};
+    let mut network =
+        running_with(1, Setup { latency: Duration::from_millis(10), ..Setup::new(7) });
+    let liars = [0, 1].map(|round| network.leader(Round(round)));
+    network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Commit, Kind::Certificate]));
+    for liar in liars {
+        network.corrupt(liar, [Equivocate, DoubleVote, Certify, Replay, LieInRecovery]);
+    }
+    network.run_for(seconds(2));
+    network.kill(liars);
+    network.start(liars);
+    for _ in 0..15 {
+        network.run_for(seconds(1));
+        network.overrule(liars);
+    }
+    network.heal();
+    network.run_until(network.height() + 3);
+}
+
+#[test]
+#[should_panic(expected = "the run has run away")]
+fn a_run_that_runs_away_is_a_violation() {
+    fn multiply(network: &mut Simulation) {
+        (0..2).for_each(|_| network.after(Duration::from_millis(1), multiply));
+    }
+    let mut network = running(1, 4);
+    multiply(&mut network);
+    network.run_for(Duration::from_millis(21));
 }

@@ -95,6 +95,10 @@ impl Simulation {
         report.shown =
             votes.filter(|vote| Some(vote.signer) == report.inquiry.about).cloned().collect();
         report.shown.retain(|_| self.rng.percent(60));
+        // A liar's node would adopt all that was signed in its name, and each repeat brings new lies.
+        if report.inquiry.about.is_some_and(|asker| self.judge.is_liar(asker)) {
+            report.shown.retain(|vote| answer.report.shown.contains(vote));
+        }
         let committee = self.judge.committee_at(report.open_height);
         report.committee = committee.hash();
         Some(report.sign(self.judge.network(), &self.machines[machine].signer_in(committee)?))

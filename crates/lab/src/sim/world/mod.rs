@@ -22,7 +22,7 @@ use self::progress::Watch;
 pub(super) use self::signer::{Remote, SharedSigner};
 use super::clients::Clients;
 use super::disk::{Disk, MemoryLog};
-use super::judge::{Finding, Judge, weight_where};
+use super::judge::{Finding, Judge, Verdict, require, weight_where};
 use super::liar::Forger;
 use super::machine::{Clock, Machine, Process, Thread};
 use super::network::Rules;
@@ -32,6 +32,10 @@ use super::{Group, Seed, Setup};
 
 /// The period of all that polls: links, clients, operators and the watch on progress.
 const TICK: Duration = Duration::from_millis(100);
+/// A run has run away if this many events take less than this much simulated time. A usual one takes
+/// several minutes for them.
+const RUNAWAY_EVENTS: u64 = 1_000_000;
+const RUNAWAY_SPAN: Duration = Duration::from_secs(10);
 
 /// Writes a line of the trace, if the run tells that much.
 macro_rules! trace {
@@ -81,6 +85,9 @@ enum Event {
 struct Timeline {
     events: BTreeMap<(Duration, u64), Box<Event>>,
     planned: u64,
+    /// The events that have happened since `counted_from`.
+    counted: u64,
+    counted_from: Duration,
 }
 
 impl Timeline {
@@ -92,6 +99,18 @@ impl Timeline {
     fn pop(&mut self) -> (Duration, Event) {
         let ((time, _), event) = self.events.pop_first().expect("a tick is always planned");
         (time, *event)
+    }
+
+    fn count_event(&mut self, now: Duration) -> Verdict {
+        if now >= self.counted_from + RUNAWAY_SPAN {
+            (self.counted, self.counted_from) = (0, now);
+        }
+        self.counted += 1;
+        require!(
+            self.counted < RUNAWAY_EVENTS,
+            Soundness,
+            "the run has run away: {RUNAWAY_EVENTS} events within {RUNAWAY_SPAN:?}"
+        )
     }
 }
 
@@ -180,6 +199,8 @@ impl Simulation {
     fn step(&mut self) {
         let event;
         (self.now, event) = self.timeline.pop();
+        let verdict = self.timeline.count_event(self.now);
+        self.check(verdict);
         let moment = self.now.as_micros() as u64 ^ self.timeline.planned;
         self.fingerprint = self.fingerprint.rotate_left(7) ^ moment;
         match event {
