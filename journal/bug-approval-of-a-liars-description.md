@@ -23,3 +23,4 @@ in the same way, so a rolling upgrade can still end in a new version.
 must be made again. Closed proposals, and the page, remain a node's word.
 
 A later tester saw `--keys` pass for a proposal that had already activated with other keys. Nothing is signed then, but the command now fails (`a_late_approval_fails_if_other_keys_have_activated_than_it_names`).
+Another saw it pass if it named only some of them (`a_late_approval_must_name_all_the_keys_that_were_seated`).

@@ -23,6 +23,6 @@ pub use answer::{Answer, Inquiry, Report, VerifiedAnswer};
 pub use certificates::{Certificates, Certified};
 pub use interface::{Action, Guarding, Input, Proposal, Standing, Start, Unused};
 pub use machine::Core;
-pub use recovery::SILENT_HEIGHTS;
+pub use recovery::{PastVotes, SILENT_HEIGHTS};
 pub use signer::{Seat, Signer};
 pub use vote_set::{Counted, PartlyPrepared, VoteSet};

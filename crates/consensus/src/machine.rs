@@ -6,7 +6,7 @@ use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
 use keyturn_crypto::Hash;
 
 use crate::own_votes::OwnVotes;
-use crate::recovery::{Occasion, Recovery};
+use crate::recovery::{Occasion, PastVotes, Recovery};
 use crate::seating::{Seating, seating_of, standing_without};
 use crate::voting::OpenHeight;
 use crate::{Action, Answer, Guarding, Input, Inquiry, Report, Seat, Signer, Standing, Start};
@@ -244,9 +244,8 @@ impl Core {
         self.recovery.is_settled(self.height())
     }
 
-    /// Once it is settled, the height from which no earlier process can have signed.
-    pub fn settled_from(&self) -> Option<Height> {
-        self.recovery.settled_from(self.height())
+    pub fn past_votes(&self) -> PastVotes {
+        self.recovery.past_votes(self.height())
     }
 
     /// Whether a later committee is known than that of the open height, whose keys may so be broken.

@@ -57,6 +57,8 @@ pub enum Claim {
     Waiting { could_take_over: bool },
     /// The first protocol has no claims.
     Unstated,
+    /// It took them at its start, and has seen a vote that they lack. It says so until it is answered.
+    Doubting,
 }
 
 /// One process of a node.
@@ -98,7 +100,7 @@ impl<L: GuardLog> Arbiter<L> {
         &mut self,
         now: Duration,
         (id, asker): (ConnectionId, Served),
-        claim: Claim,
+        mut claim: Claim,
         store: impl FnOnce() -> Result<()>,
     ) -> Result<Verdict> {
         ensure!(
@@ -112,6 +114,11 @@ impl<L: GuardLog> Arbiter<L> {
         // cannot restart once its program has been replaced.
         let is_spared = claim == Claim::Unstated && self.guard.guarded().coverage == Coverage::All;
         let is_kept = is_last && (self.has_guard || is_spared);
+        if claim == Claim::Doubting {
+            // Any other process may have seen the votes of the one that took over from it.
+            is_kept.then(|| self.guard.on_lacking_vote()).transpose()?;
+            claim = Claim::Serving { is_stuck: false, settled_from: None };
+        }
         if !is_last {
             let is_heir = |last: Served| claim == Claim::Starting { after: Some(last.process) };
             let has_rival = self.last_served.is_some_and(|last| !is_heir(last));

@@ -10,7 +10,7 @@ use keyturn_files::KeyFile;
 use parking_lot::Mutex;
 
 use crate::link::{Link, Listed, Reply, Request};
-use crate::{Credential, KeyStore};
+use crate::{Credential, Erased, KeyStore};
 
 /// Clones share one connection.
 #[derive(Clone)]
@@ -160,8 +160,17 @@ impl KeyStore for Client {
         self.add(&Request::Import(secret.public().scheme, *secret.seed()))
     }
 
-    fn erase(&self, key: &KeyFile) -> Result<()> {
-        self.ask(&Request::Erase(key.secret.public().fingerprint())).map(drop)
+    fn erase(&self, key: &KeyFile) -> Result<Erased> {
+        match self.ask(&Request::Erase(key.secret.public().fingerprint()))? {
+            Reply::Erased => Ok(Erased::Wholly),
+            Reply::ErasedOneName => Ok(Erased::OneName),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// A key whose file is gone is not listed, but still signs.
+    fn keyring(&self) -> Result<Keyring> {
+        Ok(self.keyring_and_lost()?.0)
     }
 }
 

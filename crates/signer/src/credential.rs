@@ -55,6 +55,11 @@ impl Credential {
         path.symlink_metadata().is_ok().then(|| Self::read(&path)).transpose()
     }
 
+    /// Stands for the signer of `home`, if its keys are in one.
+    pub fn signer_of(home: &Path) -> Result<Option<Hash>, FileError> {
+        Ok(Self::of_home(home)?.map(|credential| credential.fingerprint()))
+    }
+
     pub fn read(path: &Path) -> Result<Self, FileError> {
         // The parser's own message could quote the secret.
         let malformed = |_| FileError::at(path)("it is not a signer's credential");

@@ -115,6 +115,12 @@ impl<L: GuardLog> Guard<L> {
         self.whole_from.get_or_insert(height);
     }
 
+    /// A node has seen a vote that the guard lacks, so it counts as reset.
+    pub fn on_lacking_vote(&mut self) -> io::Result<()> {
+        (self.began_at, self.whole_from) = (None, None);
+        self.cover(Coverage::Unknown)
+    }
+
     /// The signer has made `key`, which so has never signed. It `is_first` if there is no other.
     pub fn on_new_key(&mut self, key: &PublicKey, is_first: bool) -> io::Result<()> {
         if !self.votes.is_empty() || (!is_first && self.fresh_keys.is_empty()) {

@@ -36,6 +36,6 @@ pub use lease::{Lease, Renewal};
 pub use link::ProcessId;
 pub use mirror::Mirrored;
 pub use server::Server;
-pub use store::{KeyStore, local_store, store_of_home};
+pub use store::{Erased, KeyStore, local_store, store_of_home};
 pub use tenure::{Restart, Tenure};
 pub use token::{Ownership, TokenSettings, has_known_owner};

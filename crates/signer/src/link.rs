@@ -100,6 +100,8 @@ pub enum Reply {
     },
     /// The lost ones are given by their fingerprints.
     KeysWithLost(Vec<Listed>, Vec<Hash>),
+    /// Takes the place of `Erased` if the key's file has another name.
+    ErasedOneName,
 }
 
 /// In the first protocol, the `signer` of the guard's votes says whether they are whole.
@@ -122,6 +124,7 @@ impl Guarded {
 impl Reply {
     pub fn in_first_protocol(self) -> Self {
         match self {
+            Self::ErasedOneName => Self::Erased,
             Self::Taken { guarded, keys, .. } => {
                 Self::Acquired { continues: false, guarded: guarded.into_wire(), keys }
             }

@@ -8,13 +8,15 @@ use keyturn_chain::{
     Allocation, Amount, Ballot, Founder, Genesis, Height, Round, Schedule, ValidatorId, Vote,
     Weight,
 };
-use keyturn_consensus::{Action, Core, Input, Proposal, Report, Standing, Start, Unused};
+use keyturn_consensus::{
+    Action, Core, Input, PastVotes, Proposal, Report, Standing, Start, Unused,
+};
 use keyturn_crypto::{Hash, Keyring, Scheme, SecretKey, Suite};
-use keyturn_storage::{Log, Record};
-use keyturn_store::{Keeper, SigningRecord};
+use keyturn_storage::{Log, Record, Recovered};
+use keyturn_store::{Keeper, Label, SigningRecord};
 use tempfile::TempDir;
 
-use crate::tests::{A, B, Running, at, of_suite, take, vote};
+use crate::tests::{A, B, Running, VOTING, at, of_suite, take, vote};
 use crate::{Claim, Coverage, Guard, KeyStore, Renewal, Role, Server, Tenure};
 
 const ME: ValidatorId = ValidatorId(0);
@@ -312,4 +314,47 @@ fn only_a_node_that_has_read_this_runs_guard_says_from_where_it_is_whole() {
     active.renew(settled(7)).unwrap();
     drop(active);
     assert_eq!(take(&mut signer.lease()).1.whole_from, Some(Height(7)));
+}
+
+#[test]
+fn a_guard_that_one_node_has_found_to_lack_a_vote_vouches_for_no_other_node() {
+    let own = Vec::from_iter(guard_up_to(OPEN).1.votes().iter().cloned().map(Record::Signed));
+    for (records, were_lacking, coverage) in [
+        (Vec::new(), false, Coverage::All),
+        (Vec::new(), true, Coverage::Unknown),
+        (own, false, Coverage::Unknown),
+    ] {
+        let signer = Running::new();
+        let mut lease = signer.lease();
+        let keys = of_suite(&take(&mut lease).0, Suite::HYBRID);
+        (5..OPEN.0)
+            .for_each(|height| drop(vote(&keys, at(height, 0, Ballot::Prepare(A))).unwrap()));
+        drop((lease, keys));
+
+        let mut lease = signer.lease();
+        let (keyring, guarded) = take(&mut lease);
+        let (renewal, mut recovered) =
+            (Renewal::Taken(keyring, guarded), Recovered { records, ..Recovered::default() });
+        let data = TempDir::new().unwrap();
+        let mut record = SigningRecord::create(data.path(), &recovered, &Label::default()).unwrap();
+        let mut tenure = Tenure::start(Some(renewal), &mut record, &mut recovered).unwrap();
+        let past = PastVotes { settled_from: None, were_lacking };
+        let renewal = lease.renew(tenure.claim(false, false, past)).unwrap();
+        tenure.renew(Some(renewal)).unwrap();
+        assert_eq!(tenure.claim(false, false, past), VOTING);
+        drop((lease, tenure));
+
+        assert_eq!(take(&mut signer.lease()).1.coverage, coverage);
+    }
+}
+
+#[test]
+fn a_node_knows_when_a_peer_has_shown_a_vote_that_the_guard_lacks() {
+    let (later, earlier) = (guard_up_to(OPEN), restarted(guard_up_to(OPEN.back(1))));
+    let mut node = Node::served_by(&earlier.1);
+    assert!(!node.core.past_votes().were_lacking);
+    let (network, committee) = (node.schedule.network(), node.schedule.newest().hash());
+    let statement = later.1.votes().last().unwrap().statement;
+    node.hear(true, &[Vote::sign(network, committee, statement, ME, &key(ME.0).into())]);
+    assert!(node.core.past_votes().were_lacking);
 }

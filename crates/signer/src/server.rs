@@ -22,7 +22,7 @@ use crate::link::{self, Addresses, Link, Listed, Reply, Request};
 use crate::mirror::Mirrored;
 use crate::store::store_of_signer;
 use crate::token::Token;
-use crate::{Coverage, Credential, KeyStore, Role, TokenSettings, policy};
+use crate::{Coverage, Credential, Erased, KeyStore, Role, TokenSettings, policy};
 
 /// Frees the thread of a connection whose far end has vanished.
 const IDLE: Duration = Duration::from_secs(600);
@@ -152,7 +152,7 @@ impl Server {
         unreachable!("no signer takes 2^64 connections")
     }
 
-    /// Keeps `lost` current. A slow file delays no vote, since none waits for the store.
+    /// Keeps `keys` and `lost` current. A slow file delays no vote, since none waits for the store.
     fn watch_files(&self, mut files: KeyFiles) {
         let fingerprint = |key: &SecretKey| key.public().fingerprint();
         loop {
@@ -161,10 +161,16 @@ impl Server {
             let mut lost =
                 Vec::from_iter(self.keys.read().iter().map(|it| fingerprint(&it.secret)));
             let (_, errors) = files.scan(Instant::now());
+            let lasting = Vec::from_iter(files.lasting().0.iter().map(fingerprint));
+            if files.are_sound()
+                && lasting.iter().any(|key| !lost.contains(key))
+                && let Err(error) = self.take_in(store.as_ref())
+            {
+                tracing::warn!("{error:#}");
+            }
             drop(store);
             // One bad file keeps a signer from starting, with any of its keys.
             if files.are_sound() {
-                let lasting = Vec::from_iter(files.lasting().0.iter().map(fingerprint));
                 lost.retain(|key| !lasting.contains(key));
             }
             let before = std::mem::replace(&mut *self.lost.write(), lost.clone());
@@ -216,6 +222,11 @@ impl Server {
                 policy::require(role, Role::Node)?;
                 self.acquire((id, Served { network, process }), claim, addresses)
             }
+            Request::List if role == Role::Operator && self.store.lock().key_dir().is_some() => {
+                // Commands act on what the files hold, which is what a restart would have.
+                let store = self.store.lock();
+                Ok(Reply::Keys(self.take_in(store.as_ref())?.iter().map(listed).collect()))
+            }
             Request::List => Ok(Reply::Keys(self.list(role))),
             Request::ListWithLost => {
                 Ok(Reply::KeysWithLost(self.list(role), self.lost.read().clone()))
@@ -237,8 +248,12 @@ impl Server {
                 let secret = SecretKey::from_seed(scheme, &seed);
                 self.change_keys(role, |store| Ok(Reply::Added(listed(&store.import(secret)?))))
             }
-            Request::Erase(key) => self
-                .change_keys(role, |store| store.erase(&self.find(key)?).map(|()| Reply::Erased)),
+            Request::Erase(key) => self.change_keys(role, |store| {
+                Ok(match store.erase(&self.find(key)?)? {
+                    Erased::Wholly => Reply::Erased,
+                    Erased::OneName => Reply::ErasedOneName,
+                })
+            }),
         }
     }
 
@@ -315,6 +330,17 @@ impl Server {
         found.cloned().with_context(|| format!("the signer has no key {fingerprint:.16}"))
     }
 
+    /// Reads the keys of the locked `store`, and from now on signs with those that are new.
+    fn take_in(&self, store: &dyn KeyStore) -> Result<Vec<KeyFile>> {
+        let stored = store
+            .list()
+            .context("cannot read its keys; if they are under a new passphrase, restart it")?;
+        let is_new = |key: &&KeyFile| self.find(key.secret.public().fingerprint()).is_err();
+        let new = Vec::from_iter(stored.iter().filter(is_new).cloned());
+        self.keys.write().extend(new);
+        Ok(stored)
+    }
+
     fn change_keys(
         &self,
         role: Role,
@@ -323,9 +349,7 @@ impl Server {
         policy::require(role, Role::Operator)?;
         let store = self.store.lock();
         // Whatever keeps the keys from being read must stop the change, and not follow it.
-        store
-            .list()
-            .context("cannot read its keys; if they are under a new passphrase, restart it")?;
+        self.take_in(store.as_ref())?;
         let reply = change(store.as_ref())?;
         let keys = store.list()?;
         tracing::info!(keys = keys.len(), "the keys have changed");

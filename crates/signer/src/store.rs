@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use keyturn_crypto::{Domain, Hash, Keyring, Scheme, SecretKey, Signer, Unsigned};
-use keyturn_files::{KeyDir, KeyFile};
+use keyturn_files::{KeyDir, KeyFile, has_other_name};
 
 use crate::client::Client;
 use crate::token::Token;
@@ -14,6 +14,13 @@ use crate::{Credential, OPERATOR_CREDENTIAL_VARIABLE, Ownership, TokenSettings};
 
 /// While a directory has this file, no PIN is tried on its token.
 const PIN_REFUSED: &str = "pin-refused";
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Erased {
+    Wholly,
+    /// The key's file was a link, so a copy remains.
+    OneName,
+}
 
 /// Key files, a token or a signer. Sign with its keys through
 /// [`try_signing`](keyturn_crypto::try_signing).
@@ -26,7 +33,7 @@ pub trait KeyStore: Send + Sync {
 
     fn import(&self, secret: SecretKey) -> Result<KeyFile>;
 
-    fn erase(&self, key: &KeyFile) -> Result<()>;
+    fn erase(&self, key: &KeyFile) -> Result<Erased>;
 
     /// The directory, if the keys are files on this machine.
     fn key_dir(&self) -> Option<KeyDir> {
@@ -51,8 +58,10 @@ impl KeyStore for KeyDir {
         Ok(self.add(secret)?)
     }
 
-    fn erase(&self, key: &KeyFile) -> Result<()> {
-        Ok(Self::erase(self, key)?)
+    fn erase(&self, key: &KeyFile) -> Result<Erased> {
+        let erased = if has_other_name(&key.path) { Erased::OneName } else { Erased::Wholly };
+        Self::erase(self, key)?;
+        Ok(erased)
     }
 
     fn key_dir(&self) -> Option<KeyDir> {

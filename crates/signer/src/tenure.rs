@@ -2,8 +2,8 @@
 
 use std::io;
 
-use keyturn_chain::{Height, Vote};
-use keyturn_consensus::Guarding;
+use keyturn_chain::Vote;
+use keyturn_consensus::{Guarding, PastVotes};
 use keyturn_crypto::{Keyring, PublicKey};
 use keyturn_storage::{Log, Record, Recovered};
 
@@ -17,6 +17,16 @@ pub struct Tenure {
     guarding: Guarding,
     /// Empty while it is not served.
     keyring: Keyring,
+    finding: Finding,
+}
+
+/// What a process knows of a guard that takes itself to be intact. The next node must know it too.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+enum Finding {
+    SeemsIntact,
+    LacksVotes,
+    #[default]
+    NothingToTell,
 }
 
 /// A process that starts or stops being the one that is served restarts. A standby so reads the
@@ -38,6 +48,11 @@ impl Tenure {
         let Some(Renewal::Taken(keyring, guarded)) = renewal else { return Ok(Self::default()) };
         let (coverage, is_unused) =
             (coverage_beside(&guarded, recovered), recovered.votes().next().is_none());
+        let finding = match (guarded.coverage, coverage) {
+            (_, Coverage::All) => Finding::SeemsIntact,
+            (Coverage::All, _) => Finding::LacksVotes,
+            _ => Finding::NothingToTell,
+        };
         let (guarding, lost) = match coverage {
             Coverage::All if guarded.is_whole => (Guarding::Whole, false),
             Coverage::All => {
@@ -64,18 +79,18 @@ impl Tenure {
         if std::mem::replace(&mut recovered.lost, lost) != lost {
             record.set_lost(lost)?;
         }
-        Ok(Self { may_sign: true, guarding, keyring })
+        Ok(Self { may_sign: true, guarding, keyring, finding })
     }
 
     /// What this process says of itself after its start.
-    pub fn claim(
-        &self,
-        is_stuck: bool,
-        could_take_over: bool,
-        settled_from: Option<Height>,
-    ) -> Claim {
-        if self.may_sign {
-            Claim::Serving { is_stuck, settled_from }
+    pub fn claim(&mut self, is_stuck: bool, could_take_over: bool, past: PastVotes) -> Claim {
+        if self.finding == Finding::SeemsIntact && past.were_lacking {
+            self.finding = Finding::LacksVotes;
+        }
+        if self.finding == Finding::LacksVotes {
+            Claim::Doubting
+        } else if self.may_sign {
+            Claim::Serving { is_stuck, settled_from: past.settled_from }
         } else {
             Claim::Waiting { could_take_over }
         }
@@ -84,7 +99,12 @@ impl Tenure {
     /// Takes a later answer, and says whether [`Self::keyring`] has changed.
     pub fn renew(&mut self, renewal: Option<Renewal>) -> Result<bool, Restart> {
         let keyring = match (renewal, self.may_sign) {
-            (Some(Renewal::Kept(keyring)), true) => keyring,
+            (Some(Renewal::Kept(keyring)), true) => {
+                if self.finding == Finding::LacksVotes {
+                    self.finding = Finding::NothingToTell;
+                }
+                keyring
+            }
             (None, _) | (Some(Renewal::Busy), false) => Keyring::default(),
             (Some(Renewal::Busy), true) => {
                 return Err(Restart { why: "another node has taken over" });

@@ -251,3 +251,26 @@ fn a_wrong_secret_or_role_gets_nothing_and_idle_strangers_keep_nobody_out() {
     strangers[99].write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
     assert_eq!(signer.client(Role::Node).list().unwrap().len(), 2);
 }
+
+#[test]
+fn the_operator_is_shown_the_key_files_as_they_are_and_one_that_is_put_back_signs() {
+    let signer = Running::new();
+    let (operator, node) = (signer.client(Role::Operator), signer.client(Role::Node));
+    let (file, backup) =
+        (signer.0.path().join("keys/ed25519.0.key"), signer.0.path().join("backup"));
+    let key = operator.list().unwrap().remove(0);
+    std::fs::rename(&file, &backup).unwrap();
+    assert_eq!(operator.list().unwrap().len(), 1);
+
+    std::fs::hard_link(&backup, &file).unwrap();
+    assert_eq!(operator.erase(&key).unwrap(), crate::Erased::OneName);
+    assert_eq!(node.list().unwrap().len(), 1);
+
+    std::fs::rename(&backup, &file).unwrap();
+    let started = Instant::now();
+    while node.list().unwrap().len() < 2 {
+        assert!(started.elapsed() < Duration::from_secs(20), "the file is not read");
+        thread::sleep(Duration::from_millis(20));
+    }
+    assert_eq!(operator.erase(&key).unwrap(), crate::Erased::Wholly);
+}

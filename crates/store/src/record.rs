@@ -124,7 +124,8 @@ impl SigningRecord {
 
     /// Has the record say that `keys`, which were made just now, have never signed. One that holds
     /// votes is left as it is. So is an earlier release's, whose node would go on writing to the old file.
-    pub fn init_for(data: &Path, keys: Vec<Hash>) -> io::Result<()> {
+    /// `signer` stands for the one that made them.
+    pub fn init_for(data: &Path, keys: Vec<Hash>, signer: Option<Hash>) -> io::Result<()> {
         if keys.is_empty() {
             return Ok(());
         }
@@ -132,14 +133,29 @@ impl SigningRecord {
         if found.recovered.votes().next().is_some() || (found.label.is_none() && spoilt.is_none()) {
             return Ok(());
         }
-        let label = Label { fresh_keys: keys, ..Label::default() };
+        let label = Label { fresh_keys: keys, signer, ..Label::default() };
         Self::create(data, &Recovered::default(), &label).map(drop)
+    }
+
+    /// Has a stopped node's record name the `signer` that has got its keys, unless it names one
+    /// already. Through that signer, other nodes can then sign what this record lacks.
+    pub fn hand_to(data: &Path, signer: Hash) -> io::Result<()> {
+        match Self::read(data)?.0 {
+            Found {
+                recovered,
+                label: Some(label @ Label { signer: None, .. }),
+                is_copy: false,
+            } => Self::create(data, &recovered, &Label { signer: Some(signer), ..label }).map(drop),
+            _ => Ok(()),
+        }
     }
 
     /// Opens a node's record. One that may lack votes of the `keeper` gets the mark of a lost
     /// record, and keeps what could be saved. Another validator's is refused.
     pub fn open(data: &Path, keeper: Keeper) -> io::Result<(Self, Recovered)> {
         let Found { mut recovered, label, is_copy } = Self::find(data)?;
+        // An earlier release did not write down which signer served it.
+        let is_unplaced = label.is_none() && keeper.signer.is_some();
         let (path, label) = (Self::path(data), label.unwrap_or_default());
         let signers = recovered.votes().map(|vote| vote.signer);
         if let Some((other, own)) =
@@ -166,6 +182,7 @@ impl SigningRecord {
             }
             recovered.lost = true;
         }
+        recovered.lost |= is_unplaced;
         recovered.is_unused_copy = recovered.lost && is_unused && was_sound && doubt.is_none();
         recovered.fresh_keys = if is_unused { label.fresh_keys } else { Vec::new() };
         let label = Label {

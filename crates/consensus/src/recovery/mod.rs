@@ -22,6 +22,15 @@ use crate::{Action, Guarding, Inquiry, Report, Standing, Unused, VerifiedAnswer}
 /// Rule R4. A live validator misses a height now and then, when a block commits before it has voted.
 pub const SILENT_HEIGHTS: u64 = 3;
 
+/// What a process has found out about the votes of those before it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct PastVotes {
+    /// The height from which none of them can have signed, once it has reached that.
+    pub settled_from: Option<Height>,
+    /// Whether a peer has shown one that its record lacked.
+    pub were_lacking: bool,
+}
+
 #[derive(Debug, Clone)]
 pub struct Recovery {
     pub inquiry: Inquiry,
@@ -125,8 +134,11 @@ impl Recovery {
         self.fresh_from.is_some_and(|from| open >= from) && (self.key_is_silent || self.resumed)
     }
 
-    pub fn settled_from(&self, open: Height) -> Option<Height> {
-        self.fresh_from.filter(|_| self.is_settled(open) && !self.has_copy())
+    pub fn past_votes(&self, open: Height) -> PastVotes {
+        PastVotes {
+            settled_from: self.fresh_from.filter(|_| self.is_settled(open) && !self.has_copy()),
+            were_lacking: self.last_lacked.is_some(),
+        }
     }
 
     /// Rule R8: whether a later committee is known than that of `height`.

@@ -8,7 +8,8 @@ use keyturn_crypto::{Hash, Scheme, SecretKey};
 use keyturn_files::{KeyDir, Purpose, has_other_name, passphrase_from_environment, read_private};
 use keyturn_node::Home;
 use keyturn_node::home::KeyFile;
-use keyturn_signer::store_of_home;
+use keyturn_signer::{Credential, store_of_home};
+use keyturn_store::SigningRecord;
 use serde::Serialize;
 use serde_json::json;
 
@@ -189,8 +190,22 @@ fn import(home: &Path, paths: &[PathBuf]) -> Result<Report> {
         let held = store.list()?.into_iter().find(|held| held.secret.public() == secret.public());
         imported.push(Listed::new(&held.map_or_else(|| store.import(secret), Ok)?));
     }
+    hand_record_to_signer(&Home::new(home))?;
     let lines = imported.iter().map(|key| format!("{:.16} is {}\n", key.fingerprint, key.file));
     Ok(Report::new(&json!({"keys": imported}), lines.collect::<String>()))
+}
+
+/// A node that runs has named its signer itself.
+fn hand_record_to_signer(home: &Home) -> Result<()> {
+    let data = home.data_dir();
+    if let Some(signer) = Credential::signer_of(home.dir())?
+        && SigningRecord::path(&data).exists()
+        && home.running_node()?.is_none()
+    {
+        let _lock = home.lock()?;
+        SigningRecord::hand_to(&data, signer).context("cannot write the signing record")?;
+    }
+    Ok(())
 }
 
 fn encrypt(dir: &Path) -> Result<Report> {

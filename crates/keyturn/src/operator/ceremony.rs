@@ -8,7 +8,7 @@ use keyturn_chain::{Amount, Founder, Genesis, Member, Weight};
 use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Signer, Suite};
 use keyturn_files::Purpose;
 use keyturn_node::Home;
-use keyturn_signer::{has_known_owner, store_of_home};
+use keyturn_signer::{Credential, has_known_owner, store_of_home};
 use keyturn_store::SigningRecord;
 
 use super::Descriptor;
@@ -55,7 +55,9 @@ impl Candidate {
 /// Has the home's signing record say that `keys`, which were made just now, have never signed.
 pub fn note_new_keys<'a>(home: &Home, keys: impl Iterator<Item = &'a PublicKey>) -> Result<()> {
     let keys = keys.map(PublicKey::fingerprint).collect();
-    SigningRecord::init_for(&home.data_dir(), keys).context("cannot write the signing record")
+    let signer = Credential::signer_of(home.dir())?;
+    SigningRecord::init_for(&home.data_dir(), keys, signer)
+        .context("cannot write the signing record")
 }
 
 pub fn require_unused(home: &Home) -> Result<()> {

@@ -3,6 +3,8 @@
 //! An approval signs only a proposal's id, and a node can put any words beside an id. The id is the
 //! hash of the proposal, so bytes that give it are the proposal, whichever node sent them.
 
+use std::collections::BTreeSet;
+
 use keyturn_chain::control::view::{GovernanceView, ProposalView};
 use keyturn_chain::control::{Change, Grants, Proposal, ProposalId};
 use keyturn_chain::decode;
@@ -77,7 +79,9 @@ impl Expected {
     /// Of a proposal that has activated, a node has only its `action` in words. Nothing is signed for it.
     pub fn check_past(&self, action: &str) -> Result<()> {
         let root = self.grants.as_ref().map(|list| list.tree().root);
-        if self.keys.iter().chain(&root).all(|hash| action.contains(&hash.to_string())) {
+        let named = BTreeSet::from_iter(self.keys.iter().copied().chain(root));
+        let words = action.split(|letter: char| !letter.is_ascii_hexdigit());
+        if named.is_empty() || named == words.filter_map(|word| word.parse().ok()).collect() {
             return Ok(());
         }
         let cause =
@@ -122,5 +126,18 @@ impl NodeAccess {
             failure(REFUSED, cause)
         })?;
         Ok((view, Some(proposal)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_approval_must_name_all_the_keys_that_were_seated() {
+        let [a, b] = [Hash([1; 32]), Hash([2; 32])];
+        let action = format!("add alder (keys {a}) and birch (keys {b})");
+        let passes = |keys| Expected { keys, grants: None }.check_past(&action).is_ok();
+        assert_eq!([vec![], vec![a], vec![b, a]].map(passes), [true, false, true]);
     }
 }

@@ -12,7 +12,7 @@ use keyturn_client::{Light, Options};
 use keyturn_crypto::{Hash, PublicKey, Scheme};
 use keyturn_files::AnchorFile;
 use keyturn_node::home::KeyFile;
-use keyturn_signer::has_known_owner;
+use keyturn_signer::{Erased, has_known_owner};
 
 use super::link::PAUSE;
 use super::{OperatorClient, REFUSED, proposals};
@@ -59,11 +59,10 @@ impl OperatorClient {
             progress(line(it));
         });
         for file in &spent {
-            if keyturn_files::has_other_name(&file.path) {
+            if self.keys.erase(file)? == Erased::OneName {
                 let name = file.path.display();
-                progress(format_args!("warning: {name} is a link, so a copy of its key remains"));
+                progress(format_args!("warning: {name} was a link, so a copy of its key remains"));
             }
-            self.keys.erase(file)?;
         }
         Ok(spent)
     }

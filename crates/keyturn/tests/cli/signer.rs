@@ -338,3 +338,26 @@ fn a_process_that_holds_keys_dumps_no_core_whatever_its_limit() {
     let status = signer.0.wait().unwrap();
     assert_eq!((status.signal(), status.core_dumped()), (Some(Signal::ABORT.as_raw()), false));
 }
+
+#[test]
+fn a_record_vouches_only_beside_the_signer_that_made_or_first_got_its_keys() {
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    let _net = sandbox.stopped_network(&quick(1));
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    fs::create_dir(sandbox.path("desk")).unwrap();
+    fs::copy(sandbox.path("signer/node.json"), sandbox.path("desk/signer.json")).unwrap();
+    let found = "genesis descriptor --name n --home desk --operator o --weight 1 --out o.json";
+    succeed(operating(&sandbox, found));
+    move_key(&sandbox);
+
+    let signer = keyturn_signer::Credential::signer_of(&sandbox.path("desk")).unwrap();
+    for data in ["desk/data", "net/node0/data"] {
+        let record = keyturn_store::SigningRecord::find(&sandbox.path(data)).unwrap();
+        assert_eq!(
+            (record.recovered.lost, record.label.unwrap().signer),
+            (false, signer),
+            "{data}"
+        );
+    }
+}

@@ -244,3 +244,19 @@ fn known_limit_a_standby_takes_over_within_five_seconds_just_after_its_signers_s
     assert!(takeover(false) < seconds(5));
     assert!(takeover(true) < seconds(5), "the standby has waited for two slow blocks");
 }
+
+#[test]
+fn a_node_that_its_operator_has_resumed_keeps_the_signer_until_the_halt_is_over() {
+    let mut network = with_standby(13);
+    network.kill([0, 1]);
+    network.run_for(seconds(1));
+    let backup = network.back_up_signer(3);
+    network.restart_signer(3, Some(backup));
+    network.start(1);
+    network.resume_once_held_back(3);
+    network.pause(1);
+    network.run_for(seconds(1));
+    network.run_while(seconds(60), |network| is_voting(network, 3));
+    network.resume(1);
+    network.run_until(network.height() + 5);
+}

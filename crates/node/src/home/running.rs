@@ -20,7 +20,7 @@ impl Home {
     }
 
     /// Makes this process the home's node until the file is closed.
-    pub(crate) fn lock(&self) -> Result<File, HomeError> {
+    pub fn lock(&self) -> Result<File, HomeError> {
         let path = self.lock_path();
         let created = fs::create_dir_all(self.data_dir()).and_then(|()| File::create(&path));
         let file = created.map_err(HomeError::at(&path))?;

@@ -62,7 +62,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     store.check_home().context("the node must be able to write its home, as well as data/")?;
     damage::require_headers(&store, config.validator)?;
     home.require_retention(&store, &config)?;
-    let signer = Credential::of_home(home.dir())?.map(|credential| credential.fingerprint());
+    let signer = Credential::signer_of(home.dir())?;
     let (mut record, mut recovered) =
         SigningRecord::open(&home.data_dir(), Keeper { validator: config.validator, signer })
             .context("cannot open the signing record")?;

@@ -146,7 +146,7 @@ impl RemoteKeys {
         let has_failed = self.lease.take_failure();
         self.failures.note(Instant::now(), has_failed);
         let is_stuck = status.is_stuck() || self.failures.0.is_some();
-        let claim = self.tenure.claim(is_stuck, status.could_take_over(), status.settled_from);
+        let claim = self.tenure.claim(is_stuck, status.could_take_over(), status.past_votes);
         // The signer would keep the lease for a restart that never comes.
         if matches!(claim, Claim::Waiting { .. }) && is_stopping.load(SeqCst) {
             return Ok(false);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round, ValidatorId, Vote};
-use keyturn_consensus::{Guarding, Standing};
+use keyturn_consensus::{Guarding, PastVotes, Standing};
 use keyturn_crypto::Keyring;
 use keyturn_ledger::Bundle;
 
@@ -77,8 +77,7 @@ pub struct Status {
     /// Whether blocks commit, but take no payments until their time has caught up with the clocks.
     pub time_is_behind: bool,
     pub record_lost: bool,
-    /// The height from which no process before this one can have signed, once it has reached that.
-    pub settled_from: Option<Height>,
+    pub past_votes: PastVotes,
     pub open_height: Height,
     pub round: Round,
 }

@@ -354,7 +354,7 @@ impl Replica {
             time_is_behind: !stalled
                 && self.rounds.as_ref().is_some_and(|it| it.time_is_behind(&self.cx)),
             record_lost: self.cx.core.is_record_lost(),
-            settled_from: self.cx.core.settled_from(),
+            past_votes: self.cx.core.past_votes(),
             open_height,
             round: self.cx.core.round(),
         }

@@ -25,6 +25,8 @@ impl Status {
     /// not have. In a stall it cannot tell whether the cause is its own.
     pub fn is_stuck(&self) -> bool {
         match self.standing {
+            // Its operator has resumed it, and the other node would be held back.
+            Standing::Voting if self.record_lost => false,
             Standing::Voting | Standing::Waiting(_) => self.stalled,
             Standing::CatchingUp | Standing::HeldBack | Standing::CutOff => true,
             // It may have stalled under a committee whose keys have been replaced since.

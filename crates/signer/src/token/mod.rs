@@ -25,8 +25,8 @@ use parking_lot::Mutex;
 
 use self::login::Login;
 pub use self::settings::{Ownership, TokenSettings, has_known_owner};
-use crate::KeyStore;
 use crate::store::probe;
+use crate::{Erased, KeyStore};
 
 /// The DER of the curve's identifier, 1.3.101.112.
 const ED25519_CURVE: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
@@ -197,7 +197,7 @@ impl KeyStore for Token {
         })
     }
 
-    fn erase(&self, key: &KeyFile) -> Result<()> {
+    fn erase(&self, key: &KeyFile) -> Result<Erased> {
         let label = key.path.to_string_lossy();
         ensure!(has_known_owner(key), "{label} names no owner, so it may be another's");
         keyturn_files::require_no_wallet(&self.dir)?;
@@ -206,7 +206,7 @@ impl KeyStore for Token {
         let is_it =
             |held: &KeyFile| held.path == key.path && held.secret.public() == key.secret.public();
         ensure!(self.list()?.iter().any(is_it), "{label} no longer holds this key");
-        self.destroy(&[Attribute::Label(label.as_bytes().into())])
+        self.destroy(&[Attribute::Label(label.as_bytes().into())]).map(|()| Erased::Wholly)
     }
 }
 

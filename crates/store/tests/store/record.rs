@@ -265,22 +265,36 @@ fn new_keys_get_an_intact_record_that_names_them_and_never_cost_a_vote() {
     let (empty, used, keys) = (tempdir().unwrap(), with_a_vote(), vec![Hash([1; 32])]);
     assert!(reopen(empty.path()).lost);
     for data in [&empty, &used] {
-        SigningRecord::init_for(data.path(), keys.clone()).unwrap();
+        SigningRecord::init_for(data.path(), keys.clone(), None).unwrap();
         reopen(data.path());
     }
     assert_eq!(reopen(empty.path()), Recovered { fresh_keys: keys, ..Recovered::default() });
     assert_eq!(reopen(used.path()).records, [vote(1, 64)]);
 }
 
+/// Earlier releases left all of the first page blank but its preamble.
+fn remove_label(data: &TempDir) {
+    let mut unlabelled = bytes(data);
+    unlabelled[50..4096].fill(0);
+    fs::write(SigningRecord::path(data.path()), unlabelled).unwrap();
+}
+
+#[test]
+fn the_record_of_an_earlier_release_is_lost_beside_a_signer_since_another_may_have_served_it() {
+    for signer in [None, Some(Hash([1; 32]))] {
+        let data = with_a_vote();
+        remove_label(&data);
+        let (_, recovered) = SigningRecord::open(data.path(), Keeper { signer, ..KEEPER }).unwrap();
+        assert_eq!((recovered.lost, recovered.records), (signer.is_some(), vec![vote(1, 64)]));
+    }
+}
+
 #[test]
 fn new_keys_leave_the_record_of_an_earlier_release_to_the_node_that_has_it_open() {
     let (data, mut running) = fresh();
-    // Earlier releases left all of the first page blank but its preamble.
-    let mut unlabelled = bytes(&data);
-    unlabelled[50..4096].fill(0);
-    fs::write(SigningRecord::path(data.path()), unlabelled).unwrap();
+    remove_label(&data);
 
-    SigningRecord::init_for(data.path(), vec![Hash([1; 32])]).unwrap();
+    SigningRecord::init_for(data.path(), vec![Hash([1; 32])], None).unwrap();
     running.append_and_sync(&[vote(1, 64)]).unwrap();
     assert_eq!(reopen(data.path()).records, [vote(1, 64)]);
 }

@@ -260,11 +260,14 @@ impl Simulation {
             return;
         }
         for machine in self.guarded() {
-            let Some(process) = self.machines[machine].running() else { continue };
-            let Some(Remote { connection, tenure }) = &process.remote else { continue };
+            if self.machines[machine].running().is_none() {
+                continue;
+            }
+            let process = self.live(machine);
+            let Some(Remote { connection, tenure }) = &mut process.remote else { continue };
             let status = &process.status;
             let claim =
-                tenure.claim(status.is_stuck(), status.could_take_over(), status.settled_from);
+                tenure.claim(status.is_stuck(), status.could_take_over(), status.past_votes);
             let connection = connection.clone();
             let (has_failed, renewal) =
                 (connection.has_failed.swap(false, Relaxed), self.ask_signer(&connection, claim));

@@ -51,7 +51,7 @@ fn status() -> Status {
         attendance,
         backlogged,
         record_lost,
-        settled_from: None,
+        past_votes: Default::default(),
         open_height,
         round,
     }
