@@ -30,7 +30,7 @@ from keyturn import (
     Wallet,
     WrongHolder,
 )
-from keyturn.approving import Approval, approve_checked
+from keyturn.approving import Approval
 from local_network import Counter, LocalNetwork
 from test_payments import wait_for
 
@@ -279,7 +279,7 @@ def test_a_sole_signer_signs_no_paid_row_and_none_is_sent(
     with pytest.raises(Invalid, match="have had an outcome"):
         client.sign_draft(forged, restored)
     # Earlier releases signed it.
-    signed = forged._sign(restored, network.genesis, lambda _: Approval(0))
+    signed = forged._sign(restored, network.genesis, lambda _: Approval())
     with pytest.raises(NodeError, match="would be paid again"):
         client.submit_draft(signed)
     assert client.account(bank.account).balance == 999
@@ -324,7 +324,8 @@ def test_a_draft_that_is_dated_ahead_holds_back_its_payment(network, client, ban
     with pytest.raises(Unchecked):
         sign(ahead, bank)
     # Earlier releases signed it.
-    ahead._sign(bank, network.genesis, lambda _: approve_checked(ahead, network.genesis))
+    wakes_at = ahead.last_valid - network.genesis.window_blocks
+    bank.attempts(network.genesis.hash).add((it, wakes_at) for it in ahead.references)
     with pytest.raises(NodeError, match="undecided"):
         client.pay_many(bank, rows(shop, 1))
     with pytest.raises(Unchecked, match="this wallet has signed"):
@@ -522,3 +523,29 @@ def test_a_bad_file_is_refused_with_its_cause(holders, tmp_path, change, problem
     assert Draft.from_text(draft.to_text()) == draft
     with pytest.raises(Invalid, match=problem):
         Draft.from_text(json.dumps(json.loads(draft.to_text()) | change))
+
+
+def test_a_checked_short_draft_does_not_keep_a_long_one_from_being_signed(
+    network, client, bank, shop
+):
+    while client.tip().height <= network.genesis.window_blocks // 8:
+        time.sleep(0.05)
+    short, long = (
+        client.draft(bank, [Payment(shop, 7, "RENT")], valid_hours=hours).sign(
+            bank, network.genesis
+        )
+        for hours in (None, 1)
+    )
+    assert not client.submit_draft(long)[0].earlier
+    assert client.submit_draft(short)[0].earlier
+
+
+def test_of_two_drafts_that_share_a_row_only_one_reports_it_as_its_own(network, client, bank, shop):
+    draft = client.draft(bank, [Payment(shop, 1, name) for name in ("RENT", "TAX")])
+    drafts = [
+        it.sign(bank, network.genesis)
+        for it in (draft, replace(draft, payments=draft.payments[::-1]))
+    ]
+    with ThreadPoolExecutor() as pool:
+        results = [it for each in pool.map(client.submit_draft, drafts) for it in each]
+    assert sum(not it.earlier for it in results) == 2

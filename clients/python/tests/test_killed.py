@@ -1,5 +1,7 @@
 """A payment whose call never learns its outcome, and whose block the nodes then prune."""
 
+import json
+import shutil
 from itertools import permutations
 
 import httpx
@@ -45,6 +47,99 @@ def test_either_client_goes_on_after_a_killed_payment_is_pruned(tmp_path):
         paying = ("--from", shared.directory, "--to", shop.hex(), "--amount=1")
         network.run("transfer", *paying, "--reference=INV-2")
         assert [client.account(it.account).balance for it in wallets[1:]] == [999, 699, 998]
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    options = ("--validators=1", "--body-blocks=1", "--protocol-version=4")
+    with LocalNetwork(tmp_path_factory.mktemp("net"), *options, window_blocks=100).running() as it:
+        yield it
+
+
+class Meanwhile(httpx.HTTPTransport):
+    def __init__(self, act):
+        super().__init__()
+        self.act = act
+
+    def handle_request(self, request):
+        if request.method == "POST":
+            self.act()
+        return super().handle_request(request)
+
+
+class Forgetful(httpx.HTTPTransport):
+    """A node that has pruned all orders below the height `first`."""
+
+    def __init__(self, first):
+        super().__init__()
+        self.first = first
+
+    def handle_request(self, request):
+        is_history = request.url.path.endswith(("/statement", "/sent"))
+        if is_history and int(request.url.params["from"]) < self.first:
+            return httpx.Response(410, json={"error": {"code": "pruned", "message": ""}})
+        response = super().handle_request(request)
+        if request.url.path != "/v1/status":
+            return response
+        status = json.loads(response.read())
+        status["earliest"]["bodies"] = self.first
+        return httpx.Response(200, json=status)
+
+
+def goes_on(network, wallet, first):
+    with network.client(transport=Forgetful(first)) as later:
+        return later.pay(Wallet.load(wallet.directory), wallet.account, 1, "LAST").settled
+
+
+def test_a_killed_order_is_joined_with_later_ones_that_a_node_has(network, client, shop, tmp_path):
+    bank = new_wallet(network, client, tmp_path / "bank")
+    copy = Wallet.load(shutil.copytree(bank.directory, tmp_path / "copy"))
+    with network.client(transport=Dying()) as dying, pytest.raises(KilledError):
+        dying.pay(bank, shop, 1, "INV-1")
+    assert goes_on(network, bank, client.pay(copy, shop, 1, "INV-2").height)
+
+
+def test_a_record_gets_its_receipt_however_many_others_are_used_meanwhile(
+    network, client, shop, tmp_path
+):
+    bank = new_wallet(network, client, tmp_path / "bank")
+    others = [Wallet.load_test(network.directory / "net", n).account for n in range(1, 41)]
+
+    def use_others():
+        for other in others:
+            busy.look_up(other, "INV-1")
+
+    with network.client(transport=Meanwhile(use_others), patience_s=300) as busy:
+        paid = busy.pay(bank, shop, 1, "INV-1")
+    assert goes_on(network, bank, paid.height + 1)
+
+
+def test_an_orders_note_stays_if_its_receipt_cannot_be_written(network, client, shop, tmp_path):
+    bank = new_wallet(network, client, tmp_path / "bank")
+    client.pay(bank, shop, 1, "INV-1")
+    recent = bank.directory / "sent/recent"
+
+    def block():
+        if recent.is_file():
+            recent.rename(tmp_path / "aside")
+            recent.mkdir()
+
+    with network.client(transport=Meanwhile(block)) as blocked:
+        paid = blocked.pay(bank, shop, 1, "INV-2")
+    recent.rmdir()
+    (tmp_path / "aside").rename(recent)
+    assert goes_on(network, bank, paid.height + 1)
+
+
+def test_a_wallet_that_pays_on_through_version_4_keeps_a_record_that_leads_on(tmp_path):
+    network = LocalNetwork(tmp_path, "--validators=1", "--protocol-version=3", window_blocks=2000)
+    with network.running(), network.client() as client:
+        bank = new_wallet(network, client, tmp_path / "bank")
+        client.pay(bank, bank.account, 1, "BEFORE")
+        network.enact("--protocol-version=4")
+        paid = [client.pay(bank, bank.account, 1, f"AFTER-{n}") for n in range(4)]
+        (bank.directory / "last-payment").unlink()
+        assert goes_on(network, bank, paid[-1].height + 1)
 
 
 def test_any_of_three_orders_are_found_in_any_order(tmp_path):

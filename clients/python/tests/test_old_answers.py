@@ -30,7 +30,7 @@ def test_a_live_draft_is_not_called_void_by_a_node_that_is_behind(network, clien
 def test_a_draft_is_undecided_while_no_node_shows_what_came_before_it(network, client, bank, shop):
     draft = client.draft(bank, [Payment(shop, 1, "SECOND")], valid_hours=1)
     to_come = replace(draft, after=bytes([1]) * 32, history=None)
-    to_come = to_come._sign(bank, network.genesis, lambda _: Approval(0))
+    to_come = to_come._sign(bank, network.genesis, lambda _: Approval())
     with pytest.raises(NodeError, match="undecided"):
         client.submit_draft(to_come)
 

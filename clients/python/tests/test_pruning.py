@@ -141,6 +141,21 @@ def test_following_outlasts_an_outage(network, client, tmp_path, caplog):
         assert next(incoming).entry.amount == 1000
 
 
+def test_a_list_is_finished_though_the_receipt_of_a_paid_row_is_pruned(
+    network, client, shop, tmp_path
+):
+    bank = new_wallet(network, client, tmp_path / "bank")
+    rows = [Payment(shop, 1, f"PAY-{n}") for n in range(3)]
+    for _ in range(2):
+        client.pay_many(bank, rows[:1])
+    prune(network, client)
+    assert [it.reference for it in client.draft(bank, rows).payments] == ["PAY-1", "PAY-2"]
+    for first, balance in ((rows[0]._replace(amount=2), 999), (rows[0], 997)):
+        with pytest.raises(NodeError, match="pruned"):
+            client.pay_many(bank, [first, *rows[1:]])
+        assert client.account(bank.account).balance == balance
+
+
 @pytest.mark.xfail(raises=PrunedError, strict=True)
 def test_known_limit_the_command_line_pays_from_an_earlier_python_clients_record(
     network, client, tmp_path

@@ -2,9 +2,10 @@
 
 import shutil
 
+import httpx
 import pytest
 
-from keyturn import KeyFileError, Signer, Wallet
+from keyturn import Client, KeyFileError, NodeError, Signer, Wallet
 
 
 def test_no_account_is_given_the_keys_that_a_holder_has_replaced(network, client, tmp_path):
@@ -24,6 +25,44 @@ def test_no_account_is_given_the_keys_that_a_holder_has_replaced(network, client
         client.open(bob, joint.keys, 500, "OPEN-2")
     with pytest.raises(KeyFileError, match="has replaced these keys"):
         client.draft_rekey(bob, joint.keys)
+
+
+def test_a_holder_who_rekeys_while_the_change_waits_is_not_installed(
+    network, client, bank, tmp_path
+):
+    dee, eve = network.fund(tmp_path / "dee"), Wallet.create(tmp_path / "eve", "classical")
+    board = Wallet.create_joint(tmp_path / "board", 1, [dee.keys, eve.keys])
+    draft = client.draft_rekey(bank, board.keys)
+    signed = client.sign_draft(client.sign_draft(draft, eve), bank)
+    client.rekey(dee, Signer.generate("lattice"), "REKEY-1")
+    for step in (
+        lambda: draft.sign(dee, network.genesis),
+        lambda: client.check_draft(draft),
+        lambda: client.submit_draft(signed),
+    ):
+        with pytest.raises(KeyFileError, match="replace"):
+            step()
+
+
+def test_no_account_is_given_a_holder_whom_a_joint_one_has_replaced(client, bank, tmp_path):
+    ann, cy = (Wallet.create(tmp_path / name, "classical") for name in ("ann", "cy"))
+    treasury = Wallet.create_joint(tmp_path / "treasury", 1, [ann.keys, cy.keys])
+    client.open(bank, treasury.keys, 5, "OPEN-1")
+    client.submit_draft(client.sign_draft(client.draft_rekey(treasury, ann.keys), ann))
+    with pytest.raises(KeyFileError, match="has replaced these keys"):
+        client.draft_rekey(bank, treasury.keys)
+
+
+def test_one_node_of_two_does_not_show_that_a_holder_has_no_account(network, bank):
+    class OneDown(httpx.HTTPTransport):
+        def handle_request(self, request):
+            if str(request.url).startswith(network.urls[1]):
+                raise httpx.ConnectError("the connection was refused")
+            return super().handle_request(request)
+
+    client = Client(network.genesis, network.urls[:2], transport=OneDown())
+    with client, pytest.raises(NodeError, match="only one node"):
+        client.draft_rekey(bank, Signer.generate("lattice").keys)
 
 
 def test_a_rekeyed_wallet_does_not_give_out_its_first_keys(network, client, bank):

@@ -1,6 +1,8 @@
 """Wallets whose keys are in a PKCS#11 token."""
 
+import json
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -8,14 +10,15 @@ from pathlib import Path
 import pytest
 
 from keyturn import KeyFileError, Wallet
+from local_network import BINARY, REPOSITORY
 
 MODULE, PIN = os.environ.get("KEYTURN_PKCS11_MODULE", ""), "a pin for tests"
 # The token's library reads its settings once, and needs its own OpenSSL, so it gets a new process.
 PROGRAM = """
-import os, sys, pytest
+import os, subprocess, sys, pytest
 from keyturn import *
 
-directory, node, pin = sys.argv[1:]
+directory, node, pin, binary = sys.argv[1:]
 genesis = Genesis.load(f"{directory}/net/genesis.json")
 client, shop = Client(genesis, [node]), Wallet.load_test(f"{directory}/net", 1).account
 ann, bob, joint = (Wallet.load(name, pin) for name in ("ann", "bob", "joint"))
@@ -33,18 +36,49 @@ assert draft.signed_by == [ann.account]
 assert client.submit_draft(draft.sign(bob, genesis))[0].settled
 with pytest.raises(KeyFileError, match="cannot be saved"):
     ann.signer(ann.keys).save("copy")
+
+rekey = (binary, "account", "rekey", "ann", "--suite=lattice")
+settings = {"KEYTURN_NETWORK": f"{directory}/net/network.json", "KEYTURN_PASSPHRASE": pin}
+subprocess.run(rekey, env=os.environ | settings, check=True)
+assert client.pay(ann, ann.account, 1, "INV-2").settled
+"""
+# Both wallets have the settings of release 0.2, and the token has only Bob's keys.
+OLD_WALLETS = """
+from keyturn import Wallet
+
+ann, bob = (Wallet.load(name, "golden-pin") for name in ("ann", "bob"))
+joint = Wallet.create_joint("joint", 2, [ann.keys, bob.keys]).keys
+assert (len(ann.holders_among(joint)), len(bob.holders_among(joint))) == (0, 1)
 """
 
 pytestmark = pytest.mark.skipif(not MODULE, reason="needs the token of scripts/build-token")
 
 
-def test_holders_who_share_a_token_each_sign_with_their_own_keys(network, client, tmp_path):
-    settings = tmp_path / "token.conf"
+def token_in(directory):
+    """The token's own variable, and a whole environment that has it."""
+    settings = directory / "token.conf"
     settings.write_text(
-        f'[[slots]]\nslot = 1\ndbtype = "sqlite"\ndbargs = "{tmp_path}/token.sql"\n'
+        f'[[slots]]\nslot = 1\ndbtype = "sqlite"\ndbargs = "{directory}/token.sql"\n'
     )
     token = {"KRYOPTIC_CONF": str(settings)}
-    environment = os.environ | token | {"LD_LIBRARY_PATH": str(Path(MODULE).parent / "env/lib")}
+    return token, os.environ | token | {"LD_LIBRARY_PATH": str(Path(MODULE).parent / "env/lib")}
+
+
+def test_a_wallet_of_release_0_2_does_not_sign_for_another_holder_in_its_token(tmp_path):
+    golden = REPOSITORY / "golden/release-0.2/token"
+    shutil.copyfile(golden / "kryoptic.sqlite", tmp_path / "token.sql")
+    for name in ("ann", "bob"):
+        shutil.rmtree(Wallet.create(tmp_path / name, "hybrid").directory / "keys")
+        (tmp_path / name / "token.json").write_text(
+            json.dumps({"module": MODULE, "label": "golden"})
+        )
+    shutil.copyfile(golden / "wallet/account.json", tmp_path / "bob/account.json")
+    command = (sys.executable, "-c", OLD_WALLETS)
+    subprocess.run(command, cwd=tmp_path, env=token_in(tmp_path)[1], check=True, timeout=600)
+
+
+def test_holders_who_share_a_token_each_sign_with_their_own_keys(network, client, tmp_path):
+    token, environment = token_in(tmp_path)
     for step in (("--init-token", "--label=test"), ("--init-pin", f"--pin={PIN}")):
         tool = ("pkcs11-tool", "--module", MODULE, "--so-pin", "the officer's pin", *step)
         subprocess.run(tool, env=environment, check=True)
@@ -56,13 +90,11 @@ def test_holders_who_share_a_token_each_sign_with_their_own_keys(network, client
     for name in ("ann", "joint"):
         network.run("account", "open", tmp_path / name, "--from=test:0", "--amount=1000")
 
-    command = (sys.executable, "-c", PROGRAM, network.directory, network.urls[0], PIN)
+    command = (sys.executable, "-c", PROGRAM, network.directory, network.urls[0], PIN, BINARY)
     subprocess.run(command, cwd=tmp_path, env=environment, check=True, timeout=600)
     assert client.account(joint.account).balance == 993
     assert client.account(holders[0].account_id).balance == 700
 
-    rekey = ("account", "rekey", tmp_path / "ann", "--suite=lattice")
-    network.run(*rekey, KEYTURN_PASSPHRASE=PIN, **token)
     with pytest.raises(KeyFileError, match="has made keys to replace"):
         Wallet.read_keys(tmp_path / "ann")
     with pytest.raises(AssertionError, match="has made keys to replace"):

@@ -13,8 +13,8 @@ use crate::downloads::Downloads;
 use crate::failover::Health;
 use crate::{Error, Node, Result};
 
-/// A read gives up once this many nodes have said that there is no such thing.
-const MAX_DENIALS: usize = 4;
+/// Once this many nodes have said that there is no such thing, all the others are asked at once.
+const MANY_DENIALS: usize = 4;
 /// A read may be far larger than a probe: a hybrid certificate takes 0.3 s at 10 Mbit/s.
 const LEAST_PATIENCE: Duration = Duration::from_millis(400);
 /// The most that a node gains by having made the last read slow.
@@ -92,11 +92,14 @@ impl Pool {
         let mut asked = FuturesUnordered::new();
         let (mut failures, mut denials) = (Vec::new(), 0);
         loop {
-            let next = untried.next().filter(|_| denials < MAX_DENIALS);
+            let next = untried.next();
             asked.extend(next.map(|node| {
                 let sent = Instant::now();
                 read(self.nodes[node].clone()).inspect_ok(move |_| self.note_read(node, sent))
             }));
+            if next.is_some() && denials >= MANY_DENIALS {
+                continue;
+            }
             let patience = next.map(|node| self.health(node).delay.patience().max(least_patience));
             let patience = patience.unwrap_or_default() * asked.len() as u32;
             tokio::select! {

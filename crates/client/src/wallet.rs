@@ -210,23 +210,30 @@ impl Payer {
     }
 }
 
-/// Refuses an `owner` with a holder whose own account has since been given other keys. A copy of
-/// `account.json` does not show that, and the keys may have been replaced since they were stolen.
+/// Refuses an `owner` with a holder whom its own account, or that of `owner`, has since replaced. A copy
+/// of `account.json` does not show that, and the keys may have been replaced since they were stolen.
 pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
-    let check = async |keys: &Keys| {
-        let id = AccountId::of(keys);
+    let check = async |first: Owner| {
+        let id = AccountId::of_owner(&first);
+        let keeps_all = |now: &Owner| first.holders().iter().all(|it| now.holders().contains(it));
         match light.account(id).await {
-            Ok((account, _)) if account.keys.holders().contains(keys) => Ok(()),
+            Ok((account, _)) if keeps_all(&account.keys) => Ok(()),
             Ok(_) => {
                 let cause = format!("the account {id} has replaced these keys. {NEW_WALLET}");
                 Err(FileError::at(Path::new(ACCOUNT_FILE))(cause).into())
+            }
+            // Absence has no proof, so one node of two does not speak for the other.
+            Err(Error::Mixed { wrong, transient, .. }) if light.pool().nodes.len() == 2 => {
+                Err(Error::Mixed { wrong, transient, is_lone: true })
             }
             // A holder needs no account of its own.
             Err(error) if error.api_code() == Some(ErrorCode::NotFound) => Ok(()),
             Err(error) => Err(error),
         }
     };
-    try_join_all(owner.holders().iter().map(check)).await.map(drop)
+    let joint = owner.sole().is_none().then(|| owner.clone());
+    let holders = owner.holders().iter().cloned().map(Owner::from);
+    try_join_all(holders.chain(joint).map(check)).await.map(drop)
 }
 
 fn require_sole(owner: &Owner) -> Result<&Keys> {

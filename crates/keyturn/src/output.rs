@@ -17,6 +17,7 @@ pub struct Report {
     text: String,
     ok: bool,
     list: Option<Box<dyn List>>,
+    once_printed: Option<Box<dyn FnOnce()>>,
 }
 
 /// A part of a report that may have millions of items, and is printed one at a time.
@@ -34,7 +35,7 @@ impl Report {
     /// `fields` must serialize as a JSON object; `text` is what people see without `--json`.
     pub fn new(fields: &impl Serialize, text: impl Display) -> Self {
         let json = serde_json::to_value(fields).expect("a report has only text keys");
-        Self { json, text: printable(text), ok: true, list: None }
+        Self { json, text: printable(text), ok: true, list: None, once_printed: None }
     }
 
     /// Unless `ok`, the command prints this report and exits with status 1.
@@ -44,6 +45,11 @@ impl Report {
 
     pub fn with_list(self, list: impl List + 'static) -> Self {
         Self { list: Some(Box::new(list)), ..self }
+    }
+
+    /// `then` runs only if the whole report gets out.
+    pub fn once_printed(self, then: impl FnOnce() + 'static) -> Self {
+        Self { once_printed: Some(Box::new(then)), ..self }
     }
 
     fn write_json(&self, to: &mut dyn Write) -> io::Result<()> {
@@ -101,6 +107,9 @@ pub fn main<C: Parser>(run: impl FnOnce(C) -> Result<Report>) -> ExitCode {
         Ok(report) => {
             let printed =
                 print(|to| if json { report.write_json(to) } else { report.write_text(to) });
+            if let Some(then) = report.once_printed.filter(|_| printed) {
+                then();
+            }
             ExitCode::from(u8::from(!(report.ok && printed)))
         }
         Err(error) => {

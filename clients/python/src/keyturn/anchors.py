@@ -94,10 +94,10 @@ class AnchorFile:
             yield slot
 
     @contextmanager
-    def turn_to_submit(self, first: bytes) -> Iterator[None]:
-        """Calls on this machine that send the transfer `first` take turns, so that only one of them
+    def turn_to_submit(self, name: str) -> Iterator[None]:
+        """Calls on this machine that send what `name` stands for take turns, so that only one of them
         reports it as its own. A place that cannot be written does without."""
-        file = self.path.with_suffix(".submitting") / first.hex()
+        file = self.path.with_suffix(".submitting") / name
         with ExitStack() as turn:
             try:
                 make_directory(file.parent)

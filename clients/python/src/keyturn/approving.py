@@ -5,7 +5,6 @@ from typing import TYPE_CHECKING
 
 from .attempts import Attempts
 from .errors import AlteredDraft, Invalid, Unchecked
-from .genesis import Genesis
 from .owners import Joint
 from .transfers import LONG_WINDOWS
 from .verifier import Verifier
@@ -20,21 +19,12 @@ _REMEDY = "Sign it with Client.sign_draft, which asks the chain"
 class Approval:
     """Lets one draft be signed. Only the checks of this module and of `drafting` make one."""
 
-    after: int
-    """The height above which the signature can take effect, for the wallet's record."""
-
-
-def approve_checked(draft: "Draft", genesis: Genesis) -> Approval:
-    """For a draft whose references are known to be absent from the account's orders."""
-    is_long = draft.after is not None
-    return Approval(0 if is_long else max(0, draft.last_valid - genesis.window_blocks))
-
 
 def approve_offline(draft: "Draft", verifier: Verifier, attempts: Attempts) -> Approval:
     """Goes by what the draft proves of itself, and by what the wallet has signed before."""
     genesis = verifier.genesis
     if not draft.payments:
-        return approve_checked(draft, genesis)
+        return Approval()
     if draft.proves_unpaid():
         earliest = max(0, draft.last_valid - LONG_WINDOWS * genesis.window_blocks)
     else:
@@ -46,7 +36,7 @@ def approve_offline(draft: "Draft", verifier: Verifier, attempts: Attempts) -> A
             "this wallet has signed one of the references in a draft that may still take effect"
         )
         raise Unchecked(f"{problem}. {_REMEDY}, or draft it anew once that one has expired")
-    return approve_checked(draft, genesis)
+    return Approval()
 
 
 def _unpaid_through(draft: "Draft", verifier: Verifier) -> int:

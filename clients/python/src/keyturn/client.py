@@ -304,7 +304,7 @@ class Client:
         """As `Draft.sign`, once `check_draft` has passed. Any error signs nothing."""
         wallet = wallet or (holder if holder.account == draft.sender else None)
         unpaid = check_draft(self._queries, self._search(_sender(draft.sender, wallet)), draft)
-        approve = partial(approve_online, self._queries, draft, unpaid)
+        approve = partial(approve_online, draft, unpaid)
         return draft._sign(holder, self.genesis, approve)
 
     def submit_draft(

@@ -7,7 +7,7 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
-from .approving import Approval, approve_checked
+from .approving import Approval
 from .attempts import Attempts
 from .drafts import Draft, GrantPath, KeyChange, KeyClaim, Line
 from .encoding import encode
@@ -18,6 +18,7 @@ from .owners import Joint, Owner
 from .queries import Queries
 from .reader import Account, Reader
 from .receivers import require_covered, require_known
+from .replaced import check_unreplaced
 from .searching import Intent, Search, Unpaid, check_intents, require_awake
 from .sending import Conflict
 from .sent import SentOrder, hash_after
@@ -37,14 +38,16 @@ def draft_payments(
     """Refuses a list that would meet a rejection, since that voids the rest of a long draft."""
     intents, account = intents_of(sender, lines), search.newest_account()
     draft = _empty_draft(queries, account, hours, isinstance(account.keys, Joint))
-    (results, _), unpaid = search.sort(account, intents), []
+    results, left, _ = search.sort_past_pruned(account, intents)
+    unused, unpaid = {intent.references[0] for intent in left.intents}, []
     for line, intent in zip(lines, intents, strict=True):
-        if (result := results.get(intent.references[0])) is None:
+        result = results.get(intent.references[0])
+        if intent.references[0] in unused:
             unpaid.append(line)
         elif isinstance(result, Conflict):
             result.add_note(f"It is payment {line.line}, {line.reference!r}. Correct or drop it.")
             raise result
-        elif result.reason is not None:
+        elif result is not None and result.reason is not None:
             cause = f"was rejected before as {result.reason.name}; give it a new reference"
             raise Invalid(f"payment {line.line}, {line.reference!r}, {cause}")
     _require_no_rejection(queries, account, unpaid)
@@ -108,16 +111,18 @@ def check_draft(queries: Queries, search: Search, draft: Draft) -> Unpaid:
     if draft.last_valid <= account.height:
         raise Voided(f"the draft expired at height {draft.last_valid}; draft it again")
     require_keys(draft, account)
+    if draft.new_keys is not None:
+        check_unreplaced(queries, draft.new_keys)
     life = genesis.window_blocks * (1 if draft.after is None else LONG_WINDOWS)
     blocks = draft.last_valid - account.height
     require(blocks <= life, f"the draft is dated ahead: it would wait for {blocks - life} blocks")
     return unpaid
 
 
-def approve_online(queries: Queries, draft: Draft, unpaid: Unpaid, attempts: Attempts) -> Approval:
+def approve_online(draft: Draft, unpaid: Unpaid, attempts: Attempts) -> Approval:
     if not isinstance(draft.keys, Joint):
         require_awake(unpaid.last_attempt(attempts), unpaid.account.height)
-    return approve_checked(draft, queries.trust.genesis)
+    return Approval()
 
 
 def orders_since_drafting(

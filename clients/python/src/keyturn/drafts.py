@@ -148,6 +148,13 @@ class Draft:
         return json.dumps({k: v for k, v in fields.items() if v is not None}, indent=2) + "\n"
 
     @property
+    def new_keys(self) -> Owner | None:
+        """The keys that the account is to get, by a rekey or a claim."""
+        if self.rekey:
+            return self.rekey.keys
+        return self.keys if self.claim else None
+
+    @property
     def total(self) -> int:
         """Of its payments. A change of keys has none to go by, since it gives away all the money."""
         require(not (self.rekey or self.claim), "the draft gives the account to other keys")
@@ -212,6 +219,8 @@ class Draft:
     ) -> Self:
         """`approve` is given what the wallet has signed before, and raises unless it may sign."""
         self._check(genesis)
+        if self.new_keys is not None:
+            wallet.require_unreplaced_in(self.new_keys)
         attempts = wallet.attempts(self.network, self.sender)
         signed, has_proved = self, False
         if self.rekey and self._lacking_proofs:
@@ -228,10 +237,11 @@ class Draft:
             raise WrongHolder(f"this wallet is no holder of the account {self.sender.hex()}")
         if set(wallet.holders_among(self.keys)) <= self.approvals.keys():
             return signed
-        after = approve(attempts).after
+        approve(attempts)
         # A token that fails to sign must not use up the references.
         approvals = {**self.approvals, **signed._approving.sign(wallet)}
-        attempts.add((reference, after) for reference in self.references)
+        # An approved draft does not lie dormant, so no later signature has a height to wait for.
+        attempts.add((reference, 0) for reference in self.references)
         return replace(signed, approvals=approvals)
 
     def transfers(self) -> list[Transfer]:

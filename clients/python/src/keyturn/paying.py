@@ -90,6 +90,8 @@ class _Run:
     def pay_after_last(self, directory: Path, intent: Intent) -> None:
         last, sender = LastPayment.take(directory), self._wallet.account
         read = self._search.record.entries_read()
+        if self._search.record.lacks_sent_hash():
+            last = None
         then = last.account_then(self._queries, sender, read) if last else None
         try:
             signed_as = self.pay_group([intent], self.account(then))
@@ -108,12 +110,18 @@ class _Run:
     def pay_all(self, intents: Sequence[Intent]) -> None:
         """Sends none if it foresees a rejection, since that uses up its reference."""
         account = self._search.newest_account()
-        unpaid = self._unpaid(account, intents).intents
+        results, (_, unpaid), lack = self._search.sort_past_pruned(account, intents)
+        self._tally.take(results)
+        unpaid = self._awake(Unpaid(account, unpaid)).intents
         require_covered(account, _payments(unpaid))
         self._known_receivers = _receivers(unpaid)
         require_known(self._queries, self._known_receivers)
         for at in range(0, len(unpaid), GROUP_PAYMENTS):
             self.pay_group(unpaid[at : at + GROUP_PAYMENTS], self.account())
+        if lack is not None:
+            self._tally.leave_out(len(intents) - len(self.results))
+            lack.add_note("Those whose receipts are pruned are settled. Of the others:")
+            raise lack
 
     def pay_group(self, intents: Sequence[Intent], account: Account) -> Account:
         """Returns the account as it was when the last attempt was signed."""
@@ -153,7 +161,11 @@ class _Run:
 
     def _unpaid(self, account: Account, intents: Sequence[Intent]) -> Unpaid:
         """Takes the results of those whose reference has had an outcome, and returns the others."""
-        unpaid = self._sort(account, intents)
+        return self._awake(self._sort(account, intents))
+
+    def _awake(self, unpaid: Unpaid) -> Unpaid:
+        """Raises if one of them has a signature that lies dormant."""
+        account = unpaid.account
         if (signed_at := unpaid.last_attempt(self._attempts)) > account.height:
             # Another thread or process may have signed at a newer height.
             unpaid = self._sort(self._queries.account(account.id), unpaid.intents)

@@ -4,6 +4,7 @@ from collections import OrderedDict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from threading import Lock
+from weakref import WeakValueDictionary
 
 from . import forks
 from .queries import Queries
@@ -25,6 +26,8 @@ class Records:
         self._only_copies: dict[bytes, Record] = {}
         """By sender, those that have served a payment and have no file."""
         self._spare: OrderedDict[_Key, Record] = OrderedDict()
+        self._alive: WeakValueDictionary[_Key, Record] = WeakValueDictionary()
+        """The spare ones, and those that have dropped out of them while a call still uses them."""
         forks.register(self)
 
     def renew(self) -> None:
@@ -37,7 +40,8 @@ class Records:
             if directory is not None:
                 return self._keep((sender, directory, 0))
             if sender not in self._only_copies:
-                read = self._spare.pop((sender, None, 0), None)
+                self._spare.pop((sender, None, 0), None)
+                read = self._alive.pop((sender, None, 0), None)
                 self._only_copies[sender] = read or Record(self._queries, sender)
             return self._only_copies[sender]
 
@@ -54,11 +58,11 @@ class Records:
         with self._lock:
             return self._keep((account.id, None, account.height + 1), account)
 
-    def note(self, sender: bytes, receipts: Iterable[VerifiedReceipt]) -> None:
-        """Tells each record of the sender about its own orders."""
-        if orders := [receipt.sent_order() for receipt in receipts]:
-            for record in self._of(sender):
-                record.note(orders)
+    def note(self, sender: bytes, receipts: Iterable[VerifiedReceipt]) -> bool:
+        """Tells each record of the sender about its own orders, and says whether all keep them."""
+        orders = [receipt.sent_order() for receipt in receipts]
+        kept = [record.note(orders) for record in self._of(sender) if orders]
+        return all(kept)
 
     def keep_unanswered(self, sender: bytes, orders: Sequence[Order]) -> list[Path]:
         """Tells each record of the sender about orders that are about to be sent."""
@@ -68,13 +72,14 @@ class Records:
     def _of(self, sender: bytes) -> list[Record]:
         """None before protocol version 4, where no hash could show that own orders are all."""
         with self._lock:
-            held = [record for (account, *_), record in self._spare.items() if account == sender]
+            held = [record for (account, *_), record in self._alive.items() if account == sender]
             held += filter(None, [self._only_copies.get(sender)])
         return held if self._queries.trust.committee.version >= 4 else []
 
     def _keep(self, key: _Key, start: Account | None = None) -> Record:
-        record = self._spare.pop(key, None) or Record(self._queries, *key, start=start)
-        self._spare[key] = record
+        record = self._alive.get(key) or Record(self._queries, *key, start=start)
+        self._spare[key] = self._alive[key] = record
+        self._spare.move_to_end(key)
         if len(self._spare) > MAX_SPARE_RECORDS:
             self._spare.popitem(last=False)
         return record

@@ -1,18 +1,21 @@
 """Keys that a rekey has replaced get no new power, since they may have been stolen."""
 
-from .errors import KeyFileError, NodeError
+from .errors import Invalid, KeyFileError, NodeError
 from .owners import Joint, Owner
 from .queries import Queries
-from .reader import Account
+from .reader import Account, Reader
+from .refusals import LASTING_CODES
 
 
 def check_unreplaced(queries: Queries, owner: Owner) -> None:
-    """Refuses an owner with a holder whose own account has since been given other keys."""
-    for holder in owner.holders:
+    """Refuses an owner with a holder whom its own account, or the owner's, has since replaced."""
+    firsts: list[Owner] = [*owner.holders, owner] if isinstance(owner, Joint) else [owner]
+    for first in firsts:
         # A holder needs no account of its own.
-        if (account := _find(queries, holder)) and holder not in account.keys.holders:
+        account = _find(queries, first)
+        if account and any(holder not in account.keys.holders for holder in first.holders):
             raise KeyFileError(
-                f"the account {holder.account_id.hex()} has replaced these keys; "
+                f"the account {first.account_id.hex()} has replaced these keys; "
                 "make a new wallet, and name that"
             )
 
@@ -24,9 +27,23 @@ def check_can_open(queries: Queries, owner: Owner) -> None:
 
 
 def _find(queries: Queries, owner: Owner) -> Account | None:
+    heard = set[str]()
+
+    def read(reader: Reader) -> Account:
+        try:
+            return reader.account(owner.account_id)
+        except (Invalid, NodeError) as error:
+            if isinstance(error, Invalid) or error.code in LASTING_CODES:
+                heard.add(reader.node.address.url)
+            raise
+
     try:
-        return queries.account(owner.account_id)
+        return queries.ask_newest(read, at_least=queries.trust.acknowledged_height())
     except NodeError as error:
         if error.code != "not_found":
             raise
-        return None
+    # Absence has no proof, so one node of two does not speak for the other.
+    if len(heard) < min(2, queries.nodes.count):
+        problem = f"only one node says that {owner.account_id.hex()} has no account"
+        raise NodeError("unreachable", f"{problem}, and the other cannot answer")
+    return None

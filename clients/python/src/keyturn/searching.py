@@ -17,7 +17,7 @@ from .records import Records
 from .references import known_as
 from .sending import Conflict, Result
 from .sent_store import Found
-from .transfers import Action, Order
+from .transfers import Action, Order, last_valid_of
 from .used import Record
 
 
@@ -113,6 +113,26 @@ class Search:
             raise
         results = results_of(self._queries, account.id, intents, found)
         return results, Unpaid(account, [it for it in intents if it.references[0] not in results])
+
+    def sort_past_pruned(
+        self, account: Account, intents: Sequence[Intent]
+    ) -> tuple[dict[bytes, Result], Unpaid, NodeError | None]:
+        """As `sort`. If receipts are pruned, it leaves out the payments that the record shows to be
+        settled, and also returns the refusal."""
+        try:
+            return *self.sort(account, intents), None
+        except NodeError as error:
+            if error.code != "pruned" or isinstance(error, OrdersPruned):
+                raise
+            refusal = error
+        found, own = self._record.find(account, _references(intents)), dict[bytes, bytes]()
+        for intent in intents:
+            for _, transfer in found.get(intent.references[0], ()):
+                if intent.order(account.id, last_valid_of(transfer)[0]).id == transfer:
+                    own[transfer] = intent.references[0]
+        settled = {own[transfer] for transfer in self._record.settled_among(own)}
+        others = [intent for intent in intents if intent.references[0] not in settled]
+        return *self.sort(account, others), refusal
 
 
 def results_in(

@@ -32,6 +32,10 @@ class SentOrder(NamedTuple):
     reference: bytes
     outcome: Outcome
 
+    @property
+    def is_settled(self) -> bool:
+        return self.outcome.reason is None
+
 
 def link(before: bytes, transfer: bytes, reference: bytes, outcome: Outcome) -> bytes:
     """The record's hash after one more order."""

@@ -12,6 +12,7 @@ from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .receivers import require_covered
 from .records import Records
+from .replaced import check_unreplaced
 from .searching import Intent, Search, results_in, results_of
 from .sending import Conflict, Result, judge, require_no_repeat
 from .sent import hash_after
@@ -37,7 +38,7 @@ def submit_signed(
     require(len(set(references)) == len(references), "the bulk repeats a reference")
     search = Search(queries, records, order.sender, wallet.directory if wallet else None)
     tally = Tally(queries, records, order.sender, len(members))
-    with tally.noting_doubt(), queries.trust.turn_to_submit(members[0].id):
+    with tally.noting_doubt(), queries.trust.turn_to_submit(members[0].id.hex()):
         # A payment that the search is too early for must hold its reference until this one expires.
         account = search.newest_account()
         if order.after is None and order.last_valid > account.height + window:
@@ -72,7 +73,10 @@ class Submission:
     def run(self) -> list[Result]:
         if not self._members:
             return []
-        with self._tally.noting_doubt(), self._queries.trust.turn_to_submit(self._members[0][0].id):
+        first, turn = self._members[0][0], self._queries.trust.turn_to_submit
+        # Drafts of one sender and one last valid height may share any member.
+        among_drafts = turn(f"{first.sender.hex()}-{first.last_valid}")
+        with self._tally.noting_doubt(), among_drafts, turn(first.id.hex()):
             self._run(self._queries.deadline())
         return [self._results[intent.references[0]] for intent in self._intents]
 
@@ -107,6 +111,8 @@ class Submission:
             if not self._tally.has_sent:
                 due = [it.action for it in self._open() if isinstance(it.action, Pay)]
                 require_covered(account, due)
+                if draft.new_keys is not None:
+                    check_unreplaced(self._queries, draft.new_keys)
             try:
                 self._send(unsent, deadline)
                 refusal = None

@@ -34,6 +34,9 @@ class Tally:
                 it = it.as_earlier()
             self.results.setdefault(reference, it)
 
+    def leave_out(self, count: int) -> None:
+        self._count -= count
+
     def send(
         self, transfers: Sequence[Transfer], deadline: Deadline, give_up_on: Collection[str] = ()
     ) -> None:
@@ -46,7 +49,9 @@ class Tally:
             self._sent_after = dict.fromkeys(set(sending.sent_ids), height) | self._sent_after
             self.take(sending.results)
             if receipts := _receipts_of(sending.results):
-                self._records.note(self._sender, receipts)
+                if not self._records.note(self._sender, receipts):
+                    # Those files are then all that the wallet has of the orders.
+                    files = []
                 self._queries.trust.acknowledge(max(receipt.height for receipt in receipts))
         for file in files:
             with suppress(OSError):

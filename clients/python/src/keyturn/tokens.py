@@ -156,6 +156,11 @@ class TokenKey:
     label: str
     public: PublicKey
 
+    @property
+    def has_known_owner(self) -> bool:
+        """One that release 0.2 made may belong to any wallet that shares the token."""
+        return self.label.count("/") > 1
+
     def sign(self, message: bytes) -> bytes:
         signature = self.token.sign(self.label, self.public.scheme, message)
         if not find_scheme(self.public.scheme).verify(self.public.key, message, signature):

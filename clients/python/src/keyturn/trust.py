@@ -49,6 +49,8 @@ class Trust:
         tied = self._stored is not None and checkpoint in (None, self._stored.checkpoint)
         self.anchor = self._stored if tied else None
         """None at genesis, and with a new checkpoint until a node has shown its committee."""
+        self._unshown = checkpoint if tied else None
+        """The checkpoint, while only the stored anchor vouches for it and no node has shown it."""
         self._line: dict[int, bytes | None] = {self.committee.number: self.committee.hash}
         """By number, the committees that it descends from. None where a stored one is not."""
         self._proofs: OrderedDict[bytes, Evidence | None] = OrderedDict()
@@ -87,8 +89,8 @@ class Trust:
     def slot(self, count: int) -> AbstractContextManager[int]:
         return self._file.slot(count) if self._file else nullcontext(secrets.randbelow(count))
 
-    def turn_to_submit(self, first: bytes) -> AbstractContextManager[None]:
-        return self._file.turn_to_submit(first) if self._file else nullcontext()
+    def turn_to_submit(self, name: str) -> AbstractContextManager[None]:
+        return self._file.turn_to_submit(name) if self._file else nullcontext()
 
     @property
     def hint(self) -> str:
@@ -138,8 +140,15 @@ class Trust:
             return None
         evidence = fetching.unverified_evidence(node, header)
         Schedule(self.genesis, first=self._committee_of(anchor)).check_evidence(evidence)
+        self._require_checkpoint_below(node, header)
         self._seen.add([header, *([evidence.via.descendant] if evidence.via else [])])
         return evidence
+
+    def _require_checkpoint_below(self, node: Node, header: Header) -> None:
+        if (checkpoint := self._unshown) is not None:
+            block, _ = fetching.ancestor(node, checkpoint.height, header, self.genesis.epoch_blocks)
+            require(block.hash == checkpoint.hash, "its history lacks the checkpoint")
+            self._unshown = None
 
     def _follow(self, node: Node, header: Header) -> TrustAnchor | None:
         """Adds handovers until the header is of the newest committee, or before it."""

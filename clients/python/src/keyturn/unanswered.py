@@ -69,6 +69,10 @@ class Unanswered:
                 with suppress(OSError):
                     file.unlink()
 
+    def has_any_from(self, height: int) -> bool:
+        """Whether one of them can have taken effect at that height or later."""
+        return any(last_valid >= height for _, last_valid in self._files())
+
     def guess_path(
         self, start: bytes, first: int, proved: bytes, known: Sequence[SentOrder]
     ) -> list[SentOrder] | None:

@@ -81,12 +81,24 @@ class Record:
                 raise
         return self._use(partial(self._find, account, references))
 
-    def note(self, orders: Collection[SentOrder]) -> None:
-        """Keeps orders whose receipts have come, so that the next search need not read them."""
+    def settled_among(self, transfers: Collection[bytes]) -> set[bytes]:
+        """Those that it knows to have settled. Only `sent/` keeps outcomes."""
+
+        def read() -> set[bytes]:
+            store, _ = self._open()
+            orders = store.orders() if isinstance(store, SentDirectory) else ()
+            return {it.transfer for it in orders if it.transfer in transfers and it.is_settled}
+
+        return self._use(read)
+
+    def note(self, orders: Collection[SentOrder]) -> bool:
+        """Keeps orders whose receipts have come for the next search, and says whether it could."""
         try:
             self._use(lambda: self._open()[0].add_recent(orders))
         except KeyFileError as error:
             _log.warning("the next payment must read %d orders again: %s", len(orders), error)
+            return False
+        return True
 
     def keep_unanswered(self, orders: Iterable[Order], after: int) -> list[Path]:
         """Comes before they are sent, and returns their files. Without those, a later call relies on
@@ -101,6 +113,11 @@ class Record:
         """At least how many of the account's first entries no search has to read again."""
         tied = self._tied.least_entries if self._tied else 0
         return max(tied, self._use(lambda: self._open()[1].least_entries))
+
+    def lacks_sent_hash(self) -> bool:
+        """Whether it has yet to be tied to the sent record, from which its receipts lead on."""
+        is_due = self._queries.trust.committee.version >= 4
+        return is_due and self._use(lambda: self._open()[1].sent_hash) is None
 
     def known_height(self) -> int:
         """The highest at which it has seen the account, or a receipt of its own."""
@@ -149,7 +166,7 @@ class Record:
             elif listed_from is None or listed_from < activation == held.end:
                 listed_from, listing = held.end, lacking.Listing(self._queries, account)
                 if (orders := _join(listing, held, account, recent)) is None:
-                    orders = self._guess(held, account, recent)
+                    orders = self._guess(listing, held, account, recent)
                 if orders is not None:
                     self._tie(store, held, account, orders)
                 activation = listing.activation
@@ -176,17 +193,29 @@ class Record:
         return further.end > held.end or bool(receipts)
 
     def _guess(
-        self, held: Coverage, account: Account, recent: list[SentOrder]
+        self, listing: lacking.Listing, held: Coverage, account: Account, recent: list[SentOrder]
     ) -> list[SentOrder] | None:
-        """The orders after `held`, if they are the wallet's own, though some receipts never came."""
-        if self._files is None or account.sent is None:
+        """The orders after `held`, though the receipts of some of the wallet's own never came.
+
+        Those of other copies of the wallet must be in the blocks that a node still has.
+        """
+        if self._files is None or (sent := account.sent) is None:
             return None
-        with suppress(OSError):
+        try:
             unanswered = self._files.unanswered()
-            for start in _starts(held):
-                if orders := unanswered.guess_path(start, held.end, account.sent.hash, recent):
-                    return orders
-        return None
+            if not unanswered.has_any_from(held.end):
+                return None
+        except OSError:
+            return None
+
+        def guess(known: list[SentOrder]) -> list[SentOrder] | None:
+            with suppress(OSError):
+                for start in _starts(held):
+                    if orders := unanswered.guess_path(start, held.end, sent.hash, known):
+                        return orders
+            return None
+
+        return guess(recent) or listing.complete_unpruned(recent, held.end, guess)
 
     def _account_at(self, held: Coverage) -> Account:
         """Another process has read further than the node that this one has asked."""

@@ -15,7 +15,7 @@ from .keys import Keys, Suite
 from .owners import Joint, Owner, owner_from_json
 from .schemes import ED25519, find_scheme
 from .signer import JointSigner, Signer, check_can_receive, public_key, unsaved
-from .tokens import Token
+from .tokens import Token, TokenKey
 
 T = TypeVar("T")
 
@@ -95,11 +95,14 @@ class Wallet:
         """The public keys that open the account. As `read_keys`, it refuses replaced ones."""
         if self._first_keys is None or self._first_keys.account_id != self.account:
             raise KeyFileError("the wallet does not know the keys that open its account")
-        if self._has_added_keys or (
-            self.directory is not None and _has_later_keys(self.directory, self._first_keys)
-        ):
+        if self._has_added_keys or self._has_replaced(self._first_keys):
             raise KeyFileError(f"{_REPLACED}. Client.account has the account's present keys")
         return self._first_keys
+
+    def require_unreplaced_in(self, new: Owner) -> None:
+        """Refuses to give `new` an account if that has first keys which the wallet has replaced."""
+        if self._first_keys in new.holders and self._has_replaced(self._first_keys):
+            raise KeyFileError(_REPLACED)
 
     def holds(self, owner: Owner) -> bool:
         """Whether it can sign for `owner` alone."""
@@ -107,10 +110,15 @@ class Wallet:
 
     def holders_among(self, owner: Owner) -> list[int]:
         """The numbers of the holders whose keys it has."""
-        if self._token is not None and not self._private_keys:
-            self._private_keys = {key.public: key for key in self._token.find_keys()}
-        own = self._private_keys.keys()
-        return [n for n, holder in enumerate(owner.holders) if own >= set(holder.keys)]
+
+        def held() -> list[int]:
+            own = self._private_keys.keys()
+            return [n for n, holder in enumerate(owner.holders) if own >= set(holder.keys)]
+
+        # Another process may have made keys in the token since they were last listed.
+        if self._token is not None and not held():
+            self._private_keys = {it.public: it for it in self._token.find_keys() if self._owns(it)}
+        return held()
 
     def signer(self, keys: Owner) -> Signer:
         """The signer for the present keys of an account with one holder, or for one holder."""
@@ -160,6 +168,13 @@ class Wallet:
         place = Path("signed", other, network.hex())
         directory = self.directory / place if self.directory else None
         return Attempts(directory, self._unwritten_attempts.setdefault(place, {}))
+
+    def _has_replaced(self, first: Owner) -> bool:
+        return self.directory is not None and _has_later_keys(self.directory, first)
+
+    def _owns(self, key: TokenKey) -> bool:
+        first = self._first_keys
+        return key.has_known_owner or (isinstance(first, Keys) and key.public in first.keys)
 
     def _require_no_token(self) -> None:
         if self._token is not None:

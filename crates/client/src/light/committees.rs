@@ -26,6 +26,8 @@ pub(super) struct Anchoring {
     pub required: Option<TrustAnchor>,
     was_stored: bool,
     has_warned: AtomicBool,
+    /// Set while only the stored anchor vouches for the checkpoint, and no node has shown its block.
+    lacks_checkpoint: AtomicBool,
 }
 
 impl Anchoring {
@@ -38,13 +40,18 @@ impl Anchoring {
         if let Some(anchor) = anchoring.tolerate_io(stored, options)?.flatten() {
             anchoring.was_stored = true;
             anchoring.required = (!trust.resume(&anchor)?).then_some(anchor);
+            anchoring.lacks_checkpoint = anchoring.required.is_none().into();
         }
         Ok(anchoring)
     }
 
     /// One with the same demands, which stores nothing.
     pub fn without_file(&self) -> Self {
-        Self { required: self.required.clone(), ..Self::default() }
+        Self {
+            required: self.required.clone(),
+            lacks_checkpoint: (self.was_stored && self.required.is_none()).into(),
+            ..Self::default()
+        }
     }
 
     /// A directory that cannot be used costs safety only against broken keys, so work goes on.
@@ -157,6 +164,30 @@ impl Light {
             *self.0.trust.write() = trust;
         }
         self.store_anchor().await
+    }
+
+    /// A first run gets the checkpoint's block from a node. One that starts at the stored anchor does
+    /// not, so it checks once that the nodes' history, of which `header` is, holds that block.
+    pub(super) async fn require_checkpoint_below(
+        &self,
+        node: &Node,
+        header: &Header,
+    ) -> Result<()> {
+        let is_due = self.0.anchoring.lacks_checkpoint.load(Relaxed);
+        let Some(checkpoint) = self.checkpoint().filter(|it| is_due && it.height < header.height)
+        else {
+            return Ok(());
+        };
+        match self.ancestor_of(node, checkpoint.height, header).await {
+            Ok(block) if Checkpoint::of(&block) == checkpoint => Ok(()),
+            Ok(_) => Err(node.bad_answer("its history lacks the checkpoint")),
+            Err(error) => Err(error.if_absent_behind()),
+        }
+    }
+
+    /// Comes after the certificate of a header that has passed [`Self::require_checkpoint_below`].
+    pub(super) fn note_checkpoint_shown(&self) {
+        self.0.anchoring.lacks_checkpoint.store(false, Relaxed);
     }
 
     /// The stored anchor, if it lies above the checkpoint, so that only handovers can confirm it.

@@ -104,6 +104,7 @@ impl Light {
         self.start(node).await?;
         if !self.is_past(header.height) {
             self.follow_committees(node, header.committee).await?;
+            self.require_checkpoint_below(node, &header).await?;
         }
         let turn = self.0.verifying.lock().await;
         if self.knows(&header) {
@@ -126,6 +127,7 @@ impl Light {
         let (verified, support) =
             off_thread(move || (trust.verify(&header, &support), support)).await;
         let verified = verified.map_err(|distrust| node.bad_answer(distrust))?;
+        self.note_checkpoint_shown();
         *self.0.last_support.lock() = Some((verified.hash(), support));
         self.remember(&verified).map(|()| verified.into_inner())
     }

@@ -189,7 +189,7 @@ impl Light {
     }
 
     /// Where this machine keeps one `kind` of state for this network.
-    pub(crate) fn state_dir(&self, kind: &str) -> Option<PathBuf> {
+    pub fn state_dir(&self, kind: &str) -> Option<PathBuf> {
         Some(self.0.options.anchors.as_ref()?.join(format!("{}.{kind}", self.network())))
     }
 

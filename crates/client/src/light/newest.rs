@@ -37,6 +37,12 @@ pub enum Standing {
     Frozen,
 }
 
+impl Standing {
+    pub(super) fn of_known(is_frozen: bool) -> Self {
+        if is_frozen { Self::Frozen } else { Self::Open }
+    }
+}
+
 /// What one node says is current.
 struct Assertion<'a, C> {
     node: &'a Node,
@@ -73,13 +79,7 @@ impl Light {
 
     pub(crate) async fn account_proof(&self, id: AccountId) -> Result<(AccountProof, Header)> {
         let claim = async |node: &Node| {
-            let record = self.account_record(node, id).await?;
-            let (header, proof) =
-                (record.header.ok_or_else(|| behind(node, Height(1)))?.0, record.proof.0);
-            proof.check(&header).map_err(|rejection| node.bad_answer(rejection))?;
-            if proof.account.posting.account != id {
-                return Err(node.bad_answer("its proof is of another account"));
-            }
+            let (header, proof) = proof_in(self.account_record(node, id).await?, node, id)?;
             Ok((header.height, (header, proof)))
         };
         let prove = async |node: &Node, _, (header, proof)| {
@@ -106,8 +106,25 @@ impl Light {
 
     /// What the first node that knows the account says of it. This has no proof.
     pub async fn said_standing(&self, id: AccountId) -> Result<Standing> {
-        let ask = async || match self.pool().ask(async |node| self.standing(&node, id).await).await
-        {
+        self.first_standing(async |node| self.standing(&node, id).await).await
+    }
+
+    /// As [`Self::said_standing`], from the first node that proves that the account exists.
+    pub(super) async fn proved_standing(&self, id: AccountId) -> Result<Standing> {
+        let read = async |node: Node| {
+            let record = self.account_record(&node, id).await?;
+            let standing = Standing::of_known(record.frozen);
+            let (header, _) = proof_in(record, &node, id)?;
+            self.confirm(&node, &header, Duration::ZERO).await.map(|()| standing)
+        };
+        self.first_standing(read).await
+    }
+
+    async fn first_standing<F: Future<Output = Result<Standing>>>(
+        &self,
+        read: impl Fn(Node) -> F,
+    ) -> Result<Standing> {
+        let ask = async || match self.pool().ask(&read).await {
             Err(error) if error.api_code() == Some(ErrorCode::NotFound) => Ok(Standing::Unknown),
             answer => answer,
         };
@@ -145,7 +162,7 @@ impl Light {
 
     async fn standing(&self, node: &Node, id: AccountId) -> Result<Standing> {
         let record = self.account_record(node, id).await?;
-        Ok(if record.frozen { Standing::Frozen } else { Standing::Open })
+        Ok(Standing::of_known(record.frozen))
     }
 
     async fn account_record(&self, node: &Node, id: AccountId) -> Result<AccountRecord> {
@@ -357,6 +374,16 @@ impl Light {
             }
         }
     }
+}
+
+/// The header under which `record` proves the account `id`. That header is still to be confirmed.
+fn proof_in(record: AccountRecord, node: &Node, id: AccountId) -> Result<(Header, AccountProof)> {
+    let (header, proof) = (record.header.ok_or_else(|| behind(node, Height(1)))?.0, record.proof.0);
+    proof.check(&header).map_err(|rejection| node.bad_answer(rejection))?;
+    if proof.account.posting.account != id {
+        return Err(node.bad_answer("its proof is of another account"));
+    }
+    Ok((header, proof))
 }
 
 fn age(header: &Header) -> Duration {

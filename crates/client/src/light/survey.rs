@@ -163,7 +163,12 @@ impl Light {
         if ancestor == *older { Ok(()) } else { Err(disagreement(node.url(), &ancestor, holder)) }
     }
 
-    async fn ancestor_of(&self, node: &Node, height: Height, newest: &Header) -> Result<Header> {
+    pub(super) async fn ancestor_of(
+        &self,
+        node: &Node,
+        height: Height,
+        newest: &Header,
+    ) -> Result<Header> {
         let record = node.ancestry(height, newest.height).await?;
         let (ancestor, path) = (record.header.0, record.ancestry.0);
         let leads = path.descendant == *newest && ancestor.height == height;

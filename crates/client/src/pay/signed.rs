@@ -15,7 +15,7 @@ use super::flow::Flow;
 use super::tally::Tally;
 use super::turn::Turn;
 use super::{Ending, Paid, Payment, Payments, conclude};
-use crate::{Client, Error, Light, Point, Record, Result, Search};
+use crate::{Client, Error, Light, Point, Record, Result, Search, Wallet};
 
 /// A node may call a long order out of turn since it has not seen the block before. It is sent
 /// again this often, a block apart, unless the proved state shows that it is not next.
@@ -24,16 +24,16 @@ const TURNS: usize = 20;
 impl Light {
     /// As [`Self::earlier_attempts`], for payments that are signed already. If nodes have pruned, it
     /// searches only from [`Search::since`](crate::Search::since), or gives only what is known here.
-    /// So it does not show that a payment is safe to sign.
+    /// So it does not show that a payment is safe to sign. It also says whether it has found every outcome.
     pub async fn known_attempts(
         &self,
         sender: AccountId,
         payments: Payments<'_>,
-    ) -> Result<(Vec<Option<Paid>>, Height)> {
+    ) -> Result<(Vec<Option<Paid>>, Height, bool)> {
         let (mut tally, to) =
             (Tally::new(self, sender, payments), self.end_of_search(Height::GENESIS).await?);
-        tally.search_signed(to, &mut |_, _| ()).await?;
-        Ok((std::mem::take(&mut tally.results), to))
+        let is_whole = tally.search_signed(to, &mut |_, _| ()).await?;
+        Ok((std::mem::take(&mut tally.results), to, is_whole))
     }
 
     /// Whether the proved `account` has sent an order after `point`. Another hash alone does not show
@@ -65,15 +65,30 @@ impl Client {
         payments: Payments<'_>,
         on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
+        self.pay_signed_from(None, transfers, payments, on_result).await
+    }
+
+    /// As [`Self::pay_signed`]. The sender's `wallet` also gets each order into its record.
+    pub async fn pay_signed_from(
+        &self,
+        wallet: Option<&Wallet>,
+        transfers: Vec<Transfer>,
+        payments: Payments<'_>,
+        on_result: impl FnMut(usize, &Paid),
+    ) -> Result<Vec<Paid>> {
         let Some(Transfer { order: first, .. }) = transfers.first() else { return Ok(Vec::new()) };
         let (light, window) = (self.light(), self.light().genesis().window_blocks);
-        let _turn = Turn::take(light, first.member(0).id()).await;
+        // Files of one sender and one last valid height may share any member.
+        let _among_files =
+            Turn::take(light, format!("{}-{}", first.sender, first.last_valid)).await;
+        // A program in Python that sends a single transfer takes only this turn.
+        let _turn = Turn::take(light, first.member(0).id().to_string()).await;
         let life = Search::since(first.id().first_valid(window).max(Height(1)));
         let drafted = payments.search.and_then(|search| search.after).map(|point| point.height);
         let drafted = drafted.unwrap_or(life.since.back(1));
         let searched = Payments { search: payments.search.or(Some(&life)), ..payments };
         let (tally, start) = (
-            Tally::new(light, first.sender, searched),
+            Tally::new(light, first.sender, searched).also_into(wallet.map(Wallet::cache_dir)),
             light.end_of_search(Height::GENESIS).await?,
         );
         let mut run = Submission { client: self, tally, on_result, start };

@@ -27,6 +27,8 @@ pub(super) struct Tally<'a> {
     wanted: Wanted,
     /// The directory of the account's record: a wallet's, or this machine's.
     record: Option<PathBuf>,
+    /// A second record that gets what is sent, and is not searched.
+    copy: Option<PathBuf>,
     pub results: Vec<Option<Paid>>,
     was_sent: Vec<bool>,
     /// The places with an outcome under a former reference, which does not hold their own.
@@ -70,6 +72,7 @@ impl<'a> Tally<'a> {
             payments,
             wanted: Wanted::new(own.chain(payments.former.iter().copied())),
             record: record.or_else(|| light.sent_dir(sender)),
+            copy: None,
             results: vec![None; count],
             was_sent: vec![false; count],
             under_former: HashSet::new(),
@@ -79,6 +82,15 @@ impl<'a> Tally<'a> {
         }
     }
 
+    pub fn also_into(mut self, record: Option<PathBuf>) -> Self {
+        self.copy = record.filter(|it| Some(it) != self.record.as_ref());
+        self
+    }
+
+    fn records(&self) -> impl Iterator<Item = PathBuf> + use<> {
+        self.record.clone().into_iter().chain(self.copy.clone())
+    }
+
     /// Keeps the receipts' orders in the account's record.
     pub async fn finish(mut self) -> Vec<Paid> {
         let acknowledged = self.results.iter().filter_map(|paid| match paid {
@@ -86,10 +98,11 @@ impl<'a> Tally<'a> {
             _ => None,
         });
         acknowledged.max().inspect(|&height| self.light.note_acknowledged(height));
-        if let Some(record) = &self.record {
-            self.light.note_sent(self.sender, record, std::mem::take(&mut self.recent)).await;
+        let (recent, mut is_kept) = (std::mem::take(&mut self.recent), true);
+        for record in self.records() {
+            is_kept &= self.light.note_sent(self.sender, &record, &recent).await;
         }
-        if !self.results.iter().any(|paid| matches!(paid, Some(Paid::Refused(_)))) {
+        if is_kept && !self.results.iter().any(|paid| matches!(paid, Some(Paid::Refused(_)))) {
             self.unanswered.iter().for_each(|file| _ = std::fs::remove_file(file));
         }
         self.results.drain(..).map(|paid| paid.expect("each has ended")).collect()
@@ -108,8 +121,10 @@ impl<'a> Tally<'a> {
     /// Comes before `order` is sent, which had no outcome up to the height `after`. If that cannot be
     /// written, a later run relies on nodes alone to learn what became of it.
     pub async fn keep_unanswered(&mut self, order: &Order, after: Height) {
-        let has_hash = self.light.version().has(Rule::SentRecords);
-        if let Some(top) = self.record.clone().filter(|_| has_hash) {
+        if !self.light.version().has(Rule::SentRecords) {
+            return;
+        }
+        for top in self.records() {
             let (order, network) = (order.clone(), self.light.network());
             let write = move || {
                 afters::keep(&top, &order)?;
@@ -320,8 +335,8 @@ fn used_by_long_order(mut error: Error, place: usize, sent: &Sent) -> Error {
 /// A run that fails or is dropped keeps its receipts too.
 impl Drop for Tally<'_> {
     fn drop(&mut self) {
-        if let Some(record) = &self.record {
-            self.light.keep_receipts(record, &self.recent);
+        for record in self.records() {
+            self.light.keep_receipts(&record, &self.recent);
         }
     }
 }

@@ -3,10 +3,11 @@
 //! (journal/bug-live-draft-called-void.md).
 
 use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use keyturn_chain::{Height, TransferId};
+use keyturn_chain::Height;
 use tokio::time::sleep;
 
 use crate::Light;
@@ -21,14 +22,20 @@ pub(super) struct Turn {
 
 impl Turn {
     /// `None` if this machine keeps no state.
-    pub async fn take(light: &Light, first: TransferId) -> Option<Self> {
+    pub async fn take(light: &Light, name: String) -> Option<Self> {
         let dir = light.state_dir("submitting")?;
         fs::create_dir_all(&dir).ok()?;
-        let path = dir.join(first.to_string());
-        let lock = File::create(&path).ok()?;
-        while let Err(TryLockError::WouldBlock) = lock.try_lock() {
-            sleep(PAUSE).await;
-        }
+        let path = dir.join(name);
+        let lock = loop {
+            let lock = File::create(&path).ok()?;
+            while let Err(TryLockError::WouldBlock) = lock.try_lock() {
+                sleep(PAUSE).await;
+            }
+            // The run before has removed its file, so a later run would not see this lock.
+            if lock.metadata().ok()?.nlink() > 0 {
+                break lock;
+            }
+        };
         light.recall_acknowledged();
         Some(Self { path, _lock: lock })
     }

@@ -76,7 +76,12 @@ impl Light {
         Some((start, orders))
     }
 
-    async fn said_orders(&self, node: &Node, account: &Account, from: Height) -> Result<Vec<Sent>> {
+    pub(super) async fn said_orders(
+        &self,
+        node: &Node,
+        account: &Account,
+        from: Height,
+    ) -> Result<Vec<Sent>> {
         let (id, proved, window) =
             (account.posting.account, account.sent(), self.genesis().window_blocks);
         let (mut orders, mut from, to) = (Vec::new(), from, proved.height);

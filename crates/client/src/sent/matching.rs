@@ -3,6 +3,7 @@
 
 use std::path::Path;
 
+use keyturn_api::ErrorCode;
 use keyturn_chain::{Account, AccountId, Height, Receipt};
 use keyturn_crypto::Rule;
 
@@ -12,7 +13,7 @@ use super::statement::Scan;
 use super::unanswered::{Unanswered, guess_path};
 use super::{Extent, ORIGIN, Point, Sent, Wanted, place};
 use crate::light::off_thread;
-use crate::{Light, Result, Wallet};
+use crate::{Light, Node, Result, Wallet};
 
 /// An account as the block at `height` left it, and what a wallet has of its orders.
 struct Matching<'a> {
@@ -23,6 +24,15 @@ struct Matching<'a> {
     /// As in [`Extent::Since`].
     since: Height,
     after: Option<Point>,
+}
+
+/// Whether receipts have got into a record.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Kept {
+    No,
+    Yes,
+    /// They have, and are by now so many that they belong in the cache.
+    DueToMove,
 }
 
 impl Light {
@@ -89,21 +99,30 @@ impl Light {
     }
 
     /// As [`Self::keep_receipts`], and moves the orders into the cache once they are many.
-    pub(crate) async fn note_sent(&self, sender: AccountId, top: &Path, new: Recent) {
-        if self.keep_receipts(top, &new) {
+    /// Says whether they are kept.
+    pub(crate) async fn note_sent(&self, sender: AccountId, top: &Path, new: &Recent) -> bool {
+        let kept = self.keep_receipts(top, new);
+        if kept == Kept::DueToMove {
             self.move_into_cache(sender, top).await;
         }
+        kept != Kept::No
     }
 
     /// Keeps the `new` orders in the record in `top`, since nodes may have pruned them by the next
-    /// search. Says whether they are due to move into the cache.
-    pub(crate) fn keep_receipts(&self, top: &Path, new: &Recent) -> bool {
+    /// search.
+    pub(crate) fn keep_receipts(&self, top: &Path, new: &Recent) -> Kept {
         if !self.version().has(Rule::SentRecords) || new.orders().next().is_none() {
-            return false;
+            return Kept::Yes;
         }
         let dir = with_retries(|| place::of_network(top, self.network()));
-        let is_due = dir.and_then(|dir| new.add_to(&dir));
-        is_due.inspect_err(|error| self.warn_of_record(top, error)).unwrap_or(false)
+        match dir
+            .and_then(|dir| new.add_to(&dir))
+            .inspect_err(|error| self.warn_of_record(top, error))
+        {
+            Ok(true) => Kept::DueToMove,
+            Ok(false) => Kept::Yes,
+            Err(_) => Kept::No,
+        }
     }
 
     /// If it fails, the orders stay where they are, and the next search moves them.
@@ -123,7 +142,7 @@ impl Wallet {
     pub async fn note_receipt(&self, light: &Light, receipt: &Receipt) {
         let mut recent = Recent::default();
         recent.push(receipt);
-        light.note_sent(self.id, &self.cache_dir(), recent).await;
+        light.note_sent(self.id, &self.cache_dir(), &recent).await;
     }
 }
 
@@ -206,21 +225,47 @@ impl Matching<'_> {
         light.fetch_path(account, points).await
     }
 
-    /// As [`Self::known_path`], with the orders whose receipts never came.
+    /// As [`Self::known_path`], with the orders whose receipts never came. If other copies of the
+    /// wallet have sent orders since, it takes those from the blocks that a node still has.
     async fn guess_path(&self, points: &[Point]) -> Option<(Point, Vec<Sent>)> {
         let (Scan { light, sender, cache, .. }, proved) = (&self.scan, self.account.sent().hash);
         let own = cache.as_ref()?.dir().to_owned();
         let dirs = Vec::from_iter(
             light.sent_dir(*sender).filter(|it| *it != own).into_iter().chain([own]),
         );
-        let (known, points) =
-            (self.recent.clone().joined(light.receipts_on_machine(*sender)), points.to_vec());
-        let guess = move |start: Point| {
-            let unanswered =
-                Vec::from_iter(dirs.iter().flat_map(|it| Unanswered::read(it, start.height)));
-            Some((start, guess_path(start, proved, known.orders().collect(), &unanswered)?))
+        let first = points.iter().map(|point| point.height).min()?;
+        if dirs.iter().all(|dir| Unanswered::read(dir, first).is_empty()) {
+            return None;
+        }
+        let guess = |known: Vec<Sent>| {
+            let (dirs, points) = (dirs.clone(), points.to_vec());
+            let guess = move |start: Point| {
+                let unanswered =
+                    Vec::from_iter(dirs.iter().flat_map(|it| Unanswered::read(it, start.height)));
+                Some((start, guess_path(start, proved, known.clone(), &unanswered)?))
+            };
+            off_thread(move || points.into_iter().find_map(guess))
         };
-        off_thread(move || points.into_iter().find_map(guess)).await
+        let receipts = self.recent.clone().joined(light.receipts_on_machine(*sender));
+        if let Some(path) = guess(receipts.orders().collect()).await {
+            return Some(path);
+        }
+        let with_list = async |node: Node| {
+            let from = node.status().await?.earliest.bodies.max(first.next());
+            let mut known = Vec::from_iter(receipts.orders().filter(|it| it.record.height < from));
+            let listed = light.said_orders(&node, &self.account, from).await?;
+            let lacks = || node.lacks(ErrorCode::Pruned, "it lacks some of the account's orders");
+            if listed.is_empty() {
+                return Err(lacks());
+            }
+            known.extend(listed);
+            let (start, mut orders) = guess(known).await.ok_or_else(lacks)?;
+            // The hash does not cover the heights that the node gave.
+            let unproved = orders.iter_mut().filter(|it| it.record.height >= from);
+            unproved.for_each(|it| it.record.height = Height::GENESIS);
+            Ok((start, orders))
+        };
+        light.read_known(with_list).await.ok()
     }
 
     /// As [`Light::fetch_path`], from the receipts that the wallet or this machine has had.

@@ -42,10 +42,7 @@ impl Args {
                 }
                 None => None,
             };
-            // A checkpoint that has overtaken the saved block takes its place.
-            let is_needed =
-                |saved: &Header| light.checkpoint().is_none_or(|it| it.height < saved.height);
-            let mut survey = light.survey(saved.filter(is_needed).as_ref()).await?;
+            let mut survey = light.survey(saved.as_ref()).await?;
             let (last, mut commits) = (
                 survey.newest.height + self.follow,
                 light.commits(survey.newest.height.next(), false),

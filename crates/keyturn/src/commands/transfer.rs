@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures_util::FutureExt;
 use keyturn_chain::{AccountId, Action, Amount, Height, Outcome};
-use keyturn_client::{Drawn, Light, Paid, Payment, Record, ReferenceText, Standing};
+use keyturn_client::{Drawn, Light, Paid, Payment, Record, ReferenceText, Standing, Wallet};
 
 use super::interruptible;
 use super::pay::results::judge;
@@ -68,16 +68,19 @@ impl Sending {
         let reference = named.map_or(drawn.reference(), ReferenceText::reference);
         let mut has_begun = false;
         let work = async |light: Light| {
+            let unfinished =
+                match (sender, &action) {
+                    (Party::Path(wallet), &Action::Pay { receiver, amount }) => Some(
+                        Unfinished::new(&light, wallet, Wallet::open(wallet)?.id, receiver, amount),
+                    ),
+                    _ => None,
+                };
+            let drawn_note = unfinished.as_ref().filter(|_| named.is_none());
+            // An outage must not hide the reference that finishes an earlier run.
+            drawn_note.map(Unfinished::require_none).transpose()?;
             let check = check_receiver(&light, &action).map(Ok);
             let (next, ()) = tokio::try_join!(sender.next_payment(&source.roots, &light), check)?;
-            let unfinished = match (sender, &action) {
-                (Party::Path(wallet), &Action::Pay { receiver, amount }) => {
-                    Some(Unfinished::new(wallet, light.network(), receiver, amount))
-                }
-                _ => None,
-            };
-            let drawn_note = unfinished.as_ref().filter(|_| named.is_none());
-            let _running = drawn_note.map(|it| it.begin(reference)).transpose()?;
+            let running = drawn_note.map(|it| it.begin(reference)).transpose()?;
             has_begun = true;
             let paid = match named {
                 Some(text) => {
@@ -91,20 +94,31 @@ impl Sending {
             let paid = paid.map_err(explain_pruned)?;
             let is_finished_by_name = named.is_some() && !matches!(paid, Paid::Refused(_));
             let report = report_paid(&light, paid, out.as_ref()).await;
-            if let Some(unfinished) = unfinished.filter(|_| report.is_ok() || is_finished_by_name) {
-                unfinished.end(reference);
+            let end = move || {
+                unfinished.inspect(|it| it.end(reference));
+                drop(running);
+            };
+            if report.is_err() && is_finished_by_name {
+                end();
+                return report;
             }
-            report
+            Ok(report?.once_printed(end))
         };
         let sent = source.run("a receipt", async |light| interruptible(work(light)).await);
         sent.map_err(|error| {
             let code = code_of(&error);
             // With no reference of the user's, the same command would be another payment.
             let is_cut_short = ["interrupted", "timeout"].contains(&code.as_str());
-            if !is_cut_short && (named.is_some() || !has_begun) {
-                return error;
-            }
-            let doubt = format!("it may still commit, so retry only with --reference {reference}");
+            // The text also finds the payment under a former spelling, which its hash does not.
+            let name = match named {
+                Some(text) if is_cut_short => format!("{:?}", text.as_given()),
+                None if has_begun => reference.to_string(),
+                None if is_cut_short => {
+                    return failure(&code, format_args!("{error:#}. This run sent nothing"));
+                }
+                _ => return error,
+            };
+            let doubt = format!("it may still commit, so retry only with --reference {name}");
             failure(&code, format_args!("{error:#}; {doubt}"))
         })
     }

@@ -9,73 +9,104 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use keyturn_chain::{AccountId, Amount, Reference};
-use keyturn_crypto::Hash;
+use keyturn_client::Light;
 use keyturn_files::files;
 
-use crate::failure::{Result, failure};
+use crate::failure::{BAD_INPUT, Result, failure};
 
 /// The notes of one amount to one receiver.
 pub struct Unfinished {
-    dir: PathBuf,
+    /// The wallet's directory of notes, and then this machine's, for a wallet that cannot be written.
+    dirs: Vec<PathBuf>,
     prefix: String,
 }
 
 impl Unfinished {
-    pub fn new(wallet: &Path, network: Hash, receiver: AccountId, amount: Amount) -> Self {
-        Self { dir: wallet.join("unfinished"), prefix: format!("{network}-{receiver}-{amount}-") }
+    pub fn new(
+        light: &Light,
+        wallet: &Path,
+        sender: AccountId,
+        to: AccountId,
+        amount: Amount,
+    ) -> Self {
+        let mut dirs = vec![wallet.join("unfinished")];
+        dirs.extend(light.state_dir("unfinished").map(|dir| dir.join(sender.to_string())));
+        Self { dirs, prefix: format!("{}-{to}-{amount}-", light.network()) }
+    }
+
+    /// Fails if a run has left such a payment in doubt.
+    pub fn require_none(&self) -> Result<()> {
+        for dir in &self.dirs {
+            let left =
+                self.left_in(dir).with_context(|| format!("cannot use {}", dir.display()))?;
+            if let Some(earlier) = left {
+                let cause = format!(
+                    "an earlier run of this payment did not report its outcome, so nothing is sent. \
+                     Finish that one with --reference {earlier}, or give another reference to pay again"
+                );
+                return Err(failure("undecided", cause));
+            }
+        }
+        Ok(())
     }
 
     /// Notes a new payment, unless a run has left one in doubt. It counts as running for as long as
-    /// the file is open. A read-only wallet keeps no notes.
-    pub fn begin(&self, reference: Reference) -> Result<Option<File>> {
-        let noted = match self.note(reference) {
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem
-                ) =>
-            {
-                return Ok(None);
+    /// the file is open.
+    pub fn begin(&self, reference: Reference) -> Result<File> {
+        self.require_none()?;
+        let mut causes = String::new();
+        for dir in &self.dirs {
+            match self.note_in(dir, reference) {
+                Ok(note) => return Ok(note),
+                Err(error) => causes += &format!("cannot use {}: {error}; ", dir.display()),
             }
-            noted => noted.with_context(|| format!("cannot use {}", self.dir.display()))?,
-        };
-        noted.map(Some).map_err(|earlier| {
-            let cause = format!(
-                "an earlier run of this payment did not report its outcome, so nothing is sent. \
-                 Finish that one with --reference {earlier}, or give another reference to pay again"
-            );
-            failure("undecided", cause)
-        })
+        }
+        let remedy = "a payment that cannot be noted needs a --reference, so nothing is sent";
+        Err(failure(BAD_INPUT, causes + remedy))
     }
 
     /// If the note cannot be removed, a later run only asks to finish this payment again.
     pub fn end(&self, reference: Reference) {
-        let _ = fs::remove_file(self.path(reference));
+        self.dirs.iter().for_each(|dir| _ = fs::remove_file(self.path(dir, reference)));
     }
 
-    /// The new note, or else the reference of one whose run has ended.
-    fn note(&self, reference: Reference) -> io::Result<Result<File, String>> {
-        files::create_directory(&self.dir, 0o700)?;
-        // Nobody may see a note before its run has locked it.
-        let dir = File::open(&self.dir)?;
-        dir.lock()?;
-        for entry in fs::read_dir(&self.dir)? {
+    /// The reference of a note whose run has ended.
+    fn left_in(&self, dir: &Path) -> io::Result<Option<String>> {
+        use ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+        let entries = match fs::read_dir(dir) {
+            // This user cannot have left a note there.
+            Err(it) if matches!(it.kind(), NotFound | NotADirectory | PermissionDenied) => {
+                return Ok(None);
+            }
+            entries => entries?,
+        };
+        let lock = File::open(dir)?;
+        lock.lock()?;
+        for entry in entries {
             let entry = entry?;
             if let Some(earlier) = entry.file_name().to_string_lossy().strip_prefix(&self.prefix)
                 && let Ok(note) = File::open(entry.path())
                 && note.try_lock().is_ok()
                 && entry.path().try_exists()?
             {
-                return Ok(Err(earlier.to_owned()));
+                return Ok(Some(earlier.to_owned()));
             }
         }
-        let note = File::create_new(self.path(reference))?;
-        note.lock()?;
-        dir.unlock()?;
-        dir.sync_all().map(|()| Ok(note))
+        Ok(None)
     }
 
-    fn path(&self, reference: Reference) -> PathBuf {
-        self.dir.join(format!("{}{reference}", self.prefix))
+    fn note_in(&self, dir: &Path, reference: Reference) -> io::Result<File> {
+        files::create_directory(dir, 0o700)?;
+        // Nobody may see a note before its run has locked it.
+        let lock = File::open(dir)?;
+        lock.lock()?;
+        let note = File::create_new(self.path(dir, reference))?;
+        note.lock()?;
+        lock.unlock()?;
+        lock.sync_all().map(|()| note)
+    }
+
+    fn path(&self, dir: &Path, reference: Reference) -> PathBuf {
+        dir.join(format!("{}{reference}", self.prefix))
     }
 }

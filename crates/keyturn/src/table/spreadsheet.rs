@@ -8,6 +8,11 @@ const HEX_DIGITS: usize = 32;
 const UUID_LENGTH: usize = 36;
 const MONTHS: &str =
     "january february march april may june july august september october november december";
+/// The signs of currencies that locales write in ASCII letters, and the codes of common ones.
+const CURRENCIES: &str = "afl ar b/ br bs cfa den din fbu fcfa fdj fr frw ft gs k km kn kr ksh kz l lei \
+    lek leke mk mt mtn naf nfk nu p q r rf rm rp rs s/ sfr tl tsh ush vt \
+    aud brl cad chf cny czk dkk eur gbp hkd huf idr inr jpy krw mxn myr nok nzd pln ron rsd rub sek \
+    sgd tmt usd zar";
 const TRUTH_VALUES: [&str; 2] = ["true", "false"];
 
 /// Whether a spreadsheet saves this text either unchanged, or in a form that fails this test.
@@ -29,7 +34,8 @@ pub fn outlasts_a_spreadsheet(text: &str) -> bool {
         return true;
     }
     let text = text.to_ascii_lowercase();
-    !(TRUTH_VALUES.contains(&&*text) || is_error(&text) || is_number(&text) || is_date(&text))
+    let is_value = is_number(&text) || is_money(&text) || is_date(&text);
+    !(TRUTH_VALUES.contains(&&*text) || is_error(&text) || is_value)
 }
 
 /// What a formula that failed is saved as, such as `#NAME?` or `Err:501`.
@@ -49,6 +55,16 @@ fn is_number(text: &str) -> bool {
         }
         None => is_numeric(text),
     }
+}
+
+/// A number with a currency's sign before or after it, which may be saved as the bare number. With a
+/// minus it would be saved with one, and so is known by that.
+fn is_money(text: &str) -> bool {
+    let sign = text.trim_matches(|it: char| it.is_ascii_digit() || " .,'".contains(it));
+    let is_dollar = sign.len() <= 4 && sign.contains('$');
+    let is_digit = |letter: char| letter.is_ascii_digit();
+    text.starts_with(is_digit) != text.ends_with(is_digit)
+        && (is_dollar || CURRENCIES.split(' ').any(|currency| currency == sign))
 }
 
 /// Whether its only words are those of a date or of a time of day.
@@ -73,13 +89,14 @@ mod tests {
         let (hex, counter) = ("07".repeat(16), format!("{:032x}", 5));
         let numbers = ["0", "123", "123456789012345", &hex, "12345678-1234-4234-8234-123456789012"];
         let words = ["INV-0012", "SIZE+1", "PAY-MAR-27", "0a", "E100", "T-100", "#A7", "AM-7"];
-        for kept in numbers.into_iter().chain(words) {
+        for kept in numbers.into_iter().chain(words).chain(["R-1", "INV1001", "R", "1R2"]) {
             assert!(outlasts_a_spreadsheet(kept), "{kept}");
         }
         let numbers = ["00123", "1234567890123456", "1.10", "+5", "1,2E+15", "1234e05", "1E-5"];
         let dates = ["2027-01-06", "1/2", "10:30", "MAR-27", "10:30 am", "2027-01-06T10:30:00"];
         let others = ["=\"PAY-1\"", "+A1", "'PAY-2", "true", "FALSE", "#NAME?", "#N/A", &counter];
-        for changed in numbers.into_iter().chain(dates).chain(others) {
+        let money = ["R1001", "RM1002", "1003kr", "1 003 kr.", "R$ 5", "S/7", "CHF 1'000.00"];
+        for changed in numbers.into_iter().chain(money).chain(dates).chain(others) {
             assert!(!outlasts_a_spreadsheet(changed), "{changed}");
         }
     }

@@ -191,3 +191,15 @@ fn a_node_that_has_pruned_does_not_speak_for_one_that_is_busy() {
     let keeper = Relay::new(api(&net, 0), "statement", busy);
     sandbox.ok(&format!("account statement test:0 --node {},{}", pruned.url, keeper.url));
 }
+
+#[test]
+fn however_many_nodes_deny_a_receiver_the_one_that_knows_it_is_asked() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    write_payments(&sandbox, 1);
+    let receiver = &*sandbox.ok("account show test:1")["id"].as_str().unwrap().to_owned().leak();
+    let deny = |()| Relay::new(api(&net, 0), receiver, Fault::Refuse(ErrorCode::NotFound));
+    let (far, liars) = (far(&net), [(); 5].map(deny));
+    let urls = liars.each_ref().map(|relay| relay.url.as_str()).join(",");
+    sandbox.ok(&format!("pay day.csv --from test:0 --dry-run --node {urls},{}", far.url));
+}

@@ -38,6 +38,8 @@ pub enum Fault {
     OnlyJson,
     /// It drops the query, as a node ignores one that it does not know.
     NoQuery,
+    /// It gives the answer for this path.
+    Instead(String),
     /// The fault strikes only the first this many requests.
     Times(usize, Box<Self>),
     /// The fault spares the first this many requests.
@@ -107,8 +109,11 @@ impl Relay {
             };
             let (parts, body) = request.into_parts();
             let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
-            let drops_query = matches!(fault, Fault::NoQuery) && is_of(route, &path);
-            let passed = if drops_query { parts.uri.path() } else { &path };
+            let passed = match &fault {
+                Fault::NoQuery if is_of(route, &path) => parts.uri.path(),
+                Fault::Instead(other) if is_of(route, &path) => other,
+                _ => &path,
+            };
             let onward =
                 http.request(parts.method, upstream + passed).headers(parts.headers).body(body);
             let fault = match fault {
@@ -142,7 +147,13 @@ fn is_of(route: &str, path: &str) -> bool {
 async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest::Result<Response> {
     Ok(match fault {
         None
-        | Some(Fault::Times(..) | Fault::After(..) | Fault::PrunedBelow(_) | Fault::NoQuery) => {
+        | Some(
+            Fault::Times(..)
+            | Fault::After(..)
+            | Fault::PrunedBelow(_)
+            | Fault::NoQuery
+            | Fault::Instead(_),
+        ) => {
             let answer = onward.send().await?;
             (answer.status(), Body::from_stream(answer.bytes_stream())).into_response()
         }

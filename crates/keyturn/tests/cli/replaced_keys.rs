@@ -1,5 +1,9 @@
 //! Keys that a rekey has replaced get no new power.
 
+use keyturn_api::ErrorCode;
+
+use crate::operators::api;
+use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick};
 
 #[test]
@@ -31,6 +35,71 @@ fn no_account_is_given_the_keys_that_a_holder_has_replaced() {
         let (status, json) = sandbox.run(command);
         assert!(status == 1 && json.to_string().contains("has replaced these keys"), "{json}");
     }
+}
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn a_holder_who_rekeys_while_the_change_waits_is_not_installed() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&quick(1));
+    for wallet in ["dee", "eve", "firm"] {
+        sandbox.ok(&format!("account new {wallet} --suite classical"));
+        sandbox.ok(&format!("account open {wallet} --from test:0 --amount 10"));
+    }
+    sandbox.ok("account new board --threshold 1 --holder dee eve");
+    sandbox.ok("payment draft --from firm --new-keys board --out draft");
+    sandbox.ok("payment sign draft --from eve --out signed");
+    sandbox.ok("payment sign signed --from firm --out signed");
+    sandbox.ok("account rekey dee --suite classical");
+    for step in [
+        "sign draft --from dee --offline --out x",
+        "sign draft --from eve --out x",
+        "submit signed",
+    ] {
+        assert!(sandbox.fails("bad_input", &format!("payment {step}")).contains("Replaced keys"));
+    }
+}
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn no_account_is_given_a_holder_whom_the_named_joint_account_has_replaced() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&quick(1));
+    for wallet in ["ann", "cy", "dee"] {
+        sandbox.ok(&format!("account new {wallet} --suite classical"));
+    }
+    sandbox.ok("account new treasury --threshold 1 --holder ann cy");
+    sandbox.ok("account new board --threshold 1 --holder ann dee");
+    sandbox.ok("account open treasury --from test:0 --amount 10");
+    sandbox.ok("payment draft --from treasury --new-keys board --out draft");
+    sandbox.ok("payment sign draft --from ann --out draft");
+    sandbox.ok("payment submit draft");
+    let draft = "payment draft --from test:1 --new-keys treasury --out other";
+    assert!(sandbox.fails("bad_input", draft).contains("has replaced these keys"));
+}
+
+#[test]
+fn one_node_of_two_does_not_show_that_a_holder_has_no_account() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let dee = &*sandbox.ok("account new dee")["id"].as_str().unwrap().to_owned().leak();
+    let liar = Relay::new(api(&net, 0), dee, Fault::Refuse(ErrorCode::NotFound));
+    let honest = Relay::new(api(&net, 0), dee, Fault::Refuse(ErrorCode::Stalled));
+    let draft =
+        format!("payment draft --from test:1 --new-keys dee --out draft --node {}", liar.url);
+    sandbox.fails("stalled", &format!("{draft},{}", honest.url));
+    sandbox.ok(&format!("{draft},{}", api(&net, 0)));
+}
+
+#[test]
+fn an_opening_is_repeated_after_its_wallet_has_rekeyed() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&quick(1));
+    sandbox.ok("account new bank --suite classical");
+    let open = "account open bank --from test:0 --amount 10 --reference opening";
+    let first = sandbox.ok(open);
+    sandbox.ok("account rekey bank --suite lattice");
+    assert_eq!(sandbox.ok(open)["id"], first["id"]);
 }
 
 /// An old backup is just what a thief of the old keys has, so nothing can let it pay.

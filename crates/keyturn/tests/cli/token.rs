@@ -140,6 +140,32 @@ fn keys_that_name_no_owner_are_neither_registered_nor_erased() {
 }
 
 #[test]
+#[cfg(feature = "protocol-2")]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_wallet_of_release_0_2_does_not_sign_for_another_holder_in_its_token() {
+    let sandbox = Sandbox::new();
+    let (_net, token) = (sandbox.network(&quick(1)), Token::new(&sandbox));
+    let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/release-0.2/token");
+    let copy =
+        |from, to| fs::write(sandbox.path(to), fs::read(golden.join(from)).unwrap()).unwrap();
+    copy("kryoptic.sqlite", "token.sql");
+    fs::write(sandbox.path("pin"), "golden-pin").unwrap();
+    for wallet in ["ann", "bob"] {
+        sandbox.ok(&format!("account new {wallet}"));
+        fs::remove_dir_all(sandbox.path(wallet).join("keys")).unwrap();
+        let settings = json!({"module": token.real, "label": "golden"}).to_string();
+        fs::write(sandbox.path(wallet).join("token.json"), settings).unwrap();
+    }
+    copy("wallet/account.json", "bob/account.json");
+    sandbox.ok("account new joint --threshold 1 --holder ann bob");
+    sandbox.ok("account open joint --from test:0 --amount 10");
+    sandbox.ok("payment draft --from joint --to test:1 --amount 1 --out draft");
+    assert!(token.refusal("payment sign draft --from ann --out draft").contains("no holder"));
+    token.ok("payment sign draft --from bob --out draft");
+    sandbox.ok("payment submit draft");
+}
+
+#[test]
 fn a_home_with_the_keys_of_two_validators_is_not_given_the_first_id() {
     let sandbox = Sandbox::new();
     sandbox.stopped_network(&quick(2));

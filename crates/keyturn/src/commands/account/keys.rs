@@ -172,16 +172,13 @@ async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) 
                 action,
             };
             let transfer = signed(|| order.sign(&light.network(), signer))?;
-            match client.pay_signed(vec![transfer], payments, |_, _| ()).await?.remove(0) {
+            match client
+                .pay_signed_from(Some(wallet), vec![transfer], payments, |_, _| ())
+                .await?
+                .remove(0)
+            {
                 Paid::Refused(Error::Expired { .. }) if light.tip().await?.height > height => {}
-                paid => {
-                    if let Paid::Now(record) = &paid
-                        && let Ok(receipt) = light.receipt_of(record).await
-                    {
-                        wallet.note_receipt(light, &receipt).await;
-                    }
-                    return report_paid(light, paid, None).await;
-                }
+                paid => return report_paid(light, paid, None).await,
             }
         }
     };

@@ -111,11 +111,15 @@ impl Command {
 
 impl Open {
     fn run(self) -> Result<Report> {
-        let keys = AccountFile::read_for_new_use(&self.account)?.keys;
+        let keys = AccountFile::read(&self.account)?.keys;
+        let replaced = AccountFile::read_for_new_use(&self.account).err();
         // Sole keys that were replaced on this network have their account already.
-        if keys.sole().is_none() {
+        if keys.sole().is_none() || replaced.is_some() {
             self.source.run("the holders' accounts", async |light| {
-                let checked = keyturn_client::require_unreplaced(&light, &keys).await;
+                let checked = match replaced {
+                    Some(error) => Err(error),
+                    None => keyturn_client::require_unreplaced(&light, &keys).await,
+                };
                 // An account that exists gets nothing new by an opening, which may be a repeat.
                 let id = keyturn_chain::AccountId::of_owner(&keys);
                 if checked.is_err() && light.account(id).await.is_ok() {

@@ -20,6 +20,8 @@ pub struct Forecast {
     /// Each row's outcome up to the height `through`, if it has one.
     pub earlier: Vec<Option<Paid>>,
     pub through: Height,
+    /// False if a row may also have had its outcome in a block that nodes have pruned.
+    pub is_whole: bool,
     /// The sender as of `height`, which is `through` or before.
     pub account: Account,
     pub height: Height,
@@ -55,11 +57,14 @@ impl Forecast {
         // The balance comes first, so a row that another run pays meanwhile is never counted twice.
         let (account, height) = light.account(sender).await.map_err(about_sender)?;
         let earlier = match purpose {
-            Purpose::Sign => light.earlier_attempts(sender, payroll.payments(search)).await,
-            Purpose::SignNew => Ok((vec![None; payroll.rows.len()], height)),
+            Purpose::Sign => {
+                let found = light.earlier_attempts(sender, payroll.payments(search)).await;
+                found.map(|(earlier, through)| (earlier, through, true))
+            }
+            Purpose::SignNew => Ok((vec![None; payroll.rows.len()], height, true)),
             Purpose::Submit => light.known_attempts(sender, payroll.payments(search)).await,
         };
-        let (earlier, through) = earlier.map_err(explain_pruned)?;
+        let (earlier, through, is_whole) = earlier.map_err(explain_pruned)?;
         assert!(height <= through, "a long order must follow only orders that were searched");
         let open = || payroll.rows.iter().zip(&earlier).filter(|(_, paid)| paid.is_none());
         let receivers: HashSet<_> = open().map(|(row, _)| row.to).collect();
@@ -77,7 +82,7 @@ impl Forecast {
         };
         let problems = (0..earlier.len()).filter_map(|at| Some((at, problem(at)?))).collect();
         let is_frozen = open().next().is_some() && is_frozen(light, &account).await?;
-        Ok(Self { earlier, through, account, height, problems, due, is_frozen })
+        Ok(Self { earlier, through, is_whole, account, height, problems, due, is_frozen })
     }
 
     pub fn shortfall(&self) -> u128 {

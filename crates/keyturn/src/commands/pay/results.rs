@@ -82,6 +82,14 @@ impl Results {
                 Forecast::ask(&light, &payroll, self.sender, search, purpose, source).await?;
             self.paid.clone_from(&forecast.earlier);
             if let Some((_, cause)) = forecast.obstacle(&payroll) {
+                if !forecast.is_whole && self.paid.contains(&None) {
+                    let doubt = "these payments may have been made in blocks that the nodes have \
+                                 pruned; name a node that keeps all bodies, or has an archive";
+                    return Err(failure(
+                        "pruned",
+                        format!("{doubt}. Only if they were not: {cause}"),
+                    ));
+                }
                 self.stop = Some((forecast, cause));
             } else if self.paid.contains(&None) {
                 let payer = match signer {

@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use keyturn_chain::{Height, Order, Reference};
-use keyturn_client::{History, Light, Search, Signed, Wallet};
+use keyturn_client::{History, Light, Search, Signed, Wallet, require_unreplaced};
 
 use super::document::Document;
 use crate::commands::pay::file::Payroll;
@@ -55,6 +55,9 @@ impl Check<'_> {
         let (document, payroll) = (self.document, self.payroll);
         light.recall_record(document.sender, search);
         let height = self.require_live(light).await?;
+        if let Some(keys) = document.new_keys() {
+            require_unreplaced(light, keys).await?;
+        }
         if !payroll.rows.is_empty() && !document.is_fresh(payroll) {
             match light.earlier_attempts(document.sender, payroll.payments(search)).await {
                 Ok((earlier, _)) => self.refuse_used(earlier.iter().position(Option::is_some))?,
@@ -116,15 +119,12 @@ impl Check<'_> {
         Ok(height)
     }
 
-    /// Notes the draft's references in the wallet, by a height that the signature covers.
+    /// Notes the draft's references in the wallet. A draft that is [`Cleared`] is proved not to lie
+    /// dormant, so no later signature has a height to wait for.
     pub fn record(&self) -> Result<()> {
-        let (Some(signed), Document { after, last_valid, .. }) = (self.signed, self.document)
-        else {
-            return Ok(());
-        };
-        let after = if after.is_some() { Height::GENESIS } else { last_valid.back(self.window) };
+        let Some(signed) = self.signed else { return Ok(()) };
         let references = self.payroll.payments.iter().map(|payment| payment.reference);
-        signed.add(references, after).map(drop).code(BAD_INPUT)
+        signed.add(references, Height::GENESIS).map(drop).code(BAD_INPUT)
     }
 
     /// Returns a proved height at which the draft can take effect.

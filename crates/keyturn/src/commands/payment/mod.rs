@@ -276,6 +276,16 @@ fn require(light: &Light, rule: Rule, what: &str) -> Result<()> {
     if light.version().has(rule) { Ok(()) } else { Err(failure("refused", cause)) }
 }
 
+/// A holder may have replaced its keys since it signed. A change that is past gives them nothing new.
+async fn check_new_holders(light: &Light, document: &Document) -> Result<()> {
+    let Some(new) = document.new_keys() else { return Ok(()) };
+    let present = light.account(document.sender).await?.0.keys;
+    if present != *new && (document.claim.is_some() || present == document.keys) {
+        keyturn_client::require_unreplaced(light, new).await?;
+    }
+    Ok(())
+}
+
 impl Submit {
     fn run(self) -> Result<Report> {
         let (document, payroll) = Document::read(&self.file)?;
@@ -296,6 +306,7 @@ impl Submit {
         if let Some(change) = document.change_of_keys()? {
             let payments = Payments { list: &[change], former: &[], search: Some(&search) };
             return self.source.run("a receipt", async |light| {
+                check_new_holders(&light, &document).await?;
                 let client = Client::start_briefly(light.clone());
                 let paid = client.pay_signed(transfers, payments, |_, _| ()).await;
                 report_paid(&light, paid.map_err(explain_pruned)?.remove(0), None).await

@@ -1,10 +1,12 @@
 //! `keyturn payment sign`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use keyturn_chain::AccountId;
-use keyturn_client::Wallet;
-use keyturn_signer::local_store;
+use keyturn_client::{AccountFile, Wallet};
+use keyturn_crypto::Keyring;
+use keyturn_files::KeyFile;
+use keyturn_signer::{has_known_owner, local_store};
 
 use super::check::Check;
 use super::document::Document;
@@ -71,9 +73,7 @@ impl Sign {
                     format!("{} is no wallet; give the directory with the keys", file.display());
                 return Err(failure(BAD_INPUT, cause));
             }
-            Party::Path(wallet) => {
-                local_store(wallet).and_then(|keys| keys.keyring()).code(BAD_INPUT)?
-            }
+            Party::Path(wallet) => own_keys(wallet, &document)?,
             other => other.keyring(roots)?,
         };
         let wallet = match &self.from {
@@ -95,4 +95,19 @@ impl Sign {
         Summary { document: &document, payroll, cleared: Some(cleared) }
             .report("signed", LISTED_ROWS)
     }
+}
+
+/// The keys with which `wallet` may sign `document`.
+fn own_keys(wallet: &Path, document: &Document) -> Result<Keyring> {
+    let first = AccountFile::read(wallet)?.keys;
+    if first.sole().zip(document.new_keys()).is_some_and(|(own, new)| new.holders().contains(own)) {
+        AccountFile::read_for_new_use(wallet)?;
+    }
+    // A key that release 0.2 put in a token may be another holder's.
+    let is_own = |key: &KeyFile| {
+        has_known_owner(key)
+            || first.sole().is_some_and(|own| own.iter().any(|it| it == key.secret.public()))
+    };
+    let keys = local_store(wallet).and_then(|store| store.list()).code(BAD_INPUT)?;
+    Ok(Keyring(keys.into_iter().filter(is_own).map(|key| key.secret).collect()))
 }

@@ -65,6 +65,10 @@ impl Summary<'_> {
         text.extend(document.after.map(|_| VOIDING));
         if rows > 0 {
             text += match is_proved {
+                true if cleared.and_then(Cleared::seconds_left).is_none() => {
+                    "\nit is proved that this file repeats no payment. Only nodes can tell whether \
+                     these have been made since it was drafted"
+                }
                 true => "\nit is proved that none of these payments has been made",
                 false => "\n`payment sign` checks whether these payments have been made",
             };

@@ -1,5 +1,7 @@
 //! A payment whose run never learns its outcome.
 
+use std::sync::Arc;
+
 use keyturn::localnet::Localnet;
 use keyturn_api::{ErrorCode, paths};
 
@@ -54,6 +56,79 @@ fn a_wallet_that_was_killed_goes_on_though_nodes_have_pruned_its_order() {
         sandbox.run(&format!("{command} --node {}", gone.url));
         assert_eq!(balance(&sandbox), expected);
     }
+}
+
+#[test]
+fn a_run_that_has_sent_nothing_names_no_reference_of_its_own_to_retry_with() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let (pay, outage) = (format!("{PAY} 1"), Relay::new(api(&net, 0), "/v1", Fault::Hang));
+    let in_outage = format!("{pay} --timeout 1 --node {}", outage.url);
+    let message = sandbox.fails("timeout", &in_outage);
+    assert!(!message.contains("--reference"), "{message}");
+    kill_during(&sandbox, &net, &pay);
+    assert_eq!(sandbox.fails("undecided", &in_outage), sandbox.fails("undecided", &pay));
+}
+
+#[test]
+fn a_transfer_whose_report_could_not_be_written_is_not_repeated() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    shell(&sandbox, &format!("! keyturn {PAY} 1 >/dev/full"));
+    sandbox.fails("undecided", &format!("{PAY} 1"));
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn the_machine_notes_a_transfer_that_the_wallet_cannot() {
+    let (sandbox, net) = with_bank(&quick(1));
+    // Unlike a lack of permission, this stops root too.
+    shell(&sandbox, "touch bank/unfinished");
+    sandbox.ok(&format!("{PAY} 10"));
+    kill_during(&sandbox, &net, &format!("{PAY} 1"));
+    sandbox.fails("undecided", &format!("{PAY} 1"));
+    let refusal =
+        shell(&sandbox, &format!("touch file; ! XDG_STATE_HOME=$PWD/file keyturn {PAY} 2"));
+    assert!(refusal.contains("needs a --reference"), "{refusal}");
+    assert_eq!(balance(&sandbox), 989);
+}
+
+#[test]
+fn a_killed_rekey_is_noted_in_the_wallet_itself() {
+    let (sandbox, net) = with_bank(&quick(1));
+    kill_during(&sandbox, &net, "account rekey bank --suite hybrid");
+    sandbox.forget_anchors();
+    let gone = pruned(&net);
+    sandbox.ok(&format!("{PAY} 1 --reference rent --node {}", gone.url));
+}
+
+#[test]
+fn a_killed_order_is_joined_with_later_ones_that_a_node_still_has() {
+    let (sandbox, net) = with_bank(&quick(1));
+    shell(&sandbox, "cp -a bank copy");
+    kill_during(&sandbox, &net, &format!("{PAY} 1 --reference rent"));
+    let first = height(&net, 0) + 1;
+    let gone = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(first));
+    let say_so = Fault::Edit(Arc::new(move |status| {
+        let mut status: serde_json::Value = serde_json::from_slice(&status).unwrap();
+        status["earliest"]["bodies"] = first.into();
+        status.to_string().into_bytes()
+    }));
+    let gone = Relay::new(&gone.url, "/v1/status", say_so);
+    sandbox.ok("transfer --from copy --to test:1 --amount 1 --reference tax");
+    for reference in ["fee", "tax", "rent"] {
+        sandbox.ok(&format!("{PAY} 1 --reference {reference} --node {}", gone.url));
+    }
+    assert_eq!(balance(&sandbox), 997);
+}
+
+#[test]
+fn an_orders_note_stays_if_its_receipt_cannot_be_written() {
+    let (sandbox, net) = with_bank(&quick(1));
+    sandbox.ok(&format!("{PAY} 1 --reference rent"));
+    shell(&sandbox, "mv bank/sent/recent aside; mkdir bank/sent/recent");
+    sandbox.ok(&format!("{PAY} 1"));
+    shell(&sandbox, "rmdir bank/sent/recent; mv aside bank/sent/recent; rm bank/last-payment");
+    let gone = pruned(&net);
+    sandbox.ok(&format!("{PAY} 1 --reference tax --node {}", gone.url));
 }
 
 /// A hash does not show which references are under it.

@@ -18,7 +18,7 @@ fn receivers_are_looked_up_in_lists_and_old_or_lying_nodes_do_not_change_what_an
     let net = sandbox.network(&quick(1));
     let known = sandbox.ok("account show test:1")["id"].take();
     let mut file = format!("to,amount,reference\n{},7,KNOWN\n", known.as_str().unwrap());
-    (0..249).for_each(|row| writeln!(file, "{row:064x},1,R{row}").unwrap());
+    (0..249).for_each(|row| writeln!(file, "{row:064x},1,R-{row}").unwrap());
     fs::write(sandbox.path("day.csv"), file).unwrap();
     let forecast = |relays: &[&Relay]| {
         let nodes: String = relays.iter().map(|relay| format!(" --node {}", relay.url)).collect();
@@ -42,4 +42,24 @@ fn receivers_are_looked_up_in_lists_and_old_or_lying_nodes_do_not_change_what_an
     let liar = relay(LISTS, Fault::Edit(Arc::new(deny)));
     assert_eq!(forecast(&[&liar]), 250);
     assert_eq!(forecast(&[&liar, &liar, &liar, &honest]), 249);
+}
+
+#[test]
+fn no_node_passes_an_unknown_receiver_off_as_open() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let known = sandbox.ok("account show test:1")["id"].as_str().unwrap().to_owned();
+    let all_open = Fault::json(|said: &mut Standings| said.unknown.clear());
+    let lists = Relay::new(api(&net, 0), LISTS, all_open);
+    let other = Fault::Instead(format!("/v1/accounts/{known}"));
+    let liar = Relay::new(&lists.url, "/v1/accounts/00000000", other);
+    for rows in [1, 130] {
+        let mut file = "to,amount,reference\n".to_owned();
+        (0..rows).for_each(|row| writeln!(file, "{row:064x},1,R-{row}").unwrap());
+        fs::write(sandbox.path("day.csv"), file).unwrap();
+        let nodes = format!("{},{}", liar.url, api(&net, 0));
+        let (_, report) =
+            sandbox.run(&format!("pay day.csv --from test:0 --dry-run --node {nodes}"));
+        assert_eq!(report["problems"], rows, "{report}");
+    }
 }

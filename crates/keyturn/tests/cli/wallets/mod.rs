@@ -14,6 +14,7 @@ mod many_receivers;
 mod outputs;
 mod pipes;
 mod retries;
+mod rollback;
 mod rotation;
 #[cfg(feature = "protocol-2")]
 mod sent_record;

@@ -252,3 +252,17 @@ fn a_change_of_keys_is_named_in_json_and_is_never_the_payments_that_are_expected
         sandbox.fails("bad_input", &format!("payment sign draft --from bank --out x {expected}"));
     }
 }
+
+#[test]
+fn a_short_draft_that_was_checked_does_not_keep_a_long_one_from_being_signed_offline() {
+    let (sandbox, net) =
+        with_bank(&keyturn::localnet::Init { window_blocks: Some(80), ..quick(1) });
+    wait_blocks(&net, 0, 15);
+    for options in ["", "--valid-hours 1"] {
+        sandbox.ok(&format!("{DRAFT} --reference rent {options}"));
+        sandbox.ok("payment sign draft --from bank --offline --out signed");
+        shell(&sandbox, "test -e short || cp signed short");
+    }
+    assert_eq!(sandbox.ok("payment submit signed")["paid_now"], "7");
+    assert_eq!(sandbox.ok("payment submit short")["paid_now"], "0");
+}

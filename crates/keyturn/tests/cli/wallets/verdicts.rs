@@ -14,7 +14,7 @@ use super::signing::sign_unchecked;
 use super::{balance, edit_draft, shell, with_bank};
 use crate::operators::api;
 use crate::paying::write_payments;
-use crate::relay::{Fault, Relay};
+use crate::relay::{Fault, HISTORY, Relay};
 use crate::support::{Sandbox, quick};
 
 const DRAFT: &str = "payment draft --from bank --to test:1 --amount 1 --out draft --reference";
@@ -97,8 +97,12 @@ fn run_behind(sandbox: &Sandbox, net: &Localnet, command: &str, meanwhile: &str)
         first.get_or_init(pay_meanwhile).clone()
     }));
     let bank = sandbox.ok("account show bank")["id"].as_str().unwrap().to_owned();
+    // The receiver's proof must not show the run a newer block either.
+    let receiver = sandbox.ok("account show test:1")["id"].as_str().unwrap().to_owned();
+    let old_receiver = Relay::new(api(net, 0), receiver.leak(), crate::current_state::frozen());
+    sandbox.ok(&format!("account show test:1 --node {}", old_receiver.url));
     // A run asks for its balance, whether it is frozen, and for its keys.
-    let relay = Relay::new(api(net, 0), bank.leak(), Fault::Times(3, lag.into()));
+    let relay = Relay::new(&old_receiver.url, bank.leak(), Fault::Times(3, lag.into()));
     sandbox.ok(&format!("{command} --node {}", relay.url))
 }
 
@@ -157,4 +161,43 @@ fn known_limit_of_two_machines_that_submit_one_draft_only_one_has_paid_now() {
         serde_json::from_slice(&std::fs::read(sandbox.path("first.json")).unwrap()).unwrap();
     assert_eq!((&first["paid_now"], balance(&sandbox)), (&json!("1"), 999));
     assert_eq!(second["paid_now"], "0", "both runs claim the payment");
+}
+
+#[test]
+fn a_draft_that_may_have_been_paid_in_a_pruned_block_is_not_called_unpaid() {
+    let (sandbox, net) = with_bank(&quick(1));
+    sandbox.ok("payment draft --from bank --to test:1 --amount 900 --reference rent --out draft");
+    sandbox.ok("payment sign draft --from bank --out signed");
+    sandbox.ok("payment submit signed --results out.csv");
+    sandbox.forget_anchors();
+    let gone = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
+    sandbox
+        .fails("pruned", &format!("payment submit signed --results out.csv --node {}", gone.url));
+    assert!(shell(&sandbox, "cat out.csv").contains(",settled,"));
+}
+
+#[test]
+fn an_offline_signer_does_not_call_a_paid_draft_unpaid() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sandbox.ok(&format!("{DRAFT} rent"));
+    sandbox.ok("payment sign draft --from bank --out signed");
+    sandbox.ok("payment submit signed");
+    let said = shell(&sandbox, "keyturn payment sign draft --from bank --offline --out late");
+    assert!(said.contains("Only nodes can tell"), "{said}");
+}
+
+#[test]
+fn of_two_drafts_that_share_a_row_and_are_submitted_at_once_only_one_has_paid_it_now() {
+    let (sandbox, _net) = with_bank(&keyturn::localnet::Init { block_ms: Some(500), ..quick(1) });
+    write_payments(&sandbox, 2);
+    sandbox.ok("payment draft day.csv --from bank --out draft");
+    sandbox.ok("payment sign draft --from bank --out one");
+    edit_draft(&sandbox, |it| it["payments"].as_array_mut().unwrap().reverse());
+    sandbox.ok("payment sign draft --from bank --out other");
+    let submit = |name| sandbox.ok(&format!("payment submit {name}"));
+    let reports = std::thread::scope(|scope| {
+        ["one", "other"].map(|name| scope.spawn(move || submit(name))).map(|it| it.join().unwrap())
+    });
+    let paid = reports.map(|report| report["paid_now"].as_str().unwrap().parse::<u64>().unwrap());
+    assert_eq!(paid.iter().sum::<u64>(), 1000 - balance(&sandbox));
 }
