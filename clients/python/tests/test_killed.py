@@ -142,6 +142,16 @@ def test_a_wallet_that_pays_on_through_version_4_keeps_a_record_that_leads_on(tm
         assert goes_on(network, bank, paid[-1].height + 1)
 
 
+def test_a_record_that_starts_after_a_transfer_with_no_reference_leads_on(
+    network, client, tmp_path
+):
+    bank = new_wallet(network, client, tmp_path / "bank")
+    network.run("transfer", "--from", bank.directory, "--to=test:1", "--amount=1")
+    paid = client.pay(bank, bank.account, 1, "INV-1")
+    (bank.directory / "last-payment").unlink()
+    assert goes_on(network, bank, paid.height + 1)
+
+
 def test_any_of_three_orders_are_found_in_any_order(tmp_path):
     unanswered = Unanswered(tmp_path)
     orders = [Order(ZERO, bytes([n]) * 16, 9, Pay(ZERO, 1)) for n in range(3)]

@@ -55,6 +55,10 @@ def test_offline_neither_client_signs_what_the_other_has_signed(
         time.sleep(0.1)
     client.draft(bank, [Payment(shop, 1, "INV-1")]).save(file := tmp_path / "draft.json")
     sign()
+    attempts, later = bank.attempts(network.genesis.hash), Draft.load(file)
+    assert attempts.heights(later.references) == [(later.references[0], 0)]
+    # Earlier releases did not check that a draft is awake, and noted the height at which it wakes.
+    attempts.add([(later.references[0], later.last_valid - network.genesis.window_blocks)])
     draft.save(file)
     with pytest.raises((AssertionError, Unchecked), match="this wallet has signed"):
         sign_again()

@@ -301,12 +301,14 @@ def _is_state_of(held: Coverage, account: Account) -> bool:
 
 
 def _through(account: Account, held: Coverage) -> Coverage:
+    sent_hash = account.sent.hash if account.sent else held.sent_hash
     return replace(
         held,
         end=account.height + 1,
         entries_hash=account.entries_hash,
         least_entries=account.entries,
-        sent_hash=account.sent.hash if account.sent else held.sent_hash,
+        # Until its first entry under version 4, the account's next order may be no link of that hash.
+        sent_hash=None if sent_hash == account.entries_hash else sent_hash,
     )
 
 
