@@ -8,6 +8,7 @@ mod gap;
 mod handovers;
 mod headers;
 mod promises;
+mod releases;
 mod retention;
 mod sealed;
 mod signatures;
@@ -20,6 +21,7 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use keyturn_chain::{
     Body, Certificate, Committee, Epochs, Era, Genesis, Handover, Header, HeaderRun, Height,
@@ -295,7 +297,7 @@ impl ChainWriter for ChainStore {
     }
 
     fn note_promised(&mut self, promised: &Stock) {
-        self.release(&self.due_and_kept(promised));
+        self.release(&self.due_and_kept(promised), Instant::now());
     }
 
     fn skip(&mut self, gap: Gap) -> io::Result<()> {

@@ -13,8 +13,10 @@ use rangemap::RangeSet;
 
 use super::{ChainStore, Retention};
 
-/// How long a request stands, and how long a reading counts. A peer asks again within 20 s.
-const LIFETIME: Duration = Duration::from_secs(60);
+/// How long a request stands. A peer asks again within 20 s.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(60);
+/// How long a reading counts.
+const READING_LIFETIME: Duration = Duration::from_secs(30);
 /// One upkeep reads about this much, in at most so many bodies. That is more than a block adds, and
 /// bounds the load that peers can put on the disk.
 const SLICE_BYTES: usize = 16 << 20;
@@ -46,14 +48,14 @@ enum Place {
 
 impl Asked {
     fn was_just_read(&self, place: Place) -> bool {
-        self.read_at[place as usize].is_some_and(|at| at.elapsed() < LIFETIME)
+        self.read_at[place as usize].is_some_and(|at| at.elapsed() < READING_LIFETIME)
     }
 }
 
 impl Promises {
     /// The epochs that are yet to be read from `place`, the one that has waited longest first.
     fn unread(&mut self, place: Place) -> Vec<u64> {
-        self.asked.retain(|_, asked| asked.last_at.elapsed() < LIFETIME);
+        self.asked.retain(|_, asked| asked.last_at.elapsed() < REQUEST_LIFETIME);
         let mut unread = Vec::from_iter(self.asked.iter().filter(|it| !it.1.was_just_read(place)));
         unread.sort_by_key(|(_, asked)| asked.read_at[place as usize].unwrap_or(asked.first_at));
         unread.into_iter().map(|(&epoch, _)| epoch).collect()

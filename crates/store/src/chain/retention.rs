@@ -95,7 +95,7 @@ impl ChainStore {
     ) -> io::Result<Result<(), &'static str>> {
         let adopted = self.record_unless_less(retention, likely_keeper)?;
         // The first upkeep waits for the start, and whoever releases need not wait for that.
-        Ok(adopted.inspect(|()| drop(self.take_released(retention))))
+        Ok(adopted.inspect(|()| drop(self.plan_pruning(retention))))
     }
 
     fn record_unless_less(

@@ -1,8 +1,13 @@
 //! Drops the signatures of old transfers, by writing their epochs' bodies anew.
+//!
+//! An epoch may wait long for its turn, and its draft may take long to write. If its release has
+//! ended by then, the finished draft waits for another.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Body, Epochs, Height, Witnesses, decode};
@@ -18,6 +23,10 @@ use crate::small_files::ValueFile;
 
 /// The bytes of bodies that one step reads.
 const STEP_BYTES: usize = 16 << 20;
+/// This many finished drafts may wait, so a lost archive or keeper costs little room.
+const MAX_WAITING: usize = 4;
+/// After this long, the oldest of so many makes room for another.
+const PATIENCE: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Debug)]
 pub(crate) struct SignaturePruner {
@@ -26,6 +35,8 @@ pub(crate) struct SignaturePruner {
     /// The epochs that were found [not prunable](Step::NotPrunable).
     unprunable: Mutex<RangeSet<u64>>,
     begun: Mutex<Option<Rewrite>>,
+    /// The epochs whose drafts are finished and synced, and since when.
+    waiting: Mutex<VecDeque<(u64, Instant)>>,
 }
 
 /// If this is lost, the epochs are only looked through again.
@@ -61,8 +72,13 @@ impl SignaturePruner {
         let is_signed = |epoch: &u64| signed.contains(&epochs.last(*epoch).0);
         let unprunable = noted.done_epochs.iter().cloned().flatten().filter(is_signed);
         let unprunable = RangeSet::from_iter(unprunable.map(|epoch| epoch..epoch + 1));
-        let pruner =
-            Self { epochs, file, unprunable: Mutex::new(unprunable), begun: Mutex::default() };
+        let pruner = Self {
+            epochs,
+            file,
+            unprunable: Mutex::new(unprunable),
+            begun: Mutex::default(),
+            waiting: Mutex::default(),
+        };
         // The signatures of a pruned epoch may come back, and it must not then pass for unprunable.
         if !pruner.unprunable.lock().iter().eq(&noted.done_epochs) {
             pruner.note(bodies)?;
@@ -84,13 +100,38 @@ impl SignaturePruner {
         without(signed, self.unprunable.lock().iter())
     }
 
-    /// Does a bounded part of pruning the epochs `due`. Returns whether more waits.
-    pub fn advance(&self, bodies: &Bodies, due: &RangeSet<u64>) -> io::Result<bool> {
-        let mut begun = self.begun.lock();
+    /// Does a bounded part of pruning those of the epochs `due` that were once `released`. Returns
+    /// whether more waits. `take_release` has the last word, just before an epoch's signatures go.
+    pub fn advance(
+        &self,
+        bodies: &Bodies,
+        due: &RangeSet<u64>,
+        released: &RangeSet<u64>,
+        take_release: impl Fn(u64) -> bool,
+    ) -> io::Result<bool> {
+        let (mut begun, mut waiting) = (self.begun.lock(), self.waiting.lock());
+        let mut undrafted = due & released;
         if let Some(gone) = begun.take_if(|begun| !due.contains(&begun.epoch)) {
             bodies.discard_draft(gone.epoch);
         }
-        let mut rewrite = match (begun.take(), due.first()) {
+        for (epoch, since) in std::mem::take(&mut *waiting) {
+            undrafted.remove(epoch..epoch + 1);
+            if !due.contains(&epoch) {
+                bodies.discard_draft(epoch);
+            } else if take_release(epoch) {
+                bodies.publish_draft(epoch).and_then(|()| self.note(bodies))?;
+            } else {
+                waiting.push_back((epoch, since));
+            }
+        }
+        if waiting.len() >= MAX_WAITING {
+            // These epochs may be lost elsewhere for good, and must not hold up all later ones.
+            let Some((oldest, _)) = waiting.pop_front_if(|it| it.1.elapsed() >= PATIENCE) else {
+                return Ok(false);
+            };
+            bodies.discard_draft(oldest);
+        }
+        let mut rewrite = match (begun.take(), undrafted.first()) {
             (Some(begun), _) => begun,
             (None, Some(&Range { start: epoch, .. })) => Rewrite {
                 epoch,
@@ -115,6 +156,10 @@ impl SignaturePruner {
             }
             Step::Rewritten => {
                 rewrite.draft.sync()?;
+                if !take_release(epoch) {
+                    waiting.push_back((epoch, Instant::now()));
+                    return Ok(true);
+                }
                 bodies.publish_draft(epoch)?;
             }
         }

@@ -1,15 +1,17 @@
 //! The work that is kept off the commit path: pruning and indexing.
 //!
 //! A retention only says what is due to go. It goes once it is [released](ChainStore::release), by
-//! whoever has just seen it safe elsewhere. A release is of one epoch, and is used up with it.
+//! whoever has just seen it safe elsewhere. A release is of one epoch, is used up with it, and soon ends.
 
 use std::io;
 use std::ops::Range;
+use std::time::Instant;
 
 use keyturn_chain::Height;
 use keyturn_storage::{Proofs, Stock, within, without};
 use rangemap::RangeSet;
 
+use super::releases::Releases;
 use super::{ChainStore, Custodian, Parts, Retention};
 
 /// Epochs whose bodies are to go, and others whose bodies are to lose their signatures.
@@ -31,7 +33,7 @@ pub(super) struct Pruning {
     retention: Option<Retention>,
     /// What is due and has yet to be released.
     waiting: Prunable,
-    released: Prunable,
+    released: Releases,
 }
 
 impl ChainStore {
@@ -40,16 +42,26 @@ impl ChainStore {
         self.0.pruning.lock().waiting.clone()
     }
 
-    /// Lets the next upkeep prune what is [due](Self::due) of `epochs`.
-    pub fn release(&self, epochs: &RangeSet<u64>) {
+    /// Lets the upkeep prune what is [due](Self::due) of `epochs`, which were safe elsewhere at `seen_at`.
+    /// What it cannot prune soon after that is due again.
+    pub fn release(&self, epochs: &RangeSet<u64>, seen_at: Instant) {
         let Pruning { waiting, released, .. } = &mut *self.0.pruning.lock();
-        let kinds = [
-            (&mut waiting.bodies, &mut released.bodies),
-            (&mut waiting.signatures, &mut released.signatures),
-        ];
-        for (waiting, released) in kinds {
-            released.extend(waiting.intersection(epochs));
+        released.add(&waiting.epochs() & epochs, seen_at);
+        for waiting in [&mut waiting.bodies, &mut waiting.signatures] {
             *waiting = without(waiting.clone(), epochs.iter());
+        }
+    }
+
+    /// Takes back each release of `epochs` that is not used up, since their other copy is in doubt.
+    pub fn withdraw_releases(&self, epochs: Range<u64>) {
+        self.0.pruning.lock().released.take(&RangeSet::from_iter([epochs]));
+    }
+
+    /// Uses up the releases of `epochs`, and returns those of them that may be pruned at this moment.
+    fn take_released(&self, keeper: Custodian, epochs: &RangeSet<u64>) -> RangeSet<u64> {
+        match keeper {
+            Custodian::Nobody => epochs.clone(),
+            Custodian::Peer | Custodian::Archive => self.0.pruning.lock().released.take(epochs),
         }
     }
 
@@ -105,27 +117,23 @@ impl ChainStore {
         Prunable { signatures: without(signed, bodies.iter()), bodies }
     }
 
-    /// Works out what is due, and returns what of it is released.
-    pub(super) fn take_released(&self, retention: Retention) -> Prunable {
+    /// Works out what is due. Returns that, and what of it has been released, however long ago.
+    pub(super) fn plan_pruning(&self, retention: Retention) -> (Prunable, RangeSet<u64>) {
         // With no snapshot, a start needs every body.
         let has_snapshot = self.0.snapshots.oldest_kept() > Height::GENESIS;
         let due = if has_snapshot { self.unkept(retention) } else { Prunable::default() };
         let pruning = &mut *self.0.pruning.lock();
-        let free = match retention.keeper {
-            Custodian::Nobody => due.clone(),
-            Custodian::Peer | Custodian::Archive => Prunable {
-                bodies: &due.bodies & &pruning.released.bodies,
-                signatures: &due.signatures & &pruning.released.signatures,
-            },
+        pruning.released.take(&without(pruning.released.all(), due.epochs().iter()));
+        let released = match retention.keeper {
+            Custodian::Nobody => due.epochs(),
+            Custodian::Peer | Custodian::Archive => pruning.released.all(),
         };
         pruning.retention = Some(retention);
         pruning.waiting = Prunable {
-            bodies: without(due.bodies, free.bodies.iter()),
-            signatures: without(due.signatures, free.signatures.iter()),
+            bodies: without(due.bodies.clone(), released.iter()),
+            signatures: without(due.signatures.clone(), released.iter()),
         };
-        // Signatures go in many steps.
-        pruning.released = Prunable { signatures: free.signatures.clone(), ..Prunable::default() };
-        free
+        (due, released)
     }
 
     /// Prunes, and indexes, surveys and reads back a bounded amount. Returns whether more of that waits.
@@ -140,11 +148,16 @@ impl ChainStore {
         self.0.increments.keep_newest_above(snapshots.heights().pop().unwrap_or_default())?;
         self.0.disk.look();
         bodies.note_whole_epochs()?;
-        let free = self.take_released(retention);
-        bodies.remove(&free.bodies)?;
+        let (due, released) = self.plan_pruning(retention);
+        bodies.remove(&self.take_released(retention.keeper, &due.bodies))?;
         index.prune(epochs.start(self.first_kept_epoch(retention.body_blocks)), &bodies.held())?;
         self.read_back_some();
-        let is_pruning = self.0.signatures.advance(bodies, &free.signatures)?;
+        let take_release = |epoch| {
+            let only = RangeSet::from_iter(std::iter::once(epoch..epoch + 1));
+            !self.take_released(retention.keeper, &only).is_empty()
+        };
+        let is_pruning =
+            self.0.signatures.advance(bodies, &due.signatures, &released, take_release)?;
         Ok(is_pruning | headers.survey_certificates() | index.advance(bodies)?)
     }
 }

@@ -1,3 +1,5 @@
+use std::time::Instant;
+
 use keyturn_chain::Height;
 use keyturn_storage::{ChainReader, ChainWriter, Proofs, Stock};
 use keyturn_store::{
@@ -79,7 +81,7 @@ fn a_release_is_of_one_epoch_and_is_used_up() {
     let data = tempdir().unwrap();
     let (mut store, retention) = with_old_epochs(data.path(), Custodian::Archive);
     assert_eq!(runs(&store), [(1, 96)]);
-    store.release(&[0..1, 2..9].into());
+    store.release(&[0..1, 2..9].into(), Instant::now());
     maintain(&store, retention);
     assert_eq!(runs(&store), [(10, 20), (80, 96)]);
     let id = body(15).transfers[1].0.order.id();
@@ -137,7 +139,7 @@ fn a_first_start_or_a_less_sure_keeper_deletes_nothing_unasked() {
     assert_eq!(adopt(pruning), Err("retention.body_blocks"));
 
     // A disk that has been pruned so is taken to have had that setting.
-    store.release(&RangeSet::from_iter(std::iter::once(0..7)));
+    store.release(&RangeSet::from_iter(std::iter::once(0..7)), Instant::now());
     maintain(&store, pruning);
     assert_eq!(adopt(pruning), Ok(()));
     assert_eq!(adopt(Retention { keeper: Custodian::Peer, ..pruning }), Err("archive"));
@@ -295,4 +297,14 @@ fn a_store_promises_nothing_of_a_removed_file_that_it_still_has_open() {
     maintain(&store, Retention::default());
     assert_eq!(store.promise(3..4), Stock::default());
     assert_eq!(runs(&store), [(1, 30), (40, 96)]);
+}
+
+#[test]
+fn bodies_whose_release_has_grown_old_are_due_again() {
+    let data = tempdir().unwrap();
+    let (store, retention) = with_old_epochs(data.path(), Custodian::Archive);
+    let due = store.due();
+    store.release(&due.epochs(), Instant::now() - std::time::Duration::from_secs(30));
+    (0..2).for_each(|_| maintain(&store, retention));
+    assert_eq!((runs(&store), store.due()), (vec![(1, 96)], due));
 }

@@ -1,5 +1,6 @@
 use std::fs;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use keyturn_chain::{Body, Height, Witness, Witnesses};
 use keyturn_crypto::Signatures;
@@ -141,4 +142,28 @@ fn a_signed_file_that_is_put_back_counts_as_signed() {
     fs::write(file, backup).unwrap();
     let store = chain.open(data.path());
     assert_eq!([1, 2].map(|epoch| lacks(&store, epoch)), [false, true]);
+}
+
+#[test]
+fn signatures_stay_if_their_release_has_grown_old_or_is_withdrawn_during_the_rewrite() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(TIP));
+    let store = store(&chain, data.path());
+    let retention = Retention { keeper: Custodian::Archive, ..PRUNING };
+    let settle = || (0..2).for_each(|_| maintain(&store, retention));
+    let due = || Vec::from_iter(store.due().signatures.into_iter().flatten());
+    settle();
+    store.release(&[0..2, 3..4].into(), Instant::now() - Duration::from_secs(30));
+    settle();
+    assert_eq!((pruned(&store), due()), (vec![], vec![1, 2, 3]));
+
+    store.release(&std::iter::once(2..3).collect(), Instant::now());
+    assert!(store.maintain(retention).unwrap());
+    store.withdraw_releases(0..u64::MAX);
+    settle();
+    assert_eq!((pruned(&store), due()), (vec![], vec![1, 2, 3]));
+
+    // The drafts have waited, so even a disk that is slower than any release gets to prune.
+    store.release(&store.due().epochs(), Instant::now());
+    store.maintain(retention).unwrap();
+    assert_eq!(pruned(&store), Vec::from_iter(10..40));
 }

@@ -104,7 +104,8 @@ pub fn upload(node: &Handle, state: &ArchiveState, location: &Location) -> anyho
         let step = uploader.step();
         let away = step.as_ref().err().map(ToString::to_string);
         if away.is_some() {
-            // Until the next survey, no peer may prune on the strength of this archive.
+            // Until the next survey, nobody may prune on the strength of this archive.
+            node.store.withdraw_releases(0..u64::MAX);
             node.store.note_archived(Stock::default());
             uploader.is_surveyed = false;
             uploader.merger.void();

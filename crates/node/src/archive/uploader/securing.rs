@@ -1,6 +1,7 @@
 //! Checks and mends one span, and notes the outcome.
 
 use std::io;
+use std::time::Instant;
 
 use keyturn_archive::index::{Root, Span, Trusted};
 use keyturn_archive::is_loss;
@@ -40,7 +41,8 @@ impl Uploader<'_> {
         for _ in 0..2 {
             match self.secure(Task::Release(epoch))? {
                 Pass::Clean => {
-                    self.node.store.release(&RangeSet::from_iter([Span::epoch(epoch).epochs()]));
+                    let only = RangeSet::from_iter([Span::epoch(epoch).epochs()]);
+                    self.node.store.release(&only, Instant::now());
                     self.node.store.note_read_from_archive(epoch);
                 }
                 Pass::Lacking => {}
@@ -71,6 +73,9 @@ impl Uploader<'_> {
     ) -> io::Result<Pass> {
         let Outcome { root, lack, has_seen_damage } = outcome;
         let (known_root, earlier) = (self.state.root(span), self.known_lack(span));
+        if span.tier == 0 && (has_written || lack.bodies.is_some()) {
+            self.node.store.withdraw_releases(span.epochs());
+        }
         self.claim()?;
         if lack != earlier {
             let mut lacking = self.state.known.lock().lacking.clone();

@@ -1,0 +1,16 @@
+# A node went on dropping signatures after their other copy was gone
+
+**Found by** a tester of archives. A node that had kept all got `signature_blocks`, and took 3 s to rewrite each epoch. Its only keeper was wiped, or its archive removed,
+after two epochs. It had stripped 29 after 85 s, while its status said that the archive was gone.
+
+**Cause.** A release of signatures had no age, and nothing took it back. Epochs are released as fast as they are read, and rewritten one at a time, so the whole backlog lay between the reading and the deletion.
+A release of bodies had no age either, and the upkeep can be busy with a snapshot for minutes.
+
+**Fix.** A release holds for 30 s, and a keeper's reading for 30 s, which makes the documented minute. The store asks for the release after the draft is synced, just before it takes the epoch's place.
+If the release has ended, the finished draft waits and the epoch is due again. The uploader withdraws all releases when the archive is away, and an epoch's when it finds that epoch lacking.
+
+**What would not work.** To drop the draft with its release never prunes an epoch that takes over 30 s to rewrite. To keep only one draft lets one epoch that is lost elsewhere hold up all others. So four may wait, and after a day the oldest makes room.
+
+**Cost.** An epoch whose turn and rewrite take over 30 s is read back twice. That includes every epoch at the brief's load.
+
+**Tests.** `signatures_stay_if_their_release_has_grown_old_or_is_withdrawn_during_the_rewrite`, `bodies_whose_release_has_grown_old_are_due_again`.
