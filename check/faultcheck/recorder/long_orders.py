@@ -48,7 +48,8 @@ class LongOrders:
             await self._payments.send_once(transfer)
             await asyncio.sleep(PAUSE_S)
         if self._tap.version < 4:
-            await self._payments.pay(order)
+            # The order was drafted before the wait, and may have expired since.
+            await self._payments.pay(replace(order, last_valid=self._last_valid()))
         else:
             await self._race([transfer])
 
@@ -100,8 +101,11 @@ class LongOrders:
                 return decode(AccountProof, bytes.fromhex(read.answer["proof"])).sent_record.hash
             await asyncio.sleep(0.1)
 
+    def _last_valid(self) -> int:
+        return self._tap.height + self._tap.genesis.window_blocks // 2
+
     def _orders(self, count: int) -> list[Order]:
-        last_valid = self._tap.height + self._tap.genesis.window_blocks // 2
+        last_valid = self._last_valid()
         receivers = self._random.choices(list(self._payments.senders), k=count)
         pays = (Pay(receiver, self._random.randint(1, 9)) for receiver in receivers)
         return [Order(self._account, self._random.randbytes(16), last_valid, pay) for pay in pays]
