@@ -4,6 +4,7 @@
 //! wiped. Both mend the archive from an export of the old epochs, and only those are damaged. So
 //! nothing makes up for a later epoch that they prune too early.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::Instant;
 
@@ -19,6 +20,20 @@ use crate::support::{DEADLINE, height};
 const STEPS: usize = 16;
 const NODES: [&str; 2] = ["net/node0", "other"];
 
+const SEEDS: &str = "1,2,5,7";
+/// What those seeds must draw between them, so that a change of the draws cannot thin the test out.
+const CASES: [&str; 9] = [
+    "a bare place",
+    "an export",
+    "an older copy",
+    "a return",
+    "a wipe after a rollback",
+    "a wipe",
+    "a retention beside the archive",
+    "damage to the archive in place",
+    "a load",
+];
+
 struct Run {
     sandbox: Sandbox,
     net: Localnet,
@@ -30,6 +45,7 @@ struct Run {
     archive: &'static str,
     /// Whether an older copy of it stands in its place.
     is_rolled_back: bool,
+    drawn: BTreeSet<&'static str>,
 }
 
 impl Run {
@@ -57,6 +73,7 @@ impl Run {
             old_epochs,
             archive: "history",
             is_rolled_back: false,
+            drawn: BTreeSet::new(),
         };
         run.await_uploads();
         run.copy("history", "backup");
@@ -76,9 +93,11 @@ impl Run {
         }
     }
 
-    /// It may miss the files of an upload that is under way.
+    /// `cp` fails if the draft of an upload vanishes under it.
     fn copy(&self, from: &str, to: &str) {
-        self.sandbox.command("cp").args(["-aT", from, to]).status().unwrap();
+        until("it is copied", || {
+            self.sandbox.command("cp").args(["-aT", from, to]).status().unwrap().success()
+        });
     }
 
     /// Kills a node, lets `change` at its home, and starts it again.
@@ -102,7 +121,8 @@ impl Run {
 
     /// Leaves its place bare, or puts an export or an older copy there.
     fn take_archive_away(&mut self) {
-        let stand_in = self.random.random_range(0..3);
+        let stand_in: i32 = self.random.random_range(0..3);
+        self.drawn.insert(["a bare place", "an export", "an older copy"][stand_in as usize]);
         if stand_in == 2 {
             // A node tells an older copy by the epochs that it has seen since.
             self.await_uploads();
@@ -142,7 +162,17 @@ impl Run {
             format!("headers/{epoch:012}.headers"),
         ]
         .map(|name| self.sandbox.path(self.archive).join(name));
-        match self.random.random_range(0..10) {
+        let draw = self.random.random_range(0..10);
+        self.drawn.extend(match (draw, self.archive) {
+            (0 | 1, "history") => Some("a retention beside the archive"),
+            (2, _) if self.is_rolled_back => Some("a wipe after a rollback"),
+            (2, _) => Some("a wipe"),
+            (3, _) => Some("a load"),
+            (4, "away") => Some("a return"),
+            (6.., "history") => Some("damage to the archive in place"),
+            _ => None,
+        });
+        match draw {
             0 | 1 => {
                 drop(self.retain(
                     name,
@@ -212,19 +242,24 @@ impl Run {
     }
 }
 
-fn run(seed: u64) {
+/// Returns the [cases](CASES) that the seed has drawn.
+fn run(seed: u64) -> BTreeSet<&'static str> {
     let mut run = Run::start(seed);
     (0..STEPS).for_each(|_| run.step());
+    let drawn = run.drawn.clone();
     run.finish();
+    drawn
 }
 
 #[test]
 fn no_mix_of_settings_and_faults_loses_a_receipt_or_a_signature() {
-    let seeds = std::env::var("KEYTURN_HISTORY_SEEDS").unwrap_or("1,2".to_owned());
-    std::thread::scope(|scope| {
-        for seed in seeds.split(',').map(|seed| seed.parse().unwrap()) {
+    let seeds = std::env::var("KEYTURN_HISTORY_SEEDS").unwrap_or(SEEDS.to_owned());
+    let drawn: BTreeSet<_> = std::thread::scope(|scope| {
+        let runs = Vec::from_iter(seeds.split(',').map(|seed| {
             let named = std::thread::Builder::new().name(format!("seed {seed}"));
-            named.spawn_scoped(scope, move || run(seed)).unwrap();
-        }
+            named.spawn_scoped(scope, move || run(seed.parse().unwrap())).unwrap()
+        }));
+        runs.into_iter().flat_map(|run| run.join().unwrap()).collect()
     });
+    assert!(seeds != SEEDS || drawn == CASES.into(), "the seeds draw only {drawn:?}");
 }
