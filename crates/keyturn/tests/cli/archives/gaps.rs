@@ -165,3 +165,26 @@ fn another_archive_gets_the_epochs_of_which_the_first_lacked_certificates() {
     await_status(&node, "it is archived", |now| now.archived >= Some(Height(149)));
     sandbox.ok(&format!("{AUDIT} --archive second --to 149"));
 }
+
+#[test]
+fn the_epochs_that_only_the_archive_has_do_not_wait_for_a_backlog_of_uploads() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let node = net.node(0).unwrap();
+    wait_blocks(&net, 0, 20);
+    load_until_a_snapshot(&sandbox, &net);
+    await_pruning(&node, Height(10));
+    wait_blocks(&net, 0, 20);
+    let tip = await_status(&node, "it answers", |_| true).height;
+    net.down().unwrap();
+    let data = net.home(0).data_dir();
+    fs::remove_file(data.join("archive.roots")).unwrap();
+    let first_held = (0..).find(|it| data.join(format!("bodies/{it:012}.bodies")).exists());
+
+    let node = start_home(&sandbox, &net, "net/node0").1;
+    await_status(&node, "it knows its archive", |now| now.archived > Some(tip));
+    let log = fs::read_to_string(sandbox.path("net/node0/log")).unwrap();
+    let starts = log.split("archived epochs=").skip(1).map(|it| it.split_once("..").unwrap().0);
+    let order = Vec::from_iter(starts.map(|epoch| epoch.parse::<u64>().unwrap()));
+    assert!(order[..3].iter().any(|&epoch| Some(epoch) < first_held), "{order:?}");
+}

@@ -5,12 +5,28 @@ use std::time::{Duration, Instant};
 
 use keyturn_archive::index::Span;
 use keyturn_chain::Height;
-use keyturn_storage::{ChainReader, Proofs, within};
+use keyturn_storage::{ChainReader, Proofs, within, without};
 use rangemap::RangeSet;
 
 use super::Uploader;
 use crate::archive::lacks::Holdings;
 use crate::archive::tasks::Task;
+
+/// The kinds of work that can each have a backlog of months.
+#[derive(Clone, Copy)]
+enum Queue {
+    /// The oldest epoch that the node has to upload. Failing that, damage, and then a tier.
+    Secure,
+    /// The oldest epoch that is due to be pruned.
+    Due,
+    /// The newest epoch that only the archive has, whose index the node has yet to work out.
+    Past,
+    /// An epoch that a peer would prune.
+    Asked,
+}
+
+/// They take turns, so that no backlog holds up another kind. What makes history safe gets two.
+const TURNS: [Queue; 5] = [Queue::Due, Queue::Secure, Queue::Secure, Queue::Past, Queue::Asked];
 
 impl Uploader<'_> {
     pub(super) fn choose(&mut self) -> Option<Task> {
@@ -29,10 +45,8 @@ impl Uploader<'_> {
         !self.merger.is_busy() || task.span().is_none_or(|span| span.tier == 0)
     }
 
-    /// A snapshot, an epoch that is due to be pruned, or the oldest that the node has to upload.
-    /// Failing that, damage, then a tier, and then the newest epoch that only the archive has, whose
-    /// index the node has yet to work out. Last comes an epoch that a peer would prune.
-    fn pressing(&self, ended: &Range<u64>) -> Option<Task> {
+    /// A snapshot, or else the task of the next [queue](TURNS) that has one.
+    fn pressing(&mut self, ended: &Range<u64>) -> Option<Task> {
         let (store, epochs) = (&self.node.store, self.node.store.epochs());
         let snapshots = store.snapshots().into_iter().filter(|&height| match height {
             Height::GENESIS => !self.has_genesis_accounts,
@@ -57,11 +71,27 @@ impl Uploader<'_> {
             .filter(|(span, lack)| span.tier == 0 && lack.has_come(holdings.held(**span)));
         let mendable = known.suspects.iter().chain(come.map(|(span, _)| span));
         let mendable = mendable.copied().filter(|span| ended.contains(&span.epochs().start));
-        let past = untried.iter().cloned().flatten().rev().map(Span::epoch);
-        let spans = uploads.chain(mendable).chain(self.unmerged.iter().rev().copied()).chain(past);
-        let tasks = snapshots.map(Task::Snapshot).chain(due.map(Task::Release));
-        let mut tasks = tasks.chain(spans.map(Task::Secure)).chain(asked.map(Task::Release));
-        tasks.find(|&task| !self.failed.has(task) && self.can_begin(task))
+        let spans = uploads.chain(mendable).chain(self.unmerged.iter().rev().copied());
+        let unheld = without(untried.clone(), held.iter());
+        let past = unheld.iter().cloned().flatten().rev().map(Span::epoch);
+        let (mut spans, mut past) = (spans.map(Task::Secure), past.map(Task::Secure));
+        let (mut due, mut asked) = (due.map(Task::Release), asked.map(Task::Release));
+        let is_open = |&task: &Task| !self.failed.has(task) && self.can_begin(task);
+        if let Some(snapshot) = snapshots.map(Task::Snapshot).find(is_open) {
+            return Some(snapshot);
+        }
+        let mut turns = TURNS.iter().enumerate().cycle().skip(self.turn).take(TURNS.len());
+        let (turn, task) = turns.find_map(|(turn, queue)| {
+            let task = match queue {
+                Queue::Secure => spans.find(is_open),
+                Queue::Due => due.find(is_open),
+                Queue::Past => past.find(is_open),
+                Queue::Asked => asked.find(is_open),
+            };
+            Some((turn, task?))
+        })?;
+        self.turn = turn + 1;
+        Some(task)
     }
 
     /// In the time of an epoch it checks one old span, and tries one that was lacking again. So the

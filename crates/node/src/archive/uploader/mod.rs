@@ -43,6 +43,8 @@ struct Uploader<'a> {
     /// Whether the archive has been looked over since the start, and since it was last away.
     is_surveyed: bool,
     failed: Failed,
+    /// Whose turn is next among the kinds of work.
+    turn: usize,
     /// The tiers whose children all have roots, and that have none or are to be scrubbed.
     unmerged: Vec<Span>,
     stagger_blocks: u64,
@@ -176,6 +178,7 @@ impl<'a> Uploader<'a> {
             lacks,
             is_surveyed: false,
             failed: Failed::default(),
+            turn: 0,
             unmerged,
             stagger_blocks: rand::random_range(0..=epochs.0 / STAGGER_SHARE),
             snapshot_epoch: None,
