@@ -77,7 +77,15 @@ impl Archive {
     pub fn inventory(&self) -> io::Result<Inventory> {
         let last = |kind| io::Result::Ok(self.numbers(kind)?.pop());
         // These come first, since a node that uploads meanwhile writes them last.
-        let listed = last(Kind::Headers)?;
+        let names = self.bucket.names(Kind::Headers.name())?;
+        let mut listed = names.iter().filter_map(|name| Kind::Headers.number_in(name)).max();
+        // An epoch that has lost its first part may still have later ones.
+        if let Some(epoch) = names.iter().filter_map(|folder| folder.parse().ok()).max()
+            && Some(epoch) > listed
+            && !self.series(Kind::Headers, epoch).later_parts()?.is_empty()
+        {
+            listed = Some(epoch);
+        }
         // The listing of a directory leaves out a file that it cannot look at.
         let next = self.series(Kind::Headers, listed.map_or(0, |last| last.saturating_add(1)));
         let is_unlisted = self.bucket.size(&next.name(next.first_key())).is_err();
@@ -118,7 +126,18 @@ impl Archive {
     /// epoch was written and had grown.
     pub fn run(&self, epoch: u64) -> io::Result<HeaderRun> {
         let (run, end) = self.run_so_far(epoch);
-        end?;
+        end.and_then(|()| self.require_run(epoch, run))
+    }
+
+    /// The same, but only up to any hole or damage. It fails if that leaves no header.
+    pub fn intact_run(&self, epoch: u64) -> io::Result<HeaderRun> {
+        match self.run_so_far(epoch) {
+            (Some(run), Err(error)) if is_loss(&error) => Ok(run),
+            (run, end) => end.and_then(|()| self.require_run(epoch, run)),
+        }
+    }
+
+    fn require_run(&self, epoch: u64, run: Option<HeaderRun>) -> io::Result<HeaderRun> {
         run.ok_or_else(|| cut_short(&self.series(Kind::Headers, epoch).folder()))
     }
 

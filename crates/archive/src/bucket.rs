@@ -343,9 +343,9 @@ impl Bucket {
         Ok(objects.iter().map(|it| (last_name(&it.location), it.size)).collect())
     }
 
-    /// The objects and folders at the top.
-    pub(crate) fn top_names(&self) -> io::Result<Vec<String>> {
-        let ListResult { objects, common_prefixes, .. } = self.listing("")?;
+    /// The objects and folders in a folder.
+    pub(crate) fn names(&self, folder: &str) -> io::Result<Vec<String>> {
+        let ListResult { objects, common_prefixes, .. } = self.listing(folder)?;
         Ok(objects.iter().map(|it| &it.location).chain(&common_prefixes).map(last_name).collect())
     }
 }

@@ -84,7 +84,7 @@ impl Archive {
     /// An archive in use may have its owner's notes beside it. A node's home has a genesis file too,
     /// but no headers.
     fn require_no_other_use(&self, has_genesis: bool) -> io::Result<()> {
-        let names = self.bucket().top_names()?;
+        let names = self.bucket().names("")?;
         let is_in_use = has_genesis && names.iter().any(|name| name == Kind::Headers.name());
         let is_expected = |name: &str| {
             let mut own = Kind::ALL.map(Kind::name).into_iter().chain(OTHER_NAMES);

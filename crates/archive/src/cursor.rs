@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use crate::bucket::{damaged, is_loss};
+use crate::bucket::{absent, cut_short, damaged, is_loss};
 use crate::part::{Frame, Part};
 use crate::{Kind, Series};
 
@@ -73,6 +73,17 @@ impl Cursor {
 
     pub fn next_start_after(&self, key: u64) -> Option<u64> {
         self.starts.range(key + 1..).next().copied()
+    }
+
+    /// An epoch's headers may end early, but not before a later part. The readers of the other kinds
+    /// know which keys to expect.
+    pub fn require_no_headers_from(&self, key: u64) -> io::Result<()> {
+        let later = self.starts.range(key..).next().filter(|&&it| it < self.series.end_key());
+        match later.filter(|_| self.series.kind == Kind::Headers) {
+            Some(&start) if start == key => Err(cut_short(&self.series.name(key))),
+            Some(_) => Err(absent(&self.series.name(key))),
+            None => Ok(()),
+        }
     }
 
     /// Takes note of a part that was just written.

@@ -160,7 +160,9 @@ pub struct Items<T> {
 impl<T> Items<T> {
     pub(crate) fn next_payload(&mut self) -> io::Result<Option<Bytes>> {
         let Some(mut cursor) = self.cursor.take() else { return Ok(None) };
-        let Some(frame) = cursor.find(self.next, &mut |_, _| Ok(()))? else { return Ok(None) };
+        let Some(frame) = cursor.find(self.next, &mut |_, _| Ok(()))? else {
+            return cursor.require_no_headers_from(self.next).map(|()| None);
+        };
         frame.flaw.map_or(Ok(()), Err)?;
         (self.cursor, self.next) = (Some(cursor), frame.next);
         Ok(Some(frame.payload))

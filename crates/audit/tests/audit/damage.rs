@@ -75,3 +75,38 @@ fn damage_to_the_only_copy_of_unsigned_bodies_is_found_also_past_a_hole() {
     File::options().write(true).open(part).unwrap().write_all_at(b"damage", 80).unwrap();
     assert_eq!(archive.verdict(Seals), Some((Bad, 10)));
 }
+
+/// A link to itself stands in for a bad sector, and fails the listing of its folder.
+#[test]
+fn later_headers_that_cannot_be_listed_do_not_shorten_a_passing_audit() {
+    let archive = Network::new(25).export();
+    assert_eq!(archive.verdict(Seals), None);
+    let later = archive.dir.path().join("headers/000000000002/000000000026.headers");
+    fs::create_dir(later.parent().unwrap()).unwrap();
+    std::os::unix::fs::symlink(&later, &later).unwrap();
+    assert_eq!(archive.verdict(Seals), Some((Missing, 20)));
+}
+
+#[test]
+fn a_hole_in_the_last_headers_is_missing_until_an_export_fills_it() {
+    let (mut archive, network) = (Network::new(22).export(), Network::new(27));
+    archive = network.export_into(Network::new(25).export_into(archive.dir).dir);
+    let middle = archive.dir.path().join("headers/000000000002/000000000023.headers");
+    let (first, root) = (archive.path("headers", 2), archive.dir.path().to_owned());
+    let losses: [&dyn Fn(); 3] = [
+        &|| fs::remove_file(&middle).unwrap(),
+        // This leaves its preamble.
+        &|| File::options().write(true).open(&middle).unwrap().set_len(50).unwrap(),
+        &|| {
+            fs::remove_file(&first).unwrap();
+            fs::remove_dir_all(root.join("bodies")).unwrap();
+            fs::remove_dir_all(root.join("certificates")).unwrap();
+        },
+    ];
+    for lose in losses {
+        lose();
+        assert_eq!(archive.verdict(Seals), Some((Missing, 20)));
+        archive = network.export_into(archive.dir);
+        assert_eq!(archive.verdict(Transfers), None);
+    }
+}

@@ -82,7 +82,11 @@ impl Network {
     }
 
     pub fn export(&self) -> Exported {
-        let (dir, epochs) = (tempdir().unwrap(), self.genesis.epochs());
+        self.export_into(tempdir().unwrap())
+    }
+
+    pub fn export_into(&self, dir: TempDir) -> Exported {
+        let epochs = self.genesis.epochs();
         let archive =
             Archive::create(&Location::Directory(dir.path().into()), &self.genesis).unwrap();
         for (height, parts) in &self.snapshots {

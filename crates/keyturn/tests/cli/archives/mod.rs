@@ -15,6 +15,8 @@ mod merging;
 mod restoring;
 #[cfg(feature = "protocol-2")]
 mod seeded;
+#[cfg(feature = "protocol-2")]
+mod shelf;
 
 use std::fs;
 

@@ -23,6 +23,7 @@ fn a_history_against_the_anchor_is_refused_before_anything_is_kept() {
     let moved = moved.as_u64().unwrap();
     wait_blocks(&net, 0, 12);
     export(&sandbox, &net, &format!("true --to {}", moved - 1));
+    export(&sandbox, &net, "fickle");
     net.down().unwrap();
     fs::rename(sandbox.path("net/node0"), sandbox.path("wiped")).unwrap();
     fs::remove_dir_all(sandbox.path("wiped/data")).unwrap();
@@ -39,9 +40,33 @@ fn a_history_against_the_anchor_is_refused_before_anything_is_kept() {
             sandbox.fails("bad_input", &format!("restore --home wiped --archive {archive}"));
         assert!(error.contains(words) && !error.contains("remove"), "{error}");
     }
+    refuses_a_history_that_changes_after_its_check(&sandbox);
     // This export ends before a handover, so its last epoch is left to peers.
     let restored = sandbox.ok("restore --home wiped --archive true");
     assert_eq!([&restored["height"], &restored["left_out"]], [moved - 11, 10]);
+}
+
+/// The store gives the true headers of each epoch once, and the forged ones from then on.
+fn refuses_a_history_that_changes_after_its_check(sandbox: &Sandbox) {
+    let (fickle, forged) = (sandbox.path("fickle"), sandbox.path("forged"));
+    let mut asked = std::collections::BTreeSet::new();
+    let url = super::shelf::serve(fickle.clone(), move |name| {
+        let is_forged = name.starts_with("headers/") && !asked.insert(name.to_owned());
+        if is_forged && fickle.join(name).exists() && forged.join(name).exists() {
+            forged.join(name)
+        } else {
+            fickle.join(name)
+        }
+    });
+    let output = sandbox
+        .command(env!("CARGO_BIN_EXE_keyturn"))
+        .args("restore --home wiped --archive s3://shelf/main".split(' '))
+        .envs([("AWS_ENDPOINT_URL", &*url), ("AWS_REGION", "us-east-1"), ("NO_PROXY", "*")])
+        .envs(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"].map(|name| (name, "unchecked")))
+        .output()
+        .unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(error.contains("changed while they were read"), "{error}");
 }
 
 #[test]
@@ -138,4 +163,58 @@ fn certificates_that_a_wiped_node_and_its_archive_have_lost_come_back_from_a_rep
     let (_, node) = start_home(&sandbox, &net, "new");
     await_status(&node, "it has caught up", |now| now.caught_up);
     sandbox.ok(&format!("{audit} --node {}", node.url()));
+}
+
+/// Flips a bit in the frame of `key`. Copies of another frame then put that out of the reach of a
+/// start, which checks the last 2 MiB of a file.
+fn rot(path: &std::path::Path, key: u64) {
+    let (mut bytes, mut at, mut other) = (fs::read(path).unwrap(), 50, Vec::new());
+    while at < bytes.len() {
+        let end = at + 20 + u32::from_le_bytes(bytes[at + 8..][..4].try_into().unwrap()) as usize;
+        match bytes[at..].starts_with(&key.to_le_bytes()) {
+            true => bytes[end - 1] ^= 1,
+            false => other = bytes[at..end].to_vec(),
+        }
+        at = end;
+    }
+    fs::write(path, [bytes, other.repeat((3 << 20) / other.len())].concat()).unwrap();
+}
+
+#[test]
+fn what_has_rotted_on_the_disk_is_restored_too() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    wait_blocks(&net, 0, 30);
+    export(&sandbox, &net, "backup");
+    net.down().unwrap();
+    let file = |kind| net.home(0).data_dir().join(format!("{kind}/000000000000.{kind}"));
+    spoil(&file("snapshots"));
+    for (kind, key) in [("bodies", 5), ("sealed", 3), ("handovers", 1)] {
+        rot(&file(kind), key);
+    }
+    let restored = sandbox.ok("restore --home net/node0 --archive backup");
+    assert_eq!(restored["bodies_from"], 1);
+    start_until_voting(&net);
+    let node = net.node(0).unwrap();
+    sandbox.ok(&format!("{AUDIT} --node {} --to {}", node.url(), restored["height"]));
+}
+
+#[test]
+fn the_blocks_before_a_hole_in_the_last_headers_are_restored_and_the_hole_is_named() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { epoch_blocks: Some(100_000), ..quick(1) });
+    let ends = [(); 3].map(|()| {
+        wait_blocks(&net, 0, 3);
+        export(&sandbox, &net, "backup");
+        sandbox.ok(&format!("{AUDIT} --archive backup"))["blocks"].as_u64().unwrap()
+    });
+    let middle = format!("headers/000000000000/{:012}.headers", ends[0] + 1);
+    fs::remove_file(sandbox.path("backup").join(&middle)).unwrap();
+    new_home(&sandbox, "new", &[net.network.validators[0].p2p.clone()], "");
+    let error = sandbox.fails("bad_input", "restore --home new --archive backup");
+    assert!(
+        error.contains(&format!("up to block {} is", ends[0])) && error.contains(&middle),
+        "{error}"
+    );
 }

@@ -1,9 +1,10 @@
 //! Takes an archive's headers, once they are known to be of the history that the node trusts.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use anyhow::{Context, Result, ensure};
-use keyturn_archive::{Archive, Kind};
+use keyturn_archive::{Archive, Kind, is_loss};
 use keyturn_chain::{
     Checkpoint, Genesis, Handover, Header, HeaderRun, Height, History, Schedule, TrustAnchor,
 };
@@ -11,6 +12,8 @@ use keyturn_crypto::Hash;
 use keyturn_storage::{Append, ChainReader, ChainWriter, EpochStart, Proofs};
 use keyturn_store::ChainStore;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+use super::mending::{mend_headers, unless_damaged};
 
 /// The epochs whose headers are fetched and verified at once.
 const WINDOW_EPOCHS: u64 = 64;
@@ -43,13 +46,15 @@ struct Walk<'a> {
     trusted: &'a Trusted,
     /// The epoch after the archive's last.
     end: u64,
+    /// The last block of each epoch that was walked. The store may answer a second walk otherwise.
+    walked: BTreeMap<u64, Hash>,
 }
 
 impl Walk<'_> {
     /// Verifies the epochs that follow `history`, up to `last_epoch`, and shows `take` each with
     /// its last header, and its root if it has ended. Returns the last header that it has seen.
     fn run(
-        &self,
+        &mut self,
         mut history: History,
         last_epoch: u64,
         mut take: impl FnMut(HeaderRun, &Header, Option<Hash>) -> Result<()>,
@@ -58,7 +63,10 @@ impl Walk<'_> {
         let mut seen = None;
         for first in (history.sealed().size()..end).step_by(WINDOW_EPOCHS as usize) {
             let verify = |epoch| {
-                let run = self.archive.run(epoch)?;
+                let run = match epoch + 1 == self.end {
+                    true => self.archive.intact_run(epoch)?,
+                    false => self.archive.run(epoch)?,
+                };
                 anyhow::Ok((run.verify(self.schedule)?, run))
             };
             let window = (first..end.min(first + WINDOW_EPOCHS)).into_par_iter();
@@ -67,6 +75,11 @@ impl Walk<'_> {
                 let (checked, run) = verified?;
                 let (root, last) =
                     (history.extend(&checked)?, seen.insert(Header::clone(checked.last())));
+                ensure!(
+                    *self.walked.entry(run.epoch).or_insert(last.hash()) == last.hash(),
+                    "the archive's headers of epoch {} changed while they were read",
+                    run.epoch
+                );
                 if self.trusted.blocks().any(|it| epochs.of(it.0.height) == run.epoch) {
                     let mut blocks = Vec::new();
                     run.expand(epochs, last.committee, |header, _| {
@@ -92,7 +105,7 @@ impl Walk<'_> {
 
     /// Follows the history as far as the trusted blocks, and keeps nothing. A checkpoint may lie
     /// beyond the archive's end, as a fresh one does, and the node then checks it against its peers.
-    fn require_trusted(&self, store: &ChainStore, history: History) -> Result<()> {
+    fn require_trusted(&mut self, store: &ChainStore, history: History) -> Result<()> {
         let Some(highest) = self.trusted.blocks().map(|it| it.0.height).max() else {
             return Ok(());
         };
@@ -117,17 +130,32 @@ impl Walk<'_> {
     }
 }
 
-/// Returns the schedule of the archive's committees, and the height of its last header.
+pub struct Taken {
+    /// Of the node's committees, and the archive's later ones.
+    pub schedule: Schedule,
+    /// The archive's last intact header.
+    pub last: Height,
+    /// Why it lacks later ones that it shows to have had, and that the node may lack too.
+    pub loss: Option<anyhow::Error>,
+}
+
 pub fn restore_headers(
     archive: &Archive,
     genesis: &Genesis,
     trusted: &Trusted,
     store: &mut ChainStore,
     progress: &dyn Fn(String),
-) -> Result<(Schedule, Height)> {
-    let mut schedule = Schedule::new(genesis)?;
-    let end = archive.numbers(Kind::Headers)?.last().map_or(0, |last| last + 1);
-    for epoch in archive.numbers(Kind::Handovers)?.into_iter().filter(|&epoch| epoch <= end) {
+) -> Result<Taken> {
+    progress("the headers that the node holds".to_owned());
+    let mut schedule = mend_headers(archive, genesis, store)?;
+    let claimed = archive.inventory()?.last_epoch;
+    let end = match archive.numbers(Kind::Headers)?.pop() {
+        Some(last) => last + u64::from(unless_damaged(archive.intact_run(last))?.is_some()),
+        None => 0,
+    };
+    let later = store.epochs().of(schedule.newest().first_height) + 1..=end;
+    for epoch in archive.numbers(Kind::Handovers)?.into_iter().filter(|epoch| later.contains(epoch))
+    {
         let handed_over = archive
             .handover(epoch)
             .and_then(|it| schedule.hand_over(&it).map_err(io::Error::other));
@@ -138,7 +166,7 @@ pub fn restore_headers(
     if let Some(start) = store.epoch_start(history.sealed().size())? {
         history = History::after_epochs(genesis.epochs(), history.sealed().clone(), start.parent);
     }
-    let walk = Walk { archive, schedule: &schedule, trusted, end };
+    let mut walk = Walk { archive, schedule: &schedule, trusted, end, walked: BTreeMap::new() };
     walk.require_trusted(store, history.clone())?;
     let seen = walk.run(history, u64::MAX, |run, last, root| {
         let (first, tip) = (store.epochs().first_header(run.epoch), store.extent().headers);
@@ -171,5 +199,10 @@ pub fn restore_headers(
         Ok(())
     })?;
     store.sync()?;
-    Ok((schedule, seen.map_or(Height::GENESIS, |last| last.height)))
+    let wanted = claimed.filter(|&epoch| store.extent().headers < store.epochs().last(epoch));
+    let loss = match wanted.map(|epoch| archive.run(epoch)) {
+        Some(Err(error)) if is_loss(&error) => Some(error.into()),
+        read => read.transpose().map(|_| None)?,
+    };
+    Ok(Taken { schedule, last: seen.map_or(Height::GENESIS, |last| last.height), loss })
 }

@@ -1,11 +1,13 @@
 //! Fills a node's data directory from an archive, with no peer.
 
 mod headers;
+mod mending;
 
 use std::io;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use keyturn_archive::{Archive, Kind, Location};
+use keyturn_audit::is_whole_snapshot;
 use keyturn_chain::{Certificate, Genesis, Height, Schedule, decode};
 use keyturn_ledger::Restore;
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
@@ -13,7 +15,8 @@ use keyturn_store::ChainStore;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::Serialize;
 
-use self::headers::{Trusted, restore_headers};
+use self::headers::{Taken, Trusted, restore_headers};
+use self::mending::unless_damaged;
 use super::verified_body;
 use crate::Home;
 
@@ -30,8 +33,8 @@ pub struct Restored {
 }
 
 /// Takes every header of the archive, its newest snapshot, and the bodies and
-/// certificates that the node's retention keeps. All is verified, as sync does. It resumes if it
-/// was stopped.
+/// certificates that the node's retention keeps. All is verified, as sync does. What the node
+/// already holds is read back, and taken again if it is damaged.
 pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> Result<Restored> {
     let (config, genesis, _lock) = (home.config()?, home.genesis()?, home.lock()?);
     let archive = Archive::open(location, &genesis)?;
@@ -49,7 +52,8 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
     // Its first start would take the bodies of a short chain for a sign that it has kept all.
     home.require_retention(&store, &config)?;
     let trusted = Trusted { checkpoint: config.checkpoint, anchor: store.anchor()? };
-    let (schedule, last) = restore_headers(&archive, &genesis, &trusted, &mut store, progress)?;
+    let Taken { schedule, last, loss } =
+        restore_headers(&archive, &genesis, &trusted, &mut store, progress)?;
     let height = store.extent().headers;
     ensure!(height > Height::GENESIS, "the archive has no block that can be taken");
     let snapshot = restore_state(&archive, &genesis, &mut store, progress)?;
@@ -73,6 +77,11 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
             lack.context("all else is restored, but the node needs a peer to get its state")
         );
     }
+    if let Some(loss) = loss {
+        return Err(loss.context(format!(
+            "all up to block {height} is restored, but the archive lacks the headers after it"
+        )));
+    }
     let bodies_from = store.extent().earliest_body(height);
     Ok(Restored { height, snapshot, bodies_from, left_out: last.since(height) })
 }
@@ -86,6 +95,12 @@ fn restore_state(
 ) -> Result<Height> {
     let mut heights = Vec::from_iter(archive.numbers(Kind::Snapshots)?.into_iter().map(Height));
     heights.retain(|&it| it <= store.extent().headers);
+    for at in store.snapshots() {
+        let parts = (0..).map_while(|index| store.snapshot_part(at, index).transpose());
+        if unless_damaged(is_whole_snapshot(parts))? != Some(true) {
+            store.remove_snapshot(at)?;
+        }
+    }
     heights.extend(store.snapshots());
     heights.sort();
     let mut take = |at: Height| {
@@ -142,6 +157,9 @@ fn restore_bodies(
     let first = store.epochs().first_header(epoch);
     let last = store.epochs().last(epoch).min(store.extent().headers);
     let (heights, headers) = (first.0..last.next().0, store.stored_headers(first..=last)?);
+    for height in heights.clone() {
+        unless_damaged(store.body_bytes(Height(height)))?;
+    }
     let mut damage = None;
     for kind in [Kind::Bodies, Kind::Unsigned] {
         if store.stock().signed.gaps(&heights).next().is_none() {
@@ -175,7 +193,11 @@ fn restore_certificates(
     let heights = store.epochs().first_header(epoch).0..store.epochs().last(epoch).0;
     let mut found = Vec::new();
     let take = |height: u64, bytes: &[u8]| {
-        if store.certificate(Height(height)).map_err(io::Error::other)?.is_none() {
+        if unless_damaged(store.certificate(Height(height)))
+            .map_err(io::Error::other)?
+            .flatten()
+            .is_none()
+        {
             let header = store.header(Height(height)).map_err(io::Error::other)?;
             found.extend(header.zip(decode::<Certificate>(bytes).ok()));
         }

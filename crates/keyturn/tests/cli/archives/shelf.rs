@@ -1,0 +1,47 @@
+//! A bucket on loopback that can only be read, `s3://shelf/main`. A test chooses each answer's file.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+
+/// It lists the files under `listed`. Returns its URL.
+pub fn serve(listed: PathBuf, mut file_of: impl FnMut(&str) -> PathBuf + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let lines = BufReader::new(&client).lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let Some(target) = head.first().and_then(|line| line.split(' ').nth(1)) else {
+                continue;
+            };
+            let target = target.replace("%2F", "/");
+            let body = match target.split_once("prefix=main/") {
+                Some((_, rest)) => {
+                    Some(listing(&listed, rest.split('&').next().unwrap()).into_bytes())
+                }
+                None => fs::read(file_of(target.trim_start_matches("/shelf/main/"))).ok(),
+            };
+            let (status, body) = body.map_or((404, Vec::new()), |body| (200, body));
+            let fields = format!("connection: close\r\ncontent-length: {}", body.len());
+            // A client may hang up once it has the head.
+            let _ = write!(client, "HTTP/1.1 {status} -\r\n{fields}\r\n\r\n")
+                .and_then(|()| client.write_all(&body));
+        }
+    });
+    url
+}
+
+fn listing(root: &Path, folder: &str) -> String {
+    let mut objects = String::new();
+    for entry in fs::read_dir(root.join(folder)).into_iter().flatten().flatten() {
+        let (name, file) = (entry.file_name().into_string().unwrap(), entry.metadata().unwrap());
+        if file.is_file() {
+            objects +=
+                &format!("<Contents><Key>main/{folder}{name}</Key><Size>{}</Size>", file.len());
+            objects += "<LastModified>2026-01-01T00:00:00Z</LastModified></Contents>";
+        }
+    }
+    format!("<ListBucketResult>{objects}</ListBucketResult>")
+}
