@@ -250,6 +250,11 @@ impl BatchStore {
         self.by_short.get(&short)
     }
 
+    /// The bytes that the last block held of `lane`.
+    pub fn carried(&self, lane: ValidatorId) -> usize {
+        self.lanes.get(&lane).map_or(0, |lane| lane.carried)
+    }
+
     pub fn has_cut(&self, lane: ValidatorId, height: Height) -> bool {
         self.lanes.get(&lane).is_some_and(|lane| lane.cut >= height)
     }

@@ -217,7 +217,7 @@ impl Replica {
             batch_store: BatchStore::default(),
             drafts: Drafts::default(),
             own_lane: OwnLane::default(),
-            outflow: Outflow::default(),
+            outflow: Outflow::new(),
             pre_verifying: PreVerifying::default(),
             limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),
             tuning: Tuning::default(),

@@ -1,14 +1,17 @@
 //! Opens a height: its limits and pace, and what has waited for it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyturn_consensus::Input as CoreInput;
+use keyturn_ledger::Batch;
 
-use super::Replica;
 use super::check::Unchecked;
+use super::outflow::{Fate, Progress};
 use super::repair::Repair;
 use super::rounds::Rounds;
-use super::tuning::{BATCH_MARGIN, REMIND_BLOCKS, first_window, relay_wait};
+use super::tuning::{BATCH_MARGIN, FALLING_BEHIND, REMIND_BLOCKS, overdue_after, relay_wait};
+use super::{Context, Replica};
 use crate::broadcast::Neighbour;
 use crate::mempool::Limits;
 use crate::{Peer, Record, Tip, To};
@@ -22,11 +25,12 @@ impl Replica {
             return;
         }
         self.look_for_backlog(Some(tip.hash));
+        let behind = self.claimed_height().max(tip.height).since(self.open_height());
         let cx = &mut self.cx;
         let closed = self.rounds.take().filter(|_| blocks == 1);
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
         let expired = cx.batch_store.advance(open, committed.map(Arc::as_ref));
-        cx.peers.opened = cx.fx.now;
+        let took = cx.fx.now.saturating_sub(std::mem::replace(&mut cx.peers.opened, cx.fx.now));
         cx.pre_verifying.advance(&cx.batch_store);
         if open.0 % REMIND_BLOCKS < blocks {
             cx.peers.remind_executor(open, &mut cx.fx);
@@ -49,7 +53,8 @@ impl Replica {
         }
         cx.sources.columns_that_lost_a_relay().for_each(|column| cx.health.excuse_column(column));
         cx.columns = cx.tuning.columns(committee.members.len());
-        cx.outflow.advance(first_window(cx.columns), cx.fx.now);
+        let progress = cx.progress(&expired, took, behind);
+        cx.outflow.advance(progress, cx.fx.now);
         let wait = relay_wait(cx.pacemaker.to_prepared.typical());
         cx.subscribers.advance((open, cx.columns), cx.me, wait);
         let way = cx.peers.one_way() + cx.subscribers.longest_wait();
@@ -97,6 +102,38 @@ impl Replica {
                 }
                 (Record::Block(_) | Record::Signed(_), _) => {}
             }
+        }
+    }
+}
+
+impl Context {
+    /// What has become of this node's transfers in a height that `took` so long, and at whose end these
+    /// batches `expired`. The chain is `behind` blocks past the one that the node was waiting for.
+    fn progress(&self, expired: &[Arc<Batch>], took: Duration, behind: u64) -> Progress {
+        let slowness = took.div_duration_f64(overdue_after(self.pacemaker.block)).max(1.0);
+        let Some(lane) = self.lane() else {
+            // Its requests for blocks leave behind its passes, so the blocks are as late as those.
+            let slowest = match behind + u64::from(slowness > FALLING_BEHIND) {
+                0 => Fate::Timely,
+                1 => Fate::Late,
+                _ => Fate::Lost,
+            };
+            return Progress { arrived: self.outflow.under_way(), under_way: 0, slowest, slowness };
+        };
+        let (store, copies) = (&self.batch_store, self.columns.length());
+        let slowest = if expired.iter().any(|batch| batch.lane() == lane) {
+            Fate::Lost
+        } else if store.waiting_in(lane).any(|batch| store.is_on_last_try(batch)) {
+            Fate::Late
+        } else {
+            Fate::Timely
+        };
+        let waiting: usize = store.waiting_in(lane).map(|batch| batch.bytes() as usize).sum();
+        Progress {
+            arrived: copies * store.carried(lane),
+            under_way: copies * waiting,
+            slowest,
+            slowness,
         }
     }
 }

@@ -1,35 +1,65 @@
-//! Holds the transfers that this node sends to what its links carry
-//! (journal/bug-burst-halts-slow-links.md).
+//! Holds the transfers that this node sends to what its links carry (journal/bug-one-thin-link.md).
 //!
 //! A proposal leaves behind the batches that it names, and a vote behind all that the kernel has taken.
 //! So what the links cannot take soon must wait in the lane, where it delays nothing else.
+//!
+//! Kernels and routers hide what they hold, so only a block shows that transfers have arrived. A node
+//! has at most a *window* of them under way: sent, and in no block yet. The links' queues serve only to
+//! tell whether a delay is the links' fault. A byte counts once for each peer that it is written to.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyturn_chain::{Committee, ValidatorId};
 
-use super::tuning::{FOLLOWER_BURST, FOLLOWER_BYTES_A_SECOND, LEAST_WINDOW_BYTES};
+use super::tuning::{
+    FIRST_WINDOW_BYTES, FOLLOWER_BURST, FOLLOWER_BYTES_A_SECOND, LEAST_WINDOW_BYTES,
+    TOO_SLOW_TO_PASS, WINDOW_BLOCKS,
+};
 use crate::{MESSAGE_COST_BYTES, Peer};
+
+/// What a new block shows of the transfers that were under way.
+#[derive(Debug, Clone, Copy)]
+pub struct Progress {
+    /// The bytes that have arrived, and those that still may.
+    pub arrived: usize,
+    pub under_way: usize,
+    pub slowest: Fate,
+    /// How many times as long as a timely block this one took, and at least 1.
+    pub slowness: f64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Timely,
+    /// They have missed a block.
+    Late,
+    /// They have missed so many that they must be sent again.
+    Lost,
+}
 
 #[derive(Debug, Default)]
 pub struct Outflow {
     /// The links whose queues hold transfers: how many bytes, and since when any.
     unsent: BTreeMap<ValidatorId, (usize, Duration)>,
-    /// The most bytes that a tick leaves in the links' queues. It is `first` on idle links, grows
-    /// while they take all of it, and shrinks while they make blocks late.
     window: usize,
-    first: usize,
-    /// What the last tick left in the queues.
-    queued: usize,
-    /// Whether the open block has been overdue at a tick, and whether transfers were then queued too.
-    is_overdue: bool,
+    under_way: usize,
+    /// That of the last block.
+    slowness: f64,
+    /// Whether the open block has been overdue, or is to bring transfers that missed the last one.
+    is_late: bool,
+    /// Whether the links have been backed up at this height, and whether its block was then overdue.
+    was_backed_up: bool,
     is_clogged: bool,
     /// For a node with no lane: when each peer will have read what it was passed.
     read_at: BTreeMap<ValidatorId, Duration>,
 }
 
 impl Outflow {
+    pub fn new() -> Self {
+        Self { window: FIRST_WINDOW_BYTES, ..Self::default() }
+    }
+
     pub fn note_unsent(&mut self, links: Vec<(Peer, usize)>, now: Duration) {
         let before = std::mem::take(&mut self.unsent);
         for (peer, bytes) in links {
@@ -48,84 +78,96 @@ impl Outflow {
         self.unsent.get(&peer).is_some_and(|(_, since)| *since < time)
     }
 
-    /// The bytes that wait for so many of the lane's `hearers` that the fault is not just theirs: a third
-    /// of the committee, or two thirds of a column, in which liars may have more than their share.
-    pub fn backlog(
+    /// Whether transfers wait for so many of this node's `hearers` that the fault is not just theirs. That
+    /// is so if no quorum is left without them and the `absent`, or if they are over two thirds of the
+    /// hearers. In a column, liars may have more than their share.
+    pub fn is_backed_up(
         &self,
         committee: &Committee,
         hearers: impl Iterator<Item = ValidatorId>,
-    ) -> usize {
+        absent: impl Iterator<Item = ValidatorId>,
+    ) -> bool {
         if self.unsent.is_empty() {
-            return 0;
+            return false;
         }
-        let mut links = Vec::from_iter(hearers.map(|id| (self.unsent(id), id)));
-        links.sort_unstable_by(|a, b| b.cmp(a));
-        let all = committee.weight_of(links.iter().map(|(_, id)| *id));
-        let are_many = |slowest: &[(usize, ValidatorId)]| {
-            let weight = committee.weight_of(slowest.iter().map(|(_, id)| *id));
-            let is_column = 2 * all.0 < committee.total_weight().0;
-            !weight.is_under_a_third_of(committee.total_weight())
-                || (is_column && 3 * weight.0 > 2 * all.0)
-        };
-        let too_few = Vec::from_iter(1..=links.len()).partition_point(|n| !are_many(&links[..*n]));
-        links.get(too_few).map_or(0, |(bytes, _)| *bytes)
+        let (slow, quick): (Vec<_>, Vec<_>) = hearers.partition(|id| self.unsent(*id) > 0);
+        let missing = committee.weight_of(slow.iter().copied().chain(absent));
+        let [slow, quick] = [slow, quick].map(|ids| committee.weight_of(ids).0);
+        slow > 2 * quick || (slow > 0 && !missing.is_under_a_third_of(committee.total_weight()))
     }
 
-    /// Opens a height, at which idle links take `first` bytes of a tick.
-    pub fn advance(&mut self, first: usize, now: Duration) {
-        self.window = match (self.is_clogged, self.is_overdue) {
-            _ if self.window == 0 => first,
-            (true, _) => LEAST_WINDOW_BYTES.min(first).max(self.window / 2),
-            _ if !self.is_narrowed() => first.max(self.window),
-            (false, true) => first.min(self.window + self.window / 8),
-            (false, false) => first.min(2 * self.window),
+    pub fn observe(&mut self, is_backed_up: bool, is_overdue: bool) {
+        self.is_late |= is_overdue;
+        self.was_backed_up |= is_backed_up;
+        self.is_clogged |= is_backed_up && is_overdue;
+    }
+
+    /// Opens a height. The window halves if the links have held up the last block or lost transfers.
+    /// Otherwise it follows the rate at which they arrive, with care if the links are near their limit.
+    pub fn advance(&mut self, progress: Progress, now: Duration) {
+        let Progress { arrived, under_way, slowest, slowness } = progress;
+        // A narrow window fits into the kernel's buffers, where no queue shows.
+        let are_links_suspect = self.was_backed_up || self.is_narrowed();
+        self.window = if self.is_clogged || (slowest == Fate::Lost && are_links_suspect) {
+            LEAST_WINDOW_BYTES.max(self.window.min(arrived + under_way) / 2)
+        } else {
+            // A quick block after a slow one holds what has been under way during both.
+            let needed = WINDOW_BLOCKS * arrived as f64 / slowness.max(self.slowness);
+            let step = self.window / 8;
+            let most = match (are_links_suspect, self.is_late || slowest == Fate::Late) {
+                (false, _) => usize::MAX,
+                (true, false) => self.window + step.max(arrived),
+                (true, true) => self.window + step,
+            };
+            FIRST_WINDOW_BYTES.max(needed as usize).clamp(self.window - step, most)
         };
-        (self.first, self.is_clogged, self.is_overdue) = (first, false, false);
+        (self.under_way, self.slowness) = (under_way, slowness);
+        self.is_late = slowest != Fate::Timely;
+        (self.was_backed_up, self.is_clogged) = (false, false);
         self.read_at.retain(|_, time| *time > now);
     }
 
-    /// Whether transfers have lately made blocks late. Other lanes then have no room to spare either.
+    /// Whether transfers have lately been too much for the links.
     pub fn is_narrowed(&self) -> bool {
-        self.window < self.first
+        self.window < FIRST_WINDOW_BYTES
     }
 
-    /// Whether the links are left to the open block until it commits.
-    fn is_held(&self) -> bool {
-        self.is_clogged || (self.is_overdue && self.is_narrowed())
+    /// Whether the link to `peer` can spare the time for what it may have carried before.
+    pub fn is_idle(&self, peer: ValidatorId) -> bool {
+        self.room_to_pass(peer, 1) > 0
     }
 
-    /// The bytes of transfers that a tick may send. A cut takes no heed of the `backlog` while blocks
-    /// are on time, so that peers which read slowly cannot shut a lane out.
-    pub fn room_of_tick(&mut self, backlog: usize, is_cut: bool, is_overdue: bool) -> usize {
-        self.is_overdue |= is_overdue;
-        self.is_clogged |= is_overdue && backlog > 0;
-        if !self.is_narrowed() {
-            let carried = self.queued.saturating_sub(backlog);
-            self.window = self.first.max(2 * carried).max(self.window - self.window / 8);
-        }
-        self.queued = backlog;
-        let least = if is_cut { self.window.min(self.first) } else { 0 };
-        if self.is_held() { 0 } else { least.max(self.window.saturating_sub(backlog)) }
+    pub fn under_way(&self) -> usize {
+        self.under_way
     }
 
-    pub fn note_batch(&mut self, bytes: usize) {
-        self.queued += bytes;
+    /// The bytes that may be sent now. An overdue block has backed-up links to itself.
+    pub fn room(&self) -> usize {
+        if self.is_clogged { 0 } else { self.window.saturating_sub(self.under_way) }
     }
 
-    /// The bytes that may be passed to `peer` now.
-    pub fn room_to_pass(&self, peer: ValidatorId, now: Duration) -> usize {
+    pub fn note_sent(&mut self, bytes: usize) {
+        self.under_way += bytes;
+    }
+
+    /// The bytes that a lane may pass to `peer` now, so that at `most` wait for its link. They take no
+    /// room in the window, so they go only while the links have plenty.
+    pub fn room_to_pass(&self, peer: ValidatorId, most: usize) -> usize {
+        let is_tight = self.is_clogged || self.is_narrowed() || self.slowness > TOO_SLOW_TO_PASS;
+        if is_tight { 0 } else { most.saturating_sub(self.unsent(peer)) }
+    }
+
+    /// The same for a node with no lane, whose passes are all that it has under way.
+    pub fn room_of_guest(&self, peer: ValidatorId, now: Duration) -> usize {
         let is_unread = self.read_at.get(&peer).is_some_and(|time| *time > now + FOLLOWER_BURST);
-        if is_unread || self.is_clogged || self.is_narrowed() {
-            0
-        } else {
-            self.window.saturating_sub(self.unsent(peer))
-        }
+        if is_unread || self.unsent(peer) > 0 { 0 } else { self.room() }
     }
 
-    /// A node that `is_guest` is read at a fixed rate. What it sent beyond that would lie in its peer's
-    /// kernel, before the requests with which it follows the chain.
+    /// A guest is read at a fixed rate. What it sent beyond that would lie in its peer's kernel, before
+    /// the requests with which it follows the chain.
     pub fn note_pass(&mut self, peer: ValidatorId, bytes: usize, is_guest: bool, now: Duration) {
         if is_guest {
+            self.note_sent(bytes);
             let cost = (bytes + MESSAGE_COST_BYTES) as f64 / FOLLOWER_BYTES_A_SECOND as f64;
             let time = self.read_at.entry(peer).or_default();
             *time = now.max(*time) + Duration::from_secs_f64(cost);
@@ -140,51 +182,55 @@ mod tests {
 
     use super::*;
 
-    const FIRST: usize = 100_000;
+    const FIRST: usize = FIRST_WINDOW_BYTES;
     const NOW: Duration = Duration::ZERO;
 
-    fn opened() -> Outflow {
-        let mut outflow = Outflow::default();
-        outflow.advance(FIRST, NOW);
-        outflow
-    }
-
-    /// A tick of a lane that always has more to send.
-    fn tick(outflow: &mut Outflow, backlog: usize, is_overdue: bool) -> usize {
-        let room = outflow.room_of_tick(backlog, false, is_overdue);
-        outflow.note_batch(room);
-        room
+    /// Ends a height at which so many bytes `arrived`, and gives the room of the next.
+    fn commit(outflow: &mut Outflow, arrived: usize, slowest: Fate, slowness: f64) -> usize {
+        outflow.advance(Progress { arrived, under_way: 0, slowest, slowness }, NOW);
+        outflow.room()
     }
 
     #[test]
-    fn batches_double_while_the_links_take_them_and_stop_while_they_do_not() {
-        let mut outflow = opened();
-        assert_eq!([0; 3].map(|_| tick(&mut outflow, 0, false)), [FIRST, 2 * FIRST, 4 * FIRST]);
-        assert_eq!(tick(&mut outflow, 4 * FIRST, false), 0);
-        assert_eq!(outflow.room_of_tick(4 * FIRST, true, false), FIRST);
+    fn the_window_follows_the_rate_at_which_blocks_take_transfers_however_idle_the_links_look() {
+        let mut outflow = Outflow::new();
+        outflow.note_sent(FIRST);
+        assert_eq!(outflow.room(), 0);
+        assert_eq!(commit(&mut outflow, FIRST, Fate::Timely, WINDOW_BLOCKS), FIRST);
+        assert_eq!(commit(&mut outflow, FIRST, Fate::Timely, 1.0), FIRST);
+        assert_eq!(commit(&mut outflow, FIRST, Fate::Timely, 1.0), 5 * FIRST);
     }
 
     #[test]
     fn an_overdue_block_has_the_links_to_itself_and_the_window_recovers_afterwards() {
-        let mut outflow = opened();
-        assert_eq!([1, 0].map(|backlog| tick(&mut outflow, backlog, true)), [0, 0]);
-        outflow.advance(FIRST, NOW);
-        assert_eq!(outflow.room_to_pass(ValidatorId(1), NOW), 0);
-        assert_eq!([false, true].map(|late| tick(&mut outflow, 0, late)), [FIRST / 2, 0]);
-        (0..2).for_each(|_| outflow.advance(FIRST, NOW));
-        assert_eq!(outflow.room_to_pass(ValidatorId(1), NOW), FIRST);
+        let mut outflow = Outflow::new();
+        outflow.observe(true, true);
+        outflow.observe(false, true);
+        assert_eq!(outflow.room(), 0);
+        assert_eq!(commit(&mut outflow, FIRST, Fate::Timely, 3.0), FIRST / 2);
+        assert_eq!(outflow.room_to_pass(ValidatorId(1), 7), 0);
+        assert_eq!(commit(&mut outflow, FIRST / 2, Fate::Timely, 1.0), FIRST);
+        assert_eq!(outflow.room_to_pass(ValidatorId(1), 7), 7);
     }
 
     #[test]
-    fn blocks_that_are_late_for_another_cause_narrow_nothing() {
-        let mut outflow = opened();
-        assert_eq!(tick(&mut outflow, 0, true), FIRST);
-        outflow.advance(FIRST, NOW);
-        assert!(!outflow.is_narrowed());
+    fn blocks_that_are_late_or_leave_transfers_out_for_another_cause_narrow_nothing() {
+        let mut outflow = Outflow::new();
+        outflow.observe(false, true);
+        assert_eq!(outflow.room(), FIRST);
+        assert_eq!(commit(&mut outflow, 0, Fate::Lost, 10.0), FIRST);
     }
 
     #[test]
-    fn slow_readers_hold_a_lane_back_only_as_a_third_of_all_or_two_thirds_of_a_column() {
+    fn peers_that_read_slowly_narrow_nothing_while_blocks_take_the_transfers() {
+        let mut outflow = Outflow::new();
+        outflow.observe(true, false);
+        assert_eq!(outflow.room(), FIRST);
+        assert_eq!(commit(&mut outflow, FIRST, Fate::Timely, 1.0), 2 * FIRST);
+    }
+
+    #[test]
+    fn slow_readers_count_only_if_a_quorum_needs_them_or_as_two_thirds_of_a_column() {
         let founder = |id: u8| {
             let signer = SecretKey::from_seed(Scheme::ED25519, &[id; 32]).into();
             Founder::sign("test", format!("{id}"), Weight(1), &signer)
@@ -192,15 +238,17 @@ mod tests {
         let funds = keyturn_ledger::allocation([]).unwrap();
         let committee =
             Genesis::new("test".into(), 0, (0..16).map(founder).collect(), funds).committee();
-        let backlog = |slow: u32, hearers: u32| {
-            let mut outflow = opened();
+        let count = |slow: u32, hearers: u32, absent: u32| {
+            let mut outflow = Outflow::new();
             outflow.note_unsent(
                 (0..slow).map(|id| (Peer::Validator(ValidatorId(id)), 7)).collect(),
                 NOW,
             );
-            outflow.backlog(&committee, (0..hearers).map(ValidatorId))
+            let absent = (hearers..hearers + absent).map(ValidatorId);
+            outflow.is_backed_up(&committee, (0..hearers).map(ValidatorId), absent)
         };
-        assert_eq!([backlog(5, 15), backlog(6, 15)], [0, 7]);
-        assert_eq!([backlog(2, 4), backlog(3, 4)], [0, 7]);
+        assert_eq!([count(5, 15, 0), count(6, 15, 0)], [false, true]);
+        assert_eq!([count(2, 4, 0), count(3, 4, 0)], [false, true]);
+        assert_eq!([count(1, 11, 4), count(1, 10, 5)], [false, true]);
     }
 }

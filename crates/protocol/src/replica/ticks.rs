@@ -15,7 +15,7 @@ use keyturn_ledger::{Batch, Bundle};
 use super::Context;
 use super::rounds::Rounds;
 use super::tuning::{
-    FOLLOWER_PORTION_BYTES, PASS_RETRY, PORTIONS_A_BATCH, PUT_OFF, first_window, overdue_after,
+    FOLLOWER_PORTION_BYTES, PASS_RETRY, PORTIONS_A_BATCH, PUT_OFF, overdue_after, quick_batch,
 };
 use crate::Consensus;
 use crate::broadcast::Phase;
@@ -63,7 +63,7 @@ impl Ticks {
         if let Some(lane) = cx.lane() {
             self.renew_controls(lane, expired, cx);
             if cx.outflow.is_narrowed() {
-                cx.own_lane.shed_passed(first_window(cx.columns));
+                cx.own_lane.shed_passed(quick_batch(cx.columns));
             }
             self.has_leftovers = cx.batch_store.waiting_in(lane).next().is_some();
             let transfers = self.passes.take_back(open, &cx.batch_store);
@@ -115,6 +115,7 @@ impl Ticks {
     pub fn act(&mut self, rounds: &Rounds, cx: &mut Context) {
         let Some(lane) = cx.lane() else {
             self.next = Duration::ZERO;
+            self.observe_links(rounds, cx);
             return self.pass(0, cx);
         };
         let open = rounds.vote_set.height;
@@ -182,7 +183,8 @@ impl Ticks {
         if self.cuts.unwrap_or(self.cut.next()) == rounds.vote_set.height {
             tell_holding(rounds, cx);
         }
-        let room = self.room_on_links(is_cut, rounds, cx);
+        self.observe_links(rounds, cx);
+        let room = cx.outflow.room() / cx.columns.length();
         let room = if has_room { room.min(cx.limits.share) } else { 0 };
         let is_urgent = room > 0 && cx.own_lane.has_lost();
         let transfers = cx.own_lane.take_transfers(room);
@@ -192,18 +194,23 @@ impl Ticks {
         }
     }
 
-    fn room_on_links(&self, is_cut: bool, rounds: &Rounds, cx: &mut Context) -> usize {
-        let linked = cx.peers.validators().map(|(id, _)| id);
-        let hearers = linked.filter(|id| cx.subscribers.is_direct(*id, Phase::cut(self.cut)));
-        let backlog = cx.outflow.backlog(&rounds.vote_set.committee, hearers);
+    fn observe_links(&self, rounds: &Rounds, cx: &mut Context) {
+        let (committee, has_lane) = (&rounds.vote_set.committee, cx.lane().is_some());
+        let votes = |id| cx.peers.validator(id).is_some_and(|link| link.voting);
+        let hears = |id| !has_lane || cx.subscribers.is_direct(id, Phase::cut(self.cut));
+        let others = committee.members.iter().map(|it| it.id).filter(|id| Some(*id) != cx.me);
+        let hearers = others.clone().filter(|id| votes(*id) && hears(*id));
+        // A node with no lane links to only a few validators, and cannot tell that any is down.
+        let absent = others.filter(|id| has_lane && !votes(*id));
+        let is_backed_up = cx.outflow.is_backed_up(committee, hearers, absent);
         let is_overdue = cx.fx.now > cx.pacemaker.due + overdue_after(cx.pacemaker.block);
-        cx.outflow.room_of_tick(backlog, is_cut, is_overdue)
+        cx.outflow.observe(is_backed_up, is_overdue);
     }
 
     fn send(&mut self, lane: ValidatorId, bundle: Bundle, cx: &mut Context) -> Hash {
         let batch = Arc::new(Batch::new(lane, self.cut, bundle));
         self.vouched.clear();
-        cx.outflow.note_batch(batch.bytes() as usize);
+        cx.outflow.note_sent(batch.bytes() as usize * cx.columns.length());
         cx.take_batch(lane, batch.clone());
         for to in cx.hearers(Phase::cut(self.cut)) {
             cx.fx.send(to, Consensus::Batch(batch.clone()));
@@ -230,9 +237,11 @@ impl Ticks {
             }
             for batch in &waiting {
                 // A leader that hears this lane directly now may not have when an old batch went.
-                if (self.urgent.contains(&batch.hash()) && !is_direct)
-                    || cx.batch_store.is_on_last_try(batch)
-                {
+                let is_needed = match cx.batch_store.is_on_last_try(batch) {
+                    true => !is_direct || cx.outflow.is_idle(leader),
+                    false => !is_direct && self.urgent.contains(&batch.hash()),
+                };
+                if is_needed {
                     cx.fx.send(to(leader), Consensus::Batch(Arc::clone(batch)));
                 }
             }
@@ -250,12 +259,18 @@ impl Ticks {
                 (cx.limits.share.min(keeps * cx.tuning.ticks(cx.columns).len()), portion.max(1))
             }
         };
+        let most_queued = keeps.max(quick_batch(cx.columns));
         // The links' queues will show these bytes only at the next call.
         let mut passed = BTreeMap::<ValidatorId, usize>::new();
         while cx.own_lane.excess(keeps) > portion || (has_no_lane && cx.own_lane.has_controls()) {
-            let is_open = |peer| {
-                cx.outflow.room_to_pass(peer, cx.fx.now) > passed.get(&peer).map_or(0, |it| *it)
+            let room_on_link = |peer| {
+                let most = most_queued.saturating_sub(passed.get(&peer).map_or(0, |it| *it));
+                match has_no_lane {
+                    true => cx.outflow.room_of_guest(peer, cx.fx.now).min(most),
+                    false => cx.outflow.room_to_pass(peer, most),
+                }
             };
+            let is_open = |peer| room_on_link(peer) > 0;
             let Some((peer, room)) = self.passes.next_peer(quota, has_no_lane, is_open) else {
                 if self.passes.next_peer(quota, has_no_lane, |_| true).is_some() {
                     cx.fx.reached(cx.fx.now + PASS_RETRY);
@@ -263,7 +278,7 @@ impl Ticks {
                 return;
             };
             let controls = if has_no_lane { cx.own_lane.take_controls() } else { Vec::new() };
-            let room = room.min(cx.outflow.room_to_pass(peer, cx.fx.now));
+            let room = room.min(room_on_link(peer));
             let bundle = Bundle { controls, transfers: cx.own_lane.take_to_pass(most.min(room)) };
             *passed.entry(peer).or_default() += size(&bundle);
             cx.outflow.note_pass(peer, size(&bundle), has_no_lane, cx.fx.now);

@@ -45,7 +45,7 @@ impl Tuning {
     /// block, for the `part` of a block time that the tick covers.
     pub(super) fn keeps(self, columns: Columns, last_block_bytes: usize, part: f64) -> usize {
         let mean = (last_block_bytes as f64 * part) as usize / columns.members();
-        self.keeps.unwrap_or(first_window(columns).max(2 * mean))
+        self.keeps.unwrap_or(quick_batch(columns).max(2 * mean))
     }
 
     /// A far relay would add a second long hop to each item.
@@ -268,12 +268,23 @@ pub fn pull_arrival(bytes: usize, usual: usize, block: Duration) -> Duration {
 pub const BATCH_MARGIN: Duration = ms(12);
 /// While the block before is undecided, a tick keeps only this part of its distance from the cut.
 pub const PUT_OFF: f64 = 2.0 / 3.0;
-/// The batch that a lane may write to idle links. All its copies take 8 ms at 1 Gbit/s.
-pub fn first_window(columns: Columns) -> usize {
+/// The bytes of a batch that delays nothing. All its copies take 8 ms at 1 Gbit/s.
+pub fn quick_batch(columns: Columns) -> usize {
     (1 << 20) / columns.length()
 }
-/// The same on links that have made blocks late.
-pub const LEAST_WINDOW_BYTES: usize = 8 << 10;
+/// What a node may have under way before blocks have shown what its links carry. It takes 7 s at
+/// 5 Mbit/s, and lets the lanes together fill a block of this size.
+pub const FIRST_WINDOW_BYTES: usize = 4 << 20;
+/// The same on the thinnest links. It takes half a second at 1 Mbit/s.
+pub const LEAST_WINDOW_BYTES: usize = 64 << 10;
+/// A window has room for what arrives in this many block times. In an overload a block takes two or
+/// three of them, and verifiers idle unless the next block's batches are there too.
+pub const WINDOW_BLOCKS: f64 = 5.0;
+/// A lane passes nothing after a block that took this many block times. The quorum may have waited for
+/// a thin link, which passed transfers would cross twice.
+pub const TOO_SLOW_TO_PASS: f64 = 2.0;
+/// A node with no lane is falling behind if it waits this many block times for a block.
+pub const FALLING_BEHIND: f64 = 1.25;
 /// A block is overdue this long after it was due.
 pub fn overdue_after(block: Duration) -> Duration {
     block.max(ms(500))

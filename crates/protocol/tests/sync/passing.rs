@@ -1,6 +1,7 @@
 //! What a node with no lane passes to its one peer, which reads it as a guest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Reference, Transfer};
@@ -9,7 +10,7 @@ use keyturn_ledger::Bundle;
 use keyturn_protocol::executor::Now;
 use keyturn_protocol::{
     Consensus, Done, GUEST_BYTES_A_SECOND, Guarding, Input, MESSAGE_COST_BYTES, Message, Recovered,
-    Replica, Settings,
+    Replica, Settings, Tip,
 };
 
 use crate::network::Network;
@@ -36,11 +37,17 @@ impl Follower {
         follower
     }
 
-    fn advance(&mut self) {
+    /// Commits a block, of which the follower only hears.
+    fn announce(&mut self) -> Arc<Tip> {
         self.network.commit(Vec::new(), 0);
         let tip = self.network.node.tips.last().unwrap().clone();
         let presence = Consensus::Presence { height: tip.height, voting: true };
         self.replica.handle(self.now, Input::Message(peer(0), presence));
+        tip
+    }
+
+    fn advance(&mut self) {
+        let tip = self.announce();
         self.replica.handle(self.now, Input::Done(Done::Advanced(tip)));
     }
 
@@ -63,11 +70,19 @@ impl Follower {
         if self.now.as_millis().is_multiple_of(500) {
             self.advance();
         }
+        self.act();
+    }
+
+    /// Returns the bytes that the follower passes.
+    fn act(&mut self) -> usize {
+        let mut bytes = 0;
         for outgoing in self.replica.ready(Now { monotonic: self.now, wall_ms: 0 }).outbox {
             if let Message::Consensus(Consensus::Forward(bundle)) = outgoing.message {
+                bytes += borsh::object_length(&bundle).unwrap();
                 self.passed.push(bundle);
             }
         }
+        bytes
     }
 
     /// What the peer has counted against the follower's rate.
@@ -103,4 +118,31 @@ fn a_follower_passes_a_burst_in_short_messages_and_only_once() {
     let references = follower.references();
     assert_eq!((references.len(), BTreeSet::from_iter(&references).len()), (4000, 4000));
     assert!(follower.passed.iter().all(|it| borsh::object_length(it).unwrap() < 1 << 20));
+}
+
+#[test]
+fn a_follower_on_a_thin_uplink_passes_only_what_lets_it_keep_up() {
+    // The link carries 5 Mbit/s, and is offered 14. Buffers hide more than a second of it.
+    let (bytes_a_step, hidden, steps) = (625, 800_000, 40_000);
+    let (mut follower, mut written, mut carried) = (Follower::new(), 0, 0);
+    // Each block comes once the link has carried all that was written before the request for it.
+    let (mut asked, mut lags) = (VecDeque::new(), Vec::new());
+    for step in 0..steps {
+        follower.now += MILLISECOND;
+        follower.offer(step as u128 / 2..(step as u128).div_ceil(2), false);
+        if step % 500 == 0 {
+            asked.push_back((follower.announce(), written));
+        }
+        carried = usize::min(written, carried + bytes_a_step);
+        while let Some((tip, _)) = asked.pop_front_if(|(_, before)| *before <= carried) {
+            follower.replica.handle(follower.now, Input::Done(Done::Advanced(tip)));
+        }
+        let unsent = (written - carried).checked_sub(hidden).map(|bytes| (peer(0), bytes));
+        follower.replica.handle(follower.now, Input::Unsent(Vec::from_iter(unsent)));
+        written += follower.act();
+        lags.push(asked.len());
+    }
+    let behind = lags.iter().filter(|lag| **lag > 2).count();
+    assert!(10 * behind < steps, "it was over two blocks behind for {behind} ms");
+    assert!(2 * carried > steps * bytes_a_step, "it passed only {carried} bytes");
 }

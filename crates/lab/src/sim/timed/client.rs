@@ -99,6 +99,7 @@ pub struct Client<'a> {
 
 impl<'a> Client<'a> {
     pub fn new(stage: &'a Stage, (wire, mut rng): (Wire<'a>, SimRng)) -> Self {
+        let nodes = stage.scenario.known_to_clients;
         Self {
             stage,
             wire,
@@ -106,8 +107,8 @@ impl<'a> Client<'a> {
             next_tick: Duration::ZERO,
             load: Load::new(stage, rng.fork()),
             rng,
-            failover: Failover::new(stage.client(), stage.block_time(), stage.scenario.seed),
-            connections: (0..stage.client()).map(|_| Connection::default()).collect(),
+            failover: Failover::new(nodes, stage.block_time(), stage.scenario.seed),
+            connections: (0..nodes).map(|_| Connection::default()).collect(),
             open: 0,
             impatient: VecDeque::new(),
             verified: BTreeMap::new(),

@@ -48,6 +48,8 @@ pub struct Scenario {
     pub topology: Topology,
     /// Each validator's part of the clients' traffic.
     pub entry_weights: Vec<f64>,
+    /// Clients know only this many validators, the first ones, and so turn to no other.
+    pub known_to_clients: usize,
     /// For how long clients send. All other times count from when they begin.
     pub length: Duration,
     pub rate: u32,
@@ -88,6 +90,10 @@ pub enum Trouble {
         mbit_s: u32,
         loss_percent: u64,
         delay: Duration,
+    },
+    /// The rate holds only for what the validator sends.
+    ThinUplink {
+        mbit_s: u32,
     },
     SlowDisk {
         sync: Duration,
@@ -151,6 +157,7 @@ impl Scenario {
             seed,
             topology,
             entry_weights,
+            known_to_clients: validators,
             length,
             rate: match name {
                 Name::Capacity => 40_000,

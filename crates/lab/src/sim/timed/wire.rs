@@ -159,9 +159,10 @@ impl<'a> Wire<'a> {
     }
 
     /// The link's time for `bytes`, and its loss in percent.
-    fn link(&self, bytes: usize, now: Duration) -> (Duration, u64) {
+    fn link(&self, bytes: usize, is_sent: bool, now: Duration) -> (Duration, u64) {
         let thin = self.stage.troubles(self.me, now).find_map(|trouble| match trouble {
             Trouble::ThinLink { mbit_s, loss_percent, .. } => Some((mbit_s, loss_percent)),
+            Trouble::ThinUplink { mbit_s } if is_sent => Some((mbit_s, 0)),
             Trouble::Spam(_) => Some((10_000, 0)),
             _ => None,
         });
@@ -279,7 +280,7 @@ impl<'a> Wire<'a> {
         bytes: usize,
         round_trip: Duration,
     ) -> Duration {
-        let (sending, loss_percent) = self.link(bytes + HEADER_BYTES, now);
+        let (sending, loss_percent) = self.link(bytes + HEADER_BYTES, true, now);
         let overflows = self.uplink_free_at > now + QUEUE;
         self.uplink_free_at = self.uplink_free_at.max(now) + sending;
         let (connection, mut leaves) = (&mut self.connections[to], self.uplink_free_at);
@@ -325,7 +326,7 @@ impl<'a> Wire<'a> {
             } else if packet.wire_bytes == 0 {
                 return Some(packet);
             } else {
-                let (passing, _) = self.link(packet.wire_bytes, now);
+                let (passing, _) = self.link(packet.wire_bytes, false, now);
                 self.downlink_free_at = self.downlink_free_at.max(packet.time) + passing;
                 packet.time = self.downlink_free_at;
                 self.passing.extend((!matches!(packet.payload, Payload::Piece)).then_some(packet));
