@@ -4,7 +4,7 @@
 
 **Cause.** A lane put up to its share of a block into one batch, whatever its links carried: 2.4 MB for each of six peers, or 23 s of such a link. Proposals and pings waited behind the batches. A late ping closed the link, and pulls filled it again.
 
-**Fix.** The mesh tells the replica what waits in each link's queue, and `replica/outflow.rs` gives the lane a window.
+**Fix.** The mesh tells the replica what waits in each link's queue, and `replica/outflow.rs` gives the lane a window. [A later fix](bug-one-thin-link.md) replaced the first three of these rules.
 
 - A tick leaves no more in the queues than the window. That starts at 1 MB for all copies together, and doubles with each tick that the links take whole.
 - If a block is overdue while transfers are queued, the lane sends no more until it commits, and the window halves. The kernel's buffers hide what they hold, so only late blocks show how thin the links are.

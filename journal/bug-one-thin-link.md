@@ -1,14 +1,33 @@
-# A burst still does harm where only one link is thin
+# A burst did harm where only one link is thin
 
-**Found by** a tester of [the fix for slow links](bug-burst-halts-slow-links.md). Each case showed in two runs of two, at 5 Mbit/s. The causes come from reading `replica/outflow.rs`.
+**Found by** a tester of [the fix for slow links](bug-burst-halts-slow-links.md). Each case showed in two runs of two, at 5 Mbit/s.
 
-| Case | What happens | Cause |
-|---|---|---|
-| One of four validators is down, and one has the thin link | No block for 33 to 37 s. With all three links thin the gap is 4 s | A queue counts only if its peers weigh a third of the total, though no quorum exists without this one |
-| Only the entry validator's uplink is thin | None of its transfers settles for 80 s. On 194854a the pauses were 50 and 16 s | A cut sends a first window whatever the backlog. The others commit on time, so the window never narrows, and each batch arrives expired |
-| A follower's uplink is thin | It falls ten blocks behind, and refuses reads | A node with no lane never narrows its window |
+| Case | Before | Cause | After |
+|---|---|---|---|
+| One of four validators is down, and one has the thin link | No block for 33 to 37 s | A queue counted only if its peers weighed a third of the total, though no quorum exists without this one | A gap of 5 s |
+| Only the entry validator's uplink is thin | None of its transfers settled for 80 s. On 194854a the pauses were 50 and 16 s | A cut sent a first window whatever the backlog. The others committed on time, so the window never narrowed, and each batch arrived expired | A pause of 8 s |
+| A follower's uplink is thin | It fell ten blocks behind, and refused reads | A node with no lane never narrowed its window | One block behind, and no refusal |
 
-**Open.** The second case is worse than before that fix, which stays since the halt that it ended was worse still. Untried ideas: count validators that are down as slow, narrow the window when the lane's own batches expire,
-and have a follower pass less while it is behind. A window that grows only with what blocks have held of the lane was begun, and not tested.
+The common cause is that the window measured the links' queues, which say little of whether transfers arrive in time.
 
-**Tests,** expected to fail: the three scripts in `known_issues/`.
+**Fix.** The window in `replica/outflow.rs` now bounds what a node has sent and no block holds yet. For a follower, that is what it has passed since it last got a block.
+The window of each tick, its doubling and the cut's exception are gone.
+
+- The window is what arrives in five block times, and 4 MB for all copies together if that is more.
+- It falls to half of what was under way if the links were backed up while a block was overdue or transfers were lost. A lane loses them when its batch expires, and a follower when it falls behind.
+  It then doubles with each timely block that takes all of it.
+- The queues only say whose fault a delay is. They count if no quorum is left without their peers and the validators that are down. So neither slow readers nor leaders of empty blocks can narrow a window alone.
+- A lane passes nothing after a slow block. It repeats a batch on its last try only over an idle link: those copies took more of a thin uplink than the batches themselves.
+
+**Cost.** A very large burst needs a block or two to reach its full rate. The first 4 MB still go before a node knows its links, which is the pause that remains: 7 s at 5 Mbit/s, and longer in proportion on thinner links.
+A thin uplink is only about half used while a burst drains.
+
+**What failed.**
+
+- With only doubling, the p99 of `predict lattice-accounts` at 7 validators rose from 896 to 1,003 ms, all of it in the first seconds.
+- A rate that was measured over the last block alone gave a pause of 18 s in the simulator, whose receivers buffer without limit. A quick block after a slow one holds what has travelled during both.
+- A follower that heeded only how far it was behind still fell three to six blocks back. A longer wait for a block shows the queue sooner.
+- The first story of the thin entry validator passed without the fix, because its clients turned to the other nodes.
+
+**Tests.** `a_burst_does_not_halt_a_quorum_that_needs_a_validator_on_a_thin_link`, `a_validator_whose_uplink_alone_is_thin_keeps_settling_after_a_burst`,
+`a_follower_on_a_thin_uplink_passes_only_what_lets_it_keep_up`, and those in `outflow.rs`.
