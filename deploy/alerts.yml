@@ -195,8 +195,8 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} cannot sign with a key that it has registered"
-          description: "`keyturn key list` names it. Put its file back or mend its passphrase, or the node stops voting at the activation."
+          summary: "{{ $labels.instance }} cannot read a key that it will need"
+          description: "`keyturn key list` names it. Put its file back or mend its passphrase, or the node stops voting at the activation or at its next start."
       - alert: KeyturnHomeUnwritable
         expr: keyturn_home_unwritable == 1
         for: 30s

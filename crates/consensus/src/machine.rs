@@ -244,6 +244,22 @@ impl Core {
         self.recovery.is_settled(self.height())
     }
 
+    /// Whether it may report ready for the next committee. That `is_needed_at_once` if the committee
+    /// has no quorum until this validator's new keys sign.
+    pub fn can_pledge(&self, is_needed_at_once: bool) -> bool {
+        match self.standing() {
+            Standing::Voting | Standing::Waiting(_) => true,
+            Standing::Unregistered(_) | Standing::MissingKey(_) | Standing::NotAMember => {
+                !(is_needed_at_once && self.recovery.keeps_mark_in_new_seat(&self.own))
+            }
+            Standing::CatchingUp
+            | Standing::HeldBack
+            | Standing::CutOff
+            | Standing::Twin
+            | Standing::Stopping => false,
+        }
+    }
+
     pub fn past_votes(&self) -> PastVotes {
         self.recovery.past_votes(self.height())
     }

@@ -88,13 +88,18 @@ impl KeyDir {
 
     /// Stores `secret` under its scheme's next number. It never replaces a file.
     pub fn add(&self, secret: SecretKey) -> Result<KeyFile, FileError> {
+        self.add_from(secret, 0)
+    }
+
+    /// The same, under a number that is at least `least`.
+    pub fn add_from(&self, secret: SecretKey, least: u32) -> Result<KeyFile, FileError> {
         create_directory(&self.dir, 0o700).map_err(FileError::at(&self.dir))?;
         let scheme = secret.public().scheme;
         let paths = self.paths()?;
         self.require_passphrase_of(&paths)?;
         let names = paths.iter().filter_map(|path| parse_name(path));
         let last = names.filter(|name| name.0 == scheme).map(|name| name.1).max();
-        let number = last.map_or(0, |last| last.saturating_add(1));
+        let number = last.map_or(0, |last| last.saturating_add(1)).max(least);
         let path = self.dir.join(format!("{scheme}.{number}.key"));
         let text = secret.to_file(self.passphrase());
         create_private(&path, text.as_bytes()).map_err(FileError::at(&path))?;

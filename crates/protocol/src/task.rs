@@ -84,7 +84,11 @@ pub enum Done {
     /// Sync has stored the header of the open height with this certificate, and has no body for it.
     Certified(Arc<Verified<Certificate>>),
     /// A control message that the node signed by itself, for its lane.
-    Offer(Control),
+    Offer {
+        control: Control,
+        /// Whether the next committee could commit no block before this node's new keys have signed.
+        is_needed_at_once: bool,
+    },
     /// This validator has sent many transfers that their senders' keys have not signed, among them
     /// one of each of these accounts. None of them has lately changed keys.
     Forgeries(ValidatorId, Vec<AccountId>),

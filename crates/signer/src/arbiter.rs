@@ -1,12 +1,13 @@
 //! Which node a signer serves, and what it signs for it. It has no clock or socket of its own, so the
 //! simulator runs this very code.
 
+use std::io;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Height, Vote};
-use keyturn_crypto::{Hash, Signatures, Signer};
+use keyturn_crypto::{Hash, PublicKey, Signatures, Signer};
 use serde::{Deserialize, Serialize};
 
 use crate::link::ProcessId;
@@ -203,6 +204,14 @@ impl<L: GuardLog> Arbiter<L> {
             Some(statement) => self.guard.sign(statement, message, keys),
             None => Ok(keys.sign_encoded(message)?),
         }
+    }
+
+    /// See [`Guard::on_new_key`]. If that changes what the guard vouches for, its node must read it again.
+    pub fn on_new_key(&mut self, key: &PublicKey, is_first: bool) -> io::Result<()> {
+        let before = self.guard.guarded();
+        self.guard.on_new_key(key, is_first)?;
+        self.has_guard &= self.guard.guarded() == before;
+        Ok(())
     }
 
     pub fn guard(&mut self) -> &mut Guard<L> {

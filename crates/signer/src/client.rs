@@ -152,8 +152,8 @@ impl KeyStore for Client {
         Ok(self.known(keys).collect())
     }
 
-    fn generate(&self, scheme: Scheme) -> Result<KeyFile> {
-        self.add(&Request::Generate(scheme))
+    fn generate_from(&self, scheme: Scheme, least: u32) -> Result<KeyFile> {
+        self.add(&Request::GenerateFrom(scheme, least))
     }
 
     fn import(&self, secret: SecretKey) -> Result<KeyFile> {

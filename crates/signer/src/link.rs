@@ -60,6 +60,8 @@ pub enum Request {
         message: Vec<u8>,
         fields: Vec<u8>,
     },
+    /// As `Generate`, with the least number that the key's file may get.
+    GenerateFrom(Scheme, u32),
 }
 
 impl Request {
@@ -67,6 +69,7 @@ impl Request {
     pub fn in_first_protocol(&self) -> Option<Self> {
         match *self {
             Self::Claim { network, process, .. } => Some(Self::Acquire { network, process }),
+            Self::GenerateFrom(scheme, _) => Some(Self::Generate(scheme)),
             Self::ListWithLost => Some(Self::List),
             Self::SignDigest { ref keys, ref message, .. } => {
                 Some(Self::Sign { keys: keys.clone(), message: message.clone() })

@@ -235,11 +235,13 @@ impl Server {
             Request::SignDigest { keys, message, fields } => {
                 self.sign(id, role, &keys, (&message, &fields))
             }
-            Request::Generate(scheme) => {
+            Request::Generate(scheme) => self.reply(id, role, Request::GenerateFrom(scheme, 0)),
+            Request::GenerateFrom(scheme, least) => {
                 scheme.entry().context("this signer's build does not know the scheme")?;
                 self.change_keys(role, |store| {
-                    let (is_first, key) = (store.list()?.is_empty(), store.generate(scheme)?);
-                    self.arbiter.lock().guard().on_new_key(key.secret.public(), is_first)?;
+                    let (is_first, key) =
+                        (store.list()?.is_empty(), store.generate_from(scheme, least)?);
+                    self.arbiter.lock().on_new_key(key.secret.public(), is_first)?;
                     Ok(Reply::Added(listed(&key)))
                 })
             }

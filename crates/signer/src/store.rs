@@ -29,7 +29,12 @@ pub trait KeyStore: Send + Sync {
     fn list(&self) -> Result<Vec<KeyFile>>;
 
     /// Makes a key, which is durable when this returns.
-    fn generate(&self, scheme: Scheme) -> Result<KeyFile>;
+    fn generate(&self, scheme: Scheme) -> Result<KeyFile> {
+        self.generate_from(scheme, 0)
+    }
+
+    /// The same. If the key gets a file, its number is at least `least`.
+    fn generate_from(&self, scheme: Scheme, least: u32) -> Result<KeyFile>;
 
     fn import(&self, secret: SecretKey) -> Result<KeyFile>;
 
@@ -50,8 +55,8 @@ impl KeyStore for KeyDir {
         Ok(Self::list(self)?)
     }
 
-    fn generate(&self, scheme: Scheme) -> Result<KeyFile> {
-        self.import(SecretKey::generate(scheme))
+    fn generate_from(&self, scheme: Scheme, least: u32) -> Result<KeyFile> {
+        Ok(self.add_from(SecretKey::generate(scheme), least)?)
     }
 
     fn import(&self, secret: SecretKey) -> Result<KeyFile> {

@@ -68,6 +68,11 @@ impl Recovery {
         }
     }
 
+    /// Whether rule R11 would leave its record lost when a committee seats its keys.
+    pub fn keeps_mark_in_new_seat(&self, own: &OwnVotes) -> bool {
+        self.began_lost && own.is_lost()
+    }
+
     /// Whether the committee of `open` has replaced every key that this validator had at `last`.
     fn has_only_other_keys(&self, last: &OpenHeight, open: &OpenHeight) -> bool {
         self.member(last).zip(self.member(open)).is_some_and(|(old, new)| {

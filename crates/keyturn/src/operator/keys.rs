@@ -1,12 +1,12 @@
 //! The life of a validator's keys: registration, rotation and replacement.
 
 use keyturn_chain::control::Replacement;
-use keyturn_chain::control::view::{GovernanceView, KeyState};
+use keyturn_chain::control::view::{GovernanceView, KeyState, KeyView};
 use keyturn_crypto::{PublicKey, Scheme, Signer};
 use keyturn_node::home::KeyFile;
 
 use super::link::PAUSE;
-use super::{OperatorClient, Outcome, REFUSED, signed};
+use super::{OperatorClient, Outcome, REFUSED, proposals, signed};
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 
 /// More than a node that has its keys takes to vote, even just after a restart.
@@ -15,7 +15,7 @@ const VOTES_WITHIN_BLOCKS: u64 = 20;
 impl OperatorClient {
     /// Registers a new key of `scheme`, unless one that this home holds is registered.
     pub async fn register(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
-        let view = self.view().await?;
+        let view = self.view_to_register().await?;
         let files = self.files(scheme)?;
         if let Some(file) = files.iter().rfind(|file| self.state(&view, file).is_some()) {
             return Ok((file.clone(), self.unchanged(&view)));
@@ -26,10 +26,10 @@ impl OperatorClient {
 
     /// Registers a new key of `scheme`. It replaces the present one once the node reports ready.
     pub async fn rotate(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
-        let view = self.view().await?;
+        let view = self.view_to_register().await?;
         self.author(&view)?;
         // On disk first: the chain must never hold a key that a crash could have lost.
-        let file = self.keys.generate(scheme)?;
+        let file = self.generate(&view, scheme)?;
         // The key stays whatever the answer: whoever has the signed registration can still submit it.
         let outcome = self.send_registration(view, &file).await?;
         Ok((file, outcome))
@@ -104,10 +104,35 @@ impl OperatorClient {
     pub async fn replacement(&self) -> Result<Replacement> {
         let view = self.view().await?;
         self.standing(&view)?;
-        let make = |&scheme| Ok(self.keys.generate(scheme)?.secret);
+        let make = |&scheme| Ok(self.generate(&view, scheme)?.secret);
         let secrets = view.suite.schemes().iter().map(make).collect::<Result<Vec<_>>>()?;
         let signer = Signer::new(secrets)?;
         signed(|| Replacement::sign(&self.network, self.validator, &signer))
+    }
+
+    /// If a key that the chain knows is lost, the new one is numbered by the height. It would
+    /// otherwise get the lost file's name, and that file's backup could replace it.
+    fn generate(&self, view: &GovernanceView, scheme: Scheme) -> Result<KeyFile> {
+        // A damaged file is no reason to make no new key.
+        let files = self.keys.list().unwrap_or_default();
+        let is_lost = |key: &KeyView| {
+            key.scheme == scheme
+                && files.iter().all(|file| file.secret.public().fingerprint() != key.fingerprint)
+        };
+        let has_lost = self.standing(view)?.keys.iter().any(is_lost);
+        let height = u32::try_from(view.height.next().0).unwrap_or(u32::MAX);
+        self.keys.generate_from(scheme, if has_lost { height } else { 0 })
+    }
+
+    /// The chain's view, unless a registration would not outlast its pending proposal.
+    async fn view_to_register(&self) -> Result<GovernanceView> {
+        let view = self.view().await?;
+        if proposals::replaced_next(&view) == Some(self.validator) {
+            let cause = "the pending proposal replaces this validator's keys, and voids those that it \
+                         has registered. Register after its activation";
+            return Err(failure(REFUSED, cause));
+        }
+        Ok(view)
     }
 
     /// The validator's keys of `scheme`, to register or to erase.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use keyturn_chain::control::view::{GovernanceView, ProposalView};
 use keyturn_chain::control::{Change, Grants, Proposal, ProposalId};
-use keyturn_chain::decode;
+use keyturn_chain::{ValidatorId, decode};
 use keyturn_crypto::{Hash, Keys};
 
 use super::{NodeAccess, REFUSED};
@@ -56,6 +56,14 @@ pub fn correct(view: &mut GovernanceView) {
         if !live.has_quorum {
             live.activation_height = activation;
         }
+    }
+}
+
+/// The validator whose keys the pending proposal replaces.
+pub fn replaced_next(view: &GovernanceView) -> Option<ValidatorId> {
+    match derive(view, &view.pending.as_ref()?.terms)?.change {
+        Change::Keys(replacement) => Some(replacement.validator),
+        _ => None,
     }
 }
 

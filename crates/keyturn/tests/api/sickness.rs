@@ -156,6 +156,12 @@ async fn each_step_of_a_migration_is_logged_and_an_unusable_coming_key_shows() {
     std::fs::rename(&key, key.with_extension("away")).unwrap();
     await_unusable(1.0).await;
     std::fs::rename(key.with_extension("away"), &key).unwrap();
+    await_unusable(0.0).await;
+    let active = key.with_file_name("ed25519.0.key");
+    let sound = std::fs::read(&active).unwrap();
+    std::fs::write(&active, "damaged").unwrap();
+    await_unusable(1.0).await;
+    std::fs::write(&active, sound).unwrap();
 
     let proposed =
         operator(0).propose(Change::Suite(Suite::HYBRID), Terms::default()).await.unwrap();

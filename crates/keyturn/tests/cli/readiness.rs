@@ -4,10 +4,12 @@ use std::fs;
 use std::path::PathBuf;
 
 use keyturn::commands::block_on;
-use keyturn::localnet::{Localnet, free_ports};
+use keyturn::localnet::{Localnet, Process, free_ports};
+use keyturn_client::Node;
 use keyturn_files::AnchorFile;
+use keyturn_node::{Config, Home};
 
-use crate::operators::{activation, homes, pass, postponed};
+use crate::operators::{activation, api, homes, pass, postponed};
 use crate::signer::{Signer, move_key, operating, succeed};
 use crate::support::{BINARY, Sandbox, height, quick, until, wait_blocks};
 
@@ -94,4 +96,90 @@ fn a_signer_that_has_lost_a_key_file_signs_on_but_postpones_a_change_until_it_is
     fs::rename(aside, keys).unwrap();
     block_on(net.up()).unwrap();
     activation(&sandbox, &net, id);
+}
+
+fn copy(sandbox: &Sandbox, from: &str, to: &str) {
+    fs::create_dir_all(sandbox.path(to).parent().unwrap()).unwrap();
+    fs::copy(sandbox.path(from), sandbox.path(to)).unwrap();
+}
+
+/// Starts the home `spare` as a new machine of the last of three validators.
+fn start_spare(sandbox: &Sandbox, net: &Localnet) -> Signer {
+    let (port, peer) = (free_ports(2).unwrap(), net.home(0).config().unwrap().p2p);
+    let (home, log) = (Home::new(sandbox.path("spare")), sandbox.path("spare.log"));
+    fs::create_dir_all(home.dir()).unwrap();
+    home.write_genesis(&net.genesis().unwrap()).unwrap();
+    let [p2p, api] = [port, port + 1].map(|port| ([127, 0, 0, 1], port).into());
+    let config = Config { p2p, api, peers: vec![peer.into()], ..net.home(2).config().unwrap() };
+    home.write_config(&config).unwrap();
+    let node = Signer(Process { home, log }.spawn(BINARY.as_ref()).unwrap());
+    let url = Node::new(&format!("http://{api}")).unwrap();
+    until("it follows", || {
+        block_on(async { Ok(url.status().await?) }).is_ok_and(|it| it.height.0 > 0)
+    });
+    node
+}
+
+#[test]
+fn a_node_whose_signer_makes_its_first_keys_while_it_runs_votes_at_their_activation() {
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    let net = sandbox.network(&quick(3));
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    copy(&sandbox, "signer/node.json", "spare/signer.json");
+    let _spare = start_spare(&sandbox, &net);
+    for file in ["config.toml", "genesis.json", "signer.json"] {
+        copy(&sandbox, &format!("spare/{file}"), &format!("desk/{file}"));
+    }
+    let replace = format!("key replace --home desk --out request.json --node {}", api(&net, 0));
+    succeed(operating(&sandbox, &replace));
+    activation(&sandbox, &net, &pass(&sandbox, 0..3, "--replace-keys request.json"));
+    wait_blocks(&net, 0, 5);
+}
+
+#[test]
+fn a_copied_home_that_the_next_committee_needs_postpones_the_change() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(3));
+    sandbox.ok("key replace --home net/node2 --out request.json");
+    copy(&sandbox, "net/node2/keys/ed25519.1.key", "spare/keys/ed25519.1.key");
+    fs::remove_file(sandbox.path("net/node2/keys/ed25519.1.key")).unwrap();
+    let _spare = start_spare(&sandbox, &net);
+    pass(&sandbox, 0..3, "--replace-keys request.json");
+    let log = || fs::read_to_string(sandbox.path("spare.log")).unwrap();
+    until("it says why", || log().contains("does not report ready"));
+    postponed(&sandbox, &net, 2);
+    wait_blocks(&net, 0, 2 * net.genesis().unwrap().epoch_blocks);
+}
+
+#[test]
+fn a_key_that_a_pending_replacement_would_erase_is_neither_registered_nor_counted() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    sandbox.ok(&format!("key register {} --scheme ml-dsa-65", homes(0..4)));
+    sandbox.ok("key replace --home net/node3 --out request.json");
+    pass(&sandbox, 0..3, "--replace-keys request.json --at 100000");
+    for step in ["register", "rotate"] {
+        let said =
+            sandbox.fails("refused", &format!("key {step} --home net/node3 --scheme ml-dsa-65"));
+        assert!(said.contains("replaces"), "{said}");
+    }
+    let check = format!("schedule check --suite hybrid --node {}", api(&net, 0));
+    let said = String::from_utf8(sandbox.keyturn(&check).output().unwrap().stdout).unwrap();
+    assert!(said.contains("replaces its keys"), "{said}");
+}
+
+#[test]
+fn a_new_key_does_not_get_the_name_of_a_lost_one() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&quick(4));
+    sandbox.ok("key register --home net/node3 --scheme ml-dsa-65");
+    for (lost, step) in
+        [("ml-dsa-65", "register --scheme ml-dsa-65"), ("ed25519", "replace --out r")]
+    {
+        let file = sandbox.path(&format!("net/node3/keys/{lost}.0.key"));
+        fs::remove_file(&file).unwrap();
+        sandbox.ok(&format!("key {step} --home net/node3"));
+        assert!(!file.exists(), "its backup would replace the new key");
+    }
 }

@@ -210,3 +210,16 @@ fn a_stalled_chain_keeps_telling_its_height_to_a_validator_that_is_an_era_behind
     network.heal();
     network.run_until(Height(25));
 }
+
+#[test]
+fn a_node_that_has_stopped_signing_does_not_report_ready() {
+    let mut network = running(7, 4);
+    network.register_keys(0..4, Scheme::ML_DSA_65);
+    let copy = network.add_twin(3);
+    network.start(copy);
+    network.wait_for(|network| network.status(copy).standing == Standing::Twin);
+    network.kill(3);
+    network.schedule(Suite::HYBRID, Height(60));
+    network.run_until(Height(59));
+    assert_eq!(network.governance().pending.unwrap().ready_weight.0, 3);
+}

@@ -48,6 +48,18 @@ impl Governance {
         slot.reported.contains(&validator) && keys.iter().all(|key| self.is_shown(validator, key))
     }
 
+    /// Whether the pending proposal gives `validator` new keys, and the others that are ready are no
+    /// quorum without it.
+    pub fn needs_new_seat(&self, validator: ValidatorId) -> bool {
+        let slot = self.agenda.undecided().filter(|slot| slot.keys_for(validator).is_some());
+        slot.is_some_and(|slot| {
+            let next = self.plan(Some(slot));
+            let others = next.keyed().filter(|it| it.id != validator);
+            let ready = others.filter(|it| self.is_ready(slot, it.id, &it.keys));
+            !next.is_quorum(next.weight_of(ready.map(|it| it.id)))
+        })
+    }
+
     /// The number of blocks over which the validators spread their reports.
     pub(super) fn report_spread(&self) -> u64 {
         self.committee.members.len().div_ceil(REPORTS_A_BLOCK) as u64

@@ -126,6 +126,11 @@ impl Governance {
                 )
             }
             None if self.height < opens => format!("nodes report ready from height {opens} on"),
+            None if slot.keys_for(member.id).is_some() => {
+                "its node has not reported ready: it may be down, lack a private key, or run in \
+                 another home than the one that made its keys"
+                    .to_owned()
+            }
             None => "its node has not reported ready: it may be down, lack a private key, or need \
                      a newer build"
                 .to_owned(),
@@ -138,7 +143,11 @@ impl Governance {
         let voider = pending.filter(|it| it.id != motion.id && self.voids_the_rest(it));
         let voider = voider.filter(|_| !self.is_urgent(motion));
         let lacks_key = |id: &ValidatorId| {
-            let lacks = |scheme: &Scheme| self.keys_of(*id).all(|key| key.scheme != *scheme);
+            let replacement = self.agenda.slot.as_ref().and_then(|slot| slot.keys_for(*id));
+            let lacks = |scheme: &Scheme| match replacement {
+                Some(keys) => keys.get(*scheme).is_none(),
+                None => self.keys_of(*id).all(|key| key.scheme != *scheme),
+            };
             motion.proposal.change.suite().is_some() && suite.schemes().iter().any(lacks)
         };
         ProposalView {

@@ -304,7 +304,8 @@ impl Scrape {
         });
         let lacks_half = own.iter().flat_map(|own| &own.keys).any(|key| {
             let is_coming = match key.state {
-                KeyState::Active => false,
+                // It still signs, but would not after a restart. Any other node has an alert already.
+                KeyState::Active => app.own_absence().is_none(),
                 KeyState::Scheduled | KeyState::Registered => true,
                 // Anyone can propose keys for anyone.
                 KeyState::Proposed => awaits_own,

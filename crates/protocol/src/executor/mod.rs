@@ -322,7 +322,8 @@ impl Executor {
         self.warned = unknown;
         let report = |id| self.reporter.report(governance, id, keyring, *newest_version);
         if let Some(control) = validator.and_then(report) {
-            out(Output::Done(Done::Offer(control)));
+            let is_needed_at_once = validator.is_some_and(|id| governance.needs_new_seat(id));
+            out(Output::Done(Done::Offer { control, is_needed_at_once }));
         }
     }
 }

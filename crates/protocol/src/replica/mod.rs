@@ -535,7 +535,17 @@ impl Replica {
             (Done::Forgeries(peer, _) | Done::ControlFlood(peer), _) if Some(peer) == cx.me => {}
             (Done::Forgeries(peer, senders), _) => self.suspects.add(peer, senders),
             (Done::ControlFlood(peer), _) => cx.convict(peer),
-            (Done::Offer(control), _) => {
+            (Done::Offer { is_needed_at_once, .. }, _)
+                if !cx.core.can_pledge(is_needed_at_once) =>
+            {
+                let (standing, record_lost) = (cx.core.standing(), cx.core.is_record_lost());
+                tracing::warn!(
+                    ?standing,
+                    record_lost,
+                    "this node does not report ready, since it could not vote at the activation"
+                );
+            }
+            (Done::Offer { control, .. }, _) => {
                 let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
                 cx.own_lane.carry(bundle, cx.limits);
             }

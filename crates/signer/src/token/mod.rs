@@ -163,7 +163,7 @@ impl KeyStore for Token {
         Ok(keys)
     }
 
-    fn generate(&self, scheme: Scheme) -> Result<KeyFile> {
+    fn generate_from(&self, scheme: Scheme, _: u32) -> Result<KeyFile> {
         let (_, parameters) = kind(scheme)?;
         let mechanism = match scheme {
             Scheme::ED25519 => Mechanism::EccEdwardsKeyPairGen,

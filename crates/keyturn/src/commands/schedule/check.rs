@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::show::{doom, share, write_not_ready};
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
-use crate::operator::REFUSED;
+use crate::operator::{REFUSED, proposals};
 use crate::output::Report;
 
 /// How long a node may take to find a new key file, and to tell its peers.
@@ -52,10 +52,16 @@ pub async fn report(node: &Node, suite: Suite, min_ready: Share) -> Result<Repor
         return Err(failure(BAD_INPUT, cause));
     }
 
+    let adds_scheme = suite.schemes().iter().any(|&scheme| !view.suite.contains(scheme));
+    let voided = proposals::replaced_next(&view).filter(|_| adds_scheme);
     let late = |member: &ValidatorSummary| {
         let (validator, operator, weight) =
             (member.validator, member.operator.clone(), member.weight);
-        Some(NotReady { validator, operator, weight, reason: obstacle(&view, suite, member)? })
+        let reason = match voided == Some(validator) {
+            true => "the pending proposal replaces its keys, so it must register again".to_owned(),
+            false => obstacle(&view, suite, member)?,
+        };
+        Some(NotReady { validator, operator, weight, reason })
     };
     let not_ready: Vec<_> = committee.validators.iter().filter_map(late).collect();
     let total: Weight = committee.validators.iter().map(|member| member.weight).sum();

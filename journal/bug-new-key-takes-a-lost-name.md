@@ -1,0 +1,9 @@
+# A new key got the file name of a lost one
+
+**Found by** a tester of operators' tools. `ed25519.0.key` was lost, and `key replace` wrote the new key under that name. The backup turned up and was put back, as the manual asks, and the seat's new key was gone.
+
+**Cause.** A key's number followed those of the files that were there.
+
+**Fix.** If the chain knows a key of that scheme which the store lacks, the new one is numbered by the chain's height. A counter in the directory would be lost with the keys.
+
+**Test.** `a_new_key_does_not_get_the_name_of_a_lost_one`.

@@ -1,0 +1,22 @@
+# Nodes reported ready though they could not vote at the activation
+
+**Found by** a tester of operators' tools. In four cases a change locked in on a node's report, and the chain halted one block before the activation.
+
+| The node | Why it did not vote |
+|---|---|
+| Had stopped signing beside its copy | It stays so until a restart |
+| Was linked only to the validator that left | It had never caught up |
+| Was a newcomer in a copied home, or had run `join` with 194854a | Its record was lost, so it was held back |
+| Ran beside a new signer, while `key replace` ran on the operator's machine | It had read the guard before that vouched for the new keys |
+
+**Cause.** The executor reports, and knew only the keys and the build.
+
+**Fix.** The consensus core now passes or drops each report. A member must be voting or about to. A new seat with a lost record reports only once the others that are ready are a quorum, since the chain then moves and clears its mark.
+And a signer whose new key changes what its guard vouches for has its node read the guard again.
+
+**Tests.** `a_node_that_has_stopped_signing_does_not_report_ready`, `a_copied_home_that_the_next_committee_needs_postpones_the_change`, `a_node_whose_signer_makes_its_first_keys_while_it_runs_votes_at_their_activation`.
+
+**Cost.** A change that needs such a newcomer at once never passes. Its keys must be made again in its home, and proposed again.
+
+The same tester saw that no alert named a node which kept its report back because its active key's file had become unreadable. `keyturn_coming_key_unusable` now counts that key too
+(`each_step_of_a_migration_is_logged_and_an_unusable_coming_key_shows`).
