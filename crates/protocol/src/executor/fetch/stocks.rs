@@ -22,9 +22,10 @@ pub(super) fn refresh(peers: &mut Peers) {
     old.into_iter().for_each(|peer| peers.ask_aside(peer, Ask::Stock));
 }
 
-/// Asks `peer` to read back the oldest of `epochs`. Each answer about its stock brings a call.
+/// Asks `peer` to read back the oldest run of `epochs`, and the newest too, since it may claim an epoch
+/// that it can never read. Each answer about its stock brings a call.
 pub(super) fn ask_for_promise(peers: &mut Peers, peer: Peer, epochs: &RangeSet<u64>) {
-    if let Some(run) = epochs.first() {
+    for run in epochs.first().into_iter().chain(epochs.iter().skip(1).last()) {
         let count = u8::try_from(run.end - run.start).unwrap_or(u8::MAX);
         peers.ask_aside(peer, Ask::Promise { first: run.start, count });
     }
@@ -47,4 +48,17 @@ pub(super) fn offered<'a>(sources: impl Iterator<Item = &'a Source>, heights: Ra
 /// Whether `set` has all of `other`.
 pub(super) fn covers(set: &RangeSet<u64>, other: &RangeSet<u64>) -> bool {
     other.iter().all(|run| set.gaps(run).next().is_none())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_epoch_that_a_keeper_never_promises_holds_up_no_later_one() {
+        let mut peers = Peers::default();
+        ask_for_promise(&mut peers, Peer::Guest(1), &[3..4, 900..902].into());
+        let asks = Vec::from_iter(peers.take_requests().into_iter().map(|it| it.1.ask));
+        assert!(asks.contains(&Ask::Promise { first: 900, count: 2 }), "{asks:?}");
+    }
 }
