@@ -34,8 +34,8 @@ pub struct Machine {
     pub backup: Option<Disk>,
     /// The chain's height when its disk was damaged, until it has voted beyond all that it forgot.
     pub damaged_at: Option<Height>,
-    /// Whether it may sign where it has forgotten votes: since its disk was last damaged, an operator
-    /// has resumed it, or the damage left no trace.
+    /// Whether its record may lack votes with no mark of that: a rollback has left no trace, or a process
+    /// that its operator resumed has cleared the mark.
     pub may_forget: bool,
     pub clock: Clock,
     /// A thread that now takes up to this long for each step.
@@ -80,6 +80,8 @@ pub struct Process {
     pub stalled_with: Group,
     /// Whether it began to sign while its chain stood still, which no earlier life can vouch for.
     pub resumed_in_stall: bool,
+    /// Whether its operator has told it to resume.
+    pub is_overruled: bool,
     /// The turns in a row that the replica asked for with no wait and no input.
     pub idle_turns: u32,
 }

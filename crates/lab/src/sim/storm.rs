@@ -247,9 +247,8 @@ impl Simulation {
         let moves_on = is_quorum(self.weight_of(self.voters() - machine.into(), now), now);
         if is_safe || (moves_on && self.rules.iter().next().is_none() && self.rng.percent(30)) {
             let before = self.machines[machine].disk.chain.clone();
-            self.rng.one_of([Self::wipe, Self::restore, Self::copy_back, Self::lose_record])(
-                self, machine,
-            );
+            let noticed = self.rng.one_of([Self::wipe, Self::copy_back, Self::lose_record]);
+            self.rng.one_of([noticed, Self::restore])(self, machine);
             self.settle_trust(machine, &before);
             self.after(down / 4, move |world| world.start(machine));
             // A node that catches up slowly stays where an old committee's keys can fool it.

@@ -155,3 +155,13 @@ fn known_limit_one_heavy_validators_right_clock_dates_payments_against_all_other
     network.start(0..4);
     assert!(pay(&mut network, 0) < seconds(90), "the payment is dated early");
 }
+
+#[test]
+#[should_panic(expected = "dates: the payments of block")]
+fn the_judge_finds_a_wrong_date_beside_a_heavy_validator_that_hears_a_right_clock() {
+    let mut network = with_one_heavy(0..1, DAY_MS);
+    network.launch_late(101 * DAY);
+    network.start(0..4);
+    network.run_until(Height(5));
+    pay(&mut network, 1);
+}

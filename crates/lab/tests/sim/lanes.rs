@@ -85,7 +85,7 @@ fn lying_lanes_seldom_keep_an_honest_payment_out_of_the_next_block() {
     }
     // The network's outliers alone make nearly one in a hundred late. Leaders that distrust no lane
     // make it 52.
-    assert!(late <= 45, "{late} of 1,800 payments missed their block");
+    assert!(late <= 36, "{late} of 1,800 payments missed their block");
 }
 
 #[test]

@@ -85,6 +85,7 @@ impl Simulation {
             before,
             stalled_with: Group::default(),
             resumed_in_stall: false,
+            is_overruled: false,
             idle_turns: 0,
         });
         self.learn_committees(machine);
@@ -159,7 +160,7 @@ impl Simulation {
     /// An operator's decision to resume a node that is held back.
     pub fn overrule(&mut self, group: impl Into<Group>) {
         for machine in group.into() {
-            self.machines[machine].may_forget = true;
+            self.machines[machine].process.iter_mut().for_each(|it| it.is_overruled = true);
             self.tell_replica(machine, Input::Resume);
         }
     }

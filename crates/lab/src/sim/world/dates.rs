@@ -3,19 +3,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keyturn_chain::{Ballot, Body, Header, Statement};
+use keyturn_chain::{Ballot, Body, Header, Height, Statement};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Leaders, RECENT_CLOCKS};
-use keyturn_protocol::Message;
 use keyturn_protocol::wiring::Mail;
+use keyturn_protocol::{Consensus, Message};
 
 use super::{Simulation, trace};
 use crate::sim::judge::{Verdict, is_quorum, is_under_a_third, require};
 use crate::sim::rng::SimRng;
-use crate::sim::{Kind, Seed};
+use crate::sim::{Group, Kind, Seed, Tactic};
 
-/// How far a payment's time may be from the true one, on top of the blocks that time trails by.
-const TOLERANCE: Duration = Duration::from_secs(90);
+/// How far a payment's time may be ahead of the true one.
+const MOST_AHEAD: Duration = Duration::from_secs(20);
+/// How far it may be behind, on top of the blocks that time trails by.
+const MOST_BEHIND: Duration = Duration::from_secs(90);
 
 pub(super) struct Dates {
     /// For all that concerns wall clocks, so that they leave a seed's other draws as they are.
@@ -24,15 +26,22 @@ pub(super) struct Dates {
     launch_delay: Duration,
     /// The true time at which each block was first prepared.
     prepared_ms: BTreeMap<Hash, u64>,
-    /// Whether the clocks that can be wrong have weighed a third, or been a quorum with one other, or a
-    /// round has taken any clock.
-    is_excused: bool,
+    /// The last height that wrong clocks could decide with one right one that heard no other.
+    unwitnessed: Height,
+    /// Whether a block that could take any clock has taken a fast one. Time never falls.
+    may_be_ahead: bool,
 }
 
 impl Dates {
     pub fn new(seed: Seed) -> Self {
-        let (launch_delay, prepared_ms, is_excused) = Default::default();
-        Self { rng: SimRng::new(Seed(!seed.0)), launch_delay, prepared_ms, is_excused }
+        let (launch_delay, prepared_ms, unwitnessed, may_be_ahead) = Default::default();
+        Self {
+            rng: SimRng::new(Seed(!seed.0)),
+            launch_delay,
+            prepared_ms,
+            unwitnessed,
+            may_be_ahead,
+        }
     }
 }
 
@@ -60,7 +69,7 @@ impl Simulation {
             trace!(self, Story, "the launch is {delay:?} late");
             self.launch_late(delay);
         }
-        let suspects = self.liars() | self.machines_that(|it| it.clock.wall_offset_ms != 0);
+        let suspects = self.wrong_clocks();
         let committee = self.judge.committee();
         if is_under_a_third(self.weight_of(suspects, committee), committee) {
             let offset_ms = self.dates.rng.one_of([-86_400_000, -15_000, 15_000, 86_400_000]);
@@ -83,25 +92,59 @@ impl Simulation {
         }
     }
 
+    /// The liars, and the machines whose clocks are off.
+    fn wrong_clocks(&self) -> Group {
+        self.machines_that(|it| !it.is_honest() || it.clock.wall_offset_ms != 0)
+    }
+
+    /// A liar that equivocates tells each peer a clock of its own, or none.
+    pub(super) fn tell_clock_as_liar(&mut self, from: usize, receivers: Group, own_ms: u64) {
+        let (equivocates, now) = (self.uses(from, Tactic::Equivocate), self.wall_ms());
+        let lies = [0, now - 9_000, own_ms, now + 9_000, u64::MAX];
+        for to in receivers {
+            let wall_ms = if equivocates { self.dates.rng.one_of(lies) } else { own_ms };
+            if !(equivocates && self.dates.rng.percent(20)) {
+                self.transmit(from, to, &Message::Consensus(Consensus::Clock { wall_ms }));
+            }
+        }
+    }
+
+    /// Notes the heights that wrong clocks can decide together with one right one that hears no other.
+    pub(super) fn watch_clocks(&mut self) {
+        let (committee, wrong) = (self.judge.committee(), self.wrong_clocks());
+        let is_lone_witness = |machine: usize| {
+            let (heard, weight) =
+                (self.clocks_heard_by(machine), |group| self.weight_of(group, committee));
+            let own = weight(machine.into());
+            is_quorum(weight(wrong | machine.into()), committee)
+                && weight((heard - wrong) | machine.into()) == own
+                && (heard.meets(wrong) || !is_quorum(own, committee))
+        };
+        if (self.everyone() - wrong - self.unserved()).any(is_lone_witness) {
+            self.dates.unwitnessed = self.judge.height().next();
+        }
+    }
+
     /// Judges a block that has just committed.
     pub(super) fn check_date(&mut self, header: &Header, body: &Body) -> Verdict {
         let (height, committee) = (header.height, self.judge.committee_at(header.height));
-        let suspects = self.liars() | self.machines_that(|it| it.clock.wall_offset_ms != 0);
         let true_ms = self.dates.prepared_ms.get(&header.hash()).copied();
         let true_ms = true_ms.unwrap_or_else(|| self.wall_ms());
         let block_time = self.genesis.block_settings(committee).block_time();
-        let tolerance = (TOLERANCE + block_time * RECENT_CLOCKS as u32).as_millis() as u64;
-        let is_late_round = header.round >= Leaders::FAST_ROUNDS;
-        let is_lone_witness = |machine: usize| {
-            is_quorum(self.weight_of(suspects | machine.into(), committee), committee)
-        };
-        let rests_on_one = !suspects.is_empty() && self.everyone().any(is_lone_witness);
-        self.dates.is_excused |= rests_on_one
-            || !is_under_a_third(self.weight_of(suspects, committee), committee)
-            || (is_late_round && body.clock_ms > true_ms + tolerance);
-        let is_right = header.time_ms.abs_diff(true_ms) <= tolerance;
+        let most_behind = MOST_BEHIND + block_time * RECENT_CLOCKS as u32;
+        let is_ahead =
+            |time_ms| Duration::from_millis(u64::saturating_sub(time_ms, true_ms)) > MOST_AHEAD;
+        let is_behind = Duration::from_millis(true_ms.saturating_sub(header.time_ms)) > most_behind;
+        let takes_any_clock = header.round >= Leaders::FAST_ROUNDS
+            || height <= self.dates.unwitnessed
+            || !is_under_a_third(self.weight_of(self.wrong_clocks(), committee), committee);
+        self.dates.may_be_ahead |= takes_any_clock && is_ahead(body.clock_ms);
+        let is_wrong = (is_ahead(header.time_ms) && !self.dates.may_be_ahead)
+            || (is_behind && !takes_any_clock);
+        // The next block may commit before the next tick.
+        self.watch_clocks();
         require!(
-            is_right || body.transfers.is_empty() || is_late_round || self.dates.is_excused,
+            !is_wrong || body.transfers.is_empty(),
             Dates,
             "the payments of block {height} are dated {} ms late",
             i128::from(header.time_ms) - i128::from(true_ms)

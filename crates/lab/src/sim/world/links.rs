@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyturn_chain::{decode, encode};
 use keyturn_crypto::Keys;
 use keyturn_protocol::wiring::{self, LinkNotice};
-use keyturn_protocol::{Input, Message, Outgoing, Peer, To};
+use keyturn_protocol::{Consensus, Input, Message, Outgoing, Peer, To};
 
 use super::dates::is_clock;
 use super::{Event, Simulation, trace};
@@ -34,6 +34,8 @@ struct End {
     opened_at: Duration,
     heard_at: Duration,
     proved_at: Option<Duration>,
+    /// Whether the far end's clock has come, since it is this `peer`.
+    has_clock: bool,
 }
 
 impl Mesh {
@@ -103,6 +105,7 @@ impl Simulation {
             opened_at: self.now,
             heard_at: self.now,
             proved_at: is_proved.then_some(self.now),
+            has_clock: false,
         };
         self.add_end(near, far, end);
     }
@@ -127,7 +130,7 @@ impl Simulation {
         if peer == end.peer {
             self.mesh.ends.insert((near, far), end);
         } else {
-            self.add_end(near, far, End { peer, ..end });
+            self.add_end(near, far, End { peer, has_clock: false, ..end });
         }
     }
 
@@ -192,6 +195,12 @@ impl Simulation {
         self.mesh.ends_at(from).filter(|(_, end)| is_named(end.peer)).map(|(far, _)| far).collect()
     }
 
+    /// The validators' machines whose clocks `machine` has heard on its present links.
+    pub(super) fn clocks_heard_by(&self, machine: usize) -> Group {
+        let is_heard = |end: &End| end.has_clock && matches!(end.peer, Peer::Validator(_));
+        self.mesh.ends_at(machine).filter(|(_, end)| is_heard(end)).map(|(far, _)| far).collect()
+    }
+
     /// Sends what a process asks to send.
     pub(super) fn send(&mut self, from: usize, Outgoing { to, message }: Outgoing) {
         let receivers = self.receivers(from, to);
@@ -199,8 +208,8 @@ impl Simulation {
             let machine = &self.machines[from];
             self.check(self.judge.sent(machine.validator, &machine.disk.log, &message));
             self.transmit(from, receivers, &message);
-        } else if is_clock(&message) {
-            self.transmit(from, receivers, &message);
+        } else if let Message::Consensus(Consensus::Clock { wall_ms }) = message {
+            self.tell_clock_as_liar(from, receivers, wall_ms);
         } else {
             self.send_as_liar(from, receivers, message);
         }
@@ -231,8 +240,9 @@ impl Simulation {
     }
 
     pub(super) fn deliver(&mut self, from: usize, to: usize, link: u64, message: Message) {
-        let end = self.mesh.ends.get(&(to, from)).filter(|end| end.link == link);
-        let Some(&End { peer, .. }) = end else { return };
+        let end = self.mesh.ends.get_mut(&(to, from)).filter(|end| end.link == link);
+        let Some(&mut End { peer, ref mut has_clock, .. }) = end else { return };
+        *has_clock |= is_clock(&message);
         trace!(self, Messages, "m{from} -> m{to}: {}", describe(&message));
         if is_clock(&message) {
             return wiring::route_message(peer, message, |mail| self.post_quietly(to, mail));

@@ -34,7 +34,6 @@ pub struct RemoteSigner {
     loses_reply: Group,
     /// Those that do not get its next answer that gives them the lease.
     loses_lease: Group,
-    is_in_doubt: bool,
 }
 
 pub struct SignerBackup {
@@ -116,7 +115,6 @@ impl Simulation {
             cut_off: none,
             loses_reply: none,
             loses_lease: none,
-            is_in_doubt: false,
         };
         let signer = Arc::new(Mutex::new(signer));
         [machine, standby]
@@ -168,12 +166,12 @@ impl Simulation {
             Guard::new(MemoryLog::default(), records, coverage).expect("memory can be written");
         let last = Served { network: *self.judge.network(), process: process_of(served) };
         (signer.arbiter, signer.served) = (Arbiter::new(self.now, guard, Some(last)), served);
-        signer.is_in_doubt = coverage != Coverage::All;
     }
 
-    /// Whether the signer of `machine` was last started from a copy.
+    /// Whether the signer of `machine` was started from a copy, and has not yet signed beyond it.
     pub(super) fn has_copied_guard(&self, machine: usize) -> bool {
-        self.machines[machine].signer.as_ref().is_some_and(|signer| signer.lock().is_in_doubt)
+        let signer = self.machines[machine].signer.as_ref();
+        signer.is_some_and(|it| it.lock().arbiter.guard().guarded().coverage != Coverage::All)
     }
 
     /// Whether `machine` still reaches its signer, and will be cut off during its next vote.
