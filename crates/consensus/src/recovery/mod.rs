@@ -355,8 +355,9 @@ impl Recovery {
             is_quorum(open, voters.chain(with))
         };
         let heights = BTreeSet::from_iter(self.voters().map(|(_, at)| at));
+        // Any one peer would complete the quorum of a node that is one by itself, even a liar.
         let own = with.and(self.resumed_alone_at);
-        let highest = heights.into_iter().chain(own).find(has_quorum)?;
+        let highest = own.into_iter().chain(heights).find(has_quorum)?;
         // The two quorums meet only if the next height has the same committee.
         let stays = open.height > highest || !open.schedule.epochs().is_last(highest);
         stays.then_some(highest + 2)

@@ -6,9 +6,10 @@ use keyturn_chain::{Ballot, Height, Round, Statement, Vote};
 use keyturn_consensus::{Action, Answer, Core, Input, Report, Seat, Signer};
 use keyturn_crypto::{Keyring, Keys, MissingKey};
 
-use super::node::{Event, GuardFate, Node, RecordFate};
+use super::event::{Event, GuardFate, RecordFate};
+use super::node::Node;
 use super::statements::{Id, Statements, block};
-use super::world::{Reply, World};
+use super::world::{Committees, Reply, World};
 
 /// It seems to hold the keys, but no signature comes back. It may have made one all the same.
 #[derive(Debug)]
@@ -66,21 +67,21 @@ fn signed_after(world: &World, inputs: impl IntoIterator<Item = Input>) -> Vec<S
 
 #[test]
 fn skips_that_the_signer_failed_on_are_signed_when_it_is_back() {
-    let world = World::on_this_thread(false);
+    let world = World::on_this_thread(Committees::One);
     let inputs = [certificate(&world, at(0, Ballot::Skip)), Input::GiveUp];
     assert_eq!(signed_after(&world, inputs), [at(0, Ballot::Skip), at(1, Ballot::Skip)]);
 }
 
 #[test]
 fn a_signer_that_may_have_signed_a_skip_is_not_asked_for_a_commit() {
-    let world = World::on_this_thread(false);
+    let world = World::on_this_thread(Committees::One);
     let inputs = [Input::GiveUp, certificate(&world, at(0, Ballot::Prepare(block(0))))];
     assert_eq!(signed_after(&world, inputs), [at(0, Ballot::Skip)]);
 }
 
 #[test]
 fn nothing_is_signed_late_for_a_height_that_is_over() {
-    let world = World::on_this_thread(false);
+    let world = World::on_this_thread(Committees::One);
     let inputs = [Input::GiveUp, Input::Open(Height(2), world.schedule(Height(2)).clone())];
     assert_eq!(signed_after(&world, inputs), []);
 }

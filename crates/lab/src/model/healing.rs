@@ -6,8 +6,9 @@
 use hashbrown::HashSet;
 use keyturn_chain::{Ballot, Round, ValidatorId};
 
+use super::event::Event;
 use super::network::{Evidence, Local, Network, State, canonical, certifiable};
-use super::node::{Event, Verdict};
+use super::node::Verdict;
 use super::scenario::Faults;
 use super::statements::{Id, MAX_ROUND, Statements};
 use super::world::Reply;
@@ -22,7 +23,10 @@ pub struct Healing(HashSet<State>);
 impl Healing {
     pub fn check(&mut self, network: &mut Network, mut state: State) -> Verdict {
         // Operators who resume two of four, or one beside a liar, go beyond the fault bound.
-        if network.lost_disks(state) > 1 || network.scenario.faults == Faults::LiarInStall {
+        let faults = network.scenario.faults;
+        if (network.lost_disks(state) > 1 && faults != Faults::LoneQuorum)
+            || faults == Faults::LiarInStall
+        {
             return Ok(());
         }
         // A state goes in before it has healed. If it does not heal, the whole search ends.
@@ -96,7 +100,8 @@ fn happen(
     let mut next = state;
     for place in places {
         if event != Event::GiveUp || network.locals(state)[place].is_voting {
-            next[place] = network.outcomes(state[place], event)?[0];
+            let local = network.outcomes(state[place], event)?[0];
+            next = network.with(next, place, local);
         }
     }
     Ok((next != state).then_some(next))
@@ -140,8 +145,7 @@ fn deliveries(network: &Network, state: State, place: usize) -> Vec<Event> {
 fn answers(network: &Network, state: State, place: usize) -> Vec<Event> {
     let Local { node, height, .. } = network.locals(state)[place];
     let fourth = Reply::lie(*height);
-    let replies = [1, 2].map(|distance| network.reply(state, place, distance));
-    let replies = replies.into_iter().chain(fourth_helps(network).then_some(fourth));
+    let replies = network.replies(state, place).chain(fourth_helps(network).then_some(fourth));
     let is_awaited = |reply: &Reply| node.core.awaits(ValidatorId(reply.from.into()));
     replies.filter(|_| node.lost_disks > 0).filter(is_awaited).map(Event::Answer).collect()
 }

@@ -4,6 +4,7 @@
 //! round, the network and the timers. It takes any step that the [`Scenario`] allows, in any order.
 //! Each state is checked for safety, and for a way on once the faults have ended.
 
+mod event;
 #[cfg(test)]
 mod failing_signer;
 mod healing;

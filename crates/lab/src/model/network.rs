@@ -8,7 +8,8 @@ use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId};
 use keyturn_consensus::Inquiry;
 use keyturn_crypto::Hash;
 
-use super::node::{Event, GuardFate, Node, RecordFate, Verdict};
+use super::event::{Event, GuardFate, RecordFate};
+use super::node::{Node, Verdict};
 use super::scenario::{Faults, Scenario};
 use super::statements::{Id, MAX_HEIGHT, Statements, block};
 use super::world::{HANDOVER, LIAR, Reply, Shown, World};
@@ -87,8 +88,8 @@ impl Network {
         };
         let heights = (1..=MAX_HEIGHT.0).filter(|_| scenario.chain_moves());
         let granted = heights.map(prepared).filter_map(Id::of).collect();
-        let mut world = World::on_this_thread(scenario.has_handover());
-        world.judges_only_forks = scenario.faults == Faults::LiarInStall;
+        let mut world = World::on_this_thread(scenario.committees());
+        world.follows_lapses = scenario.faults == Faults::LiarInStall;
         Self { scenario, granted, world, locals: Vec::new(), numbers, outcomes }
     }
 
@@ -102,6 +103,12 @@ impl Network {
 
     pub fn local(&self, number: u32) -> &Local {
         &self.locals[number as usize]
+    }
+
+    /// `state`, with the validator at `place` in another local state. A lone quorum is in all three places.
+    pub fn with(&self, mut state: State, place: usize, local: u32) -> State {
+        state[place] = local;
+        if self.scenario.faults == Faults::LoneQuorum { [local; 3] } else { state }
     }
 
     pub fn local_states(&self) -> usize {
@@ -151,10 +158,13 @@ impl Network {
         Ok(numbers)
     }
 
-    /// What the `distance`th validator after `asker` would answer now.
-    pub fn reply(&self, state: State, asker: usize, distance: u8) -> Reply {
-        let peer = self.locals(state)[(asker + usize::from(distance)) % state.len()];
-        Reply { from: distance, ..peer.reply }
+    /// What the other honest validators would answer to `asker` now.
+    pub fn replies(&self, state: State, asker: usize) -> impl Iterator<Item = Reply> {
+        let others = (1..=2).filter(|_| self.scenario.faults != Faults::LoneQuorum);
+        others.map(move |from| Reply {
+            from,
+            ..self.local(state[(asker + usize::from(from)) % state.len()]).reply
+        })
     }
 
     fn evidence(&self, state: State) -> Evidence {
@@ -170,7 +180,8 @@ impl Network {
     }
 
     pub fn lost_disks(&self, state: State) -> u8 {
-        self.locals(state).iter().map(|it| it.node.lost_disks).sum()
+        let each = self.locals(state).map(|it| it.node.lost_disks);
+        if self.scenario.faults == Faults::LoneQuorum { each[0] } else { each.iter().sum() }
     }
 
     /// All that can happen to the validator at `place`.
@@ -196,7 +207,7 @@ impl Network {
 
     /// The ways in which the validator at `place` can lose its disk.
     fn losses(&self, state: State, place: usize, events: &mut Vec<Event>) {
-        use GuardFate::{Intact, New, Restored, Whole};
+        use GuardFate::{Intact, New, OfOtherKey, OfOwnKey, Restored, Whole};
         use RecordFate::{Copied, Guarded, Kept, Missing, RolledBack};
         let (locals, first) = (self.locals(state), self.scenario.first_height());
         let heights = (first.0..=locals[place].height.0).map(Height);
@@ -211,9 +222,23 @@ impl Network {
                 events.extend([Guarded(Whole), Guarded(Intact), Kept].into_iter().flat_map(with));
             }
         } else if self.scenario.faults == Faults::LiarInStall {
-            let guards = [Whole, Intact, New, Restored].map(Guarded);
-            let fates = [Kept, Missing, Copied].into_iter().chain(guards);
+            let unused = (locals[place].node.sent == Statements::default()).then_some(OfOwnKey);
+            let guards = [Whole, Intact, New, Restored, OfOtherKey].into_iter().chain(unused);
+            let fates = [Kept, Missing, Copied].into_iter().chain(guards.map(Guarded));
             events.extend(fates.filter(|_| locals[place].node.fate.is_none()).flat_map(with));
+        } else if self.scenario.faults == Faults::LiarAndSignersStart {
+            events.extend([Intact, GuardFate::RolledBack].map(Guarded).into_iter().flat_map(with));
+        } else if self.scenario.faults == Faults::LoneQuorum {
+            // Nobody else holds its blocks, and it can decide only the last one again.
+            let Local { node, height, .. } = locals[place];
+            let newest = node.sent.iter().last().map(|id| id.statement().height);
+            for open in heights.clone().filter(|open| Some(open.next()) >= newest) {
+                // A chain that goes back to votes which were forgotten earlier leaves no trace of that.
+                let kept = (open == *height || open > node.forgotten).then_some(Kept);
+                events.extend(
+                    [Missing, Copied].into_iter().chain(kept).map(|it| Event::LoseDisk(open, it)),
+                );
+            }
         } else if self.scenario.is_plain() {
             events.push(wipe);
         } else {
@@ -256,16 +281,24 @@ impl Network {
 
     fn recovery_events(&self, state: State, place: usize, events: &mut Vec<Event>) {
         let Local { node, height, is_voting, .. } = self.locals(state)[place];
-        let honest = [1, 2].map(|distance| self.reply(state, place, distance));
-        let honest = honest.into_iter().filter(|reply| reply.height <= *height);
+        let honest = || self.replies(state, place).filter(|reply| reply.height <= *height);
         let showing = |reply, shown| Event::Answer(Reply { shown, ..reply });
         let is_standby =
             self.scenario.faults == Faults::LiarAndStandby && node.has_kept_its_votes();
+        if self.scenario.faults == Faults::LiarAndSignersStart {
+            events.extend(honest().filter(|_| !is_voting).map(Event::Resume));
+            if node.core.past_votes().settled_from.is_some() && !node.has_taken_over {
+                events.extend((1..=height.0).map(|open| Event::TakeOver(Height(open))));
+            }
+        }
+        if self.scenario.faults == Faults::LoneQuorum {
+            events.extend([Height(1), *height].map(|at| Event::Answer(Reply::lie(at))));
+        }
         if is_standby || self.scenario.faults == Faults::LiarInStall {
             // With two validators taking single answers in any order, it would not finish.
-            events.extend(honest.filter(|_| !is_voting).map(Event::Resume));
+            events.extend(honest().filter(|_| !is_voting).map(Event::Resume));
         } else if self.scenario.has_liar() {
-            events.extend(honest.map(Event::Answer));
+            events.extend(honest().map(Event::Answer));
             for height in [self.scenario.first_height(), *height] {
                 let lie = Reply::lie(height);
                 let shown = [Shown::Nothing, Shown::All, Shown::SignedAnew, Shown::FarOff];
@@ -275,7 +308,7 @@ impl Network {
         } else {
             events.extend([Event::Stall, Event::Overrule]);
             events.extend((0..self.scenario.blocks).map(Event::Valid));
-            for reply in honest {
+            for reply in honest() {
                 let each = node.sent.since(reply.height.back(1)).iter().map(Shown::One);
                 events
                     .extend(each.chain([Shown::Nothing, Shown::All]).map(|it| showing(reply, it)));

@@ -1,75 +1,25 @@
 //! One honest validator: its core, its disk, and the checks on all that it signs.
 
-use keyturn_chain::{Ballot, Height, Round, Statement};
-use keyturn_consensus::{Action, Core, Guarding, Input, Proposal, Standing, Start};
+use keyturn_chain::{Ballot, Height, Statement};
+use keyturn_consensus::{Action, Core, Guarding, Input, Proposal, Standing, Start, Unused};
 use keyturn_crypto::Keyring;
-use keyturn_signer::{Coverage, Guarded, Renewal, Tenure};
+use keyturn_protocol::{Record, Recovered};
+use keyturn_signer::{Coverage, Guard, Guarded, Renewal, Tenure};
 
+use super::event::{Event, GuardFate, RecordFate};
 use super::statements::{Id, Statements, block};
 use super::world::{HANDOVER, LIAR, Reply, Shown, World};
 use crate::sim::MemoryLog;
 
 pub type Verdict<T = ()> = Result<T, String>;
 
-/// What can happen to one validator.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Event {
-    Certificate(Id),
-    /// A proposal for its current round, of a block that proves valid.
-    Proposal {
-        block: u8,
-        prepared: Option<Round>,
-    },
-    Valid(u8),
-    /// A third of the weight has signed this prepare vote, and its block proves valid.
-    Echo(Id),
-    GiveUp,
-    /// It gets the open height's committed block.
-    Commit,
-    Stall,
-    /// It verifies the handover, ahead of its chain.
-    LaterCommittee,
-    /// It finds that the chain may have gone on without it.
-    LeftBehind,
-    Answer(Reply),
-    /// It stalls and gets this answer, and then the liar's from its own height.
-    Resume(Reply),
-    /// Its operator resumes it, if it is held back.
-    Overrule,
-    /// It crashes, starts again, and resumes in a stall.
-    Reboot,
-    /// It starts again with the chain below this height, and with this record.
-    LoseDisk(Height, RecordFate),
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum RecordFate {
-    Kept,
-    Missing,
-    /// It is as old as the chain, and looks intact.
-    RolledBack,
-    /// It is as old as the chain, and the start notices that it is a copy.
-    Copied,
-    /// It has only the votes that a signer's guard holds, as a standby does.
-    Guarded(GuardFate),
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum GuardFate {
-    /// Its signer has run all along.
-    Whole,
-    /// Its signer has started again.
-    Intact,
-    /// Its keys were imported just before the last vote.
-    New,
-    /// It was copied back from a backup that is as old as the chain.
-    Restored,
-}
-
-impl RecordFate {
-    fn has_sound_guard(self) -> bool {
-        matches!(self, Self::Guarded(GuardFate::Whole | GuardFate::Intact))
-    }
+/// Why a process counts as faulty where it has forgotten votes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Excuse {
+    /// It has met a stall after a rollback of which it has found no trace.
+    NoTrace,
+    /// Its operator has resumed it.
+    Overruled,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -92,9 +42,12 @@ pub struct Node {
     pub lost_disks: u8,
     /// What became of its record when it last lost its disk.
     pub fate: Option<RecordFate>,
-    /// Whether this process counts as faulty where it has forgotten votes: its operator has resumed
-    /// it, or it has met a stall after a rollback that left no trace.
-    pub is_excused: bool,
+    /// What its signer's guard has lost with no trace.
+    guard_lacks: Statements,
+    pub has_taken_over: bool,
+    excuse: Option<Excuse>,
+    /// Whether it has signed where it had forgotten votes, with no excuse.
+    pub has_lapsed: bool,
     /// Whether this process knows a later committee than that of its open height.
     pub is_superseded: bool,
     /// Whether any process of this validator has been told that it was left behind.
@@ -107,22 +60,10 @@ fn contradicts(a: Statement, b: Statement) -> bool {
     a.round == b.round && a.ballot != b.ballot && is_prepare(a) == is_prepare(b)
 }
 
-/// What the product makes of a guard that holds `votes`, and whether the record is then lost.
-fn take_over(
-    votes: Statements,
-    coverage: Coverage,
-    is_whole: bool,
-    world: &World,
-) -> (Guarding, bool) {
-    let votes = votes.iter().map(|id| world.vote(0, id.statement())).collect();
-    let renewal = Renewal::Taken(
-        Keyring::default(),
-        Guarded { votes, coverage, is_whole, whole_from: None, fresh_keys: Vec::new() },
-    );
-    let mut log = MemoryLog::lost();
-    let mut recovered = log.held.clone();
-    let tenure = Tenure::start(Some(renewal), &mut log, &mut recovered);
-    (tenure.expect("memory can be written").guarding(), recovered.lost)
+/// The guard of a signer that has just started.
+fn guard_with(votes: Statements, coverage: Coverage, world: &World) -> Guard<MemoryLog> {
+    let records = votes.iter().map(|id| Record::Signed(world.vote(0, id.statement()))).collect();
+    Guard::new(MemoryLog::default(), records, coverage).expect("memory can be written")
 }
 
 impl Node {
@@ -137,7 +78,10 @@ impl Node {
             forgotten: Height::GENESIS,
             lost_disks: 0,
             fate: None,
-            is_excused: false,
+            guard_lacks: none,
+            has_taken_over: false,
+            excuse: None,
+            has_lapsed: false,
             is_superseded: false,
             was_left_behind: false,
         };
@@ -150,23 +94,29 @@ impl Node {
         match event {
             Event::Reboot => next.reboot(open, world)?,
             Event::LoseDisk(open, fate) => next.lose_disk(open, fate, world)?,
+            Event::TakeOver(open) => next.take_over(open, world)?,
             Event::Resume(reply) => {
                 let steps = [Event::Stall, Event::Answer(reply), Event::Answer(Reply::lie(open))];
                 next = steps.into_iter().try_fold(next, |node, step| node.after(step, world))?;
             }
             _ => {
-                let is_traceless = self.fate == Some(RecordFate::RolledBack) && !self.disk.lost;
-                next.is_excused |= (event == Event::Stall && is_traceless)
-                    || (event == Event::Overrule && self.core.standing() == Standing::HeldBack);
+                let is_traceless =
+                    self.fate.is_some_and(RecordFate::leaves_no_trace) && !self.disk.lost;
                 next.was_left_behind |= event == Event::LeftBehind;
                 // A stall on the word of a superseded committee excuses nothing beyond it.
                 if event == Event::Commit && open == HANDOVER && self.is_superseded {
-                    (next.is_excused, next.is_superseded) = (false, false);
+                    (next.excuse, next.is_superseded) = (None, false);
                 }
                 match event {
                     Event::Certificate(id) => next.held.insert(id),
                     Event::Commit => next.held = Statements::default(),
                     Event::LaterCommittee => next.is_superseded = true,
+                    Event::Stall if is_traceless => {
+                        next.excuse = next.excuse.or(Some(Excuse::NoTrace))
+                    }
+                    Event::Overrule if self.core.standing() == Standing::HeldBack => {
+                        next.excuse = Some(Excuse::Overruled)
+                    }
                     _ => {}
                 }
                 self.inputs(event, world)
@@ -219,13 +169,27 @@ impl Node {
             Event::Answer(reply) => {
                 vec![Input::Answer(world.answer(&self.core, reply, self.sent))]
             }
-            Event::Reboot | Event::LoseDisk(..) | Event::Resume(_) => Vec::new(),
+            Event::Reboot | Event::LoseDisk(..) | Event::TakeOver(_) | Event::Resume(_) => {
+                Vec::new()
+            }
         }
     }
 
-    fn start(&mut self, open: Height, guarding: Guarding, world: &World) -> Verdict {
-        self.core = Core::new(Start { guarding, ..world.start(self.disk.votes, self.disk.lost) });
-        (self.held, self.is_excused, self.is_superseded) = (Statements::default(), false, false);
+    /// With a signer, the product's code says what its guard's answer means for a node with no record.
+    fn start(&mut self, open: Height, guarded: Option<Guarded>, world: &World) -> Verdict {
+        let (mut guarding, mut unused) = (Guarding::None, Unused::default());
+        if let Some(guarded) = guarded {
+            let (renewal, mut log) =
+                (Renewal::Taken(Keyring::default(), guarded), MemoryLog::lost());
+            let mut recovered = log.held.clone();
+            let tenure = Tenure::start(Some(renewal), &mut log, &mut recovered);
+            guarding = tenure.expect("memory can be written").guarding();
+            let Recovered { lost, fresh_keys, is_unused_copy: is_copy, .. } = recovered;
+            (self.disk.lost, unused) = (lost, Unused { fresh_keys, is_copy });
+        }
+        self.core =
+            Core::new(Start { guarding, unused, ..world.start(self.disk.votes, self.disk.lost) });
+        (self.held, self.excuse, self.is_superseded) = (Statements::default(), None, false);
         self.step(Input::Open(open, world.schedule(open).clone()), world)?;
         self.restore_certificates(world)
     }
@@ -239,7 +203,7 @@ impl Node {
 
     /// An intact record holds all that peers could show, so it does not matter which of them answer.
     fn reboot(&mut self, height: Height, world: &World) -> Verdict {
-        self.start(height, Guarding::None, world)?;
+        self.start(height, None, world)?;
         self.step(Input::Stalled, world)?;
         [1, LIAR].into_iter().try_for_each(|from| {
             let reply =
@@ -249,7 +213,7 @@ impl Node {
     }
 
     fn lose_disk(&mut self, open: Height, fate: RecordFate, world: &World) -> Verdict {
-        let (before, mut guarding) = (self.disk.votes, Guarding::None);
+        let (before, mut guarded) = (self.disk.votes, None);
         let old = self.sent.since(open.back(2)) - self.sent.since(open);
         self.disk = match fate {
             RecordFate::Kept => self.disk,
@@ -263,16 +227,36 @@ impl Node {
                         (self.sent.iter().last().into_iter().collect(), Coverage::SinceMade)
                     }
                     GuardFate::Restored => (old, Coverage::Unknown),
+                    GuardFate::RolledBack => {
+                        self.guard_lacks = self.sent.since(open);
+                        (old, Coverage::All)
+                    }
+                    GuardFate::OfOtherKey | GuardFate::OfOwnKey => {
+                        (Statements::default(), Coverage::SinceMade)
+                    }
                 };
-                let lost;
-                (guarding, lost) = take_over(votes, coverage, fate == GuardFate::Whole, world);
-                Disk { votes, lost, ..Disk::default() }
+                let mut guard = guard_with(votes, coverage, world);
+                if matches!(fate, GuardFate::OfOtherKey | GuardFate::OfOwnKey) {
+                    let made = world.public_key((fate == GuardFate::OfOtherKey).into());
+                    guard.on_new_key(made, true).expect("memory can be written");
+                }
+                guarded = Some(Guarded { is_whole: fate == GuardFate::Whole, ..guard.guarded() });
+                Disk { votes, ..Disk::default() }
             }
         };
         let forgotten = (before - self.disk.votes).iter().last().map(|id| id.statement().height);
         self.forgotten = self.forgotten.max(forgotten.unwrap_or_default());
         (self.lost_disks, self.fate) = (self.lost_disks + 1, Some(fate));
-        self.start(open, guarding, world)
+        self.start(open, guarded, world)
+    }
+
+    fn take_over(&mut self, open: Height, world: &World) -> Verdict {
+        let mut guard = guard_with(self.guard(), Coverage::All, world);
+        guard.on_settled(
+            self.core.past_votes().settled_from.expect("only a settled node tells its height"),
+        );
+        (self.disk, self.has_taken_over) = (Disk { votes: self.guard(), ..Disk::default() }, true);
+        self.start(open, Some(guard.guarded()), world)
     }
 
     /// Whether it has lost its disk, but none of its votes.
@@ -282,8 +266,9 @@ impl Node {
 
     /// What a signer's guard holds: all that it has signed at the two newest heights.
     fn guard(&self) -> Statements {
-        let newest = self.sent.iter().last().map(|id| id.statement().height);
-        self.sent.since(newest.unwrap_or_default().back(1))
+        let known = self.sent - self.guard_lacks;
+        let newest = known.iter().last().map(|id| id.statement().height);
+        known.since(newest.unwrap_or_default().back(1))
     }
 
     fn step(&mut self, input: Input, world: &World) -> Verdict {
@@ -308,7 +293,10 @@ impl Node {
             Action::Cast(vote) => self.cast(id(vote.statement)?, world)?,
             Action::Adopt(vote) => self.disk.votes.insert(id(vote.statement)?),
             Action::Store(held) => self.disk.certificates.insert(id(held.statement)?),
-            Action::MarkLost(lost) => self.disk.lost = *lost,
+            Action::MarkLost(lost) => {
+                self.disk.lost = *lost;
+                self.excuse.take_if(|excuse| *lost && *excuse == Excuse::NoTrace);
+            }
             Action::DiscardBelow(height) => {
                 self.disk.votes = self.disk.votes.since(*height);
                 self.disk.certificates = self.disk.certificates.since(*height);
@@ -348,7 +336,8 @@ impl Node {
     fn cast(&mut self, id: Id, world: &World) -> Verdict {
         let statement = id.statement();
         let has_forgotten = statement.height <= self.forgotten;
-        if has_forgotten && !self.is_excused && !world.judges_only_forks {
+        self.has_lapsed |= has_forgotten && self.excuse.is_none();
+        if self.has_lapsed && !world.follows_lapses {
             return Err(format!("it signs {id:?} by itself, and has forgotten votes there"));
         }
         let guard = self.guard().iter().last().map(|newest| newest.statement().height.back(1));
@@ -362,6 +351,7 @@ impl Node {
             return Err(format!("it signs {id:?} after {old:?}"));
         }
         self.sent.insert(id);
+        self.guard_lacks = self.guard_lacks - Statements::from_iter([id]);
         self.disk.votes.insert(id);
         Ok(())
     }

@@ -8,8 +8,9 @@
 use hashbrown::{HashMap, HashSet};
 use keyturn_chain::Height;
 
+use super::event::Event;
 use super::network::{Evidence, Network, check_agreement};
-use super::node::{Event, Verdict};
+use super::node::Verdict;
 use super::scenario::Scenario;
 use super::search::{Explored, Limit};
 use super::statements::Statements;

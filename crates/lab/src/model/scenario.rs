@@ -4,7 +4,7 @@ use std::fmt;
 
 use keyturn_chain::Height;
 
-use super::world::HANDOVER;
+use super::world::{Committees, HANDOVER};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Size {
@@ -29,6 +29,9 @@ pub enum Faults {
     /// As `LiarAndLostDisks`, around a change of committee. Once the validator that lost its disk
     /// knows the new committee, the adversary answers it with every key of the old one (rule R8).
     LiarAndOldKeys,
+    /// As `LiarAndLostDisks`, but a signer starts again, intact or rolled back with no trace. Once its node
+    /// has reached the height of rule R3, a standby may take over (rule R9).
+    LiarAndSignersStart,
     /// The fourth signs anything, and says that the chain has stalled. The others lose their disks,
     /// with each kind of record and guard that shows it, and no operator resumes them.
     LiarInStall,
@@ -36,6 +39,9 @@ pub enum Faults {
     LostDiskInStall,
     /// As the last, but the fourth votes for a while first. So a certificate may lack one of the rest.
     LostDiskAsFourthDies,
+    /// One validator is a quorum by itself, and the fourth lies about its height. It loses its record or
+    /// its last block, is resumed, and restarts (rule R7).
+    LoneQuorum,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -74,6 +80,7 @@ impl Scenario {
                 of(LiarInStall, 1, 1, 2, 1),
                 paused(of(LostDiskInStall, 1, 1, 1, 1)),
                 of(LostDiskAsFourthDies, 1, 1, 1, 1),
+                of(LoneQuorum, 3, 1, 1, 2),
             ],
             Size::Full => vec![
                 safety(3),
@@ -82,12 +89,14 @@ impl Scenario {
                 of(LiarAndLostDisks, 3, 1, 1, 2),
                 of(LiarAndStandby, 3, 1, 1, 2),
                 of(LiarAndOldKeys, 3, 1, 1, 1),
+                of(LiarAndSignersStart, 3, 1, 1, 1),
                 of(LiarInStall, 1, 1, 2, 2),
                 of(LiarInStall, 2, 1, 1, 1),
                 of(LostDiskInStall, 2, 1, 1, 1),
                 of(LostDiskInStall, 1, 2, 1, 1),
                 paused(of(LiarAndLostDisks, 3, 1, 1, 1)),
                 paused(of(LostDiskAsFourthDies, 1, 1, 1, 1)),
+                of(LoneQuorum, 4, 1, 1, 2),
             ],
         }
     }
@@ -102,7 +111,15 @@ impl Scenario {
     }
 
     pub fn has_handover(&self) -> bool {
-        self.faults == Faults::LiarAndOldKeys
+        self.committees() == Committees::Two
+    }
+
+    pub(super) fn committees(&self) -> Committees {
+        match self.faults {
+            Faults::LiarAndOldKeys => Committees::Two,
+            Faults::LoneQuorum => Committees::Lopsided,
+            _ => Committees::One,
+        }
     }
 
     /// Whether the liar does its part for progress, so that only heights matter, and no rounds.
@@ -116,7 +133,10 @@ impl Scenario {
     }
 
     pub fn has_liar(&self) -> bool {
-        !matches!(self.faults, Faults::LostDiskInStall | Faults::LostDiskAsFourthDies)
+        !matches!(
+            self.faults,
+            Faults::LostDiskInStall | Faults::LostDiskAsFourthDies | Faults::LoneQuorum
+        )
     }
 
     pub fn fourth_votes(&self) -> bool {
@@ -132,9 +152,11 @@ impl fmt::Display for Scenario {
             Faults::LiarAndLostDisks => "a liar and lost disks",
             Faults::LiarAndStandby => "a liar, a standby and a lost disk",
             Faults::LiarAndOldKeys => "a liar, a lost disk and an old committee's keys",
+            Faults::LiarAndSignersStart => "a liar, a signer's start and a standby",
             Faults::LiarInStall => "a liar and lost disks in a stall",
             Faults::LostDiskInStall => "a lost disk in a stall",
             Faults::LostDiskAsFourthDies => "a lost disk as the fourth dies",
+            Faults::LoneQuorum => "a lone quorum that is resumed and restarts",
         };
         write!(f, "{faults} (heights {heights}, rounds {rounds}, blocks {blocks}")?;
         write!(f, ", lost disks {lost_disks}{}", if *has_pause { ", a pause" } else { "" })?;

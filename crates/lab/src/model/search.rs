@@ -6,9 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use hashbrown::HashSet;
 use serde::Serialize;
 
+use super::event::Event;
 use super::healing::Healing;
 use super::network::{Network, State, canonical};
-use super::node::{Event, Verdict};
+use super::node::Verdict;
 use super::scenario::Scenario;
 
 #[derive(Debug, Serialize)]
@@ -57,6 +58,15 @@ pub fn explore(scenario: Scenario, limit: &Limit) -> Explored {
         verdict = search.expand(next);
         next += 1;
     }
+    let has_lapsed = |(state, _): &(State, u32)| {
+        search.network.locals(*state).iter().any(|it| it.node.has_lapsed)
+    };
+    if verdict.is_ok()
+        && let Some(first) = search.found.iter().position(has_lapsed)
+    {
+        (verdict, next) =
+            (Err("a node signs by itself where it has forgotten votes".into()), first + 1);
+    }
     Explored {
         scenario: scenario.to_string(),
         states: search.found.len(),
@@ -96,8 +106,7 @@ impl Search {
                 for (index, &local) in
                     outcomes.iter().enumerate().filter(|(_, it)| **it != state[place])
                 {
-                    let mut next = state;
-                    next[place] = local;
+                    let next = self.network.with(state, place, local);
                     visit(self, (place, event), index > 0, next);
                 }
             }

@@ -13,7 +13,7 @@ use keyturn_consensus::{
     Certified, Core, Guarding, PartlyPrepared, Report, Start, Unused, VerifiedAnswer, VoteSet,
 };
 use keyturn_crypto::registry::{self, Algorithm, Claim, Sign};
-use keyturn_crypto::{Hash, Keyring, Scheme, SecretKey, Seed};
+use keyturn_crypto::{Hash, Keyring, PublicKey, Scheme, SecretKey, Seed};
 use keyturn_ledger::allocation;
 
 use super::statements::{Id, Statements, block};
@@ -54,21 +54,35 @@ pub enum Shown {
     Forged,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Committees {
+    One,
+    /// The second begins after [`HANDOVER`].
+    Two,
+    /// One, of which validator 0 is a quorum by itself.
+    Lopsided,
+}
+
 pub struct World {
+    committees: Committees,
     /// What a node knows up to the handover, and after it.
     schedules: [Arc<Schedule>; 2],
     keys: Vec<SecretKey>,
-    /// Whether a validator may sign where it has forgotten votes, so that only a fork is a violation.
-    pub judges_only_forks: bool,
+    /// Whether the search goes on once a validator has signed by itself where it had forgotten votes, to
+    /// find the fork that follows. With no fork, it reports that lapse.
+    pub follows_lapses: bool,
 }
 
 impl World {
-    pub fn on_this_thread(has_handover: bool) -> Self {
+    pub fn on_this_thread(committees: Committees) -> Self {
+        let has_handover = committees == Committees::Two;
         registry::simulate_on_this_thread(Some(|_| &Malleable));
         let key = |number| SecretKey::from_seed(Scheme::ED25519, &[number; 32]);
         let keys: Vec<_> = (0..=LIAR).map(key).collect();
         let founder = |(number, key): (usize, &SecretKey)| {
-            Founder::sign(NAME, format!("operator-{number}"), Weight(1), &key.clone().into())
+            let weight =
+                Weight(if (committees, number) == (Committees::Lopsided, 0) { 7 } else { 1 });
+            Founder::sign(NAME, format!("operator-{number}"), weight, &key.clone().into())
         };
         let founders = keys.iter().enumerate().map(founder).collect();
         let funds = allocation([(key(9).public().clone().into(), Amount(1))]);
@@ -77,7 +91,11 @@ impl World {
         let first = Schedule::new(&Genesis { epoch_blocks, ..genesis });
         let first = first.expect("the genesis is sound");
         let later = if has_handover { after_handover(&first) } else { first.clone() };
-        Self { schedules: [first, later].map(Arc::new), keys, judges_only_forks: false }
+        Self { committees, schedules: [first, later].map(Arc::new), keys, follows_lapses: false }
+    }
+
+    pub fn public_key(&self, validator: u8) -> &PublicKey {
+        self.keys[usize::from(validator)].public()
     }
 
     /// The schedule of a node whose open height this is.
@@ -103,14 +121,17 @@ impl World {
         Vote::sign(schedule.network(), committee, statement, signer, &keys.clone().into())
     }
 
-    /// An empty vote set, and the votes of `signers` on `statement`.
+    /// An empty vote set, and the votes of `signers` on `statement`. A lone quorum stands for them all.
     fn to_count(
         &self,
         signers: impl Iterator<Item = u8>,
         statement: Statement,
     ) -> (VoteSet, impl Iterator<Item = Verified<Vote>>) {
         let schedule = self.schedule(statement.height);
-        let votes = signers.map(|signer| self.vote(signer, statement)).collect();
+        let votes = match self.committees {
+            Committees::Lopsided => vec![self.vote(0, statement)],
+            _ => signers.map(|signer| self.vote(signer, statement)).collect(),
+        };
         let verified = schedule.verify_votes(votes).into_iter().flatten();
         (VoteSet::new(statement.height, schedule.clone()), verified)
     }
