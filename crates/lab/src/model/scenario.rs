@@ -80,7 +80,6 @@ impl Scenario {
                 of(LiarInStall, 1, 1, 2, 1),
                 paused(of(LostDiskInStall, 1, 1, 1, 1)),
                 of(LostDiskAsFourthDies, 1, 1, 1, 1),
-                of(LoneQuorum, 3, 1, 1, 2),
             ],
             Size::Full => vec![
                 safety(3),
@@ -96,7 +95,7 @@ impl Scenario {
                 of(LostDiskInStall, 1, 2, 1, 1),
                 paused(of(LiarAndLostDisks, 3, 1, 1, 1)),
                 paused(of(LostDiskAsFourthDies, 1, 1, 1, 1)),
-                of(LoneQuorum, 4, 1, 1, 2),
+                of(LoneQuorum, 3, 1, 1, 2),
             ],
         }
     }

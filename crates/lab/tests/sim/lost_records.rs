@@ -250,3 +250,17 @@ fn a_standby_that_lags_does_not_let_a_wiped_node_sign_where_it_has_signed() {
         claim_height(&mut network, &sent, h + 2);
     }
 }
+
+#[test]
+fn a_laggards_answer_does_not_clear_the_mark_of_a_validator_that_is_a_quorum_by_itself() {
+    let mut network = running_with(1, Setup { weights: vec![1, 7], ..Setup::new(2) });
+    network.impose(Rule::lose(1, 0).only(|sent| Kind::of(sent) != Kind::Recovery));
+    network.run_until(network.height() + 3);
+    network.lose_record(1);
+    network.start(1);
+    network.resume_once_held_back(1);
+    network.wait_for(|network| network.status(1).standing == Standing::Voting);
+    assert!(network.status(1).record_lost);
+    network.run_until(network.height() + 3);
+    assert!(!network.status(1).record_lost);
+}

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
 use keyturn_crypto::Scheme;
-use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
+use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation, Tactic};
 use keyturn_protocol::Standing;
 
-use crate::{ALL, seconds};
+use crate::{ALL, is_commit, seconds};
 
 /// Four validators, of which the last runs on machines 3 and 4. The first of those is active.
 fn with_standby(seed: u64) -> Simulation {
@@ -243,6 +243,34 @@ fn known_limit_a_standby_takes_over_within_five_seconds_just_after_its_signers_s
     };
     assert!(takeover(false) < seconds(5));
     assert!(takeover(true) < seconds(5), "the standby has waited for two slow blocks");
+}
+
+#[test]
+#[should_panic(expected = "the round of two proposals never ends")]
+fn known_limit_a_takeover_after_a_commit_in_a_round_with_two_proposals_halts_nothing() {
+    let goes_on = |takes_over: bool| {
+        let mut network = with_standby(1);
+        network.corrupt(0, [Tactic::Equivocate]);
+        network.impose(Rule::lose(0, [1, 2, 4]).of_kinds([Kind::Prepare]));
+        network.impose(Rule::lose(0, ALL).of_kinds([Kind::Commit, Kind::Skip]));
+        let open = |network: &Simulation| network.height().next();
+        network.wait_for(|network| {
+            let signed = |node| network.signed_by(node, open(network));
+            let prepared =
+                |node| signed(node).into_iter().find(|it| Kind::of_ballot(*it) == Kind::Prepare);
+            prepared(1).zip(prepared(2)).is_some_and(|(a, b)| a.round == b.round && a != b)
+                && [1, 2, 3].map(|node| signed(node).iter().any(is_commit)) == [false, false, true]
+        });
+        network.kill([0, 3]);
+        if !takes_over {
+            network.start(3);
+        }
+        let goal = open(&network);
+        network.run_for(seconds(20));
+        network.height() >= goal
+    };
+    assert!(goes_on(false));
+    assert!(goes_on(true), "the round of two proposals never ends");
 }
 
 #[test]
