@@ -17,7 +17,10 @@ use crate::sim::setup::ACCOUNTS;
 impl Simulation {
     /// An empty block in place of `block`, and now and then an invalid one.
     pub(super) fn rival_of(&mut self, block: &Block, round: Round) -> Block {
-        let clock_ms = self.rng.number(0..=2 * self.genesis.time_ms);
+        // Voters skip a fast round's block with a wild clock, so such a rival splits no votes.
+        let wild = self.rng.number(0..=2 * self.genesis.time_ms);
+        let near = block.contents.clock_ms + self.rng.number(1..=1000);
+        let clock_ms = self.rng.one_of([near, near, near, wild]);
         let execution = self.judge.state.execute(round, clock_ms, BatchRef::hash_all(&[]), &[]);
         let mut header = Header {
             round,
