@@ -245,29 +245,35 @@ fn known_limit_a_standby_takes_over_within_five_seconds_just_after_its_signers_s
     assert!(takeover(true) < seconds(5), "the standby has waited for two slow blocks");
 }
 
+/// Validator 0 has got 1 and 2 to prepare different blocks, and 3 alone to sign commit, if the seed
+/// splits them so.
+fn with_a_split_round(seed: u64) -> Option<Simulation> {
+    let mut network = with_standby(seed);
+    network.wait_for(|network| network.leader(Round(0)) != 0);
+    network.wait_for(|network| network.leader(Round(0)) == 0);
+    network.corrupt(0, [Tactic::Equivocate]);
+    network.impose(Rule::lose(0, [1, 2, 4]).of_kinds([Kind::Prepare]));
+    network.impose(Rule::lose(0, ALL).of_kinds([Kind::Commit, Kind::Skip, Kind::Certificate]));
+    let open = network.height().next();
+    network.wait_for(|network| network.signed_by(3, open).iter().any(is_commit));
+    let [one, two] = [1, 2].map(|node| network.signed_by(node, open));
+    let prepares = one.iter().chain(&two).all(|it| Kind::of_ballot(*it) == Kind::Prepare);
+    (prepares && one.len() == 1 && two.len() == 1 && one != two).then_some(network)
+}
+
 #[test]
 #[should_panic(expected = "the round of two proposals never ends")]
 fn known_limit_a_takeover_after_a_commit_in_a_round_with_two_proposals_halts_nothing() {
     let goes_on = |takes_over: bool| {
-        let mut network = with_standby(1);
-        network.corrupt(0, [Tactic::Equivocate]);
-        network.impose(Rule::lose(0, [1, 2, 4]).of_kinds([Kind::Prepare]));
-        network.impose(Rule::lose(0, ALL).of_kinds([Kind::Commit, Kind::Skip]));
-        let open = |network: &Simulation| network.height().next();
-        network.wait_for(|network| {
-            let signed = |node| network.signed_by(node, open(network));
-            let prepared =
-                |node| signed(node).into_iter().find(|it| Kind::of_ballot(*it) == Kind::Prepare);
-            prepared(1).zip(prepared(2)).is_some_and(|(a, b)| a.round == b.round && a != b)
-                && [1, 2, 3].map(|node| signed(node).iter().any(is_commit)) == [false, false, true]
-        });
+        let mut network = (0..100).find_map(with_a_split_round).expect("some seed splits a round");
         network.kill([0, 3]);
         if !takes_over {
+            network.kill(4);
             network.start(3);
         }
-        let goal = open(&network);
+        let open = network.height().next();
         network.run_for(seconds(20));
-        network.height() >= goal
+        network.height() >= open
     };
     assert!(goes_on(false));
     assert!(goes_on(true), "the round of two proposals never ends");
