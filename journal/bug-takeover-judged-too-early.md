@@ -17,9 +17,14 @@ reached it. That node started after the signer did, so only this run of the sign
 
 **Tests.** `a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed`, `a_standby_waits_for_no_new_heights_that_the_first_node_has_waited_for_already`,
 `a_restarted_guard_spares_a_standby_its_wait_only_from_the_height_that_a_node_has_found_unsigned`. The seeds themselves take another course on today's code.
-The model check does not explore the last rule, which is R9 with one more condition.
+The model check explores the last rule in its scenario of a signer's start.
 
 **What is left.** If the first node fails between a signer's start and its own first report of that height, the standby waits for two new blocks. At the default block time that is within the limit, and with slow blocks it is not:
 `known_limit_a_standby_takes_over_within_five_seconds_just_after_its_signers_start`. Nothing then shows that the guard was not rolled back.
+
+**No safe rule removes that wait.** In one run the signer restarts with its disk, after a vote at height `h − 1`. In another it goes on to sign at `h` and `h + 1` with a liar and one honest peer, and then its volume is put back.
+The signer finds the same bytes in both. The standby hears the same too, if the liar and the third peer answer from `h` and show nothing. So it cannot sign below `h + 2`, and slow blocks take any time to get there.
+As a trial, a standby was made to trust an intact guard at once. The model check found it signing over a forgotten vote, with no stall.
+A standby could begin its wait during the lease. That saves at most 2 s and bounds nothing, so it was not built. Only a counter outside the signer's disk could tell the two runs apart.
 
 **What lost.** To spare the standby every wait once the signer has signed anything. The first node may have resumed in a stall on a restored guard.

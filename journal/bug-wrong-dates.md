@@ -24,7 +24,7 @@ A new protocol version with no limit on the step would not help a network before
 
 **Open.** A lag of over 100 days is not made up first, so payments get early dates. No node can tell that from one wrong clock on most validators, and making up years would stop payments for days.
 Nor does it help that one heavy validator has the only right clock, as seed 70868 showed. All nodes then see just what they see if that clock alone is wrong, so no rule can date these payments and leave those unheld.
-The judge excuses such networks, and `known_limit_one_heavy_validators_right_clock_dates_payments_against_all_others` shows the case.
+The judge excuses the heights at which it hears no other right clock, and `known_limit_one_heavy_validators_right_clock_dates_payments_against_all_others` shows the case.
 While nodes of earlier releases weigh two thirds, they decide as before.
 
 **Tests.** The stories of `crates/lab/tests/sim/dates.rs`, and `the_first_payment_after_a_late_launch_has_the_true_time` on real processes. The judge checks the date of every payment in every run, and seeds draw late launches and a wrong clock that the liars share.

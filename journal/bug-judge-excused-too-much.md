@@ -1,0 +1,26 @@
+# The simulator's judge excused too much, and its liars had grown weaker
+
+**Found by** a second reader of the changes since 194854a, who held the judge against the one before 4f84686.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The limit for a takeover (c5ed4eae, a950858f), and the keyless holder (0d940def) | Sound. Both are back as they were | |
+| A restarted process inherits when its height opened | Sound. Only nodes with a signer do, and no stall excuses their votes | |
+| Held-back nodes count as down | Sound, since the judge also checks that each may have lost votes | |
+| Standbys whose blocks no fit peer holds count as down, if they weigh a third (0f0c0ead) | The one excuse that the old judge lacked. It is kept, since it names just [a halt with no fix](forgetting-votes.md#halts-that-have-no-fix) | |
+| Who may sign over forgotten votes | Too wide. One `resume` or rollback excused all later processes, even while their record was marked as lost | Only the process that was resumed, or one whose record lacks votes with no mark |
+| A copied guard | Too wide. It excused being held back until the signer's next start | Until the guard covers all votes again |
+| A vote that a standby's peer had recorded needs no backing on disk | Too wide | Only if the record is marked as lost |
+| Dates beside a heavy validator (14fa5793) | Too wide. One wrong clock excused the whole run, however many were right | Only the heights at which that validator hears no other right clock |
+| Dates in general (5bc48006) | Too wide. Time could be 90 s ahead where 20 s are promised, and each excuse lasted for good | 20 s. An excuse lasts only for time that is ahead, after a block has taken a fast clock |
+| Liars' clocks bypassed their tactics | Too weak | One that equivocates tells each peer another clock, or none |
+| Voters skip blocks with wrong clocks (5bc48006) | **This had disarmed `Equivocate`.** Its rival blocks had random clocks, so voters with a common time prepared none in a fast round | Three rivals in four have a plausible clock |
+| Copied backups took the place of half of the rollbacks with no trace | Too weak | Those are half of all lost disks again |
+| Three stories got their limits and workloads back (034f34dc) | Sound. The one on thin links asserts that all are answered, where release 0.2 asserted lost turns. A fourth still allowed 45 late payments | It allows 36, as in release 0.2 |
+
+**What stays thin.** In three seeds of five, liars and wrong clocks weigh a third, so no date is promised. No seed restores a signer: stories and the model check do.
+
+**The model check** had a like gap. In a stall beside a liar it judged only forks. It now follows a node that signs by itself over forgotten votes to a fork, and reports that vote if none comes. A rollback excuses a process only until it finds a trace.
+Its new states were tried with three bugs, and it found each: a standby that trusts an intact guard at once, one that ignores the height from which its guard is whole, and a node that ignores a guard's fresh keys.
+
+**Test.** `the_judge_finds_a_wrong_date_beside_a_heavy_validator_that_hears_a_right_clock`.
