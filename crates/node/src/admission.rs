@@ -3,8 +3,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use keyturn_api::ErrorCode;
+use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::Transfer;
 pub use keyturn_protocol::admission::Client;
 use keyturn_protocol::admission::{Admission, Reply, RequestId, Ticket};
@@ -128,9 +130,15 @@ impl AdmissionShell {
     }
 
     async fn look_up(self: Arc<Self>, lookups: Lookups) {
-        let mut places = Vec::new();
-        for id in lookups.ids() {
-            places.push(self.reader.find_transfer(id).await);
+        let (mut places, began) = (Vec::new(), Instant::now());
+        for order in lookups.payments() {
+            // Their requests have ended by then, and the window no longer bounds this work.
+            places.push(match began.elapsed() < COMMIT_TIMEOUT {
+                true => self.reader.find_payment(order).await,
+                false => {
+                    Err(ErrorCode::Undecided.because("the search for a receipt took too long"))
+                }
+            });
         }
         for repeats in self.drive(|admission, _| lookups.found(admission, places)) {
             let block = self.reader.block(repeats.height).await;

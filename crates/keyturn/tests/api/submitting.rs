@@ -106,6 +106,26 @@ async fn a_settled_transfer_is_never_called_expired() {
 }
 
 #[tokio::test]
+async fn every_attempt_at_a_payment_gets_its_receipt_after_the_hold_and_after_a_reuse() {
+    let net = Net::up(&Init { window_blocks: Some(40), ..settings(1) }).await;
+    let attempt =
+        |amount, last_valid| net.sign(0, Order { last_valid, ..net.order(0, 1, amount, 1) });
+    let start = net.height(0).await;
+    let attempts = [start + 40, start + 39, start].map(|last_valid| attempt(10, last_valid));
+    let first = net.submit(0, &attempts[0]).await.ok();
+    net.reach(0, Height(first["height"].as_u64().unwrap() + 42)).await;
+    let resend_all = async || {
+        for attempt in &attempts {
+            assert_eq!(net.submit(0, attempt).await.ok(), first);
+        }
+    };
+    resend_all().await;
+    let reuse = net.submit(0, &attempt(11, net.height(0).await + 40)).await.ok();
+    assert_eq!(reuse["amount"], "11");
+    resend_all().await;
+}
+
+#[tokio::test]
 async fn a_transfer_that_expires_while_it_waits_is_told_so_and_may_be_signed_again() {
     let net = Net::up(&settings(4)).await;
     let mut settled = 0;

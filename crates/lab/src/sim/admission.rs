@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode, Progress};
-use keyturn_chain::{Genesis, Height, Transfer, TransferId};
+use keyturn_chain::{Genesis, Height, Order, Transfer};
 use keyturn_protocol::Input;
 use keyturn_protocol::admission::{Admission, Client, RequestId};
 use keyturn_protocol::executor::{Committed, Shared};
@@ -91,7 +91,7 @@ impl<T: Clone> AdmissionShell<T> {
             if lookups.is_empty() {
                 return outcomes;
             }
-            let places = lookups.ids().into_iter().map(|id| self.find(id)).collect();
+            let places = lookups.payments().map(|order| self.find(order)).collect();
             for repeats in lookups.found(&mut self.admission, places) {
                 let block = self.block(repeats.height);
                 repeats.answer(&mut self.admission, block);
@@ -110,12 +110,12 @@ impl<T: Clone> AdmissionShell<T> {
         block.ok_or_else(|| ErrorCode::Pruned.because("the node lacks that block"))
     }
 
-    /// The height and position of the transfer `id`, if it has an outcome.
-    fn find(&self, id: TransferId) -> Result<(Height, u32), ApiError> {
-        let last = id.last_valid();
-        for height in (id.first_valid(self.window_blocks).0.max(1)..=last.0).map(Height) {
-            let block = self.block(height)?;
-            if let Some(at) = block.body.transfers.iter().position(|(it, _)| it.order.id() == id) {
+    /// The height and position of the first attempt at this payment, if one has an outcome.
+    fn find(&self, order: &Order) -> Result<(Height, u32), ApiError> {
+        let tip = wiring::look_at(&self.ledger, |applied| applied.height)?;
+        for height in (order.id().first_valid(self.window_blocks).0.max(1)..=tip.0).map(Height) {
+            let listed = &self.block(height)?.body.transfers;
+            if let Some(at) = listed.iter().position(|(it, _)| order.is_same_payment(&it.order)) {
                 return Ok((height, at as u32));
             }
         }

@@ -245,6 +245,29 @@ impl Reader {
         self.search(heights, find, (key, false), matches).await
     }
 
+    /// The same of `order`, or else of another attempt at its payment: one from while it was valid, or
+    /// else a later one.
+    pub async fn find_payment(&self, order: &Order) -> Result<(Height, u32), ApiError> {
+        let (id, last) = (order.id(), order.last_valid);
+        let first = id.first_valid(self.shared.handle.genesis.window_blocks);
+        let mut result = self.find_transfer(id).await;
+        for heights in [first..=last, last.next()..=self.tip()?] {
+            let Err(ApiError { code: code @ (ErrorCode::NotFound | ErrorCode::Pruned), .. }) =
+                result
+            else {
+                break;
+            };
+            let key = (Key::reference(&order.sender, &order.reference), false);
+            let (sought, order, searched) = (order.clone(), order.clone(), heights.clone());
+            let find = move |store: &ChainStore| store.find_payment(&sought, searched);
+            let other = self.search(heights, find, key, move |it| order.is_same_payment(it)).await;
+            if other.is_ok() || code == ErrorCode::NotFound {
+                result = other;
+            }
+        }
+        result
+    }
+
     /// Looks for a transfer on the disk with `find`, and then in the archive. Only a node that has
     /// seen all of `heights` says "not found", since a client may take that to mean that it must
     /// pay again.

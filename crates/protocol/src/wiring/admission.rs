@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode};
-use keyturn_chain::{Height, TransferId};
+use keyturn_chain::{Height, Order};
 use keyturn_ledger::{Admissibility, Bundle};
 
 use crate::Input;
-use crate::admission::{Admission, Census, Check, Member, Output, Reply, RequestId, Ticket};
+use crate::admission::{
+    Admission, Census, Check, Denial, Member, Output, Reply, RequestId, Ticket,
+};
 use crate::executor::{Applied, Committed, Shared};
 
 /// How often to call [`Admission::tick`], which is how closely admission keeps its deadlines.
@@ -59,8 +61,10 @@ pub fn route(admission: &mut Admission, mut post: impl FnMut(Dispatch)) -> Looku
             }
             Output::Withdraw(names) => post(Dispatch::Replica(Input::Withdraw(names))),
             Output::Confirm(tickets) => post(Dispatch::Confirm(tickets)),
-            Output::Repeat(member, place) => lookups.repeat(member, place.height, place.position),
-            Output::Expired(member, id, error) => lookups.expired.push((member, id, error)),
+            Output::Repeat(member, place) => {
+                lookups.at(place.height).holders.push((member, place.position));
+            }
+            Output::Search(member, order, denial) => lookups.searches.push((member, order, denial)),
         }
     }
     lookups
@@ -68,71 +72,83 @@ pub fn route(admission: &mut Admission, mut post: impl FnMut(Dispatch)) -> Looku
 
 /// The reads of the chain that find the first receipts of resent transfers.
 ///
-/// A shell first looks up each of [`Self::ids`] in its index, and then loads the blocks that
+/// A shell first searches for each of [`Self::payments`] in its index, and then loads the blocks that
 /// [`Self::found`] names.
 #[derive(Default)]
 pub struct Lookups {
     /// By block, so that each is loaded once.
-    repeats: BTreeMap<Height, Vec<(Member, u32)>>,
-    /// The error is given only once the index agrees that the payment was never made.
-    expired: Vec<(Member, TransferId, ApiError)>,
+    repeats: BTreeMap<Height, Repeats>,
+    /// The denial is given only once the index agrees that the payment was never made.
+    searches: Vec<(Member, Order, Denial)>,
 }
 
-/// Payments whose references are held by transfers of the block at `height`.
+/// Payments whose references were used in the block at `height`, with the positions there.
+#[derive(Default)]
 pub struct Repeats {
     pub height: Height,
-    positions: Vec<(Member, u32)>,
+    /// As the ledger has named them.
+    holders: Vec<(Member, u32)>,
+    /// As a search has left them.
+    answers: Vec<(Member, u32)>,
 }
 
 impl Lookups {
-    fn repeat(&mut self, member: Member, height: Height, position: u32) {
-        self.repeats.entry(height).or_default().push((member, position));
+    fn at(&mut self, height: Height) -> &mut Repeats {
+        self.repeats.entry(height).or_insert_with(|| Repeats { height, ..Repeats::default() })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.repeats.is_empty() && self.expired.is_empty()
+        self.repeats.is_empty() && self.searches.is_empty()
     }
 
-    pub fn ids(&self) -> Vec<TransferId> {
-        self.expired.iter().map(|(_, id, _)| *id).collect()
+    pub fn payments(&self) -> impl Iterator<Item = &Order> {
+        self.searches.iter().map(|(_, order, _)| order)
     }
 
-    /// Takes the height and position of each of [`Self::ids`], or [`ErrorCode::NotFound`], or why the
-    /// node cannot tell. The newest blocks come first in the result, since those are in memory.
+    /// Takes the height and position of an attempt at each of [`Self::payments`], from its first valid
+    /// height on, or [`ErrorCode::NotFound`], or why the node cannot tell. The newest blocks come first
+    /// in the result, since those are in memory.
     pub fn found(
         mut self,
         admission: &mut Admission,
         places: Vec<Result<(Height, u32), ApiError>>,
     ) -> Vec<Repeats> {
-        assert_eq!(places.len(), self.expired.len(), "each id has a result");
+        assert_eq!(places.len(), self.searches.len(), "each payment has a result");
         let mut refused = Vec::new();
-        for ((member, _, expired), place) in
-            std::mem::take(&mut self.expired).into_iter().zip(places)
+        for ((member, _, denial), place) in
+            std::mem::take(&mut self.searches).into_iter().zip(places)
         {
-            match place {
-                Ok((height, position)) => self.repeat(member, height, position),
+            match (place, denial) {
+                (Ok((height, position)), _) => self.at(height).answers.push((member, position)),
                 // That error leaves open whether the order has an outcome, so it needs no whole search.
-                Err(_) if expired.code == ErrorCode::OutOfTurn => refused.push((member, expired)),
-                Err(error) if error.code == ErrorCode::NotFound => refused.push((member, expired)),
-                Err(error) => refused.push((member, error)),
+                (_, Denial::Refused(error)) if error.code == ErrorCode::OutOfTurn => {
+                    refused.push((member, error));
+                }
+                (Err(error), _) if error.code != ErrorCode::NotFound => {
+                    refused.push((member, error))
+                }
+                (_, Denial::Refused(error)) => refused.push((member, error)),
+                (_, Denial::Held(it)) => self.at(it.height).answers.push((member, it.position)),
             }
         }
         admission.refuse(refused);
-        let newest_first = self.repeats.into_iter().rev();
-        newest_first.map(|(height, positions)| Repeats { height, positions }).collect()
+        self.repeats.into_values().rev().collect()
     }
 }
 
 impl Repeats {
     pub fn answer(self, admission: &mut Admission, block: Result<Arc<Committed>, ApiError>) {
-        let Self { height, positions } = self;
+        let Self { height, holders, answers } = self;
         match block {
-            Ok(block) => admission.repeat(&block, positions),
+            Ok(block) => {
+                admission.repeat(&block, holders);
+                admission.answer(&block, answers);
+            }
             Err(error) => {
                 let held = format!("a transfer at height {height} holds this reference");
                 let error = error.code.because(format!("{held}, but {error}"));
-                let refused = positions.into_iter().map(|(member, _)| (member, error.clone()));
-                admission.refuse(refused.collect());
+                let all = holders.into_iter().chain(answers);
+                admission.refuse(all.map(|(member, _)| (member, error.clone())).collect());
             }
         }
     }

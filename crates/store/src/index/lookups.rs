@@ -72,6 +72,16 @@ impl ChainStore {
         self.find_order(reference_key(sender, reference), heights, matches)
     }
 
+    /// The same of the newest attempt at the payment of `order`.
+    pub fn find_payment(
+        &self,
+        order: &Order,
+        heights: RangeInclusive<Height>,
+    ) -> io::Result<Option<(Height, u32)>> {
+        let key = reference_key(&order.sender, &order.reference);
+        self.find_order(key, heights, |other| order.is_same_payment(other))
+    }
+
     /// The first `limit` of `heights` whose blocks have a posting for `account`. No body is read, so
     /// a block of another account whose key collides may be among them.
     pub fn account_heights(

@@ -35,10 +35,6 @@ impl Holders {
         self.0.get(key).into_iter().flat_map(|it| [&it.first].into_iter().chain(&it.later)).copied()
     }
 
-    pub fn take(&mut self, key: &Key) -> impl Iterator<Item = Holder> + use<> {
-        self.0.remove(key).into_iter().flat_map(|it| [it.first].into_iter().chain(it.later))
-    }
-
     pub fn remove(&mut self, key: Key, holder: Holder) {
         let Entry::Occupied(mut entry) = self.0.entry(key) else { return };
         let rivals = entry.get_mut();

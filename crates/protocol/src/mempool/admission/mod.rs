@@ -21,7 +21,7 @@ use std::time::Duration;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::control::ClassicalAccounts;
-use keyturn_chain::{Action, Genesis, Transfer, TransferId};
+use keyturn_chain::{Action, Genesis, Order, Transfer};
 use keyturn_ledger::{Admissibility, Place, Refusal, cost};
 
 use self::delivery::{Delivery, Moment};
@@ -48,13 +48,21 @@ pub enum Output {
     /// The reference of this payment is held by the transfer at that place. Give its block to
     /// [`Admission::repeat`], or the reason why it cannot be had to [`Admission::refuse`].
     Repeat(Member, Place),
-    /// The ledger calls this payment expired or out of turn. It forgets a reference in time, so it
-    /// also says that of a committed one, and a client that believed it would pay again. Look the id
-    /// up in the index: go on as for a repeat if it is there, and else refuse with this error.
-    Expired(Member, TransferId, ApiError),
+    /// The ledger denies this payment, but may have forgotten its outcome, and a client that believed
+    /// it would pay again. Search the chain for an attempt at it, and give that block to
+    /// [`Admission::answer`]. The denial stands if there is none.
+    Search(Member, Order, Denial),
     /// The ledger refuses these attempts, but a later state may have taken them. Call
     /// [`Admission::confirmed`] once it has every block that is committed anywhere by now.
     Confirm(Vec<Ticket>),
+}
+
+/// Why the ledger would not make a payment.
+#[derive(Debug)]
+pub enum Denial {
+    Refused(ApiError),
+    /// Another payment holds its reference, or another attempt that was rejected.
+    Held(Place),
 }
 
 /// Transfers that wait for the ledger's verdicts, which go to [`Admission::checked`].
@@ -77,7 +85,7 @@ pub struct Admission {
 impl Admission {
     pub fn new(genesis: &Genesis) -> Self {
         Self {
-            waiting: Waiting::default(),
+            waiting: Waiting::new(genesis.window_blocks),
             delivery: Delivery::default(),
             gathering: Gathering::default(),
             openings: OpeningRation::new(genesis),
@@ -154,14 +162,12 @@ impl Admission {
             }
         };
         let (mut fit, mut refused, mut verdicts) = (Vec::new(), Vec::new(), &verdicts[..]);
+        let mut denied = Vec::new();
         for (ticket, transfer) in tickets.into_iter().zip(transfers) {
             let own = verdicts
                 .split_off(..transfer.order.member_count())
                 .expect("each payment has a verdict");
             let Some(was_offered) = self.waiting.was_offered(ticket) else { continue };
-            if own.iter().any(may_be_outdated) && !self.waiting.may_refuse(ticket) {
-                continue;
-            }
             for (place, verdict) in (0..).zip(own) {
                 let member = Member { ticket, place };
                 match verdict {
@@ -169,13 +175,12 @@ impl Admission {
                     Admissibility::Repeat(held) => {
                         self.waiting.outputs.push(Output::Repeat(member, *held))
                     }
-                    Admissibility::Refused(
-                        refusal @ (Refusal::Expired { .. } | Refusal::OutOfTurn),
-                    ) => {
-                        let id = transfer.order.member(place as usize).id();
-                        self.waiting.outputs.push(Output::Expired(member, id, explain(refusal)));
+                    Admissibility::Refused(Refusal::Expired { open, .. }) if was_offered => {
+                        let cause = "the transfer expired with no outcome: the chain is at";
+                        let cause = format!("{cause} {}", open.back(1));
+                        denied.push((member, ErrorCode::Expired.because(cause)));
                     }
-                    Admissibility::Refused(refusal) => refused.push((member, explain(refusal))),
+                    Admissibility::Refused(refusal) => denied.push((member, explain(refusal))),
                 }
             }
             if !own.contains(&Admissibility::Fit) {
@@ -193,6 +198,7 @@ impl Admission {
         }
         self.waiting.offer(fit, false);
         self.waiting.refuse(refused);
+        self.waiting.deny(denied);
     }
 
     /// Answers [`Output::Confirm`]. The attempts are judged again, or get the reason why the node
@@ -204,6 +210,11 @@ impl Admission {
     /// Answers payments whose references are held by the transfers at these positions of `block`.
     pub fn repeat(&mut self, block: &Committed, repeats: Vec<(Member, u32)>) {
         self.waiting.repeat(block, repeats);
+    }
+
+    /// Ends an [`Output::Search`] with the transfers at these positions of `block`.
+    pub fn answer(&mut self, block: &Committed, found: Vec<(Member, u32)>) {
+        self.waiting.answer(block, found);
     }
 
     pub fn refuse(&mut self, refusals: Vec<(Member, ApiError)>) {
@@ -285,11 +296,6 @@ fn unfitness(status: &Status) -> Option<ApiError> {
 
 fn catching_up() -> ApiError {
     ErrorCode::CatchingUp.because("the node is catching up")
-}
-
-/// A payment that has expired at one height has expired at all later ones. Other refusals can lapse.
-fn may_be_outdated(verdict: &Admissibility) -> bool {
-    matches!(verdict, Admissibility::Refused(why) if !matches!(why, Refusal::Expired { .. }))
 }
 
 fn is_opening(transfer: &Transfer) -> bool {

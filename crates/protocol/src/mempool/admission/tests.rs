@@ -3,8 +3,8 @@ use std::sync::Arc;
 
 use keyturn_api::{Progress, Receipts};
 use keyturn_chain::{
-    AccountId, Amount, Body, Epochs, Height, History, Order, Outcome, Payment, Reference, Round,
-    StoredHeader,
+    AccountId, Amount, Body, Epochs, Height, History, Order, Outcome, Payment, Reason, Reference,
+    Round, StoredHeader,
 };
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, SignatureError, Signatures};
 use keyturn_ledger::Bundle;
@@ -126,6 +126,14 @@ impl Entry {
         self.unchecked()
     }
 
+    /// Has the ledger say that `rival` holds the reference.
+    fn meet_rival(&mut self, check: Check, rival: &Transfer) {
+        self.judge(check, vec![Admissibility::Repeat(Place { height: Height(1), position: 0 })]);
+        let member = self.repeats.pop().unwrap();
+        self.admission.repeat(&block(Height(1), &[rival]), vec![(member, 0)]);
+        self.drain();
+    }
+
     fn unchecked(&mut self) -> Check {
         self.admission.take_check(usize::MAX).unwrap()
     }
@@ -165,9 +173,7 @@ impl Entry {
                 Output::Offer { transfers, .. } => self.offered.extend(transfers),
                 Output::Withdraw(names) => self.withdrawn.extend(names),
                 Output::Confirm(tickets) => self.doubted.extend(tickets),
-                Output::Repeat(member, _) | Output::Expired(member, ..) => {
-                    self.repeats.push(member)
-                }
+                Output::Repeat(member, _) | Output::Search(member, ..) => self.repeats.push(member),
             }
         }
     }
@@ -274,16 +280,29 @@ fn a_refusal_waits_for_the_present_state_which_may_take_the_transfer() {
 fn a_conflict_with_an_earlier_block_waits_for_the_present_state_too() {
     let (mut entry, rival) = (Entry::new(), pay(1, 6));
     let call = entry.send(&[&pay(1, 5)]);
-    let meet_the_rival = |entry: &mut Entry, check| {
-        entry.judge(check, vec![Admissibility::Repeat(Place { height: Height(3), position: 0 })]);
-        let member = entry.repeats.pop().unwrap();
-        entry.admission.repeat(&block(Height(3), &[&rival]), vec![(member, 0)]);
-        entry.results(call)
-    };
     let check = entry.unchecked();
-    assert_eq!(meet_the_rival(&mut entry, check), []);
+    entry.meet_rival(check, &rival);
+    assert_eq!(entry.results(call), []);
     let check = entry.confirm();
-    assert_eq!(meet_the_rival(&mut entry, check), [(0, Ok(rival.clone()))]);
+    entry.meet_rival(check, &rival);
+    assert_eq!(entry.results(call), [(0, Ok(rival))]);
+}
+
+#[test]
+fn a_node_that_lags_answers_with_no_earlier_use_of_the_reference_that_it_comes_past() {
+    let (paid, mut earlier) = (pay(1, 5), pay(1, 5));
+    earlier.order.last_valid = Height(1);
+    for earlier in [pay(1, 6), earlier] {
+        let mut entry = Entry::new();
+        let call = entry.send(&[&paid]);
+        let mut old = block(Height(1), &[&earlier]);
+        Arc::make_mut(&mut old.body).transfers[0].1 = Outcome::Rejected(Reason::InsufficientFunds);
+        entry.admission.commit(entry.now, &old, None);
+        assert_eq!(entry.admission.occupancy().0, 1);
+        entry.census.height = Height(1);
+        entry.commit(&[&paid]);
+        assert_eq!(entry.results(call), [(0, Ok(paid.clone()))]);
+    }
 }
 
 #[test]
@@ -325,6 +344,10 @@ fn the_loser_of_a_race_for_a_reference_gets_the_winners_receipt() {
     let loser = entry.send(&[&pay(1, 6)]);
     entry.admit_all();
     entry.commit(&[&winner]);
+    let check = entry.unchecked();
+    entry.meet_rival(check, &winner);
+    let check = entry.confirm();
+    entry.meet_rival(check, &winner);
     assert_eq!(entry.results(loser), [(0, Ok(winner))]);
 }
 
@@ -341,7 +364,15 @@ fn a_transfer_in_a_backlog_that_moves_is_offered_again_until_it_expires() {
     };
     let blocks: Vec<_> = backlog[..9].iter().map(&mut next_block).collect();
     assert_eq!(blocks, [0, 0, 1, 0, 0, 1, 0, 0, 1].map(|offers| (offers == 1, Vec::new())));
-    assert_eq!(next_block(&backlog[9]), (false, vec![(0, Err(ErrorCode::Expired))]));
+    assert_eq!(next_block(&backlog[9]), (false, Vec::new()));
+    let expired = Refusal::Expired { last_valid: Height(10), open: Height(11) };
+    let (check, verdicts) = (entry.unchecked(), vec![Admissibility::Refused(expired)]);
+    entry.judge(check, verdicts.clone());
+    let check = entry.confirm();
+    entry.admission.checked(entry.now, check, Ok(verdicts));
+    let lookups = crate::wiring::admission::route(&mut entry.admission, |it| panic!("{it:?}"));
+    lookups.found(&mut entry.admission, vec![Err(ErrorCode::NotFound.because("no attempt"))]);
+    assert_eq!(entry.results(call), [(0, Err(ErrorCode::Expired))]);
 }
 
 #[test]
@@ -529,7 +560,7 @@ fn openings_are_rationed_until_the_chain_bounds_them() {
     assert_eq!(entry.results(call), [0, 1, 2].map(|at| (at, Err(ErrorCode::Busy))));
 
     entry.census.version = ProtocolVersion::V3;
-    entry.commit(&[]);
+    entry.commit(&[&pay(1, 5)]);
     assert_eq!(opened_by_a_flood(&mut entry), 80_000);
 }
 
@@ -564,7 +595,9 @@ fn a_member_that_was_paid_before_is_not_called_expired_with_its_bulk() {
     let (check, expired) =
         (entry.unchecked(), Refusal::Expired { last_valid: Height(1), open: Height(2) });
     assert_eq!(entry.judge(check, vec![repeat, Admissibility::Refused(expired)]), 0);
-    assert_eq!(entry.repeats.iter().map(|it| it.place).collect::<Vec<_>>(), [0, 0, 1]);
+    let check = entry.confirm();
+    assert_eq!(entry.judge(check, vec![repeat, Admissibility::Refused(expired)]), 0);
+    assert_eq!(entry.repeats.iter().map(|it| it.place).collect::<Vec<_>>(), [0, 0, 0, 1]);
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode};
-use keyturn_chain::{Height, Order, Reference, Transfer};
-use keyturn_ledger::Refusal;
+use keyturn_chain::{Height, Order, Outcome, Reference, Transfer};
+use keyturn_ledger::{Place, Refusal};
 use smallvec::SmallVec;
 
 use super::delivery::Moment;
@@ -15,7 +15,7 @@ use super::holders::Holders;
 use super::reply::{Found, Prover, Reply};
 use super::shares::{Client, Places};
 use super::window::Window;
-use super::{Output, explain, is_opening};
+use super::{Denial, Output, explain, is_opening};
 use crate::REOFFER_BLOCKS;
 use crate::mempool::OfferName;
 use crate::task::Committed;
@@ -99,12 +99,18 @@ pub struct Waiting {
     /// The last block that was looked through.
     height: Height,
     last_number: u64,
+    /// For how long the ledger holds a reference.
+    window_blocks: u64,
 }
 
 /// Results by request, oldest first, so that each request gets one frame for all of them.
 type Results<T> = BTreeMap<RequestId, Vec<(u32, T)>>;
 
 impl Waiting {
+    pub fn new(window_blocks: u64) -> Self {
+        Self { window_blocks, ..Self::default() }
+    }
+
     /// Registers waiters while the window has room, and tells the rest "busy". That comes before
     /// any check, so no commit can fall between the two. With a `refusal`, it takes nothing.
     pub fn register(
@@ -214,14 +220,37 @@ impl Waiting {
         self.current(ticket).map(|attempt| attempt.first_offer.is_some())
     }
 
-    /// Whether the ledger is current enough to refuse an attempt. If not, it asks for that to be confirmed.
-    pub fn may_refuse(&mut self, ticket: Ticket) -> bool {
-        let attempt = self.attempts.get_mut(&ticket.attempt).expect("its verdict is wanted");
+    /// Whether a denial may be given now. Every denial passes here, since the payment may have a receipt
+    /// that the ledger has yet to see, or has forgotten. This asks for what rules out each.
+    fn may_deny(&mut self, member: Member, denial: Denial) -> bool {
+        let Member { ticket, place } = member;
+        if self.current(ticket).is_none_or(|it| it.open[place as usize].is_none()) {
+            return false;
+        }
+        let attempt = self.attempts.get_mut(&ticket.attempt).expect("it is current");
         if attempt.doubt == Doubt::Unasked {
             attempt.doubt = Doubt::Asked;
             self.doubted.push(ticket);
         }
-        attempt.doubt == Doubt::Confirmed
+        if attempt.doubt != Doubt::Confirmed {
+            return false;
+        }
+        let order = &attempt.transfer.order;
+        let first_valid = order.last_valid.back(order.life_blocks(self.window_blocks));
+        let may_be_forgotten = match &denial {
+            Denial::Refused(it) => matches!(it.code, ErrorCode::Expired | ErrorCode::OutOfTurn),
+            Denial::Held(holder) => first_valid < holder.height.back(self.window_blocks),
+        };
+        if may_be_forgotten {
+            self.outputs.push(Output::Search(member, order.member(place as usize), denial));
+        }
+        !may_be_forgotten
+    }
+
+    /// Takes the ledger's refusals.
+    pub fn deny(&mut self, mut refusals: Vec<(Member, ApiError)>) {
+        refusals.retain(|(member, error)| self.may_deny(*member, Denial::Refused(error.clone())));
+        self.refuse(refusals);
     }
 
     /// A block may have voided these tickets meanwhile, but the confirmation holds for their attempts.
@@ -307,17 +336,22 @@ impl Waiting {
         self.refuse(members);
     }
 
-    /// A rival's hold may have ended in a later state, so a conflict counts as a refusal.
+    /// Takes the transfers that hold these payments' references in the ledger.
     pub fn repeat(&mut self, block: &Committed, mut repeats: Vec<(Member, u32)>) {
-        repeats.retain(|&(Member { ticket, place }, position)| {
-            let Some(attempt) = self.current(ticket) else { return false };
-            let holder = &block.body.transfers[position as usize].0.order;
-            attempt.transfer.order.member(place as usize).is_same_payment(holder)
-                || self.may_refuse(ticket)
+        let height = block.header.height;
+        repeats.retain(|&(member, position)| {
+            self.is_decided_by(member, &block.body.transfers[position as usize])
+                || self.may_deny(member, Denial::Held(Place { height, position }))
         });
-        let found =
-            repeats.into_iter().map(|(it, position)| ((it.ticket.attempt, it.place), position));
-        self.answer(block, found);
+        self.answer(block, repeats);
+    }
+
+    /// Whether that is this very order, or has paid it. No other block can then have a better answer.
+    fn is_decided_by(&self, member: Member, (listed, outcome): &(Transfer, Outcome)) -> bool {
+        let Some(attempt) = self.attempts.get(&member.ticket.attempt) else { return false };
+        let (own, listed) = (attempt.transfer.order.member(member.place as usize), &listed.order);
+        let is_same_attempt = (own.last_valid, &own.after) == (listed.last_valid, &listed.after);
+        own.is_same_payment(listed) && (is_same_attempt || *outcome == Outcome::Settled)
     }
 
     /// Answers from the next committed block. With `new_rules`, any verdict may have changed.
@@ -329,28 +363,35 @@ impl Waiting {
             return None;
         }
         let (mut found, rekeyed) = (Vec::new(), block.body.rekeyed().collect::<HashSet<_>>());
-        for (position, (transfer, _)) in (0..).zip(&block.body.transfers) {
-            let order = &transfer.order;
-            let holders = self.holders.take(&(order.sender, order.reference));
-            found.extend(holders.map(|holder| (holder, position)));
+        let (mut displaced, mut front) = (HashSet::new(), None);
+        for (position, listed) in (0..).zip(&block.body.transfers) {
+            let order = &listed.0.order;
+            for (attempt, place) in self.holders.of(&(order.sender, order.reference)) {
+                let Attempt { check, first_offer, .. } = *self.attempts[&attempt];
+                front = front.into_iter().chain(first_offer.map(|offer| offer.height)).min();
+                let member = Member { ticket: Ticket { attempt, check }, place };
+                if self.is_decided_by(member, listed) {
+                    found.push((member, position));
+                } else {
+                    displaced.insert(attempt);
+                }
+            }
         }
-        let offers = found.iter().filter_map(|((id, _), _)| self.attempts[id].first_offer);
-        let front = offers.map(|offer| offer.height).min();
         self.answer(block, found);
         let height = self.height;
         let senders = block.body.transfers.iter().map(|(transfer, _)| transfer.order.sender);
         let senders = LazyCell::new(|| senders.collect::<HashSet<_>>());
-        self.check_again(|attempt| {
+        self.check_again(|id, attempt| {
             let order = &attempt.transfer.order;
-            // Some members of a bulk that expires may be repeats, which only the ledger can tell.
-            let is_expiring_bulk = attempt.open.len() > 1
-                && attempt.offered_at.is_some()
-                && order.last_valid <= height;
+            let has_expired = attempt.offered_at.is_some() && order.last_valid <= height;
             // Any other order of its sender voids a long one, which may not expire for days.
             let may_be_void = order.after.is_some() && senders.contains(&order.sender);
-            doubts_all || is_expiring_bulk || may_be_void || rekeyed.contains(&order.sender)
+            doubts_all
+                || has_expired
+                || displaced.contains(&id)
+                || may_be_void
+                || rekeyed.contains(&order.sender)
         });
-        self.expire();
         front
     }
 
@@ -382,36 +423,19 @@ impl Waiting {
         self.send(failures, Reply::Failed);
     }
 
-    fn expire(&mut self) {
-        let height = self.height;
-        let error = || {
-            ErrorCode::Expired
-                .because(format!("the transfer expired with no outcome: the chain is at {height}"))
-        };
-        // One that is not admitted yet may be a repeat, which gets its receipt however late.
-        let expired = (self.attempts.iter())
-            .filter(|(_, it)| it.offered_at.is_some() && it.transfer.order.last_valid <= height)
-            .map(|(&attempt, it)| (Ticket { attempt, check: it.check }, error()));
-        self.refuse_whole(expired.collect::<Vec<_>>());
-    }
-
     /// Voids the verdicts that may have changed.
-    fn check_again(&mut self, is_in_doubt: impl Fn(&Attempt) -> bool) {
+    fn check_again(&mut self, is_in_doubt: impl Fn(AttemptId, &Attempt) -> bool) {
         for (&id, attempt) in &mut self.attempts {
-            if is_in_doubt(attempt) {
+            if is_in_doubt(id, attempt) {
                 self.unchecked.push_back(attempt.void_verdict(id));
             }
         }
     }
 
-    fn answer(
-        &mut self,
-        block: &Committed,
-        found: impl IntoIterator<Item = ((AttemptId, u32), u32)>,
-    ) {
+    pub fn answer(&mut self, block: &Committed, found: Vec<(Member, u32)>) {
         let (mut results, mut others) = (Results::new(), BTreeMap::new());
-        for ((id, place), position) in found {
-            self.close(id, place, &mut results, |submitted| {
+        for (Member { ticket, place }, position) in found {
+            self.close(ticket.attempt, place, &mut results, |submitted| {
                 let (listed, outcome) = &block.body.transfers[position as usize];
                 let is_own = match block.contents.witnesses {
                     None => listed == submitted,
