@@ -69,7 +69,7 @@ pub fn require_unused(home: &Home) -> Result<()> {
 }
 
 /// The founders of the network `name`, in an order that does not depend on that of `paths`, and the
-/// median of their clocks: a builder's own clock would give each builder another hash.
+/// time of genesis by their clocks: a builder's own clock would give each builder another hash.
 pub fn read_founders(name: &str, paths: &[PathBuf]) -> Result<(Vec<Founder>, u64)> {
     let mut founders: Vec<Founder> = Vec::new();
     let (mut owners, mut times_ms) = (HashMap::new(), Vec::new());
@@ -96,12 +96,28 @@ pub fn read_founders(name: &str, paths: &[PathBuf]) -> Result<(Vec<Founder>, u64
             }
         };
         check().with_context(|| path.display().to_string()).code(BAD_INPUT)?;
+        times_ms.push((time_ms, founder.weight));
         founders.push(founder);
-        times_ms.push(time_ms);
     }
     founders.sort_by_cached_key(|founder| (founder.operator.clone(), founder.keys.fingerprint()));
+    Ok((founders, founding_time(times_ms).context("no descriptor")?))
+}
+
+/// The median, as earlier releases build it. But a third of the weight must be no later, and a third no
+/// earlier, so that a right clock is on each side.
+fn founding_time(mut times_ms: Vec<(u64, Weight)>) -> Option<u64> {
     times_ms.sort_unstable();
-    Ok((founders, *times_ms.get(paths.len().saturating_sub(1) / 2).context("no descriptor")?))
+    let total = Weight(times_ms.iter().map(|(_, weight)| weight.0).sum());
+    let reaches_a_third = || {
+        let mut passed = Weight(0);
+        move |(_, weight): &&(u64, Weight)| {
+            passed.0 += weight.0;
+            !passed.is_under_a_third_of(total)
+        }
+    };
+    let earliest = times_ms.iter().find(reaches_a_third())?.0;
+    let latest = times_ms.iter().rfind(reaches_a_third())?.0;
+    Some(times_ms[(times_ms.len() - 1) / 2].0.clamp(earliest, latest))
 }
 
 /// The first accounts, from a CSV file with the columns `account` and `balance`.
@@ -149,4 +165,22 @@ pub fn protocol_version(text: &str) -> Result<ProtocolVersion, String> {
     let known = ProtocolVersion::FIRST..=ProtocolVersion::newest();
     let version = text.parse().ok().map(ProtocolVersion).filter(|version| known.contains(version));
     version.ok_or_else(|| format!("this build runs protocol versions 1 to {}", known.end()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_light_founders_do_not_set_the_time_of_genesis() {
+        let heavy = [100, 101, 102].map(|time_ms| (time_ms, Weight(30)));
+        for wrong_ms in [0, 999] {
+            let light = [(wrong_ms, Weight(1)); 4];
+            assert!((100..=102).contains(&founding_time([&heavy[..], &light].concat()).unwrap()));
+        }
+        for count in 1..10 {
+            let equal = (0..count).map(|time_ms| (time_ms, Weight(1)));
+            assert_eq!(founding_time(equal.collect()), Some((count - 1) / 2));
+        }
+    }
 }
