@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Height, ValidatorId};
-use keyturn_protocol::{Peer, To};
+use keyturn_protocol::{Consensus, Message, Peer, To, Want};
 
 use super::frame::{Encoded, Signal};
 use super::{Dialect, Mesh};
@@ -35,15 +35,27 @@ pub enum HeightNews {
 impl Mesh {
     /// Puts `question` to each process of `validator`, or pings one that would not understand it.
     pub fn ask_height(&mut self, validator: ValidatorId, question: Question) {
+        let mut was_pinged = false;
         for id in self.routes.get(&Peer::Validator(validator)).cloned().unwrap_or_default() {
             self.step(id, |mesh, id| {
                 let link = mesh.link(id)?;
                 match link.dialect() >= Dialect::Fourth {
                     true => link.signal(&Signal::AskHeight(question)),
-                    false => link.ping(Some(question.nonce)),
+                    false => {
+                        link.ping(Some(question.nonce));
+                        was_pinged = true;
+                    }
                 }
                 Ok(())
             });
+        }
+        // Its votes may go by relays, so the link need not show its height. Every release tells that to
+        // one who wants an old height's certificates, and to its guests with each block.
+        if was_pinged && question.wanted == Bound::OwnCommits {
+            let (prepared, skipped) = Default::default();
+            let want = Want::Certificates { height: Height::GENESIS, prepared, skipped };
+            let message = Encoded::new(&Message::Consensus(Consensus::Want(want)));
+            self.send(To::One(Peer::Validator(validator)), &message);
         }
     }
 

@@ -45,6 +45,8 @@ struct Inquiry {
     waiters: Waiters,
     /// The lowest that each validator has named. Any of its answers would do.
     bounds: BTreeMap<ValidatorId, Height>,
+    /// Those that cannot answer, and all of whose messages from before the question have arrived.
+    drained: BTreeSet<ValidatorId>,
     /// Those whose bounds this node has only presumed. They have run no barrier of their own.
     presumed: BTreeSet<ValidatorId>,
     asks_at: Duration,
@@ -74,9 +76,17 @@ impl Barrier {
         }
     }
 
-    /// The same for a validator whose release cannot answer. It counts only toward a quorum.
-    pub fn presume_answer(&mut self, from: ValidatorId, nonce: u64, bound: Height) {
+    /// A validator whose release cannot answer has returned the ping that stood for the question.
+    pub fn note_drained(&mut self, from: ValidatorId, nonce: u64) {
         if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.question.nonce == nonce) {
+            inquiry.drained.insert(from);
+        }
+    }
+
+    /// Takes the bound that follows from a height which a validator has just told. That stands in for
+    /// its answer if it was told after the question, and counts only toward a quorum.
+    pub fn presume_answer(&mut self, from: ValidatorId, bound: Height) {
+        if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.drained.contains(&from)) {
             inquiry.note(from, bound);
             inquiry.presumed.insert(from);
         }
@@ -125,7 +135,8 @@ impl Inquiry {
     fn new(waiters: Waiters, outlook: &Outlook<'_>, now: Duration) -> Self {
         let wanted = if outlook.validator.is_some() { Bound::OwnCommits } else { Bound::Chain };
         let question = Question { nonce: rand::random(), wanted };
-        Self { question, waiters, bounds: BTreeMap::new(), presumed: BTreeSet::new(), asks_at: now }
+        let (bounds, drained, presumed) = Default::default();
+        Self { question, waiters, bounds, drained, presumed, asks_at: now }
     }
 
     fn note(&mut self, from: ValidatorId, bound: Height) {
