@@ -16,7 +16,7 @@ Later rounds take any clock, and with no common time none of this applies. So no
 
 **Cost.** A halt stops payments for one more quick block for each two minutes of it. After a launch 14 days late, one validator on a busy machine took its first payment after 54 s.
 At 150 validators those 10,080 blocks should take over half an hour. Clients take no state as current meanwhile, since its time is old and the node is not ready.
-If most clocks jump ahead together, the chain now follows them quickly, where it used to creep.
+At first it also [stopped payments where that could not help](bug-time-stopped-payments.md).
 
 **What failed.** Leaders' clocks in proposals need no new message, but a third of 150 validators takes a minute to lead, and a restarted network is blind for that long. Corrected clocks also feed on each other, so a time
 could outlast every clock that it came from. In two seeds one heavy validator's wrong clock held everybody's payments, so a single clock no longer counts against others. Going by a voter's own clock lets a wrong voter cost every fast round while a third is down.

@@ -6,7 +6,7 @@ use keyturn_crypto::{Domain, Hash};
 /// How many proposers' clocks have a say.
 pub const RECENT_CLOCKS: usize = 7;
 /// The most that time rises in one block: twice the longest pace that genesis allows.
-const MAX_STEP_MS: u64 = 120_000;
+pub const MAX_STEP_MS: u64 = 120_000;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Clock {

@@ -39,7 +39,7 @@ pub use accounts::{AllocationError, Holding, Scratch, allocation, spill_keys_to}
 pub use admit::{Admissibility, Admitting};
 pub use batch::{Batch, Bundle};
 pub use block::{BatchRef, Block};
-pub use clock::RECENT_CLOCKS;
+pub use clock::{Clock, MAX_STEP_MS, RECENT_CLOCKS};
 pub use execute::Execution;
 pub use gate::Refusal;
 pub use governance::{DeadEnd, ErasedClaim, Governance, Overbooked, Reporter};

@@ -102,15 +102,34 @@ fn a_payment_that_waits_out_a_halt_is_dated_after_it() {
 
 #[test]
 fn a_leader_of_an_earlier_release_gets_no_payment_in_while_time_catches_up() {
-    let mut network = with_clocks(4, &[]);
-    keep_clocks_from(&mut network, 0..1);
+    // The clocks that validator 0 hears disagree, so it holds no payments, as an earlier release does.
+    let mut network = with_clocks(7, &[0, DAY_MS, 2 * DAY_MS, 3 * DAY_MS]);
+    network.impose(Rule::lose(5..7, 0..1).of_kinds([Kind::Clock]));
     network.launch_late(DAY / 4);
-    network.start(0..4);
+    network.start(0..7);
     network.run_until(Height(1));
     let reference = network.pay_at(0);
     network.run_until(Height(150));
     assert_eq!(network.outcome_of(reference), None);
     assert!(pay(&mut network, 1) < seconds(60));
+}
+
+#[test]
+fn validators_that_hear_no_clocks_hold_payments_by_their_own() {
+    let mut network = with_clocks(4, &[]);
+    keep_clocks_from(&mut network, 0..4);
+    network.launch_late(DAY / 4);
+    network.start(0..3);
+    assert!(pay(&mut network, 2) < seconds(60));
+}
+
+#[test]
+fn a_fast_clock_that_hears_no_other_holds_its_nodes_payments_for_a_few_blocks() {
+    let mut network = with_clocks(4, &[DAY_MS]);
+    keep_clocks_from(&mut network, 0..1);
+    network.start(0..4);
+    assert!(pay(&mut network, 0) < seconds(5));
+    assert!(network.height() < Height(20));
 }
 
 #[test]

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyturn_chain::{Committee, ValidatorId};
-use keyturn_ledger::RECENT_CLOCKS;
 
-use super::tuning::{CLOCK_SPREAD, CLOCK_STEP, LEAST_TIME_LAG, MAX_TIME_LAG, TELL_CLOCK_EVERY};
+use super::time_lag::{Step, TimeLag};
+use super::tuning::{CLOCK_SPREAD, CLOCK_STEP, TELL_CLOCK_EVERY};
 use crate::effects::{EVERYONE, Effects, to};
 use crate::executor::Now;
 use crate::{Block, Consensus, To};
@@ -39,6 +39,9 @@ pub struct Clocks {
     /// Those of the linked validators.
     peers: BTreeMap<ValidatorId, Reading>,
     common: Option<Reading>,
+    /// Whether the clocks heard are no quorum, as on a follower or among nodes of earlier releases.
+    hears_few: bool,
+    lag: TimeLag,
     /// The number of the committee that `common` is of, unless a clock has changed since.
     weighed_in: Option<u32>,
     /// What all peers were last told, when they are told next, and who is owed it now.
@@ -78,6 +81,7 @@ impl Clocks {
         if self.weighed_in.replace(committee.number) != Some(committee.number) {
             let mut heard = self.peers.clone();
             heard.extend(me.map(|me| (me, self.own)));
+            self.hears_few = !committee.is_quorum(committee.weight_of(heard.keys().copied()));
             self.common = common_of(heard, committee);
         }
     }
@@ -88,11 +92,26 @@ impl Clocks {
         common.and_then(|common| (common.0 - self.own.0).try_into().ok()).unwrap_or(0)
     }
 
+    pub fn note_stall(&mut self) {
+        self.lag.note_stall();
+    }
+
+    pub fn note_block(&mut self, step: Step, block_time: Duration, now: Duration) {
+        if let Some(lag) = self.lag_of(step.from_ms, now) {
+            self.lag.note_block(step, lag, block_time);
+        }
+    }
+
     /// Whether blocks of `time_ms` have to catch up before they take payments.
     pub fn is_behind(&self, time_ms: u64, block_time: Duration, now: Duration) -> bool {
-        let lag = self.common.map_or(0, |common| common.wall_ms(now).saturating_sub(time_ms));
-        let least = LEAST_TIME_LAG + block_time * RECENT_CLOCKS as u32;
-        (least..MAX_TIME_LAG).contains(&Duration::from_millis(lag))
+        self.lag_of(time_ms, now).is_some_and(|lag| self.lag.holds_payments(lag, block_time))
+    }
+
+    /// A node that hears too few clocks goes by its own. If that is fast, the blocks' time does not
+    /// follow it, and the node soon tolerates the difference.
+    fn lag_of(&self, time_ms: u64, now: Duration) -> Option<Duration> {
+        let clock = self.common.or(self.hears_few.then_some(self.own))?;
+        Some(Duration::from_millis(clock.wall_ms(now).saturating_sub(time_ms)))
     }
 
     /// Whether a new block has a wrong clock, or payments with a wrong date. It allows twice what an

@@ -25,6 +25,7 @@ mod returning;
 mod rounds;
 mod suspects;
 mod ticks;
+mod time_lag;
 mod tuning;
 mod vote_batcher;
 
@@ -99,6 +100,12 @@ struct Context {
 }
 
 impl Context {
+    fn watch_for_lost_time(&mut self) {
+        if self.fx.now >= self.peers.opened + stall_after(self.pacemaker.block) {
+            self.clocks.note_stall();
+        }
+    }
+
     /// Peers take a node for a validator if it holds its registered keys, be they a whole suite or not.
     fn lane(&self) -> Option<ValidatorId> {
         self.me.filter(|_| self.core.holds_registered_keys())
@@ -262,6 +269,10 @@ impl Replica {
                     self.cx.subscribers.set(id, &Feed::Own, &mut self.cx.fx);
                     self.cx.sources.on_unlinked(id, &mut self.cx.fx);
                     self.cx.clocks.forget(id);
+                    // A machine that was suspended has lost its links, but no monotonic time.
+                    if self.cx.peers.validators().next().is_none() {
+                        self.cx.clocks.note_stall();
+                    }
                 }
                 self.cx.fx.task(Task::PeerGone(peer));
             }
@@ -441,6 +452,7 @@ impl Replica {
             return cx.peers.tell_executor(open, Duration::ZERO, &mut cx.fx);
         };
         let lane = cx.lane();
+        cx.watch_for_lost_time();
         cx.clocks.act(lane, &rounds.vote_set.committee, &mut cx.fx);
         self.ticks.act(rounds, cx);
         rounds.act(cx);

@@ -156,6 +156,8 @@ pub const LEAST_TIME_LAG: Duration = ms(45_000);
 /// A longer lag is more likely a wrong clock on most validators than a halt, and to make it up would
 /// stop payments for hours.
 pub const MAX_TIME_LAG: Duration = Duration::from_secs(100 * 86_400);
+/// A block that is later than this makes up time so slowly that payments do not wait for it.
+pub const SLOWEST_STEP: Duration = ms(10_000);
 
 // Leading
 

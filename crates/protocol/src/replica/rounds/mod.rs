@@ -98,6 +98,11 @@ impl Rounds {
         }
     }
 
+    /// The time of the last block.
+    pub fn time_ms(&self) -> u64 {
+        self.tip.time_ms
+    }
+
     /// Whether the open block would date payments too early, as after a long halt.
     pub fn time_is_behind(&self, cx: &Context) -> bool {
         cx.clocks.is_behind(self.tip.time_ms, cx.pacemaker.block, cx.fx.now)
