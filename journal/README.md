@@ -14,7 +14,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [forgetting-votes](forgetting-votes.md) | A process that may have forgotten a vote never resumes a halt by itself |
 | [leaders](leaders.md), [pace](pace.md) | The order of leaders follows from headers, and dead ones are skipped in idle time |
 | [inclusion](inclusion.md) | No rule trusts a count, cost or complaint that liars control |
-| [looser-limits](looser-limits.md) | Why P7 and two stories allow longer waits than they first did |
+| [looser-limits](looser-limits.md) | Why the limits of P7 and of two stories were loosened, and what holds now |
 | [signer](signer.md) | Keys can live in another process, behind a guard |
 
 | From entry to block | Decision |
