@@ -56,22 +56,14 @@ async fn await_ruling(
     let (id, mut again) = (control.id(), false);
     let mut searched = reader.tip()?;
     let (_, first) = dry_run(reader, &control).await?;
+    let objects = objection(reader, &control)?.is_some();
     // A later state may have taken a message that this one refuses.
-    if matches!(first, Err(_) | Ok(Ruling::Refused(_))) {
+    if matches!(first, Err(_) | Ok(Ruling::Refused(_))) || objects {
         app.require_current(None).await?;
     }
     // Peers of an earlier release confirm a state that lacks the proposal's block.
     if first == Ok(Ruling::Refused(Refusal::UnknownProposal)) {
         reader.wait_for(searched.next()).await;
-    }
-    if let Some(dead_end) = reader.ledger(|at| at.state.governance().dead_end(&control.request))? {
-        return Err(ErrorCode::Refused.because(dead_end));
-    }
-    if let Some(claim) = reader.ledger(|at| at.state.governance().erases_claim(&control.request))? {
-        return Err(ErrorCode::Refused.because(claim));
-    }
-    if let Some(overbooked) = reader.ledger(|at| at.state.overbooks(&control.request))? {
-        return Err(ErrorCode::Refused.because(overbooked));
     }
     loop {
         let (tip, verdict) = match dry_run(reader, &control).await? {
@@ -79,6 +71,7 @@ async fn await_ruling(
             (tip, Ok(Ruling::Refused(why))) if !again => {
                 (tip, Err(ErrorCode::Refused.because(why)))
             }
+            (tip, Ok(_)) if !again => (tip, objection(reader, &control)?.map_or(Ok(()), Err)),
             (tip, verdict) => (tip, verdict.map(drop).map_err(explain)),
         };
         if verdict.is_ok() {
@@ -99,6 +92,20 @@ async fn await_ruling(
         verdict?;
         app.require_caught_up()?;
     }
+}
+
+/// Why the node does not offer a message that the chain would take.
+fn objection(
+    reader: &Reader,
+    Control { request, .. }: &Control,
+) -> Result<Option<ApiError>, ApiError> {
+    let cause = reader.ledger(|at| {
+        let governance = at.state.governance();
+        (governance.dead_end(request).map(|it| it.to_string()))
+            .or_else(|| governance.erases_claim(request).map(|it| it.to_string()))
+            .or_else(|| at.state.overbooks(request).map(|it| it.to_string()))
+    })?;
+    Ok(cause.map(|cause| ErrorCode::Refused.because(cause)))
 }
 
 /// The tip, and what the block after it would do with `control`.
