@@ -133,6 +133,29 @@ fn a_fast_clock_that_hears_no_other_holds_its_nodes_payments_for_a_few_blocks() 
 }
 
 #[test]
+fn a_needed_voter_skips_no_leader_by_its_own_fast_clock() {
+    let mut network = with_clocks(4, &[DAY_MS]);
+    keep_clocks_from(&mut network, 0..1);
+    network.start(0..3);
+    network.run_until(Height(1));
+    let reference = network.pay_at(1);
+    network.wait_for(|network| network.outcome_of(reference).is_some());
+    assert!(network.height() < Height(9), "it took until {}", network.height());
+    assert!(network.header_at(network.height()).round <= Round(2));
+}
+
+#[test]
+#[should_panic(expected = "dates: the payments of block")]
+fn known_limit_one_upgraded_validator_keeps_earlier_releases_from_dating_payments_early() {
+    // Validator 0 sees no lag, and so takes payments as an earlier release does.
+    let mut network = with_clocks(4, &[-DAY_MS]);
+    keep_clocks_from(&mut network, 0..4);
+    network.launch_late(DAY);
+    network.start(0..4);
+    pay(&mut network, 0);
+}
+
+#[test]
 fn one_clock_that_is_years_ahead_on_every_validator_holds_no_payment() {
     let mut network = with_clocks(4, &[3650 * DAY_MS; 4]);
     network.start(0..4);

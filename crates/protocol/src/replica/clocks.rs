@@ -117,10 +117,12 @@ impl Clocks {
     /// Whether a new block has a wrong clock, or payments with a wrong date. It allows twice what an
     /// honest leader allows itself, and a leader whose clock is this node's is never wrong.
     pub fn misdates(&self, block: &Block, block_time: Duration, now: Duration) -> bool {
+        // A voter that skipped by its own clock could come to lead every block, and set the time.
+        let Some(common) = self.common else { return false };
         let (clock, slack) = (Reading::new(block.contents.clock_ms, now), 2 * CLOCK_SPREAD);
         let is_far = |other| !clock.is_within(slack, other);
         let time_ms = block.header.time_ms.saturating_add(slack.as_millis() as u64);
-        (self.common.is_some_and(is_far) && is_far(self.own))
+        (is_far(common) && is_far(self.own))
             || (block.contents.transfers.size > 0 && self.is_behind(time_ms, block_time, now))
     }
 }
