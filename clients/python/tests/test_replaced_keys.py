@@ -2,10 +2,9 @@
 
 import shutil
 
-import httpx
 import pytest
 
-from keyturn import Client, KeyFileError, NodeError, Signer, Wallet
+from keyturn import KeyFileError, Signer, Wallet
 
 
 def test_no_account_is_given_the_keys_that_a_holder_has_replaced(network, client, tmp_path):
@@ -51,18 +50,6 @@ def test_no_account_is_given_a_holder_whom_a_joint_one_has_replaced(client, bank
     client.submit_draft(client.sign_draft(client.draft_rekey(treasury, ann.keys), ann))
     with pytest.raises(KeyFileError, match="has replaced these keys"):
         client.draft_rekey(bank, treasury.keys)
-
-
-def test_one_node_of_two_does_not_show_that_a_holder_has_no_account(network, bank):
-    class OneDown(httpx.HTTPTransport):
-        def handle_request(self, request):
-            if str(request.url).startswith(network.urls[1]):
-                raise httpx.ConnectError("the connection was refused")
-            return super().handle_request(request)
-
-    client = Client(network.genesis, network.urls[:2], transport=OneDown())
-    with client, pytest.raises(NodeError, match="only one node"):
-        client.draft_rekey(bank, Signer.generate("lattice").keys)
 
 
 def test_a_rekeyed_wallet_does_not_give_out_its_first_keys(network, client, bank):

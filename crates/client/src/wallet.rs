@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Action, Format, Height, Reference, Rekeying};
+use keyturn_chain::{Account, AccountId, Action, Format, Height, Reference, Rekeying};
 use keyturn_crypto::{Hash, KeyError, Keyring, Keys, Owner, Rule, SecretKey, Signer, Suite};
 use keyturn_files::{FileError, KeyDir, Purpose, files, holds_keys, parse_key_name};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Duration, Instant, sleep};
 
 use crate::{Error, Light, Payer, Result, Search, Signed};
 
@@ -16,6 +17,8 @@ const ACCOUNT_FILE: &str = "account.json";
 /// An empty file. It shows that the wallet has made later keys, also if those are in a token.
 const REKEYED: &str = "rekeyed";
 const NEW_WALLET: &str = "Replaced keys get no new power: make a new wallet, and name that";
+/// How long a node that cannot answer is waited for.
+const RESTART: Duration = Duration::from_secs(10);
 const RESTORE: &str = "If it is damaged, restore it from a backup";
 
 /// The public file `account.json`: all that someone needs to open the account or to pay it.
@@ -216,15 +219,11 @@ pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
     let check = async |first: Owner| {
         let id = AccountId::of_owner(&first);
         let keeps_all = |now: &Owner| first.holders().iter().all(|it| now.holders().contains(it));
-        match light.account(id).await {
+        match patiently(light, id).await {
             Ok((account, _)) if keeps_all(&account.keys) => Ok(()),
             Ok(_) => {
                 let cause = format!("the account {id} has replaced these keys. {NEW_WALLET}");
                 Err(FileError::at(Path::new(ACCOUNT_FILE))(cause).into())
-            }
-            // Absence has no proof, so one node of two does not speak for the other.
-            Err(Error::Mixed { wrong, transient, .. }) if light.pool().nodes.len() == 2 => {
-                Err(Error::Mixed { wrong, transient, is_lone: true })
             }
             // A holder needs no account of its own.
             Err(error) if error.api_code() == Some(ErrorCode::NotFound) => Ok(()),
@@ -234,6 +233,22 @@ pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
     let joint = owner.sole().is_none().then(|| owner.clone());
     let holders = owner.holders().iter().cloned().map(Owner::from);
     try_join_all(holders.chain(joint).map(check)).await.map(drop)
+}
+
+/// The account `id`. Absence has no proof, so before one node of two is believed on that, the other
+/// gets time to come back.
+async fn patiently(light: &Light, id: AccountId) -> Result<(Account, Height)> {
+    let give_up = Instant::now() + RESTART;
+    loop {
+        match light.account(id).await {
+            Err(Error::Mixed { .. })
+                if light.pool().nodes.len() == 2 && Instant::now() < give_up =>
+            {
+                sleep(RESTART / 100).await;
+            }
+            read => return read,
+        }
+    }
 }
 
 fn require_sole(owner: &Owner) -> Result<&Keys> {

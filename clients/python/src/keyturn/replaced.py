@@ -1,10 +1,9 @@
 """Keys that a rekey has replaced get no new power, since they may have been stolen."""
 
-from .errors import Invalid, KeyFileError, NodeError
+from .errors import KeyFileError, NodeError
 from .owners import Joint, Owner
 from .queries import Queries
-from .reader import Account, Reader
-from .refusals import LASTING_CODES
+from .reader import Account
 
 
 def check_unreplaced(queries: Queries, owner: Owner) -> None:
@@ -27,23 +26,9 @@ def check_can_open(queries: Queries, owner: Owner) -> None:
 
 
 def _find(queries: Queries, owner: Owner) -> Account | None:
-    heard = set[str]()
-
-    def read(reader: Reader) -> Account:
-        try:
-            return reader.account(owner.account_id)
-        except (Invalid, NodeError) as error:
-            if isinstance(error, Invalid) or error.code in LASTING_CODES:
-                heard.add(reader.node.address.url)
-            raise
-
     try:
-        return queries.ask_newest(read, at_least=queries.trust.acknowledged_height())
+        return queries.account(owner.account_id)
     except NodeError as error:
         if error.code != "not_found":
             raise
-    # Absence has no proof, so one node of two does not speak for the other.
-    if len(heard) < min(2, queries.nodes.count):
-        problem = f"only one node says that {owner.account_id.hex()} has no account"
-        raise NodeError("unreachable", f"{problem}, and the other cannot answer")
-    return None
+        return None

@@ -79,16 +79,20 @@ fn no_account_is_given_a_holder_whom_the_named_joint_account_has_replaced() {
 }
 
 #[test]
-fn one_node_of_two_does_not_show_that_a_holder_has_no_account() {
+fn one_node_of_two_does_not_hide_a_rekey_while_the_other_restarts() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
     let dee = &*sandbox.ok("account new dee")["id"].as_str().unwrap().to_owned().leak();
+    sandbox.ok("account open dee --from test:0 --amount 10");
+    std::fs::copy(sandbox.path("dee/account.json"), sandbox.path("dee.json")).unwrap();
+    sandbox.ok("account rekey dee --suite lattice");
     let liar = Relay::new(api(&net, 0), dee, Fault::Refuse(ErrorCode::NotFound));
-    let honest = Relay::new(api(&net, 0), dee, Fault::Refuse(ErrorCode::Stalled));
-    let draft =
-        format!("payment draft --from test:1 --new-keys dee --out draft --node {}", liar.url);
-    sandbox.fails("stalled", &format!("{draft},{}", honest.url));
-    sandbox.ok(&format!("{draft},{}", api(&net, 0)));
+    let honest =
+        Relay::new(api(&net, 0), dee, Fault::Times(4, Fault::Refuse(ErrorCode::Stalled).into()));
+    let draft = "payment draft --from test:1 --new-keys dee.json --out draft";
+    let refusal =
+        sandbox.fails("bad_input", &format!("{draft} --node {},{}", liar.url, honest.url));
+    assert!(refusal.contains("has replaced these keys"), "{refusal}");
 }
 
 #[test]
