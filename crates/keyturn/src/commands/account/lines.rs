@@ -14,6 +14,7 @@ use crate::destination::{Destination, is_same_file};
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 
+const MAX_LINE_BYTES: u64 = 4096;
 const IDENTITY_OFFSET: u64 = 16;
 const IDENTITY_BYTES: usize = 24;
 
@@ -97,8 +98,21 @@ impl<'a> Lines<'a> {
             0 if self.lock.last_begun() >= Some(next) => Err(self.in_doubt(next)),
             0 => Ok(0),
             length if length < end => Err(self.mismatch("is shorter than the cursor says")),
+            _ if self.height_before(end)? >= Some(next) => {
+                Err(self.mismatch("is newer than the cursor"))
+            }
             _ => Ok(end),
         }
+    }
+
+    /// That of the line which ends at `end`. Lines are often of one length, so a file that was begun
+    /// after the cursor was saved may well have one that ends there.
+    fn height_before(&self, end: u64) -> Result<Option<Height>> {
+        let mut bytes = vec![0; end.min(MAX_LINE_BYTES) as usize];
+        self.to.blame(self.file.read_exact_at(&mut bytes, end.saturating_sub(MAX_LINE_BYTES)))?;
+        let line = bytes.rsplit(|&byte| byte == b'\n').nth(1).unwrap_or_default();
+        let line: serde_json::Value = serde_json::from_slice(line).unwrap_or_default();
+        Ok(line["height"].as_u64().map(Height))
     }
 
     /// Writes `lines` of the heights `first` to `last` at `end`. What a crashed run left there must

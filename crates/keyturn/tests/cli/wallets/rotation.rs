@@ -68,3 +68,26 @@ fn a_crash_just_before_the_first_line_of_a_file_is_no_rotation() {
     }
     assert_eq!(shell(&sandbox, "cat in.*").lines().count(), 2);
 }
+
+#[test]
+fn an_older_cursor_does_not_repeat_the_lines_of_a_later_file_of_the_same_length() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let follow = "account follow bank --cursor cursor --out lines --from now --once";
+    sandbox.ok(follow);
+    let day = || {
+        crate::support::wait_blocks(&net, 0, 1);
+        sandbox.ok("transfer --from test:1 --to bank --amount 100");
+        sandbox.ok(follow);
+        shell(&sandbox, "wc -c <lines")
+    };
+    // A line grows whenever heights get another digit.
+    let mut length = day();
+    loop {
+        shell(&sandbox, "cp cursor backup; mv lines rotated");
+        if std::mem::replace(&mut length, day()) == length {
+            break;
+        }
+    }
+    shell(&sandbox, "cp backup cursor");
+    assert!(sandbox.fails("bad_input", follow).contains("is newer than the cursor"));
+}
