@@ -16,3 +16,10 @@ Copying only receipts between the two was the smaller change. But `sent/recent` 
 **Cost.** `sent/` does not count entries, so a new process fetches one more certificate for its first payment if the account has over 256.
 
 **Left.** The command line cannot read a `sent.sqlite`. If only that file has some pruned orders, the wallet pays only through Python.
+
+Three ways to move that file into `sent/` were thought through, and none was built.
+
+- **Fetch the outcomes.** That works only while nodes have the orders, and then the command line needs no help.
+- **Guess them against a proved hash.** Before version 4 that hash covers amounts and others' payments, which the file lacks. From version 4 it covers the order within a block, which the file's buckets have lost.
+- **Mark them as unknown.** Earlier command lines read `sent/` too. They would rebuild a record with an unknown byte, and would call a rejected row settled if the mark were in the height.
+  It would be safe in `sent/GENESIS_HASH/`, which they do not read. That takes a move of a live record, and a third outcome in both clients. Python would still have to run once.

@@ -2,8 +2,11 @@
 
 use std::str::FromStr;
 
+use itertools::Itertools;
 use keyturn_chain::Reference;
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, ProtocolVersion};
+
+use crate::Light;
 
 /// The lengths of a UUID's groups of hex digits.
 const UUID_GROUPS: [usize; 5] = [8, 4, 4, 4, 12];
@@ -11,6 +14,8 @@ const URN: &str = "urn:uuid:";
 /// What a line or a cell of a file leaves before and after a text. These are searched for even if
 /// they are not given, because a shell or the reader of a table may have dropped them.
 const PADDINGS: [(&str, &str); 4] = [("", "\n"), ("", "\r\n"), ("", " "), (" ", "")];
+/// The widest column whose padding is searched for. ISO 20022 gives a remittance text this much.
+const MAX_COLUMN: usize = 140;
 
 /// A reference in text. 32 hex digits, or a UUID in any spelling, are those 16 bytes. Other ASCII
 /// text stands for the first 16 bytes of its SHA-256.
@@ -74,12 +79,34 @@ impl ReferenceText {
         (self.as_given() != self.as_str()).then(|| hashed(self.as_given()))
     }
 
+    /// Further former references: those of the text with spaces after it or before it, up to each
+    /// width of a column. They matter only if [`Light::may_have_columns`].
+    pub fn in_columns(&self) -> impl Iterator<Item = Reference> + use<> {
+        let (length, most) = (self.as_str().len(), MAX_COLUMN.saturating_sub(self.as_str().len()));
+        let line = format!("{0:most$}{1}{0:most$}", "", self.as_str());
+        let cells = move |spaces| [most..most + length + spaces, most - spaces..most + length];
+        (1..=most).flat_map(cells).map(move |cell| hashed(&line[cell]))
+    }
+
     fn literal(&self) -> Option<Reference> {
         let text = self.as_str().to_ascii_lowercase();
         let braced = text.strip_prefix('{').and_then(|inner| inner.strip_suffix('}'));
         let uuid = braced.or(text.strip_prefix(URN)).unwrap_or(&text);
         let is_uuid = uuid.split('-').map(str::len).eq(UUID_GROUPS);
         if is_uuid { uuid.replace('-', "").parse().ok() } else { text.parse().ok() }
+    }
+}
+
+impl Light {
+    /// Whether the Python client of release 0.1 can have paid here. It knows no protocol version above 2.
+    pub fn may_have_columns(&self) -> bool {
+        self.genesis().version < ProtocolVersion::V3
+    }
+
+    /// All other references under which the payment `text` may have been made on this network.
+    pub fn former(&self, text: &ReferenceText) -> Vec<Reference> {
+        let columns = self.may_have_columns().then(|| text.in_columns());
+        text.former().into_iter().chain(columns.into_iter().flatten()).unique().collect()
     }
 }
 

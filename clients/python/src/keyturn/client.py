@@ -13,6 +13,7 @@ import httpx
 from .accounts import Statement
 from .anchors import AnchorFile, default_directory
 from .blocks import Header
+from .columns import used_spellings
 from .connections import Connections
 from .drafting import approve_online, check_draft, draft_move, draft_payments, draft_rekey
 from .drafts import Draft, Line
@@ -133,9 +134,11 @@ class Client:
         references = known_as(reference)
         self._check_since(_id(sender), since)
         account = self._queries.account(_id(sender))
-        return receipts_in(
-            self._queries, self._records.since(account.id, since), account, references
-        )
+        record = self._records.since(account.id, since)
+        if isinstance(reference, str):
+            spellings = used_spellings(self._queries.trust, record, account, [reference])
+            references += spellings.get(reference, ())
+        return receipts_in(self._queries, record, account, references)
 
     def statement(
         self,

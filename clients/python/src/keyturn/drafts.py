@@ -26,7 +26,7 @@ from .genesis import Genesis
 from .holders import Approvals, Signing
 from .owners import Joint, Owner, owner_from_json
 from .proofs import Checkpoint
-from .references import Reference, known_as, make_reference
+from .references import Reference, in_columns, known_as, make_reference
 from .sent import link
 from .sent_history import ProvedState, SentHistory, is_fresh
 from .transfers import MAX_BULK_PAYMENTS, Action, Claim, Order, Outcome, Pay, Rekey, Transfer
@@ -288,6 +288,8 @@ class Draft:
     def require_absent_from(self, history: SentHistory) -> None:
         for line in self.payments:
             is_unused = history.references.isdisjoint(known_as(line.reference))
+            if history.early_references:
+                is_unused &= history.early_references.isdisjoint(in_columns(line.reference))
             require(is_unused, f"payment {line.line}, {line.reference!r}, has had an outcome")
 
     def _check_history(self) -> None:

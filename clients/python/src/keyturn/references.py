@@ -16,6 +16,9 @@ _BYTES_AS_TEXT = re.compile(rf"[0-9a-f]{{32}}|{_UUID}|\{{{_UUID}\}}|urn:uuid:{_U
 # What a line or a cell of a file leaves before and after a text. These are searched for even if
 # they are not given, because a shell or the reader of a table may have dropped them.
 _PADDINGS = (("", "\n"), ("", "\r\n"), ("", " "), (" ", ""))
+# The widest column whose padding is searched for. ISO 20022 gives a remittance text this much.
+_MAX_COLUMN = 140
+_SPACES = [b" " * count for count in range(1, _MAX_COLUMN)]
 
 
 def make_reference(name: str | bytes | UUID) -> bytes:
@@ -48,6 +51,15 @@ def known_as(name: str | bytes | UUID) -> list[bytes]:
         text = str(UUID(bytes=reference))
         spellings += [text, text.upper(), f"{{{text}}}", f"{{{text.upper()}}}", f"urn:uuid:{text}"]
     return list(dict.fromkeys([reference, *map(_hashed, spellings)]))
+
+
+def in_columns(name: str) -> list[bytes]:
+    """Its references in version 0.1, with spaces after it or before it up to each width of a column."""
+    text = name.strip().encode()
+    paddings = _SPACES[: max(0, _MAX_COLUMN - len(text))]
+    return [
+        sha256(it).digest()[:16] for spaces in paddings for it in (text + spaces, spaces + text)
+    ]
 
 
 def _hashed(text: str) -> bytes:

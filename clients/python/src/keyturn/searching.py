@@ -1,13 +1,14 @@
 """Finds out which payments have had an outcome, before any of them is signed or sent."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple, Self
 from uuid import UUID
 
 from . import earlier
 from .attempts import Attempts
+from .columns import used_spellings
 from .earlier import Use
 from .encoding import encode
 from .errors import Invalid, NodeError, OrdersPruned
@@ -37,10 +38,12 @@ class Intent:
     action: Action
     references: Sequence[bytes]
     """The one to use, and then any under which it may have been made before."""
+    text: str | None = None
+    """Its name, if that is a text."""
 
     @classmethod
     def of(cls, action: Action, name: str | bytes | UUID) -> Self:
-        return cls(action, known_as(name))
+        return cls(action, known_as(name), name if isinstance(name, str) else None)
 
     def order(self, sender: bytes, last_valid: int) -> Order:
         return Order(sender, self.references[0], last_valid, self.action)
@@ -93,6 +96,7 @@ class Search:
         new: NewReference | None = None,
     ) -> None:
         self._queries, self._sender = queries, sender
+        self._spellings: dict[str, Collection[bytes]] = {}
         self.record = records.whole(sender, directory)
         self._record = self.record if new is None else records.after(new.drawn_after)
 
@@ -106,6 +110,7 @@ class Search:
     ) -> tuple[dict[bytes, Result], Unpaid]:
         """By reference, the result of each that has had an outcome. And then the others."""
         try:
+            intents = self._with_columns(account, intents)
             found = self._record.find(account, _references(intents))
         except NodeError as error:
             if error.code == "pruned":
@@ -113,6 +118,17 @@ class Search:
             raise
         results = results_of(self._queries, account.id, intents, found)
         return results, Unpaid(account, [it for it in intents if it.references[0] not in results])
+
+    def _with_columns(self, account: Account, intents: Sequence[Intent]) -> list[Intent]:
+        new = {it.text for it in intents if it.text and it.text not in self._spellings}
+        used = used_spellings(self._queries.trust, self._record, account, new)
+        self._spellings |= {text: used.get(text, ()) for text in new}
+        return [
+            replace(it, references=[*it.references, *more])
+            if it.text and (more := self._spellings[it.text])
+            else it
+            for it in intents
+        ]
 
     def sort_past_pruned(
         self, account: Account, intents: Sequence[Intent]

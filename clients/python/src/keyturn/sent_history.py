@@ -55,8 +55,12 @@ class SentHistory:
 
     @cached_property
     def references(self) -> set[bytes]:
-        own = {entry.reference for entry in self.entries if entry.role is not Role.RECEIVER}
-        return own | {order.reference for order in self.orders}
+        return self.early_references | {order.reference for order in self.orders}
+
+    @cached_property
+    def early_references(self) -> set[bytes]:
+        """Those that it used before protocol version 4."""
+        return {entry.reference for entry in self.entries if entry.role is not Role.RECEIVER}
 
 
 @dataclass(frozen=True)

@@ -26,7 +26,7 @@ from .record_files import RecordFiles, Store
 from .sent import ZERO, SentOrder, hash_after
 from .sent_directory import SentDirectory
 from .sent_store import Coverage, Found, SentStore
-from .transfers import Order
+from .transfers import Order, last_valid_of
 
 T = TypeVar("T")
 
@@ -80,6 +80,30 @@ class Record:
             if error.code != "pruned" or not self._use(self._adopt_machines_record):
                 raise
         return self._use(partial(self._find, account, references))
+
+    def references_expired_by(self, account: Account, height: float) -> set[bytes]:
+        """Those of all its orders, up to the account's state, that had expired by that height."""
+
+        def read() -> set[bytes]:
+            while True:
+                self._find(account, ())
+                store, held = self._open()
+                try:
+                    orders = (
+                        it for it in store.orders() if last_valid_of(it.transfer)[0] <= height
+                    )
+                    references = {it.reference for it in orders}
+                except KeyFileError:
+                    # Another process may just have merged a run.
+                    if self._open()[1] == held:
+                        raise
+                else:
+                    # Or it may have set the record aside.
+                    if min(held.end, self._open()[1].end) > account.height:
+                        return references
+
+        self.find(account, ())
+        return self._use(read)
 
     def settled_among(self, transfers: Collection[bytes]) -> set[bytes]:
         """Those that it knows to have settled. Only `sent/` keeps outcomes."""

@@ -10,6 +10,9 @@ use super::Light;
 use crate::sent::{Extent, Record, Search, Wanted};
 use crate::{Error, Node, Result};
 
+/// With no statement, nodes are asked about only the first few spellings of a reference.
+const MAX_HOLDER_REQUESTS: usize = 16;
+
 /// The result of a search for a sender's reference.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Lookup {
@@ -67,7 +70,7 @@ impl Light {
         let records: Vec<_> = match found {
             Ok(found) => found.into_iter().map(|sent| sent.record).collect(),
             Err(error) if error.is_pruned() => {
-                for &reference in references {
+                for &reference in references.iter().take(MAX_HOLDER_REQUESTS) {
                     if let Ok(receipt) = self.holder(sender, reference).await {
                         return Ok((Lookup::Found(receipt.into()), None));
                     }

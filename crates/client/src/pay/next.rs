@@ -85,7 +85,7 @@ impl NextPayment {
     }
 
     /// Makes `payment` take effect at most once, as [`Client::pay`] does.
-    /// `former` is from [`ReferenceText::former`](crate::ReferenceText::former).
+    /// `former` is from [`Light::former`].
     pub async fn send(
         self,
         payment: Payment,

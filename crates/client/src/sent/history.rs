@@ -55,8 +55,12 @@ impl History {
 
     /// The references that the account has used.
     pub fn references(&self) -> impl Iterator<Item = Reference> {
-        let early = self.entries.iter().filter_map(SentOrder::of);
-        early.chain(self.orders.iter().copied()).map(|order| order.reference)
+        self.early_references().chain(self.orders.iter().map(|order| order.reference))
+    }
+
+    /// Those that it used before protocol version 4.
+    pub fn early_references(&self) -> impl Iterator<Item = Reference> {
+        self.entries.iter().filter_map(SentOrder::of).map(|order| order.reference)
     }
 
     /// A new reference that no history of `after` can hold, since that hash would have to cover

@@ -16,6 +16,7 @@ mod statement;
 mod unanswered;
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -23,7 +24,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{
     AccountId, Entry, Height, Outcome, Receipt, Reference, Role, SentOrder, TransferId,
 };
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, ProtocolVersion};
 use tokio::time::sleep;
 
 use self::cache::Cache;
@@ -107,7 +108,11 @@ impl Sent {
 }
 
 /// References in order, each with the place of the payment that it may stand for.
-pub(crate) struct Wanted(Vec<(Reference, u32)>);
+pub(crate) struct Wanted {
+    sorted: Vec<(Reference, u32)>,
+    /// Every order that had expired by this height is wanted too.
+    expired_by: Option<Height>,
+}
 
 /// The hash that an account's sent record may have had after the block at `height`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -120,16 +125,17 @@ impl Wanted {
     pub fn new(references: impl Iterator<Item = (Reference, u32)>) -> Self {
         let mut sorted: Vec<_> = references.collect();
         sorted.sort_unstable();
-        Self(sorted)
+        Self { sorted, expired_by: None }
     }
 
     pub fn places(&self, reference: Reference) -> impl Iterator<Item = usize> {
-        let from = &self.0[self.0.partition_point(|&(other, _)| other < reference)..];
+        let from = &self.sorted[self.sorted.partition_point(|&(other, _)| other < reference)..];
         from.iter().take_while(move |(other, _)| *other == reference).map(|&(_, at)| at as usize)
     }
 
     fn has(&self, sent: &Sent) -> bool {
         self.places(sent.reference).next().is_some()
+            || Some(sent.record.id.last_valid()) <= self.expired_by
     }
 }
 
@@ -172,21 +178,52 @@ impl Light {
         extent: Extent<'_>,
         to: Height,
     ) -> Result<Vec<Sent>> {
-        let adopts = |top| {
-            let adopted = self.adopt_machines_record(top, sender);
-            adopted.inspect_err(|error| self.warn_of_record(top, error)).unwrap_or(false)
-        };
-        let mut found = match (self.scan(sender, wanted, extent, to).await, extent) {
-            (Err(error), Extent::Whole(Some(top))) if error.is_pruned() && adopts(top) => {
-                self.scan(sender, wanted, extent, to).await?
-            }
-            (found, _) => found?,
-        };
+        let mut found = self.scan_or_adopt(sender, wanted, extent, to).await?;
         found.sort_unstable_by_key(|sent| (sent.record.id, Reverse(sent.record.height)));
         found.dedup_by_key(|sent| sent.record.id);
         self.prove_heights(sender, &mut found).await;
         found.sort_by_key(|sent| sent.record.height);
         Ok(found)
+    }
+
+    /// The references of all of `sender`'s orders that the Python client of release 0.1 can have made.
+    /// Many payments are compared with these, since their [columns](crate::ReferenceText::in_columns)
+    /// would not fit in memory.
+    pub async fn early_references(
+        &self,
+        sender: AccountId,
+        search: &Search,
+    ) -> Result<HashSet<Reference>> {
+        if !self.may_have_columns() {
+            return Ok(HashSet::new());
+        }
+        let (to, schedule) = (self.end_of_search(Height::GENESIS).await?, self.schedule());
+        let too_new = schedule.committees().iter().find(|it| it.version >= ProtocolVersion::V3);
+        let expired_by =
+            too_new.map_or(Height(u64::MAX), |it| it.first_height + self.genesis().window_blocks);
+        let wanted = Wanted { sorted: Vec::new(), expired_by: Some(expired_by) };
+        let top = search.cache.clone().or_else(|| self.sent_dir(sender));
+        let early = self.scan_or_adopt(sender, &wanted, Extent::Whole(top.as_deref()), to).await?;
+        Ok(early.iter().map(|sent| sent.reference).collect())
+    }
+
+    async fn scan_or_adopt(
+        &self,
+        sender: AccountId,
+        wanted: &Wanted,
+        extent: Extent<'_>,
+        to: Height,
+    ) -> Result<Vec<Sent>> {
+        let adopts = |top| {
+            let adopted = self.adopt_machines_record(top, sender);
+            adopted.inspect_err(|error| self.warn_of_record(top, error)).unwrap_or(false)
+        };
+        match (self.scan(sender, wanted, extent, to).await, extent) {
+            (Err(error), Extent::Whole(Some(top))) if error.is_pruned() && adopts(top) => {
+                self.scan(sender, wanted, extent, to).await
+            }
+            (found, _) => found,
+        }
     }
 
     /// Those of `sender`'s orders that are known here, with no node. There may be others.
@@ -196,7 +233,7 @@ impl Light {
         wanted: &Wanted,
         top: Option<&Path>,
     ) -> Vec<Sent> {
-        let listed = |top| self.open_record(top, sender).ok()?.0.find(&wanted.0).ok();
+        let listed = |top| self.open_record(top, sender).ok()?.0.find(&wanted.sorted).ok();
         let mut known = top.and_then(listed).unwrap_or_default();
         known.extend(self.receipts_on_machine(sender).orders().filter(|sent| wanted.has(sent)));
         known

@@ -83,7 +83,7 @@ impl Signed {
                 return Ok(());
             }
             let (_lock, runs) = self.open()?;
-            runs.iter().try_for_each(|run| run.find(&wanted.0, &mut found))
+            runs.iter().try_for_each(|run| run.find(&wanted.sorted, &mut found))
         };
         read().map_err(|error| self.unusable(&error))?;
         Ok(found)

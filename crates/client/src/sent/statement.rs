@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use itertools::Itertools;
 use keyturn_chain::{AccountId, Height};
 use keyturn_crypto::Hash;
 use tokio::time::Instant;
@@ -51,7 +52,11 @@ impl Scan<'_> {
     /// [`Self::range`], and the wanted orders in it.
     pub fn cached(&mut self) -> Option<(Range, Vec<Sent>)> {
         let (range, cache) = (self.range()?, self.cache.as_mut()?);
-        let error = match cache.find(&self.wanted.0) {
+        let found = match self.wanted.expired_by {
+            Some(_) => cache.orders().filter_ok(|sent| self.wanted.has(sent)).collect(),
+            None => cache.find(&self.wanted.sorted),
+        };
+        let error = match found {
             Ok(found) => return Some((range, found)),
             Err(error) => error,
         };

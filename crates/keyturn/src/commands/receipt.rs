@@ -74,7 +74,7 @@ impl Get {
                 let receipt = light.receipt(self.id.expect("clap requires an id or a sender"));
                 return report_receipt(&light, receipt.await?, out.as_ref()).await;
             };
-            let references = [vec![text.reference()], text.former()].concat();
+            let references = [vec![text.reference()], light.former(text)].concat();
             let (id, search) = (sender.id(&self.source.roots)?, sender.search(self.since)?);
             match light.outcomes(id, &references, &search).await.map_err(explain_pruned)? {
                 (Lookup::Found(receipt), all) => {
@@ -161,7 +161,8 @@ fn require_reference(subject: &Subject, expected: &ReferenceText) -> Result<()> 
         return Err(failure("invalid", "the file proves a block, which has no reference"));
     };
     let (found, text) = (receipt.transfer.order.reference, expected.as_str());
-    if found != expected.reference() && !expected.former().contains(&found) {
+    let mut former = expected.former().into_iter().chain(expected.in_columns());
+    if found != expected.reference() && !former.any(|it| it == found) {
         let cause = format_args!("the receipt has the reference {found}, not that of {text:?}");
         return Err(failure("invalid", cause));
     }

@@ -84,7 +84,8 @@ impl Sending {
             has_begun = true;
             let paid = match named {
                 Some(text) => {
-                    next.send(Payment { reference, action }, &text.former(), Some(self.since)).await
+                    next.send(Payment { reference, action }, &light.former(text), Some(self.since))
+                        .await
                 }
                 None => {
                     progress(format_args!("sending with --reference {reference}"));

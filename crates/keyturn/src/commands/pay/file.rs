@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::path::Path;
+use std::sync::OnceLock;
 
 use keyturn_chain::{AccountId, Action, Amount, Reference};
 use keyturn_client::{Payment, Payments, ReferenceText, Search};
@@ -35,6 +36,8 @@ pub struct Payroll {
     pub rows: Vec<Row>,
     pub payments: Vec<Payment>,
     pub former: Vec<(Reference, u32)>,
+    /// Takes the place of `former` if a search has found [more](super::columns).
+    pub former_with_columns: OnceLock<Vec<(Reference, u32)>>,
     pub total: u128,
 }
 
@@ -50,7 +53,8 @@ pub struct Row {
 
 impl Payroll {
     pub fn payments<'a>(&'a self, search: &'a Search) -> Payments<'a> {
-        Payments { list: &self.payments, former: &self.former, search: Some(search) }
+        let former = self.former_with_columns.get().unwrap_or(&self.former);
+        Payments { list: &self.payments, former, search: Some(search) }
     }
 
     pub fn push(&mut self, row: Row) {

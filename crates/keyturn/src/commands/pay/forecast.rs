@@ -58,7 +58,7 @@ impl Forecast {
         let (account, height) = light.account(sender).await.map_err(about_sender)?;
         let earlier = match purpose {
             Purpose::Sign => {
-                let found = light.earlier_attempts(sender, payroll.payments(search)).await;
+                let found = payroll.earlier_attempts(light, sender, search).await;
                 found.map(|(earlier, through)| (earlier, through, true))
             }
             Purpose::SignNew => Ok((vec![None; payroll.rows.len()], height, true)),

@@ -1,5 +1,6 @@
 //! `keyturn pay`: a CSV file of payments. The chain says what was paid, so it is safe to run again.
 
+pub mod columns;
 pub mod file;
 pub mod forecast;
 pub mod results;

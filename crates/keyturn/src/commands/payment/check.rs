@@ -7,6 +7,7 @@ use keyturn_chain::{Height, Order, Reference};
 use keyturn_client::{History, Light, Search, Signed, Wallet, require_unreplaced};
 
 use super::document::Document;
+use crate::commands::pay::columns;
 use crate::commands::pay::file::Payroll;
 use crate::commands::transfer::explain_pruned;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
@@ -59,7 +60,7 @@ impl Check<'_> {
             require_unreplaced(light, keys).await?;
         }
         if !payroll.rows.is_empty() && !document.is_fresh(payroll) {
-            match light.earlier_attempts(document.sender, payroll.payments(search)).await {
+            match payroll.earlier_attempts(light, document.sender, search).await {
                 Ok((earlier, _)) => self.refuse_used(earlier.iter().position(Option::is_some))?,
                 Err(error) if error.is_pruned() && document.has_own_history() => {
                     self.search_history()?;
@@ -169,7 +170,9 @@ impl Check<'_> {
     fn search_history(&self) -> Result<()> {
         let places = self.references();
         let used = self.document.history.iter().flat_map(|it| History::references(&it.0));
-        self.refuse_used(used.filter_map(|reference| places.get(&reference).copied()).min())
+        self.refuse_used(used.filter_map(|reference| places.get(&reference).copied()).min())?;
+        let early = self.document.history.iter().flat_map(|it| it.0.early_references()).collect();
+        self.refuse_used(columns::used_by(&self.payroll.rows, &early).first().map(|it| it.1))
     }
 
     fn refuse_used(&self, place: Option<usize>) -> Result<()> {

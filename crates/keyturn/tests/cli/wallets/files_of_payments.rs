@@ -173,10 +173,39 @@ fn a_file_of_results_keeps_what_finds_a_padded_reference() {
     }
 }
 
+/// On a network that release 0.1 can use, pays 1 to `test:1` as its Python client did for each text.
+fn with_payments_of_release_0_1(texts: &[String]) -> Sandbox {
+    let protocol_version = Some(keyturn_crypto::ProtocolVersion(1));
+    let (sandbox, _) = with_bank(&keyturn::localnet::Init { protocol_version, ..quick(1) });
+    for text in texts {
+        let hash = keyturn_crypto::Hash::raw(text.as_bytes());
+        sandbox.ok(&format!("transfer --from bank --to test:1 --amount 1 --reference {hash:.32}"));
+    }
+    sandbox
+}
+
+#[test]
+fn a_trimmed_reference_finds_what_release_0_1_paid_from_a_column_of_any_width() {
+    let texts =
+        [format!("{:<9}", "INV-1"), format!("{:>35}", "INV-2"), format!("{:<140}", "INV-3")];
+    let sandbox = with_payments_of_release_0_1(&texts);
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference INV-1");
+    sandbox.ok("receipt get --from bank --reference INV-2 --out receipt");
+    sandbox.ok("receipt verify receipt --reference INV-2");
+    write(&sandbox, "to,amount,reference\nTO,1,NEW\nTO,1,INV-1\nTO,1,INV-2\nTO,1,INV-3\n");
+    assert_eq!(sandbox.ok("payment draft day.csv --from bank --out draft")["rows"], 1);
+    shell(&sandbox, "sed -i s/NEW/INV-3/ draft");
+    for option in ["", "--offline"] {
+        sandbox.fails("conflict", &format!("payment sign draft --from bank --out x {option}"));
+    }
+    assert_eq!(sandbox.ok(PAY)["earlier"], 3);
+    assert_eq!(balance(&sandbox), 996);
+}
+
 #[test]
 #[should_panic(expected = "it is paid again")]
 fn known_limit_a_trimmed_reference_finds_what_release_0_1_paid_with_any_padding() {
-    let (sandbox, _net) = with_padded_payment();
+    let sandbox = with_payments_of_release_0_1(&["  INV-1\t ".to_owned()]);
     sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference INV-1");
     assert_eq!(balance(&sandbox), 999, "it is paid again");
 }

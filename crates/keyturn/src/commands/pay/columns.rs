@@ -1,0 +1,58 @@
+//! Finding the rows that the Python client of release 0.1 paid with the spaces of a column around
+//! their references. A row has hundreds of such spellings, so only those that the account has used
+//! are kept (journal/bug-results-dropped-a-padding.md).
+
+use std::collections::HashSet;
+
+use keyturn_chain::{AccountId, Height, Reference};
+use keyturn_client::{Light, Paid, Result, Search};
+use rayon::prelude::*;
+
+use super::file::{Payroll, Row};
+
+/// Between this many rows, an interrupt or a timeout is noticed.
+const ROWS_AT_ONCE: usize = 1 << 14;
+
+/// Each such spelling that is among `used`, with the place of its row.
+pub fn used_by(rows: &[Row], used: &HashSet<Reference>) -> Vec<(Reference, usize)> {
+    if used.is_empty() {
+        return Vec::new();
+    }
+    let spellings = |(place, row): (usize, &Row)| {
+        row.reference.in_columns().filter(|it| used.contains(it)).map(move |it| (it, place))
+    };
+    rows.par_iter().enumerate().flat_map_iter(spellings).collect()
+}
+
+impl Payroll {
+    /// As [`Light::earlier_attempts`], also under those spellings, which its payments then keep.
+    pub async fn earlier_attempts(
+        &self,
+        light: &Light,
+        sender: AccountId,
+        search: &Search,
+    ) -> Result<(Vec<Option<Paid>>, Height)> {
+        let learnt = match self.learn_columns(light, sender, search).await {
+            Err(error) if !error.is_pruned() => return Err(error),
+            learnt => learnt,
+        };
+        let (earlier, through) = light.earlier_attempts(sender, self.payments(search)).await?;
+        // Pruned orders matter only if something is left to sign.
+        if earlier.contains(&None) {
+            learnt?;
+        }
+        Ok((earlier, through))
+    }
+
+    async fn learn_columns(&self, light: &Light, sender: AccountId, search: &Search) -> Result<()> {
+        let (used, mut found) = (light.early_references(sender, search).await?, Vec::new());
+        for (rows, first) in self.rows.chunks(ROWS_AT_ONCE).zip((0..).step_by(ROWS_AT_ONCE)) {
+            found.extend(used_by(rows, &used).into_iter().map(|(it, at)| (it, first + at as u32)));
+            tokio::task::yield_now().await;
+        }
+        if !found.is_empty() {
+            self.former_with_columns.get_or_init(|| [self.former.as_slice(), &found].concat());
+        }
+        Ok(())
+    }
+}
