@@ -207,3 +207,16 @@ fn the_judge_finds_a_wrong_date_beside_a_heavy_validator_that_hears_a_right_cloc
     network.run_until(Height(5));
     pay(&mut network, 1);
 }
+
+#[test]
+fn a_standby_that_takes_over_is_told_the_clocks_at_once() {
+    let mut network = with_clocks(4, &[]);
+    network.add_standby(3);
+    network.skew_clock(4, 1_000_000, DAY_MS);
+    network.start(0..5);
+    network.run_until(Height(5));
+    network.wait_until_voting(0..4);
+    network.pause(3);
+    network.wait_until_voting(4);
+    network.run_while(seconds(3), |network| !network.status(4).time_is_behind);
+}

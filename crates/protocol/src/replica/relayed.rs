@@ -63,6 +63,10 @@ impl Replica {
         let was_direct = cx.subscribers.is_direct(peer, voting);
         cx.subscribers.set(peer, feed, &mut cx.fx);
         cx.sources.on_feed(peer, feed, &mut cx.fx);
+        // A standby that takes over is no new peer while the other node's link is still open.
+        if *feed == Feed::Start {
+            cx.clocks.greet(peer);
+        }
         if matches!(feed, Feed::Own | Feed::Votes)
             && !was_direct
             && cx.subscribers.may_repeat(peer, cx.core.signed().count())
