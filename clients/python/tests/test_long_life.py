@@ -4,6 +4,7 @@ import gc
 import multiprocessing
 import pickle
 import pwd
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -71,7 +72,8 @@ def test_a_child_uses_neither_the_sockets_nor_the_locks_of_its_parent(network, b
         assert transport.ports.isdisjoint(inherited)
 
     # An order from elsewhere makes the parent fetch it, under its cache's lock.
-    network.run("transfer", "--from", bank.directory, "--to", shop.hex(), "--amount=1")
+    elsewhere = shutil.copytree(bank.directory, bank.directory.with_name("elsewhere"))
+    network.run("transfer", "--from", elsewhere, "--to", shop.hex(), "--amount=1")
     with network.client(transport=(transport := Ports()), patience_s=300) as client:
         client.tip()
         transport.holds = release = threading.Event()
