@@ -124,7 +124,7 @@ impl SigningRecord {
 
     /// Has the record say that `keys`, which were made just now, have never signed. One that holds
     /// votes is left as it is. So is an earlier release's, whose node would go on writing to the old file.
-    /// `signer` stands for the one that made them.
+    /// `signer` stands for the one that made them. Keys that the record still vouches for stay in it.
     pub fn init_for(data: &Path, keys: Vec<Hash>, signer: Option<Hash>) -> io::Result<()> {
         if keys.is_empty() {
             return Ok(());
@@ -133,7 +133,9 @@ impl SigningRecord {
         if found.recovered.votes().next().is_some() || (found.label.is_none() && spoilt.is_none()) {
             return Ok(());
         }
-        let label = Label { fresh_keys: keys, signer, ..Label::default() };
+        let vouches = |it: &Label| !found.is_copy && !found.recovered.lost && it.signer == signer;
+        let earlier = found.label.filter(vouches).unwrap_or_default().fresh_keys;
+        let label = Label { fresh_keys: [earlier, keys].concat(), signer, ..Label::default() };
         Self::create(data, &Recovered::default(), &label).map(drop)
     }
 

@@ -312,3 +312,22 @@ fn a_hard_link_from_before_the_last_start_is_lost_and_keeps_its_votes() {
     assert!(restored.lost && restored.records == [vote(1, 64)]);
     assert!(!reopen(data.path()).lost);
 }
+
+#[test]
+fn further_new_keys_join_the_first_only_in_a_record_that_still_vouches_for_those() {
+    let [first, second] = [Hash([1; 32]), Hash([2; 32])];
+    let [intact, copy, lost, handed_on] = [(); 4].map(|()| tempdir().unwrap());
+    for data in [&intact, &lost, &handed_on] {
+        SigningRecord::init_for(data.path(), vec![first], None).unwrap();
+    }
+    fs::write(SigningRecord::path(copy.path()), bytes(&intact)).unwrap();
+    SigningRecord::open(lost.path(), KEEPER).unwrap().0.set_lost(true).unwrap();
+    let fresh_after = |data: &TempDir, signer| {
+        SigningRecord::init_for(data.path(), vec![second], signer).unwrap();
+        SigningRecord::find(data.path()).unwrap().label.unwrap().fresh_keys
+    };
+    assert_eq!(fresh_after(&intact, None), [first, second]);
+    for (data, signer) in [(&copy, None), (&lost, None), (&handed_on, Some(Hash([3; 32])))] {
+        assert_eq!(fresh_after(data, signer), [second]);
+    }
+}
