@@ -47,7 +47,7 @@ pub struct Init {
     /// On a running network: ask this node which validator has the home's keys
     #[arg(long, value_name = "URL")]
     node: Option<String>,
-    /// Which validator this is, if the home's signer holds the keys of several
+    /// Which validator this is, if the home has no keys yet, or its signer holds those of several
     #[arg(long, value_name = "ID")]
     validator: Option<u32>,
     #[command(flatten)]
@@ -102,8 +102,10 @@ impl Init {
         ceremony::require_unused(&home)?;
         let checkpoint = self.trusted.checkpoint()?;
         let keyring = store_of_home(home.dir()).and_then(|keys| keys.keyring()).code(BAD_INPUT)?;
-        let identity = (!keyring.0.is_empty()).then(|| self.identify(&genesis, &keyring));
-        let validator = identity.transpose()?;
+        let validator = match keyring.0.is_empty() {
+            true => self.validator.map(|id| self.confirm(&genesis, ValidatorId(id))).transpose()?,
+            false => Some(self.identify(&genesis, &keyring)?),
+        };
 
         let data = home.data_dir();
         if let Some(path) = &self.accounts {
@@ -116,9 +118,23 @@ impl Init {
         // Last, so that an attempt that fails can be made again.
         home.write_config(&Config { validator, checkpoint, p2p, api, peers, ..Config::default() })?;
 
-        let role = validator.map_or("a follower".to_owned(), |id| format!("validator {id}"));
+        let lack = if keyring.0.is_empty() { ", and has no keys yet" } else { "" };
+        let role = validator.map_or("a follower".to_owned(), |id| format!("validator {id}{lack}"));
         let text = format!("{} is the home of {role}", home.dir().display());
         Ok(Report::new(&json!({"validator": validator, "network": genesis.hash()}), text))
+    }
+
+    /// Checks that there is a validator `id`, for a home with no keys to tell by.
+    fn confirm(&self, genesis: &Genesis, id: ValidatorId) -> Result<ValidatorId> {
+        let Some(url) = &self.node else {
+            let why = format!("validator {id} is no founder; on a running network, give --node");
+            return genesis.committee().member(id).map(|_| id).ok_or(failure(BAD_INPUT, why));
+        };
+        let link = NodeAccess::new(url)?;
+        let view = block_on(self.timeout.wait_for("the node", link.view()))?;
+        link.require_network(&view, genesis.hash())?;
+        let why = format!("{} knows no validator {id}", link.node().url());
+        view.validator(id).map(|_| id).ok_or(failure(BAD_INPUT, why))
     }
 
     /// The validator whose keys these are.

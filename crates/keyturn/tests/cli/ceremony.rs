@@ -79,6 +79,9 @@ fn init_finds_the_validator_by_its_keys_and_never_overwrites_a_home() {
     let init = |home| format!("init --genesis g.json --accounts accounts.csv --home {home}");
     assert_eq!(sandbox.ok(&init("b"))["validator"], 1);
     assert_eq!(sandbox.ok(&init("follower"))["validator"], Value::Null);
+    assert_eq!(sandbox.ok(&init("new-machine --validator 1"))["validator"], 1);
+    assert!(!sandbox.path("new-machine/data/signing.record").exists());
+    assert!(sandbox.fails("bad_input", &init("slip --validator 2")).contains("no founder"));
     assert!(sandbox.fails("bad_input", &init("c")).contains("no founder's"));
     sandbox.fails("exists", &init("b"));
     sandbox.fails("exists", &descriptor("b", "--name net --out b.json"));
