@@ -2,6 +2,7 @@
 //! another network's objects, or on files that only have the same names, as a node's own do.
 
 use std::io;
+use std::path::Path;
 
 use bytes::Bytes;
 use keyturn_chain::{Format, Genesis};
@@ -21,6 +22,16 @@ const OF_ANOTHER_NETWORK: &str = "the archive is of another network";
 
 /// Random bytes that the first node gives an archive, which tell it from others of its network.
 pub type ArchiveId = Hash;
+
+fn is_own(name: &str) -> bool {
+    Kind::ALL.map(Kind::name).into_iter().chain(OTHER_NAMES).chain([ID]).any(|own| own == name)
+}
+
+/// Whether the entry `name` belongs to an archive in `directory`. One mark may be a file of the user's.
+pub fn keeps(directory: &Path, name: &str) -> bool {
+    let marks = [GENESIS, ID, Kind::Headers.name()].into_iter();
+    is_own(name) && marks.filter(|mark| directory.join(mark).exists()).count() > 1
+}
 
 fn genesis_file(genesis: &Genesis) -> io::Result<Bytes> {
     Ok([serde_json::to_vec_pretty(genesis)?, b"\n".to_vec()].concat().into())
@@ -86,10 +97,7 @@ impl Archive {
     fn require_no_other_use(&self, has_genesis: bool) -> io::Result<()> {
         let names = self.bucket().names("")?;
         let is_in_use = has_genesis && names.iter().any(|name| name == Kind::Headers.name());
-        let is_expected = |name: &str| {
-            let mut own = Kind::ALL.map(Kind::name).into_iter().chain(OTHER_NAMES);
-            name.starts_with('.') || own.any(|own| own == name)
-        };
+        let is_expected = |name: &str| name.starts_with('.') || is_own(name);
         match names.iter().find(|name| !is_in_use && !is_expected(name)) {
             Some(name) => refuse(format!(
                 "{} is not an archive, and it holds {name:?}: name a new or empty place",

@@ -21,7 +21,7 @@ mod table;
 
 pub use archive::{Archive, Inventory};
 pub use bucket::{Bucket, Traffic, is_loss};
-pub use claim::ArchiveId;
+pub use claim::{ArchiveId, keeps};
 pub use clouds::{Cloud, Variables};
 pub use fill::{Encoded, Filled};
 pub use location::Location;

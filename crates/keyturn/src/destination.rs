@@ -2,7 +2,7 @@
 //!
 //! The path may name whatever a shell can write to. A link, a pipe or a device stays what it is, and
 //! a file keeps its owner, its permissions and its other names. Keys, and the files of a wallet, a
-//! node or a signer, are never written.
+//! node, a signer or an archive, are never written.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
@@ -31,6 +31,7 @@ const MAX_KNOWN_BYTES: u64 = 16 << 20;
 /// What a wallet or a home keeps, or may come to keep. Other names in it are the user's.
 const OWN_NAMES: &[&str] = &[
     "account.json",
+    "archive.id",
     "config.toml",
     "data",
     "genesis.json",
@@ -45,6 +46,7 @@ const OWN_NAMES: &[&str] = &[
     "signer.json",
     "stopped.json",
     "token.json",
+    "unfinished",
 ];
 /// Parts of such names.
 const OWN_PARTS: &[&str] = &[".anchor", ".damaged", ".equivocations", ".lock", ".sqlite"];
@@ -238,12 +240,15 @@ fn resolve(path: &Path, steps: &mut Vec<PathBuf>) -> io::Result<(PathBuf, bool)>
     Err(io::Error::other("its links form a loop"))
 }
 
-/// What `path` is part of, if it lies among the entries of a wallet, a node or a signer.
+/// What `path` is part of, if it lies among the entries of a wallet, a node, a signer or an archive.
 fn kept(path: &Path) -> Option<String> {
     for entry in path.ancestors() {
         let (Some(directory), Some(name)) = (entry.parent(), entry.file_name()) else { break };
         if is_kept_by(directory, &name.to_string_lossy()) {
             return Some(format!("part of the wallet, home or signer {}", directory.display()));
+        }
+        if keyturn_archive::keeps(directory, &name.to_string_lossy()) {
+            return Some(format!("part of the archive {}", directory.display()));
         }
     }
     None
@@ -389,6 +394,28 @@ mod tests {
             assert!(Destination::new(&at(name)).is_err(), "{name}");
         }
         for name in ["home/report.json", "home/keys/../report.json", "disk/report.json"] {
+            Destination::new(&at(name)).unwrap();
+        }
+    }
+
+    #[test]
+    fn an_archive_and_a_homes_note_of_it_are_refused_and_its_owners_notes_are_not() {
+        let root = tempfile::tempdir().unwrap();
+        let at = |name: &str| root.path().join(name);
+        for directory in ["home/keys", "new", "export/headers", "public", "wallet/keys"] {
+            fs::create_dir_all(at(directory)).unwrap();
+        }
+        for directory in ["new", "export", "public"] {
+            fs::write(at(directory).join("genesis.json"), "").unwrap();
+        }
+        for file in ["home/config.toml", "new/.id", "wallet/account.json"] {
+            fs::write(at(file), "").unwrap();
+        }
+        let objects = ["new/.id", "new/bodies/1.bodies", "export/headers/1", "export/index/1"];
+        for name in objects.into_iter().chain(["home/archive.id", "wallet/unfinished"]) {
+            assert!(Destination::new(&at(name)).is_err(), "{name}");
+        }
+        for name in ["new/checkpoint", "export/report.json", "public/index/report.json"] {
             Destination::new(&at(name)).unwrap();
         }
     }
