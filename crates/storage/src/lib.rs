@@ -136,6 +136,9 @@ pub trait ChainReader {
     /// then no longer held.
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>>;
 
+    /// As much of `range` as lies within [`Self::body_bytes`]. Damage in it may go unnoticed.
+    fn body_part(&self, height: Height, range: Range<usize>) -> io::Result<Option<Vec<u8>>>;
+
     /// All the bodies that are held.
     fn stock(&self) -> Stock;
 

@@ -151,9 +151,9 @@ impl<R: ChainReader + ?Sized> Reading<'_, R> {
             if height > self.tip || !self.has_room(&pieces) {
                 break;
             }
-            let suits = |bytes: &Vec<u8>| self.gives_unsigned || !Body::is_pruned_encoding(bytes);
-            let Some(mut bytes) = self.chain.body_bytes(height)?.filter(suits) else { break };
-            bytes.drain(..std::mem::take(&mut offset).min(bytes.len()));
+            let Some(mut bytes) = self.body_from(height, std::mem::take(&mut offset))? else {
+                break;
+            };
             let is_last = bytes.len() <= PIECE_BYTES;
             bytes.truncate(PIECE_BYTES);
             let certificate =
@@ -161,5 +161,16 @@ impl<R: ChainReader + ?Sized> Reading<'_, R> {
             self.add(&mut pieces, Piece { bytes, is_last, certificate })?;
         }
         Ok(pieces)
+    }
+
+    /// A body from `offset` to its end, or to beyond a piece's. Only the first piece has all of it
+    /// read, which finds any damage.
+    fn body_from(&self, height: Height, offset: usize) -> io::Result<Option<Vec<u8>>> {
+        if offset == 0 {
+            let suits = |bytes: &Vec<u8>| self.gives_unsigned || !Body::is_pruned_encoding(bytes);
+            return Ok(self.chain.body_bytes(height)?.filter(suits));
+        }
+        let part = self.chain.body_part(height, offset..offset + PIECE_BYTES + 1)?;
+        Ok(part.filter(|_| self.gives_unsigned || self.chain.stock().signed.contains(&height.0)))
     }
 }

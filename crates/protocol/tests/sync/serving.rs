@@ -1,10 +1,12 @@
 //! The sync server.
 
 use keyturn_chain::{Height, encode};
+use keyturn_protocol::executor::Settings;
 use keyturn_protocol::sync::{Ask, Reply, Request, serve};
-use keyturn_storage::MemoryChain;
+use keyturn_storage::{ChainReader, MemoryChain};
 
-use crate::network::LONG;
+use crate::network::{LONG, Network};
+use crate::node::Node;
 
 #[test]
 fn any_request_gets_a_bounded_answer() {
@@ -34,4 +36,22 @@ fn a_node_that_pruned_certificates_still_serves_every_epoch() {
     let ask = Ask::Runs { first: 0, count: 30 };
     let Reply::Runs(runs) = serve(&disk, Request { id: 0, ask }).unwrap().reply else { panic!() };
     assert_eq!(runs.iter().map(|run| run.headers.len()).sum::<usize>(), 199);
+}
+
+#[test]
+fn a_long_body_is_not_read_whole_for_each_of_its_pieces() {
+    let mut network = Network::new();
+    let before = network.node.disk.backup();
+    network.commit(Vec::new(), 26_000);
+    let source = network.node.disk.backup();
+    let bytes = source.body_bytes(Height(1)).unwrap().unwrap().len();
+    assert!(bytes > 4 << 20, "{bytes}");
+    source.take_traffic();
+    let mut node = Node::start(&network.genesis, before, Settings::default());
+    node.link(&source);
+    while node.height() != Some(Height(1)) {
+        assert!(node.step().unwrap() && node.now.as_secs() < 60);
+    }
+    let read = source.take_traffic().body_bytes_read;
+    assert!(read < 2 * bytes, "{read} bytes were read for a body of {bytes}");
 }

@@ -1,7 +1,7 @@
 //! Reading the chain in memory.
 
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use keyturn_chain::{Certificate, Committee, Epochs, Era, Handover, Header, Height, StoredHeader};
 use keyturn_crypto::Hash;
@@ -107,6 +107,14 @@ impl ChainReader for MemoryChain {
         let bytes = disk.header(height).and(disk.bodies.get(&height)).map(|bytes| bytes.to_vec());
         disk.traffic.body_bytes_read += bytes.as_ref().map_or(0, Vec::len);
         Ok(bytes)
+    }
+
+    fn body_part(&self, height: Height, range: Range<usize>) -> io::Result<Option<Vec<u8>>> {
+        let mut disk = self.0.lock();
+        let whole = disk.header(height).and(disk.bodies.get(&height));
+        let part = whole.map(|it| it[range.start.min(it.len())..range.end.min(it.len())].to_vec());
+        disk.traffic.body_bytes_read += part.as_ref().map_or(0, Vec::len);
+        Ok(part)
     }
 
     fn stock(&self) -> Stock {

@@ -141,6 +141,20 @@ impl Bodies {
         }
     }
 
+    /// Some of [`Self::bytes`], unchecked.
+    pub fn part(&self, height: Height, range: Range<usize>) -> io::Result<Option<Vec<u8>>> {
+        if !self.holds(height) {
+            return Ok(None);
+        }
+        let read = self.files.require(self.epochs.of(height), height.0).and_then(|place| {
+            let end = range.end.min(place.payload_bytes() as usize);
+            let mut part = vec![0; end.saturating_sub(range.start)];
+            place.read_at(&mut part, range.start as u64).map(|()| Some(part))
+        });
+        // A whole read tells pruning from damage, and has that mended.
+        read.or_else(|error| self.bytes(height)?.map_or(Ok(None), |_| Err(error)))
+    }
+
     /// As [`Self::bytes`], but an epoch's first body is not read from a file that is only still open.
     pub fn read_back(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
         let epoch = self.epochs.of(height);

@@ -256,6 +256,10 @@ impl ChainReader for ChainStore {
         if height < self.0.headers.first() { Ok(None) } else { self.0.bodies.bytes(height) }
     }
 
+    fn body_part(&self, height: Height, range: Range<usize>) -> io::Result<Option<Vec<u8>>> {
+        if height < self.0.headers.first() { Ok(None) } else { self.0.bodies.part(height, range) }
+    }
+
     fn snapshots(&self) -> Vec<Height> {
         self.0.snapshots.heights()
     }

@@ -24,6 +24,10 @@ fn assert_same(files: &ChainStore, memory: &MemoryChain) {
         assert_eq!(files.evidence(height).unwrap(), memory.evidence(height).unwrap());
         assert_eq!(files.ancestry(height, tip).unwrap(), memory.ancestry(height, tip).unwrap());
         assert_eq!(files.receipt(height, 1).unwrap(), memory.receipt(height, 1).unwrap());
+        for range in [3..20, 20..1 << 30, 1 << 29..1 << 30] {
+            let part = files.body_part(height, range.clone()).unwrap();
+            assert_eq!(part, memory.body_part(height, range).unwrap());
+        }
     }
 }
 

@@ -13,8 +13,12 @@ use crate::sync::{Ask, MAX_ITEMS, PIECE_BYTES, Piece};
 
 /// Small requests spread over more peers, whose links each start slowly.
 const REQUEST_BYTES: usize = 512 << 10;
-/// While this much waits, only the body that is needed next is asked for.
+/// While this much waits, only the few bodies that are needed next are asked for.
 const MAX_WAITING_BYTES: usize = 32 << 20;
+/// Those are one for each of this many peers, since a body comes from one peer, at a limited rate.
+const LONG_BODIES: usize = 4;
+/// While this much waits, only the very next is asked for.
+const MAX_LONG_WAITING_BYTES: usize = 256 << 20;
 /// How far beyond the body that is needed next others are asked for.
 const MAX_AHEAD: usize = 1024;
 
@@ -74,7 +78,8 @@ impl Bodies {
         window: usize,
     ) {
         let waiting = self.whole.values().map(|body| &body.bytes).chain(self.begun.values());
-        let room = MAX_WAITING_BYTES.saturating_sub(waiting.map(Vec::len).sum());
+        let waiting: usize = waiting.map(Vec::len).sum();
+        let room = MAX_WAITING_BYTES.saturating_sub(waiting);
         let ahead = (self.whole.len() + room / self.usual_bytes).clamp(1, MAX_AHEAD);
         let most = (REQUEST_BYTES / self.usual_bytes).clamp(1, MAX_ITEMS);
         let asked: Vec<_> = peers.pending().filter_map(Ask::bodies).collect();
@@ -83,7 +88,11 @@ impl Bodies {
         };
         // Sent again from its start, a long body would fill the reply, and keep out those after it.
         let is_begun = |height| self.begun.keys().any(|&(begun, _)| begun == height);
-        let ahead = if room == 0 { 1 } else { ahead };
+        let least = match waiting < MAX_LONG_WAITING_BYTES {
+            true => peers.sources().take(LONG_BODIES).count(),
+            false => 1,
+        };
+        let ahead = if room == 0 { least } else { ahead.max(least) };
         let mut wanted = heights.take(ahead).filter(is_wanted).peekable();
         for _ in asked.len()..window {
             let Some(mut first) = wanted.next() else { return };
@@ -203,5 +212,34 @@ impl Bodies {
         peers.ban(liar, lie);
         self.whole.retain(|_, body| body.peer != liar);
         self.begun.retain(|&(_, peer), _| peer != liar);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyturn_chain::{Allocation, Amount};
+    use keyturn_crypto::Hash;
+
+    use super::*;
+
+    /// Who is asked for which height, once each of the first `begun` of six peers has sent `bytes` of a body.
+    fn asked_after(begun: u64, bytes: usize) -> Vec<(Peer, u64)> {
+        let accounts = Allocation { count: 0, supply: Amount(0), root: Hash::default() };
+        let genesis = Genesis::new("test".to_owned(), 0, Vec::new(), accounts);
+        let mut bodies = Bodies { usual_bytes: 57 << 20, ..Bodies::new(&genesis, false) };
+        let mut peers = Peers::default();
+        (1..=6).for_each(|peer| peers.claim(Peer::Guest(peer), Height(20)));
+        bodies.begun.extend((1..=begun).map(|it| ((Height(it), Peer::Guest(it)), vec![0; bytes])));
+        bodies.plan(&mut peers, (1..=20).map(Height), Copies::Signed, usize::MAX);
+        let asked = peers.take_requests().into_iter();
+        asked.map(|(peer, request)| (peer, request.ask.bodies().unwrap().start.0)).collect()
+    }
+
+    #[test]
+    fn long_bodies_come_from_several_peers_at_once_within_a_bound_on_memory() {
+        assert_eq!(BTreeMap::from_iter(asked_after(0, 0)).len(), 4);
+        let each_its_own = Vec::from_iter((1..=4).map(|it| (Peer::Guest(it), it)));
+        assert_eq!(asked_after(4, 50 << 20), each_its_own);
+        assert_eq!(asked_after(4, 64 << 20), each_its_own[..1]);
     }
 }

@@ -1,0 +1,15 @@
+# A follower never caught up with very large blocks
+
+**Found by** a tester who recorded clients' requests. Under 19 MB/s in blocks of 57 MB, a follower that had been down for 10 s fell ever further behind. With small blocks it caught up.
+
+**Cause.** A body travels in pieces of 2 MiB, and the server read and checked all of it for each piece. It billed a guest four times that work. And since such a body filled the room for
+waiting ones, it was fetched alone, from one peer, which gives a guest 12.5 MB/s.
+
+**Fix.** Only the first piece has the whole body read, which finds any damage. Later pieces read just their bytes. A node fetches the next body from each of up to four peers,
+until 256 MiB wait.
+
+**Weighed and dropped.** Keeping the last body served in memory. Two askers would push out each other's.
+
+**Cost.** Up to 256 MiB more while a node catches up. Damage that arises between two pieces is found by the asker, which then avoids that peer for a minute.
+
+**Tests.** `a_long_body_is_not_read_whole_for_each_of_its_pieces` and `long_bodies_come_from_several_peers_at_once_within_a_bound_on_memory`.
