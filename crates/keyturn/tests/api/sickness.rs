@@ -114,6 +114,19 @@ async fn a_validator_without_its_key_file_is_missing_for_that_reason() {
 }
 
 #[tokio::test]
+async fn a_validator_that_starts_with_no_key_to_prove_itself_is_not_taken_to_be_unlinked() {
+    let net = Net::up(&settings(4)).await;
+    net.localnet.kill(&[3]).unwrap();
+    await_missing(&net, &[(3, "no_link")]).await;
+    let keys = net.localnet.home(3).keys().unwrap();
+    keys.erase(&keys.list().unwrap()[0]).unwrap();
+    net.localnet.start(&[3]).unwrap();
+    await_missing(&net, &[(3, "no_key")]).await;
+    net.localnet.kill(&[3]).unwrap();
+    await_missing(&net, &[(3, "no_link")]).await;
+}
+
+#[tokio::test]
 #[ignore = "needs strace, and the right to trace a process"]
 async fn a_disk_that_is_slow_or_hangs_is_named_as_the_cause() {
     for (delay, words) in

@@ -63,6 +63,7 @@ impl App {
     pub fn network_status(&self) -> NetworkStatus {
         let (committee, status) = (self.committee(), self.handle.view.borrow().status.clone());
         let contacts = self.handle.board.contacts.lock().clone();
+        let keyless = self.handle.board.keyless.lock().clone();
         let me = self.handle.config.validator.filter(|_| !self.stands_by());
         let follows = status.follows || me.is_none();
         let (mut missing, mut unknown) = (Vec::new(), Vec::new());
@@ -73,7 +74,8 @@ impl App {
                 false => {
                     let attendance = status.attendance.get(&validator).copied();
                     let contact = contacts.get(&validator).copied();
-                    sight(&committee, member, follows, attendance, contact)
+                    let is_keyless = keyless.contains(&validator);
+                    sight(&committee, member, follows, attendance, contact, is_keyless)
                 }
             };
             match seen {
@@ -123,6 +125,7 @@ fn sight(
     follows: bool,
     attendance: Option<Attendance>,
     contact: Option<Contact>,
+    is_keyless: bool,
 ) -> Sight {
     let is_linked = contact.is_some_and(|contact| contact.is_linked);
     let condition = contact.and_then(|contact| contact.condition);
@@ -135,6 +138,7 @@ fn sight(
         // A node with no ledger yet takes no attendance.
         None if is_linked => return said.map_or(Sight::Unknown, Sight::Missing),
         None | Some(Attendance::Unlinked) if follows => return Sight::Unknown,
+        None | Some(Attendance::Unlinked) if is_keyless => Absence::NoKey,
         _ if is_old => Absence::OldBuild,
         None | Some(Attendance::Unlinked) => Absence::NoLink,
         Some(Attendance::Behind(_)) => said.unwrap_or(Absence::Behind),

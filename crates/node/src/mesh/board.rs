@@ -1,6 +1,6 @@
 //! What the mesh and the node's other threads leave for each other. The mesh looks once a tick.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_api::Absence;
@@ -45,6 +45,8 @@ pub struct Contact {
 pub struct Board {
     /// From the mesh.
     pub contacts: Mutex<BTreeMap<ValidatorId, Contact>>,
+    /// From the mesh: the validators whose nodes have a link, and say that they lack a key to prove it by.
+    pub keyless: Mutex<BTreeSet<ValidatorId>>,
     /// From the mesh, when they have changed: the announced addresses, to keep for the next start.
     pub learned: Mutex<Option<BTreeMap<ValidatorId, PeerAddress>>>,
     /// To the mesh: what keeps this node from voting.

@@ -37,12 +37,14 @@ pub enum Signal {
     WantAddresses(Vec<(ValidatorId, u64)>) = 8,
     /// The sender, which was loading its state at its hello, now wants votes and batches.
     Loaded = 9,
-    /// These two are from [`Dialect::Fourth`] on.
+    /// The rest are from [`Dialect::Fourth`] on.
     AskHeight(Question) = 10,
     Height {
         nonce: u64,
         height: Height,
     } = 11,
+    /// The validator that the sender would be, while it lacks a key to prove that with.
+    LacksKey(Option<ValidatorId>) = 12,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Instant;
 
+use keyturn_chain::ValidatorId;
 use keyturn_crypto::Hash;
 use keyturn_protocol::Peer;
 use mio::net::TcpStream;
@@ -12,7 +13,7 @@ use mio::{Interest, Registry, Token};
 
 use super::board::Condition;
 use super::channel::{Channel, Traffic};
-use super::dialer::{Dialer, TargetId};
+use super::dialer::{Dialer, Origin, TargetId};
 use super::directory::Announcement;
 use super::fault::Fault;
 use super::frame::{Encoded, Signal};
@@ -50,6 +51,9 @@ pub struct Link {
     /// What this node last said of itself, and the keys under which it last announced its address.
     told_condition: Option<Condition>,
     told_address: Option<Hash>,
+    /// The last [`Signal::LacksKey`] of this node, and of the peer.
+    told_keyless: Option<ValidatorId>,
+    pub heard_keyless: Option<ValidatorId>,
 }
 
 pub struct Session {
@@ -109,6 +113,8 @@ impl Link {
             session: None,
             told_condition: None,
             told_address: None,
+            told_keyless: None,
+            heard_keyless: None,
         })
     }
 
@@ -207,6 +213,22 @@ impl Link {
         {
             self.signal(&Signal::Address(address.clone()));
         }
+    }
+
+    /// Says which validator's key this node lacks, if that has changed.
+    pub fn tell_keyless(&mut self, own: Option<ValidatorId>) {
+        let is_heard = self.is_routed && self.dialect() >= Dialect::Fourth;
+        if is_heard && std::mem::replace(&mut self.told_keyless, own) != own {
+            self.signal(&Signal::LacksKey(own));
+        }
+    }
+
+    /// The validator whose key the peer says that it lacks. Anyone could say so, so the peer must be at
+    /// an address that the operator has listed, or that the validator has announced.
+    pub fn keyless_validator(&self, dialer: &Dialer) -> Option<ValidatorId> {
+        let (validator, session) = (self.heard_keyless?, self.session.as_ref()?);
+        let origins = [Origin::Configured, Origin::Announced(validator)];
+        origins.iter().any(|it| dialer.was_found_at(session.instance, *it)).then_some(validator)
     }
 
     pub fn has_proof_work(&self, credentials: &Credentials, prover: Option<&Prover>) -> bool {

@@ -116,6 +116,7 @@ impl Mesh {
             Incoming::Signal(Signal::Hello(_)) => return Err(Fault::OutOfTurn),
             Incoming::Signal(Signal::Proof(proof)) => session.identity.keep(proof),
             Incoming::Signal(Signal::Loaded) => link.on_peer_loaded()?,
+            Incoming::Signal(Signal::LacksKey(validator)) => link.heard_keyless = validator,
             Incoming::Signal(Signal::Ping) => link.signal(&Signal::Pong),
             Incoming::Signal(Signal::Pong) => match (session.pings.pop_front().flatten(), peer) {
                 (None, _) => {

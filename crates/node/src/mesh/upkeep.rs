@@ -1,7 +1,9 @@
 //! The mesh's periodic work.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
+use keyturn_api::Absence;
 use keyturn_protocol::Peer;
 
 use super::fault::Fault;
@@ -19,6 +21,8 @@ impl Mesh {
         }
         self.gossip();
         let condition = self.board.condition();
+        let lacks_key = condition.trouble() == Some(Absence::NoKey);
+        let mut keyless = BTreeSet::new();
         let address = self.discovery.as_ref().and_then(|discovery| discovery.own.as_ref());
         // With hundreds of links each visit misses the cache, so one visit does all that is usual.
         let (mut failed, mut unrouted, mut has_changed, mut held_bytes) =
@@ -35,12 +39,15 @@ impl Mesh {
             }
             failed.extend(link.tick(&self.credentials, traffic).err().map(|fault| (id, fault)));
             link.tell(condition, address, &self.dialer);
+            link.tell_keyless(self.credentials.validator.filter(|_| lacks_key));
+            keyless.extend(link.keyless_validator(&self.dialer));
             has_changed |= link.peer() != peer;
             held_bytes += link.channel.held_bytes();
             unrouted.extend((!link.is_routed).then_some(id));
             self.to_read.extend(link.can_read().then_some(id));
             self.to_write.extend((link.channel.can_write() && !could_write).then_some(id));
         }
+        *self.board.keyless.lock() = keyless;
         for (id, fault) in failed {
             has_changed |= self.remove(id, fault).is_some();
         }

@@ -140,7 +140,11 @@ impl Dialer {
 
     /// Whether `instance` was found at an address that the operator has listed.
     pub fn is_configured(&self, instance: Instance) -> bool {
-        let mut listed = self.targets.values().filter(|it| it.origin == Origin::Configured);
+        self.was_found_at(instance, Origin::Configured)
+    }
+
+    pub fn was_found_at(&self, instance: Instance, origin: Origin) -> bool {
+        let mut listed = self.targets.values().filter(|it| it.origin == origin);
         listed.any(|target| target.found == Found::Process(instance))
     }
 
