@@ -57,6 +57,7 @@ fn four_operators_get_from_the_ceremony_to_erased_classical_keys() {
         "no file holds this ml-dsa-65 key, so the node cannot vote",
         "waits for   birch, cedar, dune",
         "elm is the home of validator 4",
+        "is validator 5, and votes",
         "remove validator 3; give validator 4 weight 12",
     ] {
         assert!(output.contains(words), "{words:?} is not in:\n{output}");
