@@ -85,6 +85,12 @@ impl GovernanceView {
         self.pending.iter().map(|pending| &pending.terms).chain(&self.open)
     }
 
+    /// The pending proposal, then the approved ones that will follow it.
+    pub fn coming(&self) -> impl Iterator<Item = &ProposalView> {
+        let following = self.open.iter().filter(|it| it.has_quorum && it.earliest.is_some());
+        self.pending.iter().map(|pending| &pending.terms).chain(following)
+    }
+
     /// The proposal `id`, if it is open or pending.
     pub fn live(&self, id: ProposalId) -> Option<&ProposalView> {
         self.all_live().find(|live| live.proposal == id)
@@ -129,6 +135,13 @@ pub struct ProposalView {
     pub grants_root: Option<Hash>,
     /// The action of the pending proposal, if this one is open and that one's activation voids it.
     pub voided_by: Option<String>,
+    /// Whether its activation voids the open proposals.
+    #[serde(default)]
+    pub voids_others: bool,
+    /// When it activates if it gets its approvals now, all nodes are ready, and nothing is cancelled.
+    pub earliest: Option<Height>,
+    /// Why it does not activate even then.
+    pub obstacle: Option<String>,
     /// Why nobody should approve it, if it would leave no way to change the members again.
     pub dead_end: Option<String>,
     /// If it changes the suite: the validators that have yet to register a key for that.
@@ -155,9 +168,6 @@ pub struct PendingView {
     /// How much ready weight could fail after the switch with no halt. Below 0, it is short.
     pub spare_weight: i64,
     pub not_ready: Vec<NotReady>,
-    /// Whether its activation voids the open proposals.
-    #[serde(default)]
-    pub voids_others: bool,
     pub postponements: u64,
     /// Why it was last postponed.
     pub postponed_because: Option<String>,

@@ -127,7 +127,7 @@ impl OperatorClient {
     /// The chain's view, unless a registration would not outlast its pending proposal.
     async fn view_to_register(&self) -> Result<GovernanceView> {
         let view = self.view().await?;
-        if proposals::replaced_next(&view) == Some(self.validator) {
+        if proposals::replaced_next(&view).contains(&self.validator) {
             let cause = "the pending proposal replaces this validator's keys, and voids those that it \
                          has registered. Register after its activation";
             return Err(failure(REFUSED, cause));

@@ -10,7 +10,7 @@ use keyturn_client::{Error, Node};
 use keyturn_crypto::Hash;
 use tokio::time::{Instant, sleep};
 
-use super::REFUSED;
+use super::{REFUSED, proposals};
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::output::progress;
 
@@ -110,8 +110,17 @@ impl NodeAccess {
     /// Waits for the first block under `proposal`, and returns its height.
     pub async fn activation(&self, proposal: ProposalId) -> Result<Height> {
         let first_seen = self.view_of(proposal).await?.height;
-        let mut told = None;
+        let (mut told, mut told_hindrance) = (None, None);
         self.watch(|view| {
+            let is_short = view.open.iter().any(|it| {
+                it.proposal == proposal && !it.approved_weight.is_quorum_of(view.total_weight)
+            });
+            let hindrance = view.live(proposal).and_then(proposals::obstacle);
+            let hindrance = hindrance.or(is_short.then(|| "it lacks approvals".to_owned()));
+            if hindrance != told_hindrance {
+                hindrance.iter().for_each(|why| progress(format_args!("waiting, but {why}")));
+                told_hindrance = hindrance;
+            }
             if let Some(pending) = view.pending.as_ref().filter(|p| p.terms.proposal == proposal)
                 && let (Stage::Postponed, Some(why)) = (pending.state, &pending.postponed_because)
                 && told.replace(pending.postponements) != Some(pending.postponements)

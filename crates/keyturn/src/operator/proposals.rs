@@ -59,12 +59,23 @@ pub fn correct(view: &mut GovernanceView) {
     }
 }
 
-/// The validator whose keys the pending proposal replaces.
-pub fn replaced_next(view: &GovernanceView) -> Option<ValidatorId> {
-    match derive(view, &view.pending.as_ref()?.terms)?.change {
-        Change::Keys(replacement) => Some(replacement.validator),
+/// The validators whose keys the pending proposal replaces, or an approved one that follows it.
+pub fn replaced_next(view: &GovernanceView) -> Vec<ValidatorId> {
+    let replaced = view.coming().filter_map(|coming| match derive(view, coming)?.change {
+        Change::Keys(replacement) if coming.obstacle.is_none() => Some(replacement.validator),
         _ => None,
-    }
+    });
+    replaced.collect()
+}
+
+/// What becomes of an open proposal when the pending one, to do `pending`, activates.
+pub fn doom(pending: &str) -> String {
+    format!("the pending proposal to {pending} voids it when it activates; propose it again then")
+}
+
+/// Why `live` will not activate as things stand, whoever approves it.
+pub fn obstacle(live: &ProposalView) -> Option<String> {
+    live.voided_by.as_deref().map(doom).or_else(|| live.obstacle.clone())
 }
 
 /// The keys that `change` gives to validators.

@@ -76,3 +76,29 @@ fn a_freeze_behind_a_pending_migration_is_promised_no_time_and_its_end_has_a_rea
         assert!(said.contains("voided") && said.contains(&format!("by the {MIGRATION}")), "{said}");
     }
 }
+
+#[test]
+fn behind_a_replacement_of_keys_show_and_check_go_by_every_proposal_that_comes_first() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let pass = |by: usize, change: &str| {
+        let proposed = sandbox.ok(&format!("schedule propose --home net/node{by} {change}"));
+        let id = proposed["proposal"].as_str().unwrap().to_owned();
+        let node = api(&net, 0);
+        sandbox.ok(&format!("schedule approve {} --proposal {id} --node {node}", homes(0..4)));
+        id
+    };
+    let displaced = pass(0, "--max-accounts 20000000 --at 100000 --deadline 300000");
+    sandbox.ok("key replace --home net/node2 --out keys.json");
+    pass(1, "--replace-keys keys.json --at 200000");
+    let last = pass(3, "--max-accounts 30000000 --deadline 300000");
+
+    let show = ["schedule", "show", "--node", api(&net, 0)];
+    let shown = sandbox.command("keyturn").args(show).output().unwrap().stdout;
+    let shown = String::from_utf8(shown).unwrap();
+    let of = |id: &str| shown.split("\n\n").find(|part| part.contains(id)).unwrap();
+    assert!(of(&displaced).contains("activation  height 200010"), "{shown}");
+    assert!(of(&last).contains("voids it") && !of(&last).contains("at the earliest"), "{shown}");
+    let check = format!("schedule check --node {} --suite hybrid", api(&net, 0));
+    assert!(sandbox.fails("refused", &check).contains("voids it"));
+}

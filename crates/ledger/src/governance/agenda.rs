@@ -129,6 +129,16 @@ impl Agenda {
     }
 }
 
+impl Closed {
+    /// The proposal among `all` whose activation voided this one.
+    pub fn voider<'a>(&self, all: &'a [Self]) -> Option<&'a Self> {
+        all.iter().find(|other| {
+            (self.ending, other.ending) == (Ending::Voided, Ending::Activated)
+                && other.height == self.height
+        })
+    }
+}
+
 impl Motion {
     /// Whether it only gives new keys. From protocol version 3 such a proposal goes before a
     /// postponed one, and leaves the others open.

@@ -5,6 +5,7 @@ mod cached;
 mod changes;
 mod dead_end;
 mod encoding;
+mod forecast;
 mod late_keys;
 mod parameters;
 mod proposals;

@@ -63,10 +63,7 @@ impl Governance {
             })
         });
 
-        let lapses = |motion: &Motion| motion.proposal.deadline < next_chance;
-        let locked = self.agenda.locked().map(|slot| slot.motion.id);
-        let agenda = self.agenda.edit();
-        agenda.close(Ending::Lapsed, self.height, |m| Some(m.id) != locked && lapses(m));
+        self.close_lapsed(next_chance);
 
         self.records.edit().values_mut().for_each(|record| record.shown.clear());
         let ends_late_keys = self.has(Rule::LateKeyWindow);
@@ -80,6 +77,14 @@ impl Governance {
             }
         }
         self.successor = successor.map(Arc::new);
+    }
+
+    /// Closes the proposals that have not locked in, and whose deadlines are before `next_chance`.
+    pub(super) fn close_lapsed(&mut self, next_chance: Height) {
+        let lapses = |motion: &Motion| motion.proposal.deadline < next_chance;
+        let locked = self.agenda.locked().map(|slot| slot.motion.id);
+        let agenda = self.agenda.edit();
+        agenda.close(Ending::Lapsed, self.height, |m| Some(m.id) != locked && lapses(m));
     }
 
     /// Locks in or postpones the proposal that is due, and returns its committee if it locks in.
@@ -106,7 +111,7 @@ impl Governance {
     }
 
     /// Puts the next epoch's committee in force, and forgets the keys that must not outlive the old.
-    fn hand_over(&mut self) {
+    pub(super) fn hand_over(&mut self) {
         let Some(next) = self.successor.take() else { return };
         if let Some(slot) = self.agenda.locked() {
             self.policy = self.policy_after(slot.change());

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::control::Change;
 use keyturn_chain::control::view::{
-    Delay, Ending, GovernanceView, KeyState, KeyView, NotReady, OperatorView, ParametersView,
-    PastProposal, PendingView, ProposalView, Stage, ValidatorView,
+    Delay, GovernanceView, KeyState, KeyView, NotReady, OperatorView, ParametersView, PastProposal,
+    PendingView, ProposalView, Stage, ValidatorView,
 };
 use keyturn_chain::{Committee, Height, Member, ValidatorId, Weight, encode};
 use keyturn_crypto::{PublicKey, Rule, Scheme};
@@ -105,7 +105,6 @@ impl Governance {
             needed_weight: slot.needed(total_weight),
             spare_weight: ready_weight.0 as i64 - total_weight.least_quorum().0 as i64,
             not_ready: not_ready.collect(),
-            voids_others: self.voids_the_rest(&slot.motion),
             postponements: slot.postponements,
             postponed_because: slot.delay.map(|delay| delay.to_string()),
         }
@@ -150,6 +149,7 @@ impl Governance {
             };
             motion.proposal.change.suite().is_some() && suite.schemes().iter().any(lacks)
         };
+        let forecast = self.forecast(motion);
         ProposalView {
             proposal: motion.id,
             proposer: motion.proposer,
@@ -166,6 +166,9 @@ impl Governance {
             has_quorum: self.has_quorum(motion),
             classical_accounts: motion.proposal.change.classical_accounts(),
             voided_by: voider.map(|voider| voider.proposal.change.summary().to_string()),
+            voids_others: self.voids_the_rest(motion),
+            earliest: forecast.as_ref().ok().copied(),
+            obstacle: forecast.err().map(|it| it.to_string()),
             dead_end: self.dead_end_of(&motion.proposal.change).map(|it| it.to_string()),
             unregistered: self
                 .upcoming()
@@ -180,10 +183,7 @@ impl Governance {
     }
 
     fn past_view(&self, closed: &Closed) -> PastProposal {
-        let voider = self.agenda.closed.iter().find(|other| {
-            (closed.ending, other.ending) == (Ending::Voided, Ending::Activated)
-                && other.height == closed.height
-        });
+        let voider = closed.voider(&self.agenda.closed);
         PastProposal {
             proposal: closed.id,
             proposer: closed.proposer,

@@ -3,6 +3,7 @@
 mod activation;
 mod chain;
 mod dead_ends;
+mod forecasts;
 mod keys;
 mod late_keys;
 mod leaders;

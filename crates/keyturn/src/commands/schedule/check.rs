@@ -11,7 +11,7 @@ use keyturn_client::Node;
 use keyturn_crypto::Suite;
 use serde_json::json;
 
-use super::show::{doom, share, write_not_ready};
+use super::show::{share, write_not_ready};
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::operator::{REFUSED, proposals};
 use crate::output::Report;
@@ -41,10 +41,8 @@ pub async fn report(node: &Node, suite: Suite, min_ready: Share) -> Result<Repor
         holds.then_some(()).ok_or_else(|| failure(REFUSED, refusal))?;
     }
     check_ratchet(view.suite, suite).code(REFUSED)?;
-    if let Some(pending) =
-        view.pending.as_ref().filter(|it| it.voids_others && it.terms.suite != suite)
-    {
-        return Err(failure(REFUSED, doom(&pending.terms.action)));
+    if let Some(first) = view.coming().find(|it| it.voids_others && it.suite != suite) {
+        return Err(failure(REFUSED, proposals::doom(&first.action)));
     }
 
     if committee.validators.iter().any(|member| member.unknown) {
@@ -53,11 +51,11 @@ pub async fn report(node: &Node, suite: Suite, min_ready: Share) -> Result<Repor
     }
 
     let adds_scheme = suite.schemes().iter().any(|&scheme| !view.suite.contains(scheme));
-    let voided = proposals::replaced_next(&view).filter(|_| adds_scheme);
+    let replaced = proposals::replaced_next(&view);
     let late = |member: &ValidatorSummary| {
         let (validator, operator, weight) =
             (member.validator, member.operator.clone(), member.weight);
-        let reason = match voided == Some(validator) {
+        let reason = match adds_scheme && replaced.contains(&validator) {
             true => "the pending proposal replaces its keys, so it must register again".to_owned(),
             false => obstacle(&view, suite, member)?,
         };

@@ -102,13 +102,11 @@ impl Command {
                 });
                 let (proposed @ Proposed { proposal, activation_height, .. }, view) =
                     block_on(proposing)?;
-                match view.live(proposal).and_then(|live| live.voided_by.as_deref()) {
-                    Some(pending) => {
-                        progress(format_args!("Proposed to {summary}, but {}", show::doom(pending)))
-                    }
-                    None => progress(format_args!(
-                        "Proposed to {summary} at height {activation_height}"
-                    )),
+                let live = view.live(proposal);
+                let at = live.and_then(|live| live.earliest).unwrap_or(activation_height);
+                match live.and_then(proposals::obstacle) {
+                    Some(why) => progress(format_args!("Proposed to {summary}, but {why}")),
+                    None => progress(format_args!("Proposed to {summary} at height {at}")),
                 }
                 // The id alone, so that a script can keep it.
                 Ok(Report::new(&proposed, proposal))

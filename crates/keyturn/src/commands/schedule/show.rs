@@ -61,10 +61,11 @@ fn has_line_break(value: &Value) -> bool {
 pub fn subject(view: &GovernanceView, id: ProposalId) -> (String, String) {
     let (action, terms) = match (view.live(id), view.closed(id)) {
         (Some(live), _) => {
-            let ProposalView { activation_height: at, min_ready, deadline, .. } = live;
+            let ProposalView { min_ready, deadline, .. } = live;
+            let at = live.earliest.unwrap_or_default().max(live.activation_height);
             let terms = format!("with min_ready {min_ready} and the deadline {deadline}");
-            match &live.voided_by {
-                Some(pending) => (&*live.action, format!("{terms}, but {}", doom(pending))),
+            match proposals::obstacle(live) {
+                Some(why) => (&*live.action, format!("{terms}, but {why}")),
                 None => (&*live.action, format!("at height {at}, {terms}")),
             }
         }
@@ -72,11 +73,6 @@ pub fn subject(view: &GovernanceView, id: ProposalId) -> (String, String) {
         (None, None) => ("", String::new()),
     };
     (action.to_owned(), format!("The proposal is to {action} ({terms})"))
-}
-
-/// What becomes of an open proposal when the pending one, to do `pending`, activates.
-pub fn doom(pending: &str) -> String {
-    format!("the pending proposal to {pending} voids it when it activates; propose it again then")
 }
 
 struct Shown<'a> {
@@ -134,7 +130,10 @@ impl Shown<'_> {
             writeln!(out, "  reports     from {}", self.when(pending.reports_from))?;
         }
         writeln!(out, "  cut-off     {}", self.when(pending.cut_off))?;
-        writeln!(out, "  activation  {}", self.when(terms.activation_height))?;
+        match &terms.obstacle {
+            Some(why) => writeln!(out, "  activation  none: {why}")?,
+            None => writeln!(out, "  activation  {}", self.when(terms.activation_height))?,
+        }
         writeln!(out, "  deadline    {}", self.when(terms.deadline))?;
         writeln!(out, "  registered  {}", share(pending.registered_weight))?;
         let (ready, needed) = (share(pending.ready_weight), share(pending.needed_weight));
@@ -200,12 +199,11 @@ impl Shown<'_> {
         let view = self.view;
         writeln!(out, "\nOpen, from validator {}: {}", open.proposer, open.action)?;
         writeln!(out, "  proposal    {}", open.proposal)?;
-        if let Some(pending) = &open.voided_by {
-            writeln!(out, "  activation  none: {}", doom(pending))?;
-        } else {
-            // One that misses its own cut-off goes to the next.
+        let obstacle = proposals::obstacle(open);
+        if let Some(why) = &obstacle {
+            writeln!(out, "  activation  none: {why}")?;
+        } else if let Some(earliest) = open.earliest {
             let epochs = Epochs(view.epoch_blocks);
-            let earliest = open.activation_height.max(epochs.next_open_start(view.height.next()));
             writeln!(out, "  cut-off     {}", self.when(epochs.cut_off_for(earliest)))?;
             let activation = self.when(earliest);
             writeln!(
@@ -213,7 +211,12 @@ impl Shown<'_> {
                 "  activation  {activation} at the earliest, with min_ready {}",
                 open.min_ready
             )?;
+        } else {
+            // A node of an earlier release makes no forecast.
+            let ProposalView { activation_height: at, min_ready, .. } = open;
+            writeln!(out, "  activation  asked for height {at}, with min_ready {min_ready}")?;
         }
+        writeln!(out, "  deadline    height {}", open.deadline)?;
         open.dead_end.iter().try_for_each(|why| writeln!(out, "  refuse it   {why}"))?;
         if !open.unregistered.is_empty() {
             let keyless = operators(view, |each| open.unregistered.contains(&each.validator));
@@ -227,6 +230,7 @@ impl Shown<'_> {
         let awaited = match (open.approved_weight.is_quorum_of(view.total_weight), &open.voided_by)
         {
             (true, Some(_)) => "the pending proposal to be cancelled, or to lapse".to_owned(),
+            (true, None) if obstacle.is_some() => String::new(),
             (true, None) => "the pending proposal to end".to_owned(),
             _ => operators(view, |each| each.keyed && !open.approvals.contains(&each.validator)),
         };

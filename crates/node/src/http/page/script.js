@@ -279,6 +279,8 @@ function cancelRequests({ cancellations, cancelled_weight: weight }, { validator
   return element("p", "warn", `${percent(weight, total)} of the weight asks to cancel it: ${names}.`);
 }
 
+const hindered = (one) => element("p", "bad", `As things stand it does not activate: ${one.obstacle}.`);
+
 function showPending(schedule, missing, supply) {
   const { pending, height, validators, total_weight: present } = schedule;
   document.getElementById("approved").hidden = !pending && schedule.open.length > 0;
@@ -300,7 +302,7 @@ function showPending(schedule, missing, supply) {
   show(
     "pending",
     element("div", "title", element("strong", "", pending.action), pill),
-    element("p", "", plan),
+    pending.obstacle ? hindered(pending) : element("p", "", plan),
     element("p", "warn", state === "postponed" ? delay : ""),
     element(
       "div",
@@ -334,8 +336,8 @@ function showProposals(schedule, supply) {
     if (one.voided_by) {
       return element("p", "bad", `The pending proposal to ${one.voided_by} voids it when it activates. Propose it again then.`);
     }
-    // One that misses its own cut-off goes to the next.
-    const start = Math.max(one.activation_height, nextStart(schedule));
+    if (one.obstacle) return hindered(one);
+    const start = one.earliest;
     const cutOff = `Its cut-off is at ${when(cutOffFor(start, schedule), height)}.`;
     const times = `It can activate at ${when(start, height)}, and lapses at ${when(one.deadline, height)}.`;
     return element("p", "", one.has_quorum ? "It is approved, and waits for the pending proposal to end." : `${cutOff} ${times}`);
