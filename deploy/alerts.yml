@@ -196,7 +196,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot read a key that it will need"
-          description: "`keyturn key list` names it. Put its file back or mend its passphrase, or the node stops voting at the activation or at its next start."
+          description: "`keyturn key list` names it, if run as the node's user and with the node's passphrase. Put its file back or mend its passphrase, or the node stops voting at the activation or at its next start."
       - alert: KeyturnHomeUnwritable
         expr: keyturn_home_unwritable == 1
         for: 30s

@@ -163,6 +163,10 @@ impl Enrol {
         let keys = self.homes.each(awaited, async |operator_client| {
             let (file, outcome) = step(operator_client, self.scheme).await?;
             if self.wait {
+                progress(format_args!(
+                    "{} is registered. If this wait ends early, `keyturn key register --wait` takes it up again",
+                    file.path.display()
+                ));
                 operator_client.until_active(&file).await?;
             }
             Ok(With { key: Listed::new(&file), more: outcome })

@@ -73,6 +73,18 @@ fn a_refused_rotation_keeps_its_key_since_the_signed_message_has_left() {
 }
 
 #[test]
+fn the_wait_for_a_rotation_names_a_way_to_take_it_up_again_that_makes_no_key() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&quick(1));
+    let options = "--home net/node0 --scheme ed25519";
+    let waited = sandbox.keyturn(&format!("key rotate {options} --wait")).output().unwrap();
+    assert!(String::from_utf8_lossy(&waited.stderr).contains("key register --wait"), "{waited:?}");
+    sandbox.ok(&format!("key rotate {options}"));
+    sandbox.ok(&format!("key register {options} --wait"));
+    assert_eq!(states(&sandbox), ["unused", "unused", "active"]);
+}
+
+#[test]
 fn a_scheme_that_is_added_back_gets_a_new_key() {
     let sandbox = Sandbox::new();
     sandbox.network(&quick(1));
