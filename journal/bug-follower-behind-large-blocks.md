@@ -8,8 +8,12 @@ waiting ones, it was fetched alone, from one peer, which gives a guest 12.5 MB/s
 **Fix.** Only the first piece has the whole body read, which finds any damage. Later pieces read just their bytes. A node fetches the next body from each of up to four peers,
 until 256 MiB wait.
 
+**What failed.** That alone left the follower 6 blocks behind on busy cores. A trace of the requests showed that one late piece had another peer begin the body, and that the peer with the lower
+number then went on, though the other had sent half of it. Now the one further on does.
+
 **Weighed and dropped.** Keeping the last body served in memory. Two askers would push out each other's.
 
 **Cost.** Up to 256 MiB more while a node catches up. Damage that arises between two pieces is found by the asker, which then avoids that peer for a minute.
 
-**Tests.** `a_long_body_is_not_read_whole_for_each_of_its_pieces` and `long_bodies_come_from_several_peers_at_once_within_a_bound_on_memory`.
+**Tests.** `a_long_body_is_not_read_whole_for_each_of_its_pieces`, `of_two_peers_that_began_a_body_the_one_further_on_is_asked_for_the_rest`
+and `long_bodies_come_from_several_peers_at_once_within_a_bound_on_memory`.

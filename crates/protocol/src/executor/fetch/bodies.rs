@@ -131,9 +131,15 @@ impl Bodies {
             let ask = self.request(copies, first, 1, bytes.len() as u32);
             let holds_it =
                 || peers.sources().any(|(peer, it)| peer == sender && it.suits(&ask, first));
-            (height == first && peers.is_trusted(sender) && holds_it()).then_some((sender, ask))
+            (height == first && peers.is_trusted(sender) && holds_it()).then_some((
+                bytes.len(),
+                sender,
+                ask,
+            ))
         };
-        let Some((sender, ask)) = self.begun.iter().find_map(rest) else { return false };
+        // One late piece makes another peer begin the body too, which must not cost all that has come.
+        let furthest = self.begun.iter().filter_map(rest).max_by_key(|(length, ..)| *length);
+        let Some((_, sender, ask)) = furthest else { return false };
         peers.ask_among(ask, first, |peer| peer == sender);
         true
     }
@@ -222,14 +228,16 @@ mod tests {
 
     use super::*;
 
-    /// Who is asked for which height, once each of the first `begun` of six peers has sent `bytes` of a body.
-    fn asked_after(begun: u64, bytes: usize) -> Vec<(Peer, u64)> {
+    /// Who is asked for which height, among six peers. `begun` has heights, their senders and lengths in MiB.
+    fn asked_after(begun: &[(u64, u64, usize)]) -> Vec<(Peer, u64)> {
         let accounts = Allocation { count: 0, supply: Amount(0), root: Hash::default() };
         let genesis = Genesis::new("test".to_owned(), 0, Vec::new(), accounts);
         let mut bodies = Bodies { usual_bytes: 57 << 20, ..Bodies::new(&genesis, false) };
         let mut peers = Peers::default();
         (1..=6).for_each(|peer| peers.claim(Peer::Guest(peer), Height(20)));
-        bodies.begun.extend((1..=begun).map(|it| ((Height(it), Peer::Guest(it)), vec![0; bytes])));
+        for &(height, peer, length) in begun {
+            bodies.begun.insert((Height(height), Peer::Guest(peer)), vec![0; length << 20]);
+        }
         bodies.plan(&mut peers, (1..=20).map(Height), Copies::Signed, usize::MAX);
         let asked = peers.take_requests().into_iter();
         asked.map(|(peer, request)| (peer, request.ask.bodies().unwrap().start.0)).collect()
@@ -237,9 +245,16 @@ mod tests {
 
     #[test]
     fn long_bodies_come_from_several_peers_at_once_within_a_bound_on_memory() {
-        assert_eq!(BTreeMap::from_iter(asked_after(0, 0)).len(), 4);
+        assert_eq!(BTreeMap::from_iter(asked_after(&[])).len(), 4);
         let each_its_own = Vec::from_iter((1..=4).map(|it| (Peer::Guest(it), it)));
-        assert_eq!(asked_after(4, 50 << 20), each_its_own);
-        assert_eq!(asked_after(4, 64 << 20), each_its_own[..1]);
+        assert_eq!(asked_after(&[1, 2, 3, 4].map(|it| (it, it, 50))), each_its_own);
+        assert_eq!(asked_after(&[1, 2, 3, 4].map(|it| (it, it, 64))), each_its_own[..1]);
+    }
+
+    #[test]
+    fn of_two_peers_that_began_a_body_the_one_further_on_is_asked_for_the_rest() {
+        for (behind, ahead) in [(1, 2), (2, 1)] {
+            assert_eq!(asked_after(&[(1, behind, 2), (1, ahead, 30)])[0], (Peer::Guest(ahead), 1));
+        }
     }
 }
