@@ -11,6 +11,9 @@ until 256 MiB wait.
 **What failed.** That alone left the follower 6 blocks behind on busy cores. A trace of the requests showed that one late piece had another peer begin the body, and that the peer with the lower
 number then went on, though the other had sent half of it. Now the one further on does.
 
+**Result, and what is open.** At a load average of about 50 on 32 cores the follower caught up in under 30 s, and a piece took about 1 ms to serve. At 80 to 120 it did not, in any of five runs.
+The serving thread has a low priority, and then took up to 0.6 s for a piece and 5 s for a first one. Leaving its waits for a core out of a guest's bill did not help, and was dropped.
+
 **Weighed and dropped.** Keeping the last body served in memory. Two askers would push out each other's.
 
 **Cost.** Up to 256 MiB more while a node catches up. Damage that arises between two pieces is found by the asker, which then avoids that peer for a minute.
