@@ -11,7 +11,7 @@
 
 **Cause.** The executor reports, and knew only the keys and the build.
 
-**Fix.** The consensus core now passes or drops each report. A member must be voting or about to. A new seat with a lost record reports only once the others that are ready are a quorum, since the chain then moves and clears its mark.
+**Fix.** The consensus core now passes or drops each report. A member must be voting. A new seat with a lost record reports only once the others that are ready are a quorum, since the chain then moves and clears its mark.
 And a signer whose new key changes what its guard vouches for has its node read the guard again.
 
 **Tests.** `a_node_that_has_stopped_signing_does_not_report_ready`, `a_copied_home_that_the_next_committee_needs_postpones_the_change`, `a_node_whose_signer_makes_its_first_keys_while_it_runs_votes_at_their_activation`.
@@ -20,3 +20,11 @@ And a signer whose new key changes what its guard vouches for has its node read 
 
 The same tester saw that no alert named a node which kept its report back because its active key's file had become unreadable. `keyturn_coming_key_unusable` now counts that key too
 (`each_step_of_a_migration_is_logged_and_an_unusable_coming_key_shows`).
+
+## What a tester of the fix found
+
+| Find | Outcome |
+|---|---|
+| A restarted node counted as about to vote, and then found its copy | It reports once it votes (`a_node_that_has_restarted_reports_ready_only_once_it_votes`) |
+| The owner of a stolen key had stopped beside the thief, and so never reported for its new keys | It does (`a_node_that_has_stopped_beside_a_thief_reports_ready_for_its_new_keys`) |
+| A new seat that can reach only one validator reports ready | **Open.** Validators link to it only once it is seated, so a closed firewall shows too late. Asking for those links first would postpone every sound newcomer with one peer. `known_limit_a_new_seat_that_can_reach_only_one_validator_halts_nothing` |

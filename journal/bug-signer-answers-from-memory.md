@@ -11,3 +11,6 @@
 **What failed.** Signing went by that list too, so an operator could not approve while the files were away. It uses all keys that still sign.
 
 **Test.** `the_operator_is_shown_the_key_files_as_they_are_and_one_that_is_put_back_signs`.
+
+**A tester of this fix** found that it made an older bug easier to meet. With the file gone, `key register` made a new key, and any change of keys had the signer forget those in its memory, which lost the active one.
+A signer now forgets only the key that it erases. The same test shows that.

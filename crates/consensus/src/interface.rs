@@ -140,3 +140,13 @@ pub enum Standing {
     #[error("stopping")]
     Stopping,
 }
+
+/// A validator's place in the committee for which it would report ready.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum NextSeat {
+    Kept,
+    /// All its keys are new.
+    New,
+    /// The same, and the committee has no quorum until they sign.
+    NewAndNeeded,
+}

@@ -21,7 +21,7 @@ mod voting;
 
 pub use answer::{Answer, Inquiry, Report, VerifiedAnswer};
 pub use certificates::{Certificates, Certified};
-pub use interface::{Action, Guarding, Input, Proposal, Standing, Start, Unused};
+pub use interface::{Action, Guarding, Input, NextSeat, Proposal, Standing, Start, Unused};
 pub use machine::Core;
 pub use recovery::{PastVotes, SILENT_HEIGHTS};
 pub use signer::{Seat, Signer};

@@ -9,7 +9,9 @@ use crate::own_votes::OwnVotes;
 use crate::recovery::{Occasion, PastVotes, Recovery};
 use crate::seating::{Seating, seating_of, standing_without};
 use crate::voting::OpenHeight;
-use crate::{Action, Answer, Guarding, Input, Inquiry, Report, Seat, Signer, Standing, Start};
+use crate::{
+    Action, Answer, Guarding, Input, Inquiry, NextSeat, Report, Seat, Signer, Standing, Start,
+};
 
 /// One process of one validator. It signs nothing until its first [`Input::Open`].
 #[derive(Debug, Clone)]
@@ -244,19 +246,20 @@ impl Core {
         self.recovery.is_settled(self.height())
     }
 
-    /// Whether it may report ready for the next committee. That `is_needed_at_once` if the committee
-    /// has no quorum until this validator's new keys sign.
-    pub fn can_pledge(&self, is_needed_at_once: bool) -> bool {
+    /// Whether it may report ready for the next committee.
+    pub fn can_pledge(&self, seat: NextSeat) -> bool {
+        let is_in_time =
+            seat != NextSeat::NewAndNeeded || !self.recovery.keeps_mark_in_new_seat(&self.own);
         match self.standing() {
-            Standing::Voting | Standing::Waiting(_) => true,
+            Standing::Voting => true,
             Standing::Unregistered(_) | Standing::MissingKey(_) | Standing::NotAMember => {
-                !(is_needed_at_once && self.recovery.keeps_mark_in_new_seat(&self.own))
+                is_in_time
             }
-            Standing::CatchingUp
-            | Standing::HeldBack
-            | Standing::CutOff
-            | Standing::Twin
-            | Standing::Stopping => false,
+            // Rule R11: only new keys end a stop for a copy. One that waits may yet find a copy.
+            Standing::Twin | Standing::Waiting(_) => seat != NextSeat::Kept && is_in_time,
+            Standing::CatchingUp | Standing::HeldBack | Standing::CutOff | Standing::Stopping => {
+                false
+            }
         }
     }
 

@@ -8,6 +8,7 @@ use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
     AccountId, Body, Certificate, Contents, Header, Height, Round, Schedule, ValidatorId, Verified,
 };
+use keyturn_consensus::NextSeat;
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle, Leaders};
 
@@ -84,11 +85,7 @@ pub enum Done {
     /// Sync has stored the header of the open height with this certificate, and has no body for it.
     Certified(Arc<Verified<Certificate>>),
     /// A control message that the node signed by itself, for its lane.
-    Offer {
-        control: Control,
-        /// Whether the next committee could commit no block before this node's new keys have signed.
-        is_needed_at_once: bool,
-    },
+    Offer(Control, NextSeat),
     /// This validator has sent many transfers that their senders' keys have not signed, among them
     /// one of each of these accounts. None of them has lately changed keys.
     Forgeries(ValidatorId, Vec<AccountId>),

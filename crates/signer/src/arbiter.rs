@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Height, Vote};
+use keyturn_chain::{Height, Statement, Vote};
 use keyturn_crypto::{Hash, PublicKey, Signatures, Signer};
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,8 @@ pub struct Arbiter<L> {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Claim {
     /// It can take the guard's votes now. `after` is the process that restarted to become this one.
-    Starting { after: Option<ProcessId> },
+    /// `last_vote` is from its own record.
+    Starting { after: Option<ProcessId>, last_vote: Option<Statement> },
     /// It took them at its start. By rule R3, nothing was signed at `settled_from` or above before then.
     Serving { is_stuck: bool, settled_from: Option<Height> },
     /// It would have to restart to take them.
@@ -110,6 +111,12 @@ impl<L: GuardLog> Arbiter<L> {
         );
         // A node that is served says that it votes.
         self.guard.require_working()?;
+        if let Claim::Starting { last_vote: Some(vote), .. } = claim
+            && self.guard.guarded().wrongly_lacks(vote)
+        {
+            self.has_guard = false;
+            self.guard.on_lacking_vote()?;
+        }
         let is_last = self.last_served == Some(asker);
         // A node of the first protocol would learn nothing new of an intact guard, and one of release 0.2
         // cannot restart once its program has been replaced.
@@ -121,7 +128,7 @@ impl<L: GuardLog> Arbiter<L> {
             claim = Claim::Serving { is_stuck: false, settled_from: None };
         }
         if !is_last {
-            let is_heir = |last: Served| claim == Claim::Starting { after: Some(last.process) };
+            let is_heir = |last: Served| matches!(claim, Claim::Starting { after, .. } if after == Some(last.process));
             let has_rival = self.last_served.is_some_and(|last| !is_heir(last));
             let is_contest = has_rival && now < self.reserved_until;
             if is_contest && !self.wins_contest(now, claim) {

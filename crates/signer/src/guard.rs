@@ -50,6 +50,16 @@ pub struct Guarded {
 }
 
 impl Guarded {
+    /// Whether it lacks the validator's `vote`, though it says that it has all of that height.
+    pub fn wrongly_lacks(&self, vote: Statement) -> bool {
+        let lowest = self.votes.iter().map(|it| it.statement.height).min();
+        // Beside an empty guard, a vote is by older keys than those that it names.
+        self.coverage == Coverage::All
+            && self.fresh_keys.is_empty()
+            && Some(vote.height) >= lowest
+            && self.votes.iter().all(|it| it.statement != vote)
+    }
+
     /// The same, with `signer` named in each vote.
     pub fn by(self, signer: ValidatorId) -> Self {
         Self { votes: self.votes.into_iter().map(|vote| Vote { signer, ..vote }).collect(), ..self }

@@ -35,7 +35,7 @@ fn served(process: u8) -> Served {
 }
 
 fn heir_of(process: u8) -> Claim {
-    Claim::Starting { after: Some(served(process).process) }
+    Claim::Starting { after: Some(served(process).process), last_vote: None }
 }
 
 impl Desk {
@@ -275,4 +275,13 @@ fn a_node_that_has_missed_an_answer_of_an_old_signer_does_not_go_on() {
     while lease.renew(VOTING).is_ok() {}
     let next = std::iter::repeat_with(|| lease.renew(VOTING)).find_map(Result::ok);
     assert!(matches!(next, Some(Renewal::Taken(..))), "{next:?}");
+}
+
+#[test]
+fn a_guard_counts_as_reset_as_soon_as_any_node_starts_with_a_vote_that_it_lacks() {
+    let mut desk = Desk::new();
+    let last_vote = Some(at(7, 0, Ballot::Skip));
+    assert!(!desk.serves(5, Claim::Starting { after: None, last_vote }));
+    assert_eq!(desk.arbiter.guard().guarded().coverage, Coverage::Unknown);
+    assert!(!desk.is_kept(1, VOTING) && !desk.signs_for(1));
 }

@@ -251,7 +251,9 @@ impl Server {
                 self.change_keys(role, |store| Ok(Reply::Added(listed(&store.import(secret)?))))
             }
             Request::Erase(key) => self.change_keys(role, |store| {
-                Ok(match store.erase(&self.find(key)?)? {
+                let erased = store.erase(&self.find(key)?)?;
+                self.keys.write().retain(|it| it.secret.public().fingerprint() != key);
+                Ok(match erased {
                     Erased::Wholly => Reply::Erased,
                     Erased::OneName => Reply::ErasedOneName,
                 })
@@ -332,14 +334,15 @@ impl Server {
         found.cloned().with_context(|| format!("the signer has no key {fingerprint:.16}"))
     }
 
-    /// Reads the keys of the locked `store`, and from now on signs with those that are new.
+    /// Reads the keys of the locked `store`, and from now on signs with them. A key that it no longer
+    /// has stays, since this may be the last copy.
     fn take_in(&self, store: &dyn KeyStore) -> Result<Vec<KeyFile>> {
-        let stored = store
-            .list()
-            .context("cannot read its keys; if they are under a new passphrase, restart it")?;
-        let is_new = |key: &&KeyFile| self.find(key.secret.public().fingerprint()).is_err();
-        let new = Vec::from_iter(stored.iter().filter(is_new).cloned());
-        self.keys.write().extend(new);
+        let stored = store.list().context(
+            "cannot read its keys. Move a damaged file away; after a new passphrase, restart it",
+        )?;
+        let mut keys = self.keys.write();
+        keys.retain(|key| stored.iter().all(|it| it.secret.public() != key.secret.public()));
+        keys.extend(stored.iter().cloned());
         Ok(stored)
     }
 
@@ -353,9 +356,8 @@ impl Server {
         // Whatever keeps the keys from being read must stop the change, and not follow it.
         self.take_in(store.as_ref())?;
         let reply = change(store.as_ref())?;
-        let keys = store.list()?;
+        let keys = self.take_in(store.as_ref())?;
         tracing::info!(keys = keys.len(), "the keys have changed");
-        self.keys.write().clone_from(&keys);
         // The arbiter's lock keeps out the other writer of this file.
         let _arbiter = self.arbiter.lock();
         Fingerprints::of(&self.dir, &keys)?.write(&self.dir)?;

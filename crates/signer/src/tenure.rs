@@ -130,13 +130,8 @@ impl Tenure {
 
 /// What the guard covers, given what the node's own `record` shows of it.
 fn coverage_beside(guarded: &Guarded, record: &Recovered) -> Coverage {
-    let lowest = guarded.votes.iter().map(|vote| vote.statement.height).min();
-    let is_guarded = |own: &Vote| guarded.votes.iter().any(|it| it.statement == own.statement);
-    let lacks_votes =
-        record.votes().any(|own| Some(own.statement.height) >= lowest && !is_guarded(own));
-    // Beside an empty guard, such votes are by older keys than those that it names.
-    let covers_any_key = guarded.coverage == Coverage::All && guarded.fresh_keys.is_empty();
-    if covers_any_key && lacks_votes { Coverage::Unknown } else { guarded.coverage }
+    let lacks_votes = record.votes().any(|own| guarded.wrongly_lacks(own.statement));
+    if lacks_votes { Coverage::Unknown } else { guarded.coverage }
 }
 
 fn public_keys(keyring: &Keyring) -> impl Iterator<Item = &PublicKey> {

@@ -20,7 +20,7 @@ pub const NETWORK: Hash = Hash([1; 32]);
 const ME: ValidatorId = ValidatorId(7);
 pub const A: Hash = Hash([0xa; 32]);
 pub const B: Hash = Hash([0xb; 32]);
-pub const STARTING: Claim = Claim::Starting { after: None };
+pub const STARTING: Claim = Claim::Starting { after: None, last_vote: None };
 pub const VOTING: Claim = Claim::Serving { is_stuck: false, settled_from: None };
 
 /// A signer with a hybrid pair of keys, which runs until the tests end.
@@ -262,7 +262,10 @@ fn the_operator_is_shown_the_key_files_as_they_are_and_one_that_is_put_back_sign
     std::fs::rename(&file, &backup).unwrap();
     assert_eq!(operator.list().unwrap().len(), 1);
 
-    std::fs::hard_link(&backup, &file).unwrap();
+    operator.erase(&operator.generate(Scheme::ML_DSA_65).unwrap()).unwrap();
+    assert_eq!(node.list().unwrap().len(), 2, "the last copy of a key is forgotten");
+
+    std::fs::hard_link(&backup, file.with_file_name("ed25519.7.key")).unwrap();
     assert_eq!(operator.erase(&key).unwrap(), crate::Erased::OneName);
     assert_eq!(node.list().unwrap().len(), 1);
 

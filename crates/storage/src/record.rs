@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Certificate, Height, Vote};
+use keyturn_chain::{Certificate, Height, Statement, Vote};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Block};
 
@@ -49,6 +49,10 @@ impl Recovered {
             Record::Signed(vote) => Some(vote),
             _ => None,
         })
+    }
+
+    pub fn last_vote(&self) -> Option<Statement> {
+        self.votes().map(|vote| vote.statement).max_by_key(|statement| statement.height)
     }
 }
 

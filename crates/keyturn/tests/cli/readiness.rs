@@ -1,17 +1,19 @@
 //! A node reports ready only while it could sign, and store the handover.
 
-use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
+use std::{fs, thread};
 
 use keyturn::commands::block_on;
 use keyturn::localnet::{Localnet, Process, free_ports};
 use keyturn_client::Node;
 use keyturn_files::AnchorFile;
 use keyturn_node::{Config, Home};
+use rustix::process::Signal;
 
 use crate::operators::{activation, api, homes, pass, postponed};
 use crate::signer::{Signer, move_key, operating, succeed};
-use crate::support::{BINARY, Sandbox, height, quick, until, wait_blocks};
+use crate::support::{BINARY, Sandbox, height, quick, reason, until, wait_blocks};
 
 fn anchor(net: &Localnet, index: usize) -> AnchorFile {
     AnchorFile::new(net.home(index).dir(), net.genesis().unwrap().hash())
@@ -182,4 +184,37 @@ fn a_new_key_does_not_get_the_name_of_a_lost_one() {
         sandbox.ok(&format!("key {step} --home net/node3"));
         assert!(!file.exists(), "its backup would replace the new key");
     }
+}
+
+#[test]
+fn a_node_that_has_stopped_beside_a_thief_reports_ready_for_its_new_keys() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    copy(&sandbox, "net/node2/keys/ed25519.0.key", "spare/keys/ed25519.0.key");
+    net.process(2).signal(Signal::STOP).unwrap();
+    let _thief = start_spare(&sandbox, &net);
+    until("the thief votes", || {
+        fs::read_to_string(sandbox.path("spare.log")).unwrap().contains("INFO voting")
+    });
+    net.process(2).signal(Signal::CONT).unwrap();
+    until("the owner stops", || reason(&net, 2).is_some_and(|why| why.contains("stopped signing")));
+    sandbox.ok("key replace --home net/node2 --out request.json");
+    let id = pass(&sandbox, 0..2, "--replace-keys request.json --min-ready 0.9");
+    sandbox.ok(&format!("schedule approve --home net/node3 --proposal {id}"));
+    activation(&sandbox, &net, &id);
+}
+
+#[test]
+#[should_panic(expected = "the new seat has too few links")]
+fn known_limit_a_new_seat_that_can_reach_only_one_validator_halts_nothing() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(3));
+    net.home(2).write_config(&Config { discover: false, ..net.home(2).config().unwrap() }).unwrap();
+    let _spare = start_spare(&sandbox, &net);
+    sandbox.ok(&format!("key replace --home spare --out request.json --node {}", api(&net, 0)));
+    pass(&sandbox, 0..3, "--replace-keys request.json");
+    await_log(&net, 0, "locked in");
+    let goal = height(&net, 0) + net.genesis().unwrap().epoch_blocks;
+    thread::sleep(Duration::from_secs(8));
+    assert!(height(&net, 0) >= goal, "the new seat has too few links");
 }

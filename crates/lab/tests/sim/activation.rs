@@ -212,6 +212,22 @@ fn a_stalled_chain_keeps_telling_its_height_to_a_validator_that_is_an_era_behind
 }
 
 #[test]
+fn a_node_that_has_restarted_reports_ready_only_once_it_votes() {
+    let mut network = running(7, 4);
+    network.register_keys(0..4, Scheme::ML_DSA_65);
+    network.run_until(network.height() + 10);
+    network.kill(3);
+    network.schedule(Suite::HYBRID, Height(60));
+    network.wait_for(|it| it.governance().pending.is_some_and(|it| it.ready_weight.0 > 0));
+    network.start(3);
+    network.wait_for(|network| matches!(network.status(3).standing, Standing::Waiting(_)));
+    // Only further answers could show that no copy of it runs.
+    network.impose(Rule::lose(0..3, 3).of_kinds([Kind::Recovery]));
+    network.run_until(Height(59));
+    assert_eq!(network.governance().pending.unwrap().ready_weight.0, 3);
+}
+
+#[test]
 fn a_node_that_has_stopped_signing_does_not_report_ready() {
     let mut network = running(7, 4);
     network.register_keys(0..4, Scheme::ML_DSA_65);

@@ -48,11 +48,14 @@ impl Governance {
         slot.reported.contains(&validator) && keys.iter().all(|key| self.is_shown(validator, key))
     }
 
-    /// Whether the pending proposal gives `validator` new keys, and the others that are ready are no
-    /// quorum without it.
-    pub fn needs_new_seat(&self, validator: ValidatorId) -> bool {
-        let slot = self.agenda.undecided().filter(|slot| slot.keys_for(validator).is_some());
-        slot.is_some_and(|slot| {
+    /// Whether the pending proposal gives `validator` a whole set of new keys.
+    pub fn seats_anew(&self, validator: ValidatorId) -> bool {
+        self.agenda.undecided().is_some_and(|slot| slot.keys_for(validator).is_some())
+    }
+
+    /// Whether those that are ready for the pending proposal are no quorum without `validator`.
+    pub fn needs(&self, validator: ValidatorId) -> bool {
+        self.agenda.undecided().is_some_and(|slot| {
             let next = self.plan(Some(slot));
             let others = next.keyed().filter(|it| it.id != validator);
             let ready = others.filter(|it| self.is_ready(slot, it.id, &it.keys));

@@ -103,7 +103,8 @@ impl RemoteKeys {
             opened: (Height::GENESIS, Instant::now()),
             waited: waited.unwrap_or_default(),
         };
-        keys.tenure = Tenure::start(keys.renew(Claim::Starting { after }), record, recovered)
+        let claim = Claim::Starting { after, last_vote: recovered.last_vote() };
+        keys.tenure = Tenure::start(keys.renew(claim), record, recovered)
             .context("cannot write the signing record")?;
         keys.inherit_addresses();
         Ok(keys)

@@ -31,6 +31,7 @@ use interface::Failure;
 pub use interface::{Applied, Committed, Input, Now, Output, Reached, Settings, Shared, Stop};
 pub use job::Job;
 use keyturn_chain::{Certificate, Genesis, Height, Verified};
+use keyturn_consensus::NextSeat;
 use keyturn_crypto::ProtocolVersion;
 use keyturn_ledger::{Batch, Mismatch, Reporter};
 use parking_lot::RwLock;
@@ -321,9 +322,13 @@ impl Executor {
         }
         self.warned = unknown;
         let report = |id| self.reporter.report(governance, id, keyring, *newest_version);
-        if let Some(control) = validator.and_then(report) {
-            let is_needed_at_once = validator.is_some_and(|id| governance.needs_new_seat(id));
-            out(Output::Done(Done::Offer { control, is_needed_at_once }));
+        if let Some((id, control)) = validator.zip(validator.and_then(report)) {
+            let seat = match governance.seats_anew(id) {
+                true if governance.needs(id) => NextSeat::NewAndNeeded,
+                true => NextSeat::New,
+                false => NextSeat::Kept,
+            };
+            out(Output::Done(Done::Offer(control, seat)));
         }
     }
 }

@@ -547,9 +547,7 @@ impl Replica {
             (Done::Forgeries(peer, _) | Done::ControlFlood(peer), _) if Some(peer) == cx.me => {}
             (Done::Forgeries(peer, senders), _) => self.suspects.add(peer, senders),
             (Done::ControlFlood(peer), _) => cx.convict(peer),
-            (Done::Offer { is_needed_at_once, .. }, _)
-                if !cx.core.can_pledge(is_needed_at_once) =>
-            {
+            (Done::Offer(_, seat), _) if !cx.core.can_pledge(seat) => {
                 let (standing, record_lost) = (cx.core.standing(), cx.core.is_record_lost());
                 tracing::warn!(
                     ?standing,
@@ -557,7 +555,7 @@ impl Replica {
                     "this node does not report ready, since it could not vote at the activation"
                 );
             }
-            (Done::Offer { control, .. }, _) => {
+            (Done::Offer(control, _), _) => {
                 let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
                 cx.own_lane.carry(bundle, cx.limits);
             }

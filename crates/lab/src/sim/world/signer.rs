@@ -213,7 +213,8 @@ impl Simulation {
     pub(super) fn connect_signer(&mut self, machine: usize, life: u64) -> Option<Remote> {
         let signer = self.machines[machine].signer.clone()?;
         let (has_failed, has_voted) = Default::default();
-        let claim = Claim::Starting { after: signer.lock().restarting.take() };
+        let last_vote = self.machines[machine].disk.log.held.last_vote();
+        let claim = Claim::Starting { after: signer.lock().restarting.take(), last_vote };
         let connection = Arc::new(Connection { signer, machine, life, has_failed, has_voted });
         let (renewal, host) = (self.ask_signer(&connection, claim), &mut self.machines[machine]);
         let mut recovered = host.disk.log.held.clone();
