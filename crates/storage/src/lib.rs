@@ -13,6 +13,7 @@ mod stock;
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use epoch_tree::EpochTree;
@@ -191,8 +192,8 @@ pub trait ChainWriter: ChainReader {
         RangeSet::new()
     }
 
-    /// Tells what a peer has just [promised](ChainReader::promise).
-    fn note_promised(&mut self, _promised: &Stock) {}
+    /// Tells what a peer has [promised](ChainReader::promise), in answer to a request of this age.
+    fn note_promised(&mut self, _promised: &Stock, _age: Duration) {}
 
     /// Moves the tip to the end of `gap`, durably. All writes so far are synced.
     fn skip(&mut self, gap: Gap) -> io::Result<()>;

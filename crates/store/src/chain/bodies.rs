@@ -212,6 +212,11 @@ impl Bodies {
     pub fn put(&self, height: Height, body: &Body) -> io::Result<()> {
         let is_unsigned = matches!(body.witnesses, Witnesses::Pruned(_));
         if !self.holds(height) || (!is_unsigned && self.unsigned.contains(height.0)) {
+            if is_unsigned != self.unsigned.contains(height.0) {
+                // The upkeep lists the epoch again after the next sync, once it has saved the change.
+                self.synced.lock().remove(height.0..height.next().0);
+                self.unlist(&only(self.epochs.of(height)))?;
+            }
             if !self.keep_staged(height, body)? {
                 self.files.append(self.epochs.of(height), height.0, body)?;
             }
@@ -267,11 +272,20 @@ impl Bodies {
     }
 
     /// The draft must be synced, and have every body of its epoch without its signatures.
-    pub fn publish_draft(&self, epoch: u64) -> io::Result<()> {
-        self.unsigned.set(self.heights_of(&(epoch..epoch + 1)), true);
-        self.unsigned.save()?;
-        let (draft, path) = (self.draft_path(epoch), self.files.folder.path(epoch));
-        self.files.replace(epoch, || durable::publish(&draft, &path))
+    /// `take_release` has the last word, and this says what it was.
+    pub fn publish_draft(
+        &self,
+        epoch: u64,
+        take_release: impl Fn(u64) -> bool,
+    ) -> io::Result<bool> {
+        self.unlist(&only(epoch))?;
+        let is_released = take_release(epoch);
+        if is_released {
+            self.unsigned.set(self.heights_of(epoch), true);
+            let (draft, path) = (self.draft_path(epoch), self.files.folder.path(epoch));
+            self.files.replace(epoch, || durable::publish(&draft, &path))?;
+        }
+        self.note_whole_epochs().map(|()| is_released)
     }
 
     pub fn discard_draft(&self, epoch: u64) {
@@ -282,21 +296,36 @@ impl Bodies {
         self.files.folder.path(epoch).with_extension(durable::DRAFT)
     }
 
-    fn heights_of(&self, epochs: &Range<u64>) -> Range<u64> {
-        self.epochs.first_header(epochs.start).0..self.epochs.start(epochs.end).0
+    fn heights_of(&self, epoch: u64) -> Range<u64> {
+        self.epochs.first_header(epoch).0..self.epochs.start(epoch + 1).0
     }
 
-    pub fn remove(&self, epochs: &RangeSet<u64>) -> io::Result<()> {
-        for run in epochs.iter() {
-            let mut synced = self.synced.lock();
-            self.held.write().remove(self.heights_of(run));
-            synced.remove(self.heights_of(run));
-            drop(synced);
-            self.note_whole_epochs()?;
-            run.clone().try_for_each(|epoch| self.files.remove(epoch))?;
-            self.unsigned.set(self.heights_of(run), false);
+    /// A deletion may be slow, so `take_release` is asked just before each.
+    pub fn remove(
+        &self,
+        epochs: &RangeSet<u64>,
+        take_release: impl Fn(u64) -> bool,
+    ) -> io::Result<()> {
+        if epochs.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        self.unlist(epochs)?;
+        for epoch in epochs.iter().cloned().flatten().filter(|&epoch| take_release(epoch)) {
+            let mut synced = self.synced.lock();
+            self.held.write().remove(self.heights_of(epoch));
+            synced.remove(self.heights_of(epoch));
+            drop(synced);
+            self.files.remove(epoch)?;
+            self.unsigned.set(self.heights_of(epoch), false);
+        }
+        self.note_whole_epochs()
+    }
+
+    /// Has a start look into the files of `epochs`, since what the caches say of them is about to change.
+    fn unlist(&self, epochs: &RangeSet<u64>) -> io::Result<()> {
+        let mut whole = self.whole.lock();
+        let others = without(whole.epochs.clone(), epochs.iter());
+        whole.set(others)
     }
 
     pub fn note_whole_epochs(&self) -> io::Result<()> {
@@ -308,6 +337,10 @@ impl Bodies {
         self.unsigned.save()?;
         whole.set(ranges.filter(|epochs| !epochs.is_empty()).collect())
     }
+}
+
+pub(super) fn only(epoch: u64) -> RangeSet<u64> {
+    RangeSet::from_iter(std::iter::once(epoch..epoch + 1))
 }
 
 /// The staging shares its body, so a body at the same address has the same content.

@@ -21,7 +21,7 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use keyturn_chain::{
     Body, Certificate, Committee, Epochs, Era, Genesis, Handover, Header, HeaderRun, Height,
@@ -300,8 +300,10 @@ impl ChainWriter for ChainStore {
         self.due_and_kept(kept)
     }
 
-    fn note_promised(&mut self, promised: &Stock) {
-        self.release(&self.due_and_kept(promised), Instant::now());
+    fn note_promised(&mut self, promised: &Stock, age: Duration) {
+        if let Some(asked_at) = Instant::now().checked_sub(age) {
+            self.release(&self.due_and_kept(promised), asked_at);
+        }
     }
 
     fn skip(&mut self, gap: Gap) -> io::Result<()> {

@@ -118,8 +118,8 @@ impl SignaturePruner {
             undrafted.remove(epoch..epoch + 1);
             if !due.contains(&epoch) {
                 bodies.discard_draft(epoch);
-            } else if take_release(epoch) {
-                bodies.publish_draft(epoch).and_then(|()| self.note(bodies))?;
+            } else if released.contains(&epoch) && bodies.publish_draft(epoch, &take_release)? {
+                self.note(bodies)?;
             } else {
                 waiting.push_back((epoch, since));
             }
@@ -156,11 +156,10 @@ impl SignaturePruner {
             }
             Step::Rewritten => {
                 rewrite.draft.sync()?;
-                if !take_release(epoch) {
+                if !bodies.publish_draft(epoch, &take_release)? {
                     waiting.push_back((epoch, Instant::now()));
                     return Ok(true);
                 }
-                bodies.publish_draft(epoch)?;
             }
         }
         self.note(bodies).map(|()| true)

@@ -43,8 +43,8 @@ impl Unsigned {
     /// Whether it knows which bodies of a whole epoch are unsigned. It does not if it names some and
     /// the first is signed, since an operator may have put back a signed copy.
     ///
-    /// With no file to say so, an epoch's first body stands for all. Earlier releases had only
-    /// epochs that were pruned whole.
+    /// With no file to say so, a signed first body stands for all. An unsigned one does not, since
+    /// signatures that have come back lie after it.
     pub fn answers_for(&self, epoch_file: &Path, heights: Range<u64>) -> bool {
         let starts_unsigned = || {
             let (mut bytes, at) = ([0; TELLING_BYTES], (Preamble::BYTES + Head::BYTES) as u64);
@@ -53,8 +53,7 @@ impl Unsigned {
             read.is_ok() && Body::is_pruned_encoding(&bytes)
         };
         if self.noted.lock().is_none() {
-            self.set(heights, starts_unsigned());
-            return true;
+            return !starts_unsigned();
         }
         !self.heights.read().overlaps(&heights) || starts_unsigned()
     }

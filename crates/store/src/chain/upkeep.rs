@@ -11,6 +11,7 @@ use keyturn_chain::Height;
 use keyturn_storage::{Proofs, Stock, within, without};
 use rangemap::RangeSet;
 
+use super::bodies::only;
 use super::releases::Releases;
 use super::{ChainStore, Custodian, Parts, Retention};
 
@@ -57,12 +58,9 @@ impl ChainStore {
         self.0.pruning.lock().released.take(&RangeSet::from_iter([epochs]));
     }
 
-    /// Uses up the releases of `epochs`, and returns those of them that may be pruned at this moment.
-    fn take_released(&self, keeper: Custodian, epochs: &RangeSet<u64>) -> RangeSet<u64> {
-        match keeper {
-            Custodian::Nobody => epochs.clone(),
-            Custodian::Peer | Custodian::Archive => self.0.pruning.lock().released.take(epochs),
-        }
+    /// Uses up the release of `epoch`, and says whether it may be pruned at this moment.
+    fn take_release(&self, keeper: Custodian, epoch: u64) -> bool {
+        keeper == Custodian::Nobody || !self.0.pruning.lock().released.take(&only(epoch)).is_empty()
     }
 
     /// How many epochs wait for a peer that keeps them for good.
@@ -149,13 +147,10 @@ impl ChainStore {
         self.0.disk.look();
         bodies.note_whole_epochs()?;
         let (due, released) = self.plan_pruning(retention);
-        bodies.remove(&self.take_released(retention.keeper, &due.bodies))?;
+        let take_release = |epoch| self.take_release(retention.keeper, epoch);
+        bodies.remove(&(&due.bodies & &released), take_release)?;
         index.prune(epochs.start(self.first_kept_epoch(retention.body_blocks)), &bodies.held())?;
         self.read_back_some();
-        let take_release = |epoch| {
-            let only = RangeSet::from_iter(std::iter::once(epoch..epoch + 1));
-            !self.take_released(retention.keeper, &only).is_empty()
-        };
         let is_pruning =
             self.0.signatures.advance(bodies, &due.signatures, &released, take_release)?;
         Ok(is_pruning | headers.survey_certificates() | index.advance(bodies)?)

@@ -1,4 +1,4 @@
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use keyturn_chain::Height;
 use keyturn_storage::{ChainReader, ChainWriter, Proofs, Stock};
@@ -98,7 +98,11 @@ fn with_no_archive_only_what_a_peer_keeps_for_good_is_pruned() {
     let (mut store, retention) = with_old_epochs(data.path(), Custodian::Peer);
     assert_eq!((runs(&store), store.epochs_without_keeper()), (vec![(1, 96)], 8));
     assert_eq!(store.kept_for_good(), Stock::default());
-    store.note_promised(&Stock { bodies: [1..25, 26..96].into(), signed: [1..25, 26..75].into() });
+    let promised = Stock { bodies: [1..25, 26..96].into(), signed: [1..25, 26..75].into() };
+    store.note_promised(&promised, Duration::from_secs(30));
+    (0..2).for_each(|_| maintain(&store, retention));
+    assert_eq!((runs(&store), store.epochs_without_keeper()), (vec![(1, 96)], 8));
+    store.note_promised(&promised, Duration::ZERO);
     maintain(&store, retention);
     assert_eq!((runs(&store), store.epochs_without_keeper()), (vec![(20, 30), (70, 96)], 2));
 
@@ -304,7 +308,44 @@ fn bodies_whose_release_has_grown_old_are_due_again() {
     let data = tempdir().unwrap();
     let (store, retention) = with_old_epochs(data.path(), Custodian::Archive);
     let due = store.due();
-    store.release(&due.epochs(), Instant::now() - std::time::Duration::from_secs(30));
+    store.release(&due.epochs(), Instant::now() - Duration::from_secs(30));
     (0..2).for_each(|_| maintain(&store, retention));
     assert_eq!((runs(&store), store.due()), (vec![(1, 96)], due));
+}
+
+#[test]
+fn a_withdrawal_stops_a_run_of_deletions() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(2015));
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 2015);
+    [2014, 2015].into_iter().for_each(|height| snapshot(&mut store, height));
+    let retention =
+        Retention { body_blocks: Some(0), keeper: Custodian::Archive, ..Retention::default() };
+    store.maintain(retention).unwrap();
+    let is_there = |epoch: &u64| data.path().join(format!("bodies/{epoch:012}.bodies")).exists();
+    store.release(&store.due().epochs(), Instant::now());
+    let under_way = std::thread::scope(|scope| {
+        let upkeep = scope.spawn(|| store.maintain(retention).unwrap());
+        while is_there(&0) && !upkeep.is_finished() {
+            std::thread::sleep(Duration::from_micros(20));
+        }
+        store.withdraw_releases(0..u64::MAX);
+        (0..).find(is_there).unwrap()
+    });
+    let first_left = (0..).find(is_there).unwrap();
+    assert!((1..=under_way + 1).contains(&first_left), "{under_way}, and then {first_left}");
+    assert_eq!(runs(&store), [(10 * first_left, 2016)]);
+}
+
+#[test]
+fn an_epoch_is_held_until_its_own_turn_to_be_deleted() {
+    let data = tempdir().unwrap();
+    let (store, retention) = with_old_epochs(data.path(), Custodian::Archive);
+    let stuck = data.path().join("bodies/000000000002.bodies");
+    std::fs::remove_file(&stuck).and_then(|()| std::fs::create_dir(&stuck)).unwrap();
+    store.release(&store.due().epochs(), Instant::now());
+    store.maintain(retention).unwrap_err();
+    store.withdraw_releases(0..u64::MAX);
+    maintain(&store, retention);
+    assert_eq!(runs(&store), [(30, 96)]);
 }

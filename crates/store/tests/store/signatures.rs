@@ -167,3 +167,20 @@ fn signatures_stay_if_their_release_has_grown_old_or_is_withdrawn_during_the_rew
     store.maintain(retention).unwrap();
     assert_eq!(pruned(&store), Vec::from_iter(10..40));
 }
+
+#[test]
+fn signatures_that_came_back_count_after_a_stop_with_no_upkeep_or_a_lost_cache() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(TIP));
+    let mut store = store(&chain, data.path());
+    maintain(&store, PRUNING);
+    (10..20).chain([35]).for_each(|at| store.put_body(Height(at), &signed(at)).unwrap());
+    store.sync().unwrap();
+    drop(store);
+    for _ in 0..2 {
+        let store = chain.open(data.path());
+        let stock = keyturn_storage::ChainReader::stock(&store);
+        assert_eq!(stock.signed, [1..20, 35..36, 40..56].into());
+        maintain(&store, Retention::default());
+        fs::remove_file(data.path().join("unsigned.cache")).unwrap();
+    }
+}

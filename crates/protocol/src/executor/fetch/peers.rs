@@ -82,7 +82,7 @@ pub(super) struct Flight {
     /// Whether it was asked of a banned peer, only to see if that holds proof of a fork.
     pub is_probe: bool,
     claim: Height,
-    sent_at: Duration,
+    pub sent_at: Duration,
     /// Whether a long answer may be on its way. A peer answers in order, so a later answer rules that out.
     is_in_line: bool,
     /// `None` once it is overdue, and for a probe, which nothing waits for.

@@ -115,7 +115,7 @@ impl Fetcher {
                 Ok(Worth::Stale)
             }
             (Ask::Promise { .. }, Reply::Promise(promised)) => {
-                chain.storage.note_promised(&promised);
+                chain.storage.note_promised(&promised, now - flight.sent_at);
                 Ok(Worth::Stale)
             }
             (Ask::Part { height: Height::GENESIS, index }, Reply::Part(part))
