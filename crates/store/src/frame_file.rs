@@ -92,6 +92,9 @@ enum Tail {
 pub(crate) enum Frames {
     /// Each rests on those before it, so the file ends at the spoilt one.
     Dependent,
+    /// The same from this key on. A spoilt frame of a lower key is known to be damaged and not torn,
+    /// so it stays in its place until it is read and mended.
+    DependentFrom(u64),
     /// Only the spoilt one is missing.
     Independent,
 }
@@ -195,6 +198,10 @@ impl FrameFile {
         }
         match frames {
             Frames::Dependent => places.truncate(spoilt.first().copied().unwrap_or(usize::MAX)),
+            Frames::DependentFrom(key) => {
+                let torn = spoilt.into_iter().find(|&index| places[index].head.key >= key);
+                places.truncate(torn.unwrap_or(usize::MAX));
+            }
             Frames::Independent => {
                 for index in spoilt.into_iter().rev() {
                     let (path, byte) = (file.path().display(), places.remove(index).start);

@@ -65,14 +65,17 @@ pub(super) struct Handovers {
 
 impl Handovers {
     /// `lowest` is the committee after the store's gap, if it has one. `synced` is the number of a
-    /// committee whose handover is known to have been durable.
+    /// committee whose handover is known to have been durable. Damage to the handovers up to `mendable`
+    /// does not end the file.
     pub fn open(
         data: &Path,
         genesis: &Genesis,
         lowest: Option<Arc<Committee>>,
         synced: u32,
+        mendable: u32,
     ) -> io::Result<Self> {
-        let files = FileSet::open(Folder::new(data, genesis.hash(), HANDOVERS), Frames::Dependent)?;
+        let frames = Frames::DependentFrom(u64::from(mendable) + 1);
+        let files = FileSet::open(Folder::new(data, genesis.hash(), HANDOVERS), frames)?;
         let keys = files.recover(ONLY_FILE)?;
         let preamble = Preamble::new(*b"outl", genesis.hash());
         let cache = Cache::open(&data.join("committees.cache"), preamble, CACHED_BYTES)?;

@@ -91,9 +91,8 @@ impl Headers {
         network: Hash,
         epochs: Epochs,
         handovers: Arc<Handovers>,
-        first_epoch: u64,
+        sealed: Sealed,
     ) -> io::Result<Self> {
-        let sealed = Sealed::open(data, network, epochs, first_epoch)?;
         let certificates =
             FileSet::open(Folder::new(data, network, CERTIFICATES), Frames::Independent)?;
         let (epoch, files) = (sealed.end(), certificates.folder.numbers()?);

@@ -45,8 +45,9 @@ use self::gap::GapRecord;
 use self::handovers::Handovers;
 use self::headers::Headers;
 use self::promises::Promises;
+use self::sealed::Sealed;
 use self::signatures::SignaturePruner;
-use self::synced::SyncMark;
+use self::synced::{SyncMark, Synced};
 use self::upkeep::Pruning;
 use crate::durable;
 use crate::index::Index;
@@ -92,16 +93,33 @@ impl ChainStore {
     /// Locks the data directory, which may be empty or missing, and recovers from any crash. What
     /// must outlive that directory is kept in `home`.
     pub fn open_in_home(home: &Path, data: &Path, genesis: &Genesis) -> io::Result<Self> {
+        Self::open_with(home, data, genesis, |_| Synced::default())
+    }
+
+    /// As [`Self::open_in_home`], for a caller that reads back and mends every sealed epoch and handover
+    /// before it uses any. Damage to one that was synced then does not cost those after it.
+    pub fn open_to_mend(home: &Path, data: &Path, genesis: &Genesis) -> io::Result<Self> {
+        Self::open_with(home, data, genesis, SyncMark::at_start)
+    }
+
+    fn open_with(
+        home: &Path,
+        data: &Path,
+        genesis: &Genesis,
+        mendable: fn(&SyncMark) -> Synced,
+    ) -> io::Result<Self> {
         let (network, epochs) = (genesis.hash(), genesis.epochs());
         let _lock = durable::lock(data)?;
         let fence = Fence::open(data, network)?;
         let mut mark = SyncMark::open(data, network)?;
         let gap = GapRecord::open(data, network)?;
         let (first_epoch, lowest) = gap.get().map(|gap| (gap.epochs.end, gap.committee)).unzip();
+        let (synced, mendable) = (mark.at_start().committee, mendable(&mark));
         let handovers =
-            Arc::new(Handovers::open(data, genesis, lowest, mark.at_start().committee)?);
-        let headers =
-            Headers::open(data, network, epochs, Arc::clone(&handovers), first_epoch.unwrap_or(0))?;
+            Arc::new(Handovers::open(data, genesis, lowest, synced, mendable.committee)?);
+        let mendable = epochs.of(mendable.headers.next());
+        let sealed = Sealed::open(data, network, epochs, first_epoch.unwrap_or(0), mendable)?;
+        let headers = Headers::open(data, network, epochs, Arc::clone(&handovers), sealed)?;
         mark.infer_if_absent(&headers, epochs)?;
         fence.raise_for(&genesis.committee())?;
         let bodies = Bodies::open(data, network, epochs, headers.tip(), mark.at_start().headers)?;

@@ -54,8 +54,19 @@ pub(super) struct Sealed {
 
 impl Sealed {
     /// `first` is the epoch after the store's gap, or 0.
-    pub fn open(data: &Path, network: Hash, epochs: Epochs, first: u64) -> io::Result<Self> {
-        let files = FileSet::open(Folder::new(data, network, SEALED), Frames::Dependent)?;
+    /// Damage to an epoch below `mendable` does not end the chain, if its root is still known.
+    pub fn open(
+        data: &Path,
+        network: Hash,
+        epochs: Epochs,
+        first: u64,
+        mendable: u64,
+    ) -> io::Result<Self> {
+        let preamble = Preamble::new(*b"root", network);
+        let cache = Cache::open(&data.join("roots.cache"), preamble, size_of::<Hash>())?;
+        let rootless = cache.read().map(|root| (first..mendable).find(|&it| root(it).is_none()))?;
+        let frames = Frames::DependentFrom(key(rootless.unwrap_or(mendable), Part::Headers));
+        let files = FileSet::open(Folder::new(data, network, SEALED), frames)?;
         let mut end = first;
         for number in files.folder.numbers()?.into_iter().filter(|&it| it != FENCE_NUMBER).rev() {
             let keys = files.recover(number)?;
@@ -64,12 +75,11 @@ impl Sealed {
                 break;
             }
         }
-        let preamble = Preamble::new(*b"root", network);
         let sealed = Self {
             files,
             file_epochs: FILE_BLOCKS.div_ceil(epochs.0),
             roots: RwLock::new(Roots { first: end, roots: VecDeque::new() }),
-            cache: Cache::open(&data.join("roots.cache"), preamble, size_of::<Hash>())?,
+            cache,
             damaged: Mutex::default(),
         };
         sealed.hold_from(first).map(|()| sealed)

@@ -165,9 +165,8 @@ fn certificates_that_a_wiped_node_and_its_archive_have_lost_come_back_from_a_rep
     sandbox.ok(&format!("{audit} --node {}", node.url()));
 }
 
-/// Flips a bit in the frame of `key`. Copies of another frame then put that out of the reach of a
-/// start, which checks the last 2 MiB of a file.
-fn rot(path: &std::path::Path, key: u64) {
+/// Flips a bit in the frame of `key`, and returns another frame.
+fn flip_frame(path: &std::path::Path, key: u64) -> Vec<u8> {
     let (mut bytes, mut at, mut other) = (fs::read(path).unwrap(), 50, Vec::new());
     while at < bytes.len() {
         let end = at + 20 + u32::from_le_bytes(bytes[at + 8..][..4].try_into().unwrap()) as usize;
@@ -177,6 +176,14 @@ fn rot(path: &std::path::Path, key: u64) {
         }
         at = end;
     }
+    fs::write(path, bytes).unwrap();
+    other
+}
+
+/// Flips a bit in the frame of `key`. Copies of another frame then put that out of the reach of a
+/// start, which checks the last 2 MiB of a file.
+fn rot(path: &std::path::Path, key: u64) {
+    let (other, bytes) = (flip_frame(path, key), fs::read(path).unwrap());
     fs::write(path, [bytes, other.repeat((3 << 20) / other.len())].concat()).unwrap();
 }
 
@@ -217,4 +224,57 @@ fn the_blocks_before_a_hole_in_the_last_headers_are_restored_and_the_hole_is_nam
         error.contains(&format!("up to block {} is", ends[0])) && error.contains(&middle),
         "{error}"
     );
+}
+
+#[test]
+fn a_rotten_body_that_waits_for_a_keeper_is_restored() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { window_blocks: Some(40), ..quick(1) });
+    restart_with(&sandbox, &net, |config| {
+        (config.retention.body_blocks, config.retention.discard_last_copy) = (Some(1), false);
+    });
+    wait_blocks(&net, 0, 60);
+    load_until_a_snapshot(&sandbox, &net);
+    let snapshots = net.home(0).data_dir().join("snapshots");
+    until("the snapshot is finished", || {
+        let paths = fs::read_dir(&snapshots).unwrap().map(|it| it.unwrap().path());
+        paths.filter(|it| it.extension().is_some_and(|end| end == "snapshots")).count() > 1
+    });
+    export(&sandbox, &net, "backup --to 19");
+    net.down().unwrap();
+    rot(&net.home(0).data_dir().join("bodies/000000000000.bodies"), 5);
+    assert_eq!(sandbox.ok("restore --home net/node0 --archive backup")["bodies_from"], 1);
+    start_until_voting(&net);
+    sandbox.ok(&format!("{AUDIT} --node {} --to 9", net.node(0).unwrap().url()));
+}
+
+#[test]
+fn rot_near_the_end_of_the_headers_costs_no_later_ones_and_a_real_loss_is_named() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 20);
+    export(&sandbox, &net, "early --to 19");
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    wait_blocks(&net, 0, 2);
+    export(&sandbox, &net, "backup");
+    wait_blocks(&net, 0, 25);
+    net.down().unwrap();
+    let file = |kind| net.home(0).data_dir().join(format!("{kind}/000000000000.{kind}"));
+    let restore = |archive| format!("restore --home net/node0 --archive {archive}");
+    let whole = sandbox.ok(&restore("backup"));
+
+    let good = fs::read(file("sealed")).unwrap();
+    fs::write(file("sealed"), &good[..good.len() - 1]).unwrap();
+    let error = sandbox.fails("bad_input", &restore("backup"));
+    assert!(error.contains("000000000000.sealed") && error.contains("needs a peer"), "{error}");
+
+    // The keys 3 to 5 are epoch 1's. The early export ends before the node's anchor.
+    let rotten = [3, 4, 5].map(|key| ("sealed", key, "early"));
+    for (kind, key, archive) in rotten.into_iter().chain([("handovers", 1, "backup")]) {
+        fs::write(file("sealed"), &good).unwrap();
+        flip_frame(&file(kind), key);
+        assert_eq!(sandbox.ok(&restore(archive)), whole, "{kind} {key}");
+    }
+    start_until_voting(&net);
+    sandbox.ok(&format!("{AUDIT} --node {} --to {}", net.node(0).unwrap().url(), whole["height"]));
 }

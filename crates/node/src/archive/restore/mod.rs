@@ -5,7 +5,7 @@ mod mending;
 
 use std::io;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use keyturn_archive::{Archive, Kind, Location};
 use keyturn_audit::is_whole_snapshot;
 use keyturn_chain::{Certificate, Genesis, Height, Schedule, decode};
@@ -42,7 +42,7 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
         archive.claimed_network()? == Some(genesis.hash()),
         "{location} is no archive of this network"
     );
-    let mut store = ChainStore::open_in_home(home.dir(), &home.data_dir(), &genesis)?;
+    let mut store = ChainStore::open_to_mend(home.dir(), &home.data_dir(), &genesis)?;
     let epochs = genesis.epochs();
     ensure!(
         store.gap().is_none(),
@@ -54,16 +54,27 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
     let trusted = Trusted { checkpoint: config.checkpoint, anchor: store.anchor()? };
     let Taken { schedule, last, loss } =
         restore_headers(&archive, &genesis, &trusted, &mut store, progress)?;
+    // The rest goes by what a start will find, which includes the open epoch above a mended seal.
+    drop(store);
+    let mut store = ChainStore::open_in_home(home.dir(), &home.data_dir(), &genesis)?;
     let height = store.extent().headers;
     ensure!(height > Height::GENESIS, "the archive has no block that can be taken");
     let snapshot = restore_state(&archive, &genesis, &mut store, progress)?;
 
     // The newest come first, so that the node can start even if this is stopped.
     let first_kept = store.first_kept(config.retention.body_blocks, genesis.window_blocks, height);
-    let mut lack = None;
-    for epoch in (epochs.of(first_kept.min(snapshot.next()))..=epochs.of(height)).rev() {
+    let first_wanted = epochs.of(first_kept.min(snapshot.next()));
+    let (held, mut lack) = (store.epochs_of(&store.stock().bodies), None);
+    for epoch in (0..=epochs.of(height)).rev().filter(|it| *it >= first_wanted || held.contains(it))
+    {
         progress(format!("the bodies from height {}", epochs.first_header(epoch)));
-        let restored = restore_bodies(&archive, &mut store, epoch, snapshot);
+        // An earlier epoch that is still held waits for a keeper, so it may be the last copy.
+        let restored = read_back_bodies(&store, epoch).and_then(|is_whole| {
+            match is_whole && epoch < first_wanted {
+                true => Ok(None),
+                false => restore_bodies(&archive, &mut store, epoch, snapshot),
+            }
+        });
         let context = || format!("cannot take the bodies of epoch {epoch}");
         lack = restored.with_context(context)?.map(|it| it.context(context())).or(lack);
     }
@@ -81,6 +92,13 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
         return Err(loss.context(format!(
             "all up to block {height} is restored, but the archive lacks the headers after it"
         )));
+    }
+    if let Some(file) = store.file_that_lost_headers() {
+        bail!(
+            "all up to block {height} is restored, but {} has lost later headers that the archive \
+             lacks too, so the node needs a peer or a good copy of that file",
+            file.display()
+        );
     }
     let bodies_from = store.extent().earliest_body(height);
     Ok(Restored { height, snapshot, bodies_from, left_out: last.since(height) })
@@ -146,6 +164,17 @@ fn restore_snapshot(
     Ok(draft.finish()?)
 }
 
+/// Has the store forget the damaged bodies of `epoch`. Says whether it still has them all.
+fn read_back_bodies(store: &ChainStore, epoch: u64) -> Result<bool> {
+    let mut is_whole = true;
+    for height in store.epochs().first_header(epoch).0
+        ..=store.epochs().last(epoch).min(store.extent().headers).0
+    {
+        is_whole &= unless_damaged(store.body_bytes(Height(height)))?.flatten().is_some();
+    }
+    Ok(is_whole)
+}
+
 /// Returns what is lacking of the bodies after `snapshot`, which the node needs with their
 /// signatures. It shows any other that the archive lacks as a gap.
 fn restore_bodies(
@@ -157,9 +186,6 @@ fn restore_bodies(
     let first = store.epochs().first_header(epoch);
     let last = store.epochs().last(epoch).min(store.extent().headers);
     let (heights, headers) = (first.0..last.next().0, store.stored_headers(first..=last)?);
-    for height in heights.clone() {
-        unless_damaged(store.body_bytes(Height(height)))?;
-    }
     let mut damage = None;
     for kind in [Kind::Bodies, Kind::Unsigned] {
         if store.stock().signed.gaps(&heights).next().is_none() {
