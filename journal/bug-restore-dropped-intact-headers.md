@@ -7,6 +7,9 @@
 **Fix.** `restore` opens the store so that a spoilt frame below that mark stays in its place, and mends it like older damage. That also mends the newest handovers, on which it used to fail.
 It then opens the store as a start does, and goes by that. If synced headers are still lacking, as after a cut or behind a frame's damaged head, it takes all else and fails with the file's name.
 
+**Open.** The epochs behind a damaged head still go to `*.damaged`. Frames that a search finds could be a stranger's bytes, so they would have to be verified as a peer's are. That was not tried.
+`known_limit_a_damaged_head_among_the_sealed_epochs_costs_only_its_own` shows it.
+
 **Cost.** The store is opened twice.
 
 **Test.** `rot_near_the_end_of_the_headers_costs_no_later_ones_and_a_real_loss_is_named`.

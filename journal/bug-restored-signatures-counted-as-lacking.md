@@ -6,8 +6,9 @@
 The check of an epoch's first frame did not help, since signed frames are appended after the unsigned ones.
 
 **Fix.** An epoch is taken out of `bodies.cache`, durably, before any of its bodies gains or loses its signatures. A start then looks into its file. The upkeep lists it again once the change is synced and saved.
-With no `unsigned.cache`, a start also looks into each epoch that begins unsigned. A save at the end of `restore` would not have covered a kill.
+With no `unsigned.cache`, a start also looks into each epoch that begins unsigned. It does the same if such a file has changed since `bodies.cache`, as one has that an operator put back.
+A save at the end of `restore` would not have covered a kill.
 
-**Cost.** A small synced write before an epoch's signatures come back. With no `unsigned.cache`, as after an upgrade from a release that kept none, one start walks the frames of every epoch without signatures.
+**Cost.** A small synced write before an epoch's signatures come back. With no `unsigned.cache`, as after an upgrade from a release that kept none, or in a copied home, one start walks the frames of every epoch without signatures.
 
-**Test.** `signatures_that_came_back_count_after_a_stop_with_no_upkeep_or_a_lost_cache`.
+**Tests.** `a_file_that_is_put_back_counts_as_signed_even_if_it_begins_unsigned` and `signatures_that_came_back_count_after_a_stop_with_no_upkeep_or_a_lost_cache`.

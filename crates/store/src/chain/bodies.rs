@@ -52,13 +52,14 @@ impl Bodies {
         former_tip: Height,
     ) -> io::Result<Self> {
         let files = FileSet::open(Folder::new(data, network, BODIES), Frames::Independent)?;
-        let mut whole = WholeEpochs::open(data, network)?;
+        let list = data.join("bodies.cache");
+        let mut whole = WholeEpochs::open(&list, network)?;
         let (mut held, mut still_whole) = (RangeSet::new(), RangeSet::new());
         let unsigned = Unsigned::open(data, network)?;
         for epoch in files.folder.numbers()? {
             let heights = epochs.first_header(epoch).0..epochs.start(epoch + 1).0;
             if whole.epochs.contains(&epoch)
-                && unsigned.answers_for(&files.folder.path(epoch), heights.clone())
+                && unsigned.answers_for(&files.folder.path(epoch), &list, heights.clone())
             {
                 held.insert(heights);
                 still_whole.insert(epoch..epoch + 1);
@@ -356,8 +357,8 @@ struct WholeEpochs {
 }
 
 impl WholeEpochs {
-    fn open(data: &Path, network: Hash) -> io::Result<Self> {
-        let file = ValueFile::new(data.join("bodies.cache"), Preamble::new(*b"whol", network));
+    fn open(path: &Path, network: Hash) -> io::Result<Self> {
+        let file = ValueFile::new(path.to_owned(), Preamble::new(*b"whol", network));
         let ranges: Vec<_> = file.read_or_default()?;
         Ok(Self { file, epochs: ranges.into_iter().collect() })
     }

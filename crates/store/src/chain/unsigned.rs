@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use keyturn_chain::Body;
@@ -41,11 +41,12 @@ impl Unsigned {
     }
 
     /// Whether it knows which bodies of a whole epoch are unsigned. It does not if it names some and
-    /// the first is signed, since an operator may have put back a signed copy.
+    /// the first is signed, or the file has changed since the `list` of whole epochs, because an operator
+    /// may have put back a signed copy.
     ///
     /// With no file to say so, a signed first body stands for all. An unsigned one does not, since
     /// signatures that have come back lie after it.
-    pub fn answers_for(&self, epoch_file: &Path, heights: Range<u64>) -> bool {
+    pub fn answers_for(&self, epoch_file: &Path, list: &Path, heights: Range<u64>) -> bool {
         let starts_unsigned = || {
             let (mut bytes, at) = ([0; TELLING_BYTES], (Preamble::BYTES + Head::BYTES) as u64);
             let read =
@@ -55,7 +56,9 @@ impl Unsigned {
         if self.noted.lock().is_none() {
             return !starts_unsigned();
         }
-        !self.heights.read().overlaps(&heights) || starts_unsigned()
+        let changed_at = |path: &Path| path.metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()));
+        !self.heights.read().overlaps(&heights)
+            || (starts_unsigned() && changed_at(epoch_file) < changed_at(list))
     }
 
     pub fn heights(&self) -> RangeSet<u64> {

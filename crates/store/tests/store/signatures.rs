@@ -184,3 +184,19 @@ fn signatures_that_came_back_count_after_a_stop_with_no_upkeep_or_a_lost_cache()
         fs::remove_file(data.path().join("unsigned.cache")).unwrap();
     }
 }
+
+#[test]
+fn a_file_that_is_put_back_counts_as_signed_even_if_it_begins_unsigned() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(TIP));
+    let mut store = store(&chain, data.path());
+    maintain(&store, PRUNING);
+    (10..20).for_each(|at| store.put_body(Height(at), &signed(at)).unwrap());
+    store.sync().unwrap();
+    let file = data.path().join("bodies/000000000001.bodies");
+    let backup = fs::read(&file).unwrap();
+    maintain(&store, PRUNING);
+    drop(store);
+    fs::write(file, backup).unwrap();
+    let stock = keyturn_storage::ChainReader::stock(&chain.open(data.path()));
+    assert_eq!(stock.signed, [1..20, 40..56].into());
+}
