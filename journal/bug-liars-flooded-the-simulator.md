@@ -12,7 +12,7 @@
 
 **Honest nodes cannot be drawn in.** Step 3 needs statements under the node's own keys, and nothing makes an honest node sign a second proposal. It shows at most two conflicting statements of a kind from its vote set,
 a bounded number of unverified ones, and relays one for each phase. In the flood's first 0.85 s the seven honest nodes sent about 4,600 of 260,000 messages. That is eight for each of their 567 new links:
-a greeting and their own votes. On real sockets each link also costs the liar a handshake, and a node accepts 200 a second.
+a greeting and their own votes. On real sockets each link also costs the liar a handshake, and a node accepts 200 a second. After many rounds [the votes were too many](bug-redials-multiplied-votes.md).
 
 **Fix.** A liar shows another liar only what its own node would. What liars do to honest nodes is as before, with a new rival for each repeat.
 

@@ -199,6 +199,45 @@ fn liars_that_are_resumed_in_a_stall_do_not_multiply_each_others_lies() {
     network.run_until(network.height() + 3);
 }
 
+/// Rounds pass quickly while only commit votes are lost, and each leaves votes to repeat.
+#[test]
+fn a_liar_that_dials_again_and_again_is_not_sent_every_vote_each_time() {
+    let mut network = running_with(1, Setup { latency: Duration::from_millis(2), ..Setup::new(4) });
+    let sent = tap(&mut network);
+    network.corrupt(0, []);
+    network.impose(Rule::lose(ALL, 1..4).of_kinds([Kind::Commit, Kind::Certificate, Kind::Sync]));
+    network.impose(Rule::lose(ALL, 0).of_kinds([Kind::Commit]));
+    network.wait_for(|network| network.record_of(1).len() >= 40);
+    let by_1 = |message: &Message| vote_in(message).is_some_and(|it| it.signer == ValidatorId(1));
+    let anothers = sent.take().into_iter().find(by_1).expect("validator 1 has voted");
+    for _ in 0..100 {
+        network.transmit(0, 1, &anothers);
+        network.run_for(Duration::from_millis(10));
+    }
+    let votes = sent.take().into_iter().filter(by_1).count();
+    assert!(votes < 600, "validator 1 sent {votes} votes in a second");
+    network.heal();
+    network.run_until(network.height() + 3);
+}
+
+/// If voters refused every rival for some other reason, no seed would try the rules against forks.
+#[test]
+fn an_equivocating_leader_splits_the_honest_votes_of_a_first_round() {
+    let is_split = |seed: &u64| {
+        let mut network = running(*seed, 7);
+        let (open, leader) = (network.height().next(), network.leader(Round(0)));
+        network.corrupt(leader, [Tactic::Equivocate]);
+        network.run_until(open);
+        let honest = (0..7).filter(|machine| *machine != leader);
+        let signed = honest.flat_map(|machine| network.signed_by(machine, open));
+        let is_prepare =
+            |it: &Statement| it.round == Round(0) && matches!(it.ballot, Ballot::Prepare(_));
+        Vec::from_iter(signed.filter(is_prepare)).windows(2).any(|pair| pair[0] != pair[1])
+    };
+    let split = (0..30).filter(is_split).count();
+    assert!(split >= 10, "only {split} of 30 rounds were split");
+}
+
 #[test]
 #[should_panic(expected = "the run has run away")]
 fn a_run_that_runs_away_is_a_violation() {

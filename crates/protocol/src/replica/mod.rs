@@ -21,6 +21,7 @@ mod receive;
 mod recent_votes;
 mod relayed;
 mod repair;
+mod repeats;
 mod returning;
 mod rounds;
 mod suspects;
@@ -58,6 +59,7 @@ use self::pacemaker::Pacemaker;
 use self::peers::Peers;
 use self::recent_votes::RecentVotes;
 use self::repair::Repair;
+use self::repeats::Repeats;
 use self::returning::Returning;
 use self::rounds::Rounds;
 use self::suspects::Suspects;
@@ -176,6 +178,7 @@ pub struct Replica {
     rounds: Option<Rounds>,
     previous: Option<Rounds>,
     repair: Repair,
+    repeats: Repeats,
     ticks: Ticks,
     early: Early,
     ahead: Ahead,
@@ -240,6 +243,7 @@ impl Replica {
             rounds: None,
             previous: None,
             repair: Repair::default(),
+            repeats: Repeats::default(),
             ticks: Ticks::default(),
             early: Early::default(),
             ahead: Ahead::default(),
@@ -482,6 +486,9 @@ impl Replica {
             self.cx.sources.repeat(&mut self.cx.fx);
             self.repeat_votes();
         }
+        for peer in self.repeats.take_due(&mut self.cx.fx) {
+            self.repeat_votes_to(peer);
+        }
     }
 
     /// Says how far this node's chain goes, and whether it votes.
@@ -532,6 +539,9 @@ impl Replica {
 
     fn repeat_votes_to(&mut self, peer: ValidatorId) {
         let Some(rounds) = self.rounds.as_ref().filter(|_| self.repeats_votes()) else { return };
+        if !self.repeats.admit(peer, self.cx.core.signed().count(), self.cx.fx.now) {
+            return;
+        }
         for vote in self.cx.core.signed() {
             let message = rounds.message(vote.clone(), &self.cx);
             self.cx.fx.send_after_sync(to(peer), message);

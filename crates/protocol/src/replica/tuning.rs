@@ -243,7 +243,10 @@ pub fn relay_patience(to_prepared: Duration) -> Duration {
 pub const REPEAT_EVERY: Duration = ms(1000);
 /// It bounds how long a halt outlasts the loss that caused it.
 pub const MAX_REPEAT_PERIOD: Duration = ms(5000);
-/// How often it asks one peer for certificates.
+/// A single peer that is sent this node's votes again gets them anew only after this long for each. A usual
+/// height has so few that the pause is over before an honest peer has dialled again.
+pub const PAUSE_PER_REPEATED_VOTE: Duration = ms(5);
+/// How often a stalled node asks one peer for certificates.
 pub const ASK_CERTIFICATES_EVERY: Duration = ms(300);
 /// Faulty validators could put off the repair for no longer than this, by sending votes slowly.
 pub const MAX_TRICKLE: Duration = ms(3000);
