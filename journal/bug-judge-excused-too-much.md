@@ -25,3 +25,20 @@ All 56,677,823 states of its 14 scenarios hold. With `lost-record-resumes` plant
 Its new states were tried with three bugs, and it found each: a standby that trusts an intact guard at once, one that ignores the height from which its guard is whole, and a node that ignores a guard's fresh keys.
 
 **Test.** `the_judge_finds_a_wrong_date_beside_a_heavy_validator_that_hears_a_right_clock`.
+
+## A reading of these changes
+
+Another reader, who wrote none of them, held 563b5d04, 335c5223 and 8d3958d1 against the code before each. They were at least as strict but for two excuses, which are now narrowed.
+
+| Change | Verdict |
+|---|---|
+| A liar shows another liar only what its node would (563b5d04) | As strict. Answers to honest nodes are as before, and the two new verdicts can only fail a run |
+| Who may sign over forgotten votes, a standby's adopted votes, and 36 late payments (335c5223) | Stricter. Each new excuse is a part of the old one |
+| Dates that are behind, and the lone witness (335c5223) | Stricter |
+| Dates that are ahead (335c5223) | **Looser in one case.** A late round's clock that was 20 to 93 s fast excused any later lead, which the old judge did not. Time may now be only as far ahead as the fastest excused clock |
+| A copied guard (335c5223) | **Looser in one case.** The judge took the running guard's word, so one that doubted itself for no reason would have excused a held-back node. The simulator must now also have copied it. No story shows this |
+| Liars' clocks (335c5223) | Stronger on the whole. A liar that equivocates now seldom tells the wrong clock that the others share, but all other liars still do |
+| Lost disks (335c5223) | Rollbacks are half, as in all three releases. Wipes and lost records fall from a quarter each to a sixth, to make room for copies |
+| Rivals' clocks (8d3958d1) | Stronger. An equivocating leader split the honest votes in 15 of 30 first rounds, and in none with random clocks |
+
+**Tests.** `the_judge_lets_time_be_only_as_far_ahead_as_a_clock_that_it_has_excused` and `an_equivocating_leader_splits_the_honest_votes_of_a_first_round`. Each fails with the earlier rule put back.

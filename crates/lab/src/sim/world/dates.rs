@@ -28,19 +28,19 @@ pub(super) struct Dates {
     prepared_ms: BTreeMap<Hash, u64>,
     /// The last height that wrong clocks could decide with one right one that heard no other.
     unwitnessed: Height,
-    /// Whether a block that could take any clock has taken a fast one. Time never falls.
-    may_be_ahead: bool,
+    /// The fastest clock of the blocks that could take any. Time can rise that far, and never falls.
+    fastest_taken_ms: u64,
 }
 
 impl Dates {
     pub fn new(seed: Seed) -> Self {
-        let (launch_delay, prepared_ms, unwitnessed, may_be_ahead) = Default::default();
+        let (launch_delay, prepared_ms, unwitnessed, fastest_taken_ms) = Default::default();
         Self {
             rng: SimRng::new(Seed(!seed.0)),
             launch_delay,
             prepared_ms,
             unwitnessed,
-            may_be_ahead,
+            fastest_taken_ms,
         }
     }
 }
@@ -132,14 +132,15 @@ impl Simulation {
         let true_ms = true_ms.unwrap_or_else(|| self.wall_ms());
         let block_time = self.genesis.block_settings(committee).block_time();
         let most_behind = MOST_BEHIND + block_time * RECENT_CLOCKS as u32;
-        let is_ahead =
-            |time_ms| Duration::from_millis(u64::saturating_sub(time_ms, true_ms)) > MOST_AHEAD;
+        let is_ahead = Duration::from_millis(header.time_ms.saturating_sub(true_ms)) > MOST_AHEAD;
         let is_behind = Duration::from_millis(true_ms.saturating_sub(header.time_ms)) > most_behind;
         let takes_any_clock = header.round >= Leaders::FAST_ROUNDS
             || height <= self.dates.unwitnessed
             || !is_under_a_third(self.weight_of(self.wrong_clocks(), committee), committee);
-        self.dates.may_be_ahead |= takes_any_clock && is_ahead(body.clock_ms);
-        let is_wrong = (is_ahead(header.time_ms) && !self.dates.may_be_ahead)
+        if takes_any_clock {
+            self.dates.fastest_taken_ms = self.dates.fastest_taken_ms.max(body.clock_ms);
+        }
+        let is_wrong = (is_ahead && header.time_ms > self.dates.fastest_taken_ms)
             || (is_behind && !takes_any_clock);
         // The next block may commit before the next tick.
         self.watch_clocks();

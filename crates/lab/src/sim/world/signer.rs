@@ -34,6 +34,8 @@ pub struct RemoteSigner {
     loses_reply: Group,
     /// Those that do not get its next answer that gives them the lease.
     loses_lease: Group,
+    /// Whether it has been started from a copy. Nothing else gives its guard a reason for doubt.
+    was_copied: bool,
 }
 
 pub struct SignerBackup {
@@ -115,6 +117,7 @@ impl Simulation {
             cut_off: none,
             loses_reply: none,
             loses_lease: none,
+            was_copied: false,
         };
         let signer = Arc::new(Mutex::new(signer));
         [machine, standby]
@@ -160,7 +163,9 @@ impl Simulation {
         let coverage = copy.as_ref().map(|_| Coverage::Unknown);
         let SignerBackup { votes, served } = copy.unwrap_or_else(|| self.back_up_signer(machine));
         let signer = &mut *self.machines[machine].signer.as_ref().expect("it has a signer").lock();
-        let coverage = coverage.unwrap_or(signer.arbiter.guard().guarded().coverage);
+        let held = signer.arbiter.guard().guarded().coverage;
+        signer.was_copied = coverage.is_some() || (signer.was_copied && held != Coverage::All);
+        let coverage = coverage.unwrap_or(held);
         let records = votes.into_iter().map(Record::Signed).collect();
         let guard =
             Guard::new(MemoryLog::default(), records, coverage).expect("memory can be written");
@@ -170,8 +175,10 @@ impl Simulation {
 
     /// Whether the signer of `machine` was started from a copy, and has not yet signed beyond it.
     pub(super) fn has_copied_guard(&self, machine: usize) -> bool {
-        let signer = self.machines[machine].signer.as_ref();
-        signer.is_some_and(|it| it.lock().arbiter.guard().guarded().coverage != Coverage::All)
+        let signer = self.machines[machine].signer.as_ref().map(|signer| signer.lock());
+        signer.is_some_and(|mut it| {
+            it.was_copied && it.arbiter.guard().guarded().coverage != Coverage::All
+        })
     }
 
     /// Whether `machine` still reaches its signer, and will be cut off during its next vote.
