@@ -24,6 +24,7 @@ A follower whose clock is a minute fast is not ready for nine blocks after its s
 `known_limit_one_upgraded_validator_keeps_earlier_releases_from_dating_payments_early` shows that.
 What is tolerated is not stored. A node that restarts while a tolerated lag is under 100 days takes it for a halt, until it has seen nine blocks with payments.
 If a third of the weight does so, the rest of the lag is made up as after a halt.
-A chain that halts anew before it has made up the last halt, over and over, takes no payments meanwhile.
+A chain that halts anew before it has made up the last halt, over and over, takes no payments meanwhile. They could only get early dates.
+These two, and both costs in dates, each have a `known_limit_…` story in `crates/lab/tests/sim/dates.rs`.
 
 **Tests.** Those of `time_lag.rs`, `a_needed_voter_skips_no_leader_by_its_own_fast_clock`, `validators_that_hear_no_clocks_hold_payments_by_their_own` and `a_fast_clock_that_hears_no_other_holds_its_nodes_payments_for_a_few_blocks`.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
-use keyturn_lab::sim::{Kind, Rule, Seed, Setup, Simulation};
+use keyturn_crypto::Scheme;
+use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
+use keyturn_storage::Proofs;
 
 use crate::{ALL, seconds, steady};
 
@@ -66,6 +68,41 @@ fn leaders_that_put_their_wrong_clocks_forward_are_skipped() {
         }
         assert!(network.now() < seconds(165), "it took {:?}", network.now());
     }
+}
+
+/// Whether one of the next `blocks` takes a clock that is a minute ahead.
+fn takes_a_fast_clock(network: &mut Simulation, blocks: usize) -> bool {
+    (0..blocks).any(|_| {
+        let open = network.height().next();
+        network.wait_for(|network| network.status(1).open_height > open);
+        let body = network.chain_of(1).body(open).unwrap().unwrap();
+        body.clock_ms > network.wall_ms() + 60_000
+    })
+}
+
+#[test]
+fn validators_whose_clocks_were_lost_on_the_way_soon_tell_them_again() {
+    let mut network = with_clocks(4, &[DAY_MS]);
+    keep_clocks_from(&mut network, 0..4);
+    network.start(0..3);
+    network.run_until(Height(1));
+    network.heal();
+    network.run_for(seconds(2));
+    assert!(!takes_a_fast_clock(&mut network, 20));
+}
+
+#[test]
+fn validators_count_their_own_clocks_as_soon_as_their_keys_are_back() {
+    let mut network = with_clocks(4, &[DAY_MS]);
+    keep_clocks_from(&mut network, 0..1);
+    network.start(0..4);
+    network.run_until(Height(1));
+    network.wait_for(|network| network.leader(Round(0)) == 0);
+    network.withhold_keys(1..3, Scheme::ED25519);
+    network.kill(3);
+    network.run_for(Duration::from_millis(200));
+    network.return_keys(1..3);
+    assert!(!takes_a_fast_clock(&mut network, 20));
 }
 
 #[test]
@@ -172,6 +209,72 @@ fn known_limit_a_payment_has_the_right_date_after_a_launch_that_is_over_100_days
     pay(&mut network, 0);
 }
 
+/// Sets all clocks forward by a day while blocks commit, to `offset_ms` ahead of the true time.
+fn with_clocks_set_forward(offset_ms: i64) -> Simulation {
+    let mut network = with_clocks(4, &[offset_ms - DAY_MS; 4]);
+    network.launch_late(Duration::from_millis(DAY_MS.abs_diff(offset_ms)));
+    network.start(0..4);
+    network.run_until(Height(5));
+    network.set_wall_clocks(0..4, offset_ms);
+    network.run_until(Height(20));
+    network
+}
+
+#[test]
+#[should_panic(expected = "dates: the payments of block")]
+fn known_limit_a_payment_has_the_right_date_after_most_clocks_are_set_forward() {
+    pay(&mut with_clocks_set_forward(0), 0);
+}
+
+#[test]
+#[should_panic(expected = "the restart holds payments")]
+fn known_limit_a_lag_that_was_tolerated_holds_no_payment_after_a_third_restarts() {
+    let mut network = with_clocks_set_forward(DAY_MS);
+    pay(&mut network, 0);
+    assert!(network.height() < Height(30));
+    network.kill(2..4);
+    network.start(2..4);
+    network.run_until(network.height() + 20);
+    let reference = network.pay_at(0);
+    network.run_until(network.height() + 30);
+    assert!(network.outcome_of(reference).is_some(), "the restart holds payments");
+}
+
+#[test]
+#[should_panic(expected = "dates: the payments of block")]
+fn known_limit_a_payment_has_the_right_date_after_a_halt_if_blocks_take_over_ten_seconds() {
+    let mut network = steady(1, 4);
+    halt(&mut network, seconds(3600));
+    let slow = Rule::new(ALL, ALL, Effect::Lag(seconds(11)));
+    network.impose(slow.of_kinds([Kind::Commit, Kind::Certificate, Kind::Sync]));
+    for _ in 0..12 {
+        network.run_until(network.height().next());
+    }
+    pay(&mut network, 0);
+}
+
+#[test]
+#[should_panic(expected = "no payment settles between the halts")]
+fn known_limit_a_chain_that_halts_again_before_it_has_caught_up_takes_payments_in_between() {
+    let mut network = steady(1, 4);
+    halt(&mut network, seconds(3600));
+    network.run_until(network.height().next());
+    let reference = network.pay_at(0);
+    // An hour takes 30 blocks to make up.
+    for _ in 0..3 {
+        network.run_until(network.height() + 20);
+        halt(&mut network, seconds(3600));
+    }
+    assert!(network.outcome_of(reference).is_some(), "no payment settles between the halts");
+}
+
+/// Keeps all four validators down for `span`.
+fn halt(network: &mut Simulation, span: Duration) {
+    network.kill(0..4);
+    network.run_for(span);
+    network.start(0..4);
+}
+
 /// Three validators of weight 1, and one of weight 7.
 fn with_one_heavy(wrong: std::ops::Range<usize>, offset_ms: i64) -> Simulation {
     let mut network =
@@ -205,6 +308,22 @@ fn the_judge_finds_a_wrong_date_beside_a_heavy_validator_that_hears_a_right_cloc
     network.launch_late(101 * DAY);
     network.start(0..4);
     network.run_until(Height(5));
+    pay(&mut network, 1);
+}
+
+#[test]
+#[should_panic(expected = "dates: the payments of block")]
+fn the_judge_lets_time_be_only_as_far_ahead_as_a_clock_that_it_has_excused() {
+    let mut network = with_clocks(4, &[30_000; 4]);
+    keep_clocks_from(&mut network, 0..4);
+    network.start(0..4);
+    network.run_until(Height(5));
+    network.set_wall_clocks(0..4, 0);
+    network.run_until(Height(10));
+    // With no common time, nobody skips the one leader whose proposals arrive.
+    network.set_wall_clocks(0, DAY_MS);
+    network.impose(Rule::lose(1..4, ALL).of_kinds([Kind::Proposal]));
+    network.run_until(Height(20));
     pay(&mut network, 1);
 }
 

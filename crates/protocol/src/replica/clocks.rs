@@ -10,7 +10,7 @@ use std::time::Duration;
 use keyturn_chain::{Committee, ValidatorId};
 
 use super::time_lag::{Step, TimeLag};
-use super::tuning::{CLOCK_SPREAD, CLOCK_STEP, TELL_CLOCK_EVERY};
+use super::tuning::{CLOCK_SPREAD, CLOCK_STEP, RETELL_CLOCK_EVERY, TELL_CLOCK_EVERY};
 use crate::effects::{EVERYONE, Effects, to};
 use crate::executor::Now;
 use crate::{Block, Consensus, To};
@@ -36,6 +36,8 @@ impl Reading {
 #[derive(Debug, Default)]
 pub struct Clocks {
     own: Reading,
+    /// The validator for which that one counts. It is none while this node lacks its keys.
+    me: Option<ValidatorId>,
     /// Those of the linked validators.
     peers: BTreeMap<ValidatorId, Reading>,
     common: Option<Reading>,
@@ -44,9 +46,9 @@ pub struct Clocks {
     lag: TimeLag,
     /// The number of the committee that `common` is of, unless a clock has changed since.
     weighed_in: Option<u32>,
-    /// What all peers were last told, when they are told next, and who is owed it now.
+    /// What all peers were last told, when that was, and who is owed it now.
     told: Reading,
-    tell_at: Duration,
+    told_at: Duration,
     untold: Vec<To>,
 }
 
@@ -70,8 +72,10 @@ impl Clocks {
     }
 
     pub fn act(&mut self, me: Option<ValidatorId>, committee: &Committee, fx: &mut Effects) {
-        if fx.now >= self.tell_at || !self.own.is_within(CLOCK_STEP, self.told) {
-            (self.tell_at, self.told) = (fx.now + TELL_CLOCK_EVERY, self.own);
+        let period = if self.common.is_some() { TELL_CLOCK_EVERY } else { RETELL_CLOCK_EVERY };
+        let has_changed = me != self.me || !self.own.is_within(CLOCK_STEP, self.told);
+        if has_changed || fx.now >= self.told_at + period {
+            (self.me, self.told, self.told_at) = (me, self.own, fx.now);
             (self.untold, self.weighed_in) = (vec![EVERYONE], None);
         }
         // It never tells the common time, which would then outlast the clocks that it came from.

@@ -148,6 +148,9 @@ pub const NEWCOMER_BLOCKS: u32 = 3;
 /// set by more than the step.
 pub const TELL_CLOCK_EVERY: Duration = ms(30_000);
 pub const CLOCK_STEP: Duration = ms(1000);
+/// How often it does so while it has no common time. Its peers may then lack its clock too, and
+/// together they would take any leader's.
+pub const RETELL_CLOCK_EVERY: Duration = ms(1000);
 /// Clocks that are this close agree. It covers a message's way, and a machine with no time service.
 pub const CLOCK_SPREAD: Duration = ms(10_000);
 /// Blocks take no payments while their time is this far behind, on top of the blocks that it always
