@@ -26,7 +26,7 @@ enum Queue {
 }
 
 /// They take turns, so that no backlog holds up another kind. What makes history safe gets two.
-const TURNS: [Queue; 5] = [Queue::Due, Queue::Secure, Queue::Secure, Queue::Past, Queue::Asked];
+const TURNS: [Queue; 5] = [Queue::Due, Queue::Secure, Queue::Past, Queue::Secure, Queue::Asked];
 
 impl Uploader<'_> {
     pub(super) fn choose(&mut self) -> Option<Task> {
