@@ -49,6 +49,8 @@ struct Known {
     tried: RangeSet<u64>,
     /// What the archive lacks and this node could not supply.
     lacking: BTreeMap<Span, Lack>,
+    /// The gaps from before this start, until they are tried again. The start may have named another copy.
+    inherited: BTreeSet<Span>,
     /// Whether the operator lets the last copy of signatures go, so that their lack is no gap.
     forgoes_signatures: bool,
     /// What a look-up has found damaged, until the uploader gets to it.
@@ -68,6 +70,10 @@ impl Known {
     fn gaps(&self) -> impl DoubleEndedIterator<Item = (Span, &str)> {
         let each = self.lacking.iter();
         each.filter_map(|(&span, lack)| Some((span, lack.cause(self.forgoes_signatures)?)))
+    }
+
+    fn is_beyond_mending(&self, span: Span) -> bool {
+        self.lacks_bodies(span) && !self.inherited.contains(&span)
     }
 
     fn lacks_bodies(&self, span: Span) -> bool {
@@ -97,7 +103,7 @@ impl ArchiveState {
     /// What look-ups have found damaged, and is not known to be beyond mending.
     pub fn suspects(&self) -> Vec<Span> {
         let known = self.known.lock();
-        known.suspects.iter().copied().filter(|&span| !known.lacks_bodies(span)).collect()
+        known.suspects.iter().copied().filter(|&span| !known.is_beyond_mending(span)).collect()
     }
 
     pub fn is_yet_to_try(&self, spans: &[Span]) -> bool {
@@ -107,7 +113,7 @@ impl ArchiveState {
 
     pub fn lacks_all(&self, spans: &[Span]) -> bool {
         let known = self.known.lock();
-        spans.iter().all(|&span| known.lacks_bodies(span))
+        spans.iter().all(|&span| known.is_beyond_mending(span))
     }
 
     pub fn health(&self, epochs: Epochs) -> ArchiveHealth {

@@ -73,6 +73,11 @@ impl Running {
         until(what, || block_on(async { Ok(self.api.status().await?) }).is_ok_and(|it| holds(&it)));
     }
 
+    pub fn stop(self) {
+        let pid = self.process.signal(rustix::process::Signal::TERM).unwrap().unwrap();
+        self.process.await_exit(pid, Instant::now() + DEADLINE).unwrap();
+    }
+
     pub fn source(&self) -> String {
         format!("--genesis genesis.json --node {}", self.api.url())
     }

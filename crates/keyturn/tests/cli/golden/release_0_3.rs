@@ -45,6 +45,8 @@ fn the_node_takes_its_archive_as_it_is_prunes_into_it_and_serves_from_it() {
     });
     let audit = "audit --genesis genesis.json --archive archive --depth transfers --to 169";
     ok(&sandbox, audit);
+    // An upload's draft could vanish during the walk.
+    node.stop();
     let now = files(&sandbox.path("archive"));
     assert!(!now.keys().any(|name| name.starts_with("damaged")));
     for (name, bytes) in golden(FOLDER) {

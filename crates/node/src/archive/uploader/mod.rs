@@ -82,6 +82,7 @@ pub fn upload(node: &Handle, state: &ArchiveState, location: &Location) -> anyho
     known.tried = lacking.map(|it| it.epochs()).chain(known.whole.iter().cloned()).collect();
     // The start may be the one that names another copy.
     known.suspects = known.gaps().map(|(span, _)| span).collect();
+    known.inherited = known.suspects.clone();
     known.damage_found = known.suspects.len() as u64;
     *state.known.lock() = known;
 

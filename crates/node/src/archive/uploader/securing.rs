@@ -89,6 +89,7 @@ impl Uploader<'_> {
             self.roots.add(span, root)?;
         }
         let known = &mut *self.state.known.lock();
+        known.inherited.remove(&span);
         // Whatever had to be written again had been lost.
         let has_lost = (has_written && earlier.is_empty()) || lack.cause(false).is_some();
         let is_news = !known.suspects.remove(&span) && earlier.cause(false).is_none();
