@@ -6,8 +6,8 @@
 
 **Cause.** The forecast took the first answer that knew the account, and checked neither its id nor its proof. A read gave up after four denials. Python had neither fault.
 
-**Fix.** Up to 128 receivers are each proved. For more, every node is asked for its lists, and a receiver on which they differ is proved. So are all, if only one of several nodes answers. After four denials, a read asks all other nodes at once.
+**Fix.** Up to 128 receivers are each proved. For more, every node is asked for its lists, and a receiver on which they differ is proved. So are all, in both clients, if any node does not answer. After four denials, a read asks all other nodes at once.
 
-**Cost.** A small file may fetch one more certificate, and a large one asks each node for each list. Two liars who agree still pass a receiver in a large file, if no honest node answers within 2 s of them.
+**Cost.** A small file may fetch one more certificate, and a large one asks each node for each list. While a named node is down, it takes a request for each receiver.
 
-**Test.** `no_node_passes_an_unknown_receiver_off_as_open` and `however_many_nodes_deny_a_receiver_the_one_that_knows_it_is_asked`.
+**Test.** `nodes_that_agree_on_a_long_list_do_not_speak_for_one_that_is_silent` in both clients, `no_node_passes_an_unknown_receiver_off_as_open` and `however_many_nodes_deny_a_receiver_the_one_that_knows_it_is_asked`.

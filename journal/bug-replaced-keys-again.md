@@ -10,10 +10,11 @@ rekeyed holder had no account while the other was away. The same check also refu
 **Fix.** Signers with nodes and the submitter check too, and a rekeyed wallet refuses offline to sign for its first keys. The joint account is looked up like each holder's.
 An opening of an account that exists skips the check. All this holds in both clients.
 
-The command line now gives the second of two nodes 10 s to come back, as Python already gave it a few. The first fix refused unless both answered. The tests of one liar failed on that, and rightly:
-it let one faulty node stop a client that had named an honest one.
+Both clients give the second of two nodes 10 s to come back, and then refuse. For a while they believed the first after that wait, since the tests of one liar asked that one faulty node of two stops nothing.
+A tester of payers then got replaced keys into a draft. Both cannot be had: absence has no proof, so an honest "not found" beside a silent liar looks just like a false one beside an honest node that is away.
+Safety comes first. In that case, those tests now take this refusal, and ask for success once a third node is named.
 
-**Cost.** With two nodes named and one down, each step of a change of holders waits. If the only honest node stays away for longer, the liar is believed. Signed bytes can still be sent by a program that does not check.
+**Cost.** With two nodes named and one down, no account gets new holders. Signed bytes can still be sent by a program that does not check.
 
 **Test.** In both clients, `a_holder_who_rekeys_while_the_change_waits_is_not_installed` and `no_account_is_given_a_holder_whom_…`.
-Also `one_node_of_two_does_not_hide_a_rekey_while_the_other_restarts` and `an_opening_is_repeated_after_its_wallet_has_rekeyed`.
+Also `test_one_node_of_two_does_not_hide_a_rekey_while_the_other_is_away`, `one_node_of_two_does_not_hide_a_rekey_while_the_other_restarts` and `an_opening_is_repeated_after_its_wallet_has_rekeyed`.

@@ -23,7 +23,7 @@ Keeping those hashes would take 5 GB for a million rows. So a file's are compare
 Each figure is from one run. `a_trimmed_reference_finds_what_release_0_1_paid_from_a_column_of_any_width` and `test_columns.py` are the tests.
 
 **Left, with no fix.** There is no end of paddings, and the chain has only a hash. Spaces on both sides alone would be over 8,000 hashes for each row, and tabs come on top.
-`known_limit_a_trimmed_reference_finds_what_release_0_1_paid_with_any_padding` shows it. A Rust program that passes `ReferenceText::former`, and not `Light::former`, does not search columns. Nor does `payment submit`, which leaves that to the signer.
+`known_limit_a_trimmed_reference_finds_what_release_0_1_paid_with_any_padding` shows it. A Rust program that passes `ReferenceText::former`, and not `Light::former`, does not search columns. [A later fix](bug-former-spellings-paid-again.md) adds line ends, and has four times the hashes.
 
 **Two leads of the same tester** proved true. `payment submit` sent a signed bulk although a row had just been paid under a former spelling, which does not hold the row's own reference. It now refuses that, as Python did.
 And `pay` refused results of release 0.1 with UUIDs, whose `reference_hex` is a former spelling's. Tests: `a_signed_bulk_is_not_sent_once_a_row_is_paid_under_a_former_spelling` and `results_of_release_0_1_with_a_uuid_are_read_back`.

@@ -5,8 +5,10 @@ from hashlib import sha256
 
 import pytest
 
-from keyturn import Invalid, Payment
-from local_network import LocalNetwork
+from keyturn import Client, Invalid, Payment, Wallet
+from local_network import LocalNetwork, Replayer
+from spoiling import Spoiler
+from test_payments import wait_for
 
 
 @pytest.fixture(scope="module")
@@ -33,3 +35,49 @@ def test_a_trimmed_reference_finds_what_was_paid_from_a_column_of_any_width(
         client.sign_draft(forged, bank)
     assert sum(it.earlier for it in client.pay_many(bank, rows)) == 3
     assert client.account(bank.account).balance == 980
+
+
+def pay_as_version_0_1(network, bank, shop, *texts):
+    """It leaves no trace in the wallet or on the machine."""
+    payments = [Payment(shop, 1, sha256(it.encode()).digest()[:16]) for it in texts]
+    with network.client(remember=False) as client:
+        return client.pay_many(Wallet(bank.signer(bank.keys)), payments)
+
+
+def test_a_trimmed_reference_finds_what_was_paid_with_the_end_of_its_line(
+    network, client, bank, shop
+):
+    texts = ("INV-0   \n", "INV-1   \r\n", "  INV-2\r", "INV-3\r", "INV-4\t", " INV-5 ")
+    pay_as_version_0_1(network, bank, shop, *texts)
+    assert all(client.pay(bank, shop, 1, it.strip()).earlier for it in texts)
+
+
+def test_one_nodes_old_state_hides_no_former_spelling(network, bank, shop):
+    replayer = Replayer(network, bank.account)
+    pay_as_version_0_1(network, bank, shop, "INV-1 ")
+    with (
+        Spoiler(network.urls[0]) as honest,
+        Client(
+            network.genesis,
+            [*network.urls, honest.url],
+            transport=replayer,
+            patience_s=60,
+            timeout_s=300,
+        ) as deceived,
+    ):
+        assert deceived.pay(bank, shop, 1, "INV-1").earlier
+
+
+def test_columns_are_searched_again_after_an_attempt_has_expired(network, bank, shop):
+    class Lagging(Replayer):
+        def handle_request(self, request):
+            if request.method == "POST":
+                self.catch_up()
+            return super().handle_request(request)
+
+    lagging = Lagging(network, bank.account)
+    (paid,) = pay_as_version_0_1(network, bank, shop, "INV-1     ")
+    with network.client(remember=False) as client:
+        wait_for(client, paid.height + network.genesis.window_blocks)
+    with network.client(transport=lagging) as client:
+        assert client.pay(bank, shop, 1, "INV-1").earlier

@@ -172,6 +172,22 @@ def test_one_node_that_vouches_for_an_unknown_receiver_gets_no_list_half_paid(ne
         deceived.pay_many(bank, [Payment(shop, 1, "A"), Payment(bytes(32), 1, "B")])
 
 
+def test_nodes_that_agree_on_a_long_list_do_not_speak_for_one_that_is_silent(network, bank, shop):
+    class AllOpen(httpx.HTTPTransport):
+        def handle_request(self, request):
+            if request.url.path != "/v1/accounts":
+                return super().handle_request(request)
+            if str(request.url).startswith(network.urls[0]):
+                raise httpx.ConnectError("the connection was refused")
+            return httpx.Response(200, json={"unknown": [], "frozen": []})
+
+    with (
+        network.client(transport=AllOpen()) as deceived,
+        pytest.raises(Invalid, match="has no account"),
+    ):
+        deceived.pay_many(bank, [Payment(shop, 1, "A"), Payment(bytes(32), 1, "B")])
+
+
 def test_one_node_that_calls_an_account_frozen_stops_no_draft(network, bank, shop):
     def lie(request, answer):
         is_first = str(request.url).startswith(network.urls[0])

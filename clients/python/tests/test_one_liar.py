@@ -21,7 +21,8 @@ from queue import Queue
 import httpx
 import pytest
 
-from keyturn import Client, Order, Pay, Payment, Signer, Timeout, Wallet
+from keyturn import Client, NodeError, Order, Pay, Payment, Signer, Timeout, Wallet
+from keyturn.refusals import LASTING_CODES
 from local_network import LocalNetwork
 from spoiling import FAULTS, FURTHER_FAULTS, Spoiler
 from test_payments import wait_for
@@ -254,11 +255,24 @@ def python_header_and_statement_of_days(it):
 
 
 def spoil_each(network, directory, work, cases_of, is_harsh):
-    """If it `is_harsh`, only one honest node is named, and that falters where the liar lies."""
+    """If it `is_harsh`, only one honest node is named, and that falters where the liar lies.
+
+    A liar that keeps silent on a new holder's account then looks just like an honest node that is
+    away beside one that hides a rekey. So the client must refuse, and succeed with a further node.
+    """
 
     def play(liar, index):
+        try:
+            play_with(liar, index, honest_nodes=1 if is_harsh else 2)
+        except (AssertionError, NodeError) as error:
+            is_away = liar.fault and liar.fault not in LASTING_CODES
+            if not (is_harsh and is_away and "only one node says" in str(error)):
+                raise
+            play_with(liar, index, honest_nodes=2)
+
+    def play_with(liar, index, honest_nodes):
         with ExitStack() as stack:
-            urls = network.urls * (1 if is_harsh else 2)
+            urls = network.urls * honest_nodes
             far = [stack.enter_context(Spoiler(url, liar, falters=is_harsh)).url for url in urls]
             scene = Scene(network, [liar.url, *far], index, directory)
             with scene.client, scene.honest:
@@ -322,21 +336,31 @@ def test_a_lie_that_aims_at_one_step_costs_only_time(network, tmp_path, work, ro
     spoil_each(network, tmp_path, work, lambda _: [(route, fault)] * 3, is_harsh=True)
 
 
-def test_a_new_holder_is_taken_though_one_of_two_nodes_is_down(network, bank, tmp_path):
-    with Spoiler(network.urls[0]) as down:
-        nodes = [down.url, network.urls[0]]
-    with Client(network.genesis, nodes, timeout_s=60) as client:
-        assert client.draft_rekey(bank, Wallet.create(tmp_path / "new", "hybrid").keys).rekey
+def test_a_node_that_is_down_keeps_a_new_holder_out_only_if_one_other_is_named(
+    network, bank, tmp_path
+):
+    keys = Wallet.create(tmp_path / "new", "hybrid").keys
+    with Spoiler(network.urls[0]) as third:
+        with Spoiler(network.urls[0]) as down:
+            nodes = [down.url, network.urls[0]]
+        with (
+            Client(network.genesis, nodes, timeout_s=60) as client,
+            pytest.raises(NodeError, match="only one node says"),
+        ):
+            client.draft_rekey(bank, keys)
+        with Client(network.genesis, [*nodes, third.url], timeout_s=60) as client:
+            assert client.draft_rekey(bank, keys).rekey
 
 
-def test_a_silent_node_does_not_keep_a_new_holder_out(network, bank, tmp_path):
+def test_a_silent_node_keeps_a_new_holder_out_only_if_one_other_is_named(network, bank, tmp_path):
     new = Wallet.create(tmp_path / "new", "hybrid")
-    with Spoiler(network.urls[0]) as silent:
+    with Spoiler(network.urls[0]) as silent, Spoiler(network.urls[0]) as third:
         silent.route, silent.fault = "GET /v1/accounts/*", "delay"
         draft = ("--from", bank.directory, "--new-keys", new.directory, "--out", tmp_path / "draft")
-        network.run(
-            "payment", "draft", *draft, "--timeout=50", "--node", f"{silent.url},{network.urls[0]}"
-        )
+        command = ("payment", "draft", *draft, "--timeout=50", "--node")
+        with pytest.raises(AssertionError, match="only one node says"):
+            network.run(*command, f"{silent.url},{network.urls[0]}")
+        network.run(*command, f"{silent.url},{network.urls[0]},{third.url}")
 
 
 def test_one_node_of_three_does_not_vouch_for_a_new_holder(network, bank, tmp_path):

@@ -1,10 +1,13 @@
 """Keys that a rekey has replaced get no new power, and a damaged key passes for no other."""
 
 import shutil
+import time
+from math import inf
 
+import httpx
 import pytest
 
-from keyturn import KeyFileError, Signer, Wallet
+from keyturn import Client, KeyFileError, NodeError, Signer, Wallet
 
 
 def test_no_account_is_given_the_keys_that_a_holder_has_replaced(network, client, tmp_path):
@@ -50,6 +53,31 @@ def test_no_account_is_given_a_holder_whom_a_joint_one_has_replaced(client, bank
     client.submit_draft(client.sign_draft(client.draft_rekey(treasury, ann.keys), ann))
     with pytest.raises(KeyFileError, match="has replaced these keys"):
         client.draft_rekey(bank, treasury.keys)
+
+
+@pytest.mark.parametrize(("away_s", "words"), [(6, "has replaced"), (inf, "only one node says")])
+def test_one_node_of_two_does_not_hide_a_rekey_while_the_other_is_away(
+    network, client, bank, away_s, words
+):
+    class LiarAndAway(httpx.HTTPTransport):
+        def handle_request(self, request):
+            if request.url.path == f"/v1/accounts/{bank.account.hex()}":
+                if str(request.url).startswith(network.urls[0]):
+                    return httpx.Response(404, json={"error": {"code": "not_found", "message": ""}})
+                if time.monotonic() < back_at:
+                    raise httpx.ConnectError("the connection was refused")
+            return super().handle_request(request)
+
+    replaced = bank.keys
+    client.rekey(bank, Signer.generate("lattice"), "REKEY-1")
+    back_at = time.monotonic() + away_s
+    with (
+        Client(
+            network.genesis, network.urls[:2], transport=LiarAndAway(), timeout_s=300
+        ) as deceived,
+        pytest.raises((KeyFileError, NodeError), match=words),
+    ):
+        deceived.draft_rekey(Wallet.load_test(network.directory / "net", 2), replaced)
 
 
 def test_a_rekeyed_wallet_does_not_give_out_its_first_keys(network, client, bank):

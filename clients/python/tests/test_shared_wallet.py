@@ -36,7 +36,7 @@ def test_neither_client_repeats_what_the_other_has_paid(network, client, bank, s
 
 
 @pytest.mark.parametrize("first", ["python", "command line"])
-def test_offline_neither_client_signs_what_the_other_has_signed(
+def test_both_clients_note_a_checked_draft_alike_and_heed_an_earlier_releases_height(
     network, client, bank, shop, tmp_path, first
 ):
     """Nothing is sent, and the second draft's history ends before the first one's life begins."""

@@ -49,6 +49,8 @@ from keyturn import Wallet
 ann, bob = (Wallet.load(name, "golden-pin") for name in ("ann", "bob"))
 joint = Wallet.create_joint("joint", 2, [ann.keys, bob.keys]).keys
 assert (len(ann.holders_among(joint)), len(bob.holders_among(joint))) == (0, 1)
+# Ann's own account may have been given Bob's keys, and `pay` then signs with those.
+assert ann.signer_for(bob.keys).keys == bob.keys and not ann.holders_among(bob.keys)
 """
 
 pytestmark = pytest.mark.skipif(not MODULE, reason="needs the token of scripts/build-token")

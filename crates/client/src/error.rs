@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use keyturn_api::{ApiError, ErrorCode};
-use keyturn_chain::{Checkpoint, Distrust, Height, Reference, Rejection};
+use keyturn_chain::{AccountId, Checkpoint, Distrust, Height, Reference, Rejection};
 use keyturn_files::FileError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -27,6 +27,12 @@ pub enum Error {
     /// node's word then decides nothing.
     #[error("{wrong}; and {transient}")]
     Mixed { wrong: Box<Self>, transient: Box<Self>, is_lone: bool },
+    /// Absence has no proof, so one node of two does not speak for the other.
+    #[error(
+        "only one node says that {account} has no account, so its keys may have been replaced. Try \
+         again, or name a further node: {cause}"
+    )]
+    LoneDenial { account: AccountId, cause: Box<Self> },
     #[error("two certified histories disagree: {node} has {block}, which contradicts {rival}")]
     Disagreement { node: String, block: Checkpoint, rival: String },
     #[error(
@@ -55,7 +61,7 @@ pub enum Error {
     Expired { last_valid: Height },
     #[error(
         "it is void, since the account has sent another order, or an earlier payment of its file \
-         did not settle. Draft it again"
+         did not settle. Draft the same references anew"
     )]
     Voided,
     #[error(
@@ -212,6 +218,7 @@ impl Error {
             Self::Voided | Self::NotYet { .. } | Self::Repeats => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
             Self::Mixed { wrong, .. } => wrong.gravity(),
+            Self::LoneDenial { cause, .. } => cause.gravity(),
             Self::Disagreement { .. } | Self::BadAnchor(_) | Self::AnchorConflict(_) => 6,
             Self::ProofTooLong => 6,
         }
@@ -227,7 +234,7 @@ impl Error {
             Self::Stale { .. } => "stalled",
             Self::Expired { .. } => "expired",
             Self::Voided => "voided",
-            Self::Unreachable { .. } => "unreachable",
+            Self::Unreachable { .. } | Self::LoneDenial { .. } => "unreachable",
             Self::Unauthorized { .. } => "unauthorized",
             Self::Repeats => "conflict",
             Self::BadAnswer { .. } => "bad_answer",

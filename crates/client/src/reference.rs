@@ -1,9 +1,10 @@
 //! References as people write them.
 
+use std::ops::Range;
 use std::str::FromStr;
 
 use itertools::Itertools;
-use keyturn_chain::Reference;
+use keyturn_chain::{Height, Reference};
 use keyturn_crypto::{Hash, ProtocolVersion};
 
 use crate::Light;
@@ -16,6 +17,10 @@ const URN: &str = "urn:uuid:";
 const PADDINGS: [(&str, &str); 4] = [("", "\n"), ("", "\r\n"), ("", " "), (" ", "")];
 /// The widest column whose padding is searched for. ISO 20022 gives a remittance text this much.
 const MAX_COLUMN: usize = 140;
+/// What may follow a column, since the last one of a line keeps that line's end.
+const COLUMN_ENDS: [&str; 4] = ["", "\n", "\r\n", "\r"];
+/// Further ones like [`PADDINGS`], which are searched for with those of columns.
+const RARE_PADDINGS: [(&str, &str); 4] = [("", "\r"), ("", "\t"), ("\t", ""), (" ", " ")];
 
 /// A reference in text. 32 hex digits, or a UUID in any spelling, are those 16 bytes. Other ASCII
 /// text stands for the first 16 bytes of its SHA-256.
@@ -80,12 +85,22 @@ impl ReferenceText {
     }
 
     /// Further former references: those of the text with spaces after it or before it, up to each
-    /// width of a column. They matter only if [`Light::may_have_columns`].
+    /// width of a column, and with each end of a line. They matter only if [`Light::may_have_columns`].
     pub fn in_columns(&self) -> impl Iterator<Item = Reference> + use<> {
         let (length, most) = (self.as_str().len(), MAX_COLUMN.saturating_sub(self.as_str().len()));
         let line = format!("{0:most$}{1}{0:most$}", "", self.as_str());
         let cells = move |spaces| [most..most + length + spaces, most - spaces..most + length];
-        (1..=most).flat_map(cells).map(move |cell| hashed(&line[cell]))
+        let rare =
+            RARE_PADDINGS.map(|(before, after)| hashed(&[before, self.as_str(), after].concat()));
+        let mut spelling = String::new();
+        let with_ends = move |cell: Range<usize>| {
+            COLUMN_ENDS.map(|end| {
+                spelling.clear();
+                spelling.extend([&line[cell.clone()], end]);
+                hashed(&spelling)
+            })
+        };
+        (1..=most).flat_map(cells).flat_map(with_ends).chain(rare)
     }
 
     fn literal(&self) -> Option<Reference> {
@@ -101,6 +116,17 @@ impl Light {
     /// Whether the Python client of release 0.1 can have paid here. It knows no protocol version above 2.
     pub fn may_have_columns(&self) -> bool {
         self.genesis().version < ProtocolVersion::V3
+    }
+
+    /// A height by which all orders of release 0.1 have expired. They may have a former spelling, and
+    /// the chain does not hold today's reference for those.
+    pub(crate) fn end_of_early_orders(&self) -> Height {
+        if !self.may_have_columns() {
+            return Height::GENESIS;
+        }
+        let schedule = self.schedule();
+        let too_new = schedule.committees().iter().find(|it| it.version >= ProtocolVersion::V3);
+        too_new.map_or(Height(u64::MAX), |it| it.first_height + self.genesis().window_blocks)
     }
 
     /// All other references under which the payment `text` may have been made on this network.

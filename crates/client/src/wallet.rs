@@ -235,16 +235,20 @@ pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
     try_join_all(holders.chain(joint).map(check)).await.map(drop)
 }
 
-/// The account `id`. Absence has no proof, so before one node of two is believed on that, the other
-/// gets time to come back.
+/// The account `id`. One node of two is not believed on its absence, and the other gets time to
+/// come back.
 async fn patiently(light: &Light, id: AccountId) -> Result<(Account, Height)> {
     let give_up = Instant::now() + RESTART;
     loop {
         match light.account(id).await {
-            Err(Error::Mixed { .. })
-                if light.pool().nodes.len() == 2 && Instant::now() < give_up =>
-            {
-                sleep(RESTART / 100).await;
+            Err(cause @ Error::Mixed { .. }) if light.pool().nodes.len() == 2 => {
+                if Instant::now() < give_up {
+                    sleep(RESTART / 100).await;
+                } else if cause.api_code() == Some(ErrorCode::NotFound) {
+                    return Err(Error::LoneDenial { account: id, cause: cause.into() });
+                } else {
+                    return Err(cause);
+                }
             }
             read => return read,
         }

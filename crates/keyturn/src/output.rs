@@ -107,10 +107,10 @@ pub fn main<C: Parser>(run: impl FnOnce(C) -> Result<Report>) -> ExitCode {
         Ok(report) => {
             let printed =
                 print(|to| if json { report.write_json(to) } else { report.write_text(to) });
-            if let Some(then) = report.once_printed.filter(|_| printed) {
+            if let Some(then) = report.once_printed.filter(|_| printed == Printed::All) {
                 then();
             }
-            ExitCode::from(u8::from(!(report.ok && printed)))
+            ExitCode::from(u8::from(!(report.ok && printed != Printed::Failed)))
         }
         Err(error) => {
             let (code, message) =
@@ -134,14 +134,22 @@ fn without_passwords(message: &str, arguments: &[OsString]) -> String {
     secrets.fold(message.to_owned(), |message, secret| message.replace(&format!("{secret}@"), ""))
 }
 
-/// Whether all was written, or its reader wanted no more.
-fn print(write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> bool {
+#[derive(PartialEq)]
+enum Printed {
+    All,
+    /// The reader wanted no more, or has died.
+    ReaderGone,
+    Failed,
+}
+
+fn print(write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Printed {
     let mut out = BufWriter::new(io::stdout().lock());
     match write(&mut out).and_then(|()| out.flush()) {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+        Ok(()) => Printed::All,
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Printed::ReaderGone,
+        Err(error) => {
             progress(format_args!("error: cannot write to standard output: {error}"));
-            false
+            Printed::Failed
         }
-        _ => true,
     }
 }

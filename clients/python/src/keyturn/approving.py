@@ -35,7 +35,9 @@ def approve_offline(draft: "Draft", verifier: Verifier, attempts: Attempts) -> A
         problem = (
             "this wallet has signed one of the references in a draft that may still take effect"
         )
-        raise Unchecked(f"{problem}. {_REMEDY}, or draft it anew once that one has expired")
+        raise Unchecked(
+            f"{problem}. {_REMEDY}, or draft the same references anew once that one has expired"
+        )
     return Approval()
 
 
@@ -51,12 +53,12 @@ def _unpaid_through(draft: "Draft", verifier: Verifier) -> int:
         verifier.verify(proof.block)
         proof.state.check(header := proof.block.header, draft.sender)
     except Invalid as error:
-        remedy = "Give the drafter's checkpoint, or draft it with valid_hours"
+        remedy = "Give the drafter's checkpoint, or draft the same references with valid_hours"
         raise Unchecked(f"the draft's history is not proved: {error}. {remedy}") from None
     if history.hash != proof.state.sent_record.hash:
         raise AlteredDraft("the draft's history is not the sender's")
     if draft.last_valid > header.height + verifier.genesis.window_blocks:
         problem = f"the draft's history ends at height {header.height}, which is too early for it"
-        raise Unchecked(f"{problem}. Draft it anew")
+        raise Unchecked(f"{problem}. Draft the same references anew")
     draft.require_absent_from(history)
     return header.height

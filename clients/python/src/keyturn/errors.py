@@ -1,7 +1,7 @@
 """What can go wrong. Every error of this package is a `KeyturnError`."""
 
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, Self
 
 
 class KeyturnError(Exception):
@@ -74,6 +74,27 @@ class OrdersPruned(NodeError):
             f"{super().__str__()}. The search needs all the account's orders, so name a node with "
             "an archive. If there is none, move the money to a new account: see Client.new_reference"
         )
+
+
+class ReceiptsPruned(NodeError):
+    """`pay_many` has an outcome for each payment, but no receipt for some that are settled.
+
+    `results` has each payment's, or None for those. `unpaid` has the places of the payments that
+    are rejected or in conflict.
+    """
+
+    results: Sequence[Any] = ()
+    unpaid: Sequence[int] = ()
+
+    @classmethod
+    def of(cls, refusal: NodeError, results: Sequence[Any], unpaid: Sequence[int]) -> Self:
+        verdict = "All payments are settled"
+        if unpaid:
+            verdict = f"{len(unpaid)} are rejected or in conflict, first payment {unpaid[0]}"
+        lack = f"{results.count(None)} settled payments have no receipt"
+        error = cls(refusal.code, f"{refusal.args[1]}; {lack}. {verdict}")
+        error.results, error.unpaid = results, unpaid
+        return error
 
 
 class Timeout(KeyturnError):

@@ -69,8 +69,12 @@ def make_directory(directory: Path) -> None:
 @contextmanager
 def locked(file: Path, *, waits: bool = True) -> Iterator[None]:
     """Holds an exclusive `flock` on the file, which is made if it is missing."""
-    with _flock(file, os.O_WRONLY | os.O_CREAT, waits):
-        yield
+    while True:
+        with _flock(file, os.O_WRONLY | os.O_CREAT, waits) as handle:
+            # If the holder before has removed the file, a later caller would not see this lock.
+            if os.fstat(handle).st_nlink > 0:
+                yield
+                return
 
 
 @contextmanager
@@ -80,7 +84,7 @@ def locked_directory(directory: Path) -> Iterator[None]:
 
 
 @contextmanager
-def _flock(path: Path, flags: int, waits: bool = True) -> Iterator[None]:
+def _flock(path: Path, flags: int, waits: bool = True) -> Iterator[int]:
     if os.name != "posix":
         raise OSError(errno.ENOSYS, "this system has no flock")
     import fcntl
@@ -96,7 +100,7 @@ def _flock(path: Path, flags: int, waits: bool = True) -> Iterator[None]:
                 if not waits or time.monotonic() >= gives_up_at:
                     raise OSError(errno.EBUSY, "another process keeps it locked") from None
                 time.sleep(_LOCK_PAUSE_S)
-        yield
+        yield handle
     finally:
         # Closing would not release it if another thread has forked meanwhile.
         fcntl.flock(handle, fcntl.LOCK_UN)

@@ -96,6 +96,10 @@ class Nodes:
         self._abandoned: list[set[Any]] = [set() for _ in self._addresses]
 
     @property
+    def count(self) -> int:
+        return len(self._addresses)
+
+    @property
     def patience_s(self) -> float:
         return self._given_patience_s or 2 + 4 * self._block_s()
 

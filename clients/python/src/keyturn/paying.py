@@ -6,8 +6,9 @@ from pathlib import Path
 from threading import Lock
 
 from . import forks
+from .columns import end_of_early_orders
 from .encoding import FORMAT_VERSION
-from .errors import NodeError, OrdersPruned
+from .errors import NodeError, OrdersPruned, ReceiptsPruned
 from .keys import Keys
 from .last_payment import LastPayment
 from .queries import Queries
@@ -85,6 +86,9 @@ class _Run:
     def account(self, known: Account | None = None) -> Account:
         # An old height is safe to sign at, so the first try does not wait to hear from all nodes.
         account = known or self._queries.ask(lambda reader: reader.account(self._wallet.account))
+        if account.height < end_of_early_orders(self._queries.trust):
+            # It is not, if a later order can have a former spelling of the reference.
+            return self._search.newest_account()
         return account if self._wallet.holds(account.keys) else self._queries.account(account.id)
 
     def pay_after_last(self, directory: Path, intent: Intent) -> None:
@@ -120,8 +124,9 @@ class _Run:
             self.pay_group(unpaid[at : at + GROUP_PAYMENTS], self.account())
         if lack is not None:
             self._tally.leave_out(len(intents) - len(self.results))
-            lack.add_note("Those whose receipts are pruned are settled. Of the others:")
-            raise lack
+            rows = [self.results.get(intent.references[0]) for intent in intents]
+            failed = [at for at, it in enumerate(rows) if it is not None and not _is_settled(it)]
+            raise ReceiptsPruned.of(lack, rows, failed)
 
     def pay_group(self, intents: Sequence[Intent], account: Account) -> Account:
         """Returns the account as it was when the last attempt was signed."""
@@ -178,6 +183,10 @@ class _Run:
         results, unpaid = self._search.sort(account, intents)
         self._tally.take(results)
         return unpaid
+
+
+def _is_settled(result: Result) -> bool:
+    return isinstance(result, VerifiedReceipt) and result.settled
 
 
 def _slots(window: int) -> int:

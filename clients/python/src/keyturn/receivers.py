@@ -59,7 +59,7 @@ def require_known(queries: Queries, receivers: Collection[bytes]) -> None:
 
 
 def _doubtful(queries: Queries, receivers: list[bytes], deadline: Deadline) -> list[bytes]:
-    """Those that any node calls unknown or frozen. All, if none answers, as those of release 0.2."""
+    """Those that any node calls unknown or frozen. All, unless every node answers."""
     parts = [receivers[at : at + _IDS_A_REQUEST] for at in range(0, len(receivers), _IDS_A_REQUEST)]
 
     def screen(place: int) -> None:
@@ -67,10 +67,12 @@ def _doubtful(queries: Queries, receivers: list[bytes], deadline: Deadline) -> l
             answer = node.get(f"/v1/accounts?ids={','.join(map(bytes.hex, parts[place]))}")
             return field(answer, "unknown", list) + field(answer, "frozen", list)
 
-        if answers := queries.nodes.ask_each(ask, deadline).values():
+        answers = queries.nodes.ask_each(ask, deadline).values()
+        if len(answers) == queries.nodes.count:
             parts[place] = [
                 it for it in parts[place] if any(it.hex() in named for named in answers)
             ]
+        if answers:
             deadline.restart()
 
     for_each(range(len(parts)), screen, deadline)

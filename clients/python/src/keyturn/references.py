@@ -19,6 +19,10 @@ _PADDINGS = (("", "\n"), ("", "\r\n"), ("", " "), (" ", ""))
 # The widest column whose padding is searched for. ISO 20022 gives a remittance text this much.
 _MAX_COLUMN = 140
 _SPACES = [b" " * count for count in range(1, _MAX_COLUMN)]
+# What may follow a column, since the last one of a line keeps that line's end.
+_COLUMN_ENDS = (b"", b"\n", b"\r\n", b"\r")
+# Further paddings, which are searched for with those of columns.
+_RARE_PADDINGS = ((b"", b"\r"), (b"", b"\t"), (b"\t", b""), (b" ", b" "))
 
 
 def make_reference(name: str | bytes | UUID) -> bytes:
@@ -54,12 +58,13 @@ def known_as(name: str | bytes | UUID) -> list[bytes]:
 
 
 def in_columns(name: str) -> list[bytes]:
-    """Its references in version 0.1, with spaces after it or before it up to each width of a column."""
+    """Its references in version 0.1, with the spaces of each width of a column and each line's end."""
     text = name.strip().encode()
     paddings = _SPACES[: max(0, _MAX_COLUMN - len(text))]
-    return [
-        sha256(it).digest()[:16] for spaces in paddings for it in (text + spaces, spaces + text)
-    ]
+    cells = [it for spaces in paddings for it in (text + spaces, spaces + text)]
+    spellings = [cell + end for cell in cells for end in _COLUMN_ENDS]
+    spellings += [before + text + after for before, after in _RARE_PADDINGS]
+    return [sha256(it).digest()[:16] for it in spellings]
 
 
 def _hashed(text: str) -> bytes:

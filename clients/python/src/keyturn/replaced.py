@@ -1,9 +1,11 @@
 """Keys that a rekey has replaced get no new power, since they may have been stolen."""
 
-from .errors import KeyFileError, NodeError
+from .deadline import Deadline
+from .errors import Invalid, KeyFileError, NodeError
 from .owners import Joint, Owner
 from .queries import Queries
-from .reader import Account
+from .reader import Account, Reader
+from .refusals import LASTING_CODES, RESTART_S
 
 
 def check_unreplaced(queries: Queries, owner: Owner) -> None:
@@ -26,9 +28,29 @@ def check_can_open(queries: Queries, owner: Owner) -> None:
 
 
 def _find(queries: Queries, owner: Owner) -> Account | None:
-    try:
-        return queries.account(owner.account_id)
-    except NodeError as error:
-        if error.code != "not_found":
+    """Absence has no proof, so one node of two is not believed. The other gets time to come back."""
+    heard, patience = set[str](), Deadline(RESTART_S)
+    deadline, at_least = queries.deadline(), queries.trust.acknowledged_height()
+
+    def read(reader: Reader) -> Account:
+        try:
+            return reader.account(owner.account_id)
+        except (Invalid, NodeError) as error:
+            if isinstance(error, Invalid) or error.code in LASTING_CODES:
+                heard.add(reader.node.address.url)
             raise
-        return None
+
+    while True:
+        try:
+            return queries.ask_newest(read, deadline, at_least)
+        except NodeError as error:
+            if error.code != "not_found":
+                raise
+        if len(heard) >= min(2, queries.nodes.count):
+            return None
+        if patience.left() <= 0:
+            raise NodeError(
+                "unreachable",
+                f"only one node says that {owner.account_id.hex()} has no account, so its keys may "
+                "have been replaced. Try again, or name a further node",
+            )

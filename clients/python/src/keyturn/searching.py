@@ -8,7 +8,7 @@ from uuid import UUID
 
 from . import earlier
 from .attempts import Attempts
-from .columns import used_spellings
+from .columns import end_of_early_orders, used_spellings
 from .earlier import Use
 from .encoding import encode
 from .errors import Invalid, NodeError, OrdersPruned
@@ -97,6 +97,8 @@ class Search:
     ) -> None:
         self._queries, self._sender = queries, sender
         self._spellings: dict[str, Collection[bytes]] = {}
+        self._spellings_height = 0
+        """The spellings that the account has used are known up to here."""
         self.record = records.whole(sender, directory)
         self._record = self.record if new is None else records.after(new.drawn_after)
 
@@ -110,7 +112,7 @@ class Search:
     ) -> tuple[dict[bytes, Result], Unpaid]:
         """By reference, the result of each that has had an outcome. And then the others."""
         try:
-            intents = self._with_columns(account, intents)
+            intents = self._with_columns(self._record, account, intents)
             found = self._record.find(account, _references(intents))
         except NodeError as error:
             if error.code == "pruned":
@@ -119,9 +121,23 @@ class Search:
         results = results_of(self._queries, account.id, intents, found)
         return results, Unpaid(account, [it for it in intents if it.references[0] not in results])
 
-    def _with_columns(self, account: Account, intents: Sequence[Intent]) -> list[Intent]:
+    def results_in(
+        self, record: Record, account: Account, intents: Sequence[Intent]
+    ) -> dict[bytes, Result]:
+        """What a record that may start late shows. That it lacks a reference proves nothing."""
+        intents = self._with_columns(record, account, intents)
+        self._spellings = {}
+        found = record.find(account, _references(intents))
+        return results_of(self._queries, account.id, intents, found)
+
+    def _with_columns(
+        self, record: Record, account: Account, intents: Sequence[Intent]
+    ) -> list[Intent]:
+        lower, higher = sorted((self._spellings_height, account.height))
+        if lower < min(higher, end_of_early_orders(self._queries.trust)):
+            self._spellings, self._spellings_height = {}, account.height
         new = {it.text for it in intents if it.text and it.text not in self._spellings}
-        used = used_spellings(self._queries.trust, self._record, account, new)
+        used = used_spellings(self._queries.trust, record, account, new)
         self._spellings |= {text: used.get(text, ()) for text in new}
         return [
             replace(it, references=[*it.references, *more])
@@ -149,13 +165,6 @@ class Search:
         settled = {own[transfer] for transfer in self._record.settled_among(own)}
         others = [intent for intent in intents if intent.references[0] not in settled]
         return *self.sort(account, others), refusal
-
-
-def results_in(
-    queries: Queries, record: Record, account: Account, intents: Sequence[Intent]
-) -> dict[bytes, Result]:
-    """What a record that may start late shows. That it lacks a reference proves nothing."""
-    return results_of(queries, account.id, intents, record.find(account, _references(intents)))
 
 
 def receipts_in(

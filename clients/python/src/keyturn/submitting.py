@@ -13,7 +13,7 @@ from .reader import Account, VerifiedReceipt
 from .receivers import require_covered
 from .records import Records
 from .replaced import check_unreplaced
-from .searching import Intent, Search, results_in, results_of
+from .searching import Intent, Search, results_of
 from .sending import Conflict, Result, judge, require_no_repeat
 from .sent import hash_after
 from .sent_store import Found
@@ -182,7 +182,7 @@ class Submission:
         first = max(0, min(draft.unpaid_through + 1, draft.last_valid - life))
         if not has_whole_life and first <= account.height:
             record = self._records.since(draft.sender, first)
-            self._tally.take(results_in(self._queries, record, account, self._open()))
+            self._tally.take(self._search.results_in(record, account, self._open()))
 
     def _settled_before(self, turn: int) -> Found:
         """All members of a long order are in one block, which the first one's receipt names."""

@@ -106,18 +106,19 @@ class Wallet:
 
     def holds(self, owner: Owner) -> bool:
         """Whether it can sign for `owner` alone."""
+        if isinstance(owner, Keys):
+            return self._has(owner)
         return len(self.holders_among(owner)) >= owner.threshold
 
     def holders_among(self, owner: Owner) -> list[int]:
-        """The numbers of the holders whose keys it has."""
+        """The numbers of the holders for whom it signs a draft."""
 
         def held() -> list[int]:
-            own = self._private_keys.keys()
+            own = {public for public, key in self._private_keys.items() if self._owns(key)}
             return [n for n, holder in enumerate(owner.holders) if own >= set(holder.keys)]
 
-        # Another process may have made keys in the token since they were last listed.
-        if self._token is not None and not held():
-            self._private_keys = {it.public: it for it in self._token.find_keys() if self._owns(it)}
+        if not held():
+            self._list_token()
         return held()
 
     def signer(self, keys: Owner) -> Signer:
@@ -172,9 +173,21 @@ class Wallet:
     def _has_replaced(self, first: Owner) -> bool:
         return self.directory is not None and _has_later_keys(self.directory, first)
 
-    def _owns(self, key: TokenKey) -> bool:
-        first = self._first_keys
-        return key.has_known_owner or (isinstance(first, Keys) and key.public in first.keys)
+    def _has(self, keys: Keys) -> bool:
+        if not self._private_keys.keys() >= set(keys.keys):
+            self._list_token()
+        return self._private_keys.keys() >= set(keys.keys)
+
+    def _list_token(self) -> None:
+        """Another process may have made keys in the token since they were last listed."""
+        if self._token is not None:
+            self._private_keys = {it.public: it for it in self._token.find_keys()}
+
+    def _owns(self, key: object) -> bool:
+        """A key that release 0.2 put in a token may be another holder's."""
+        if not isinstance(key, TokenKey) or key.has_known_owner:
+            return True
+        return isinstance(self._first_keys, Keys) and key.public in self._first_keys.keys
 
     def _require_no_token(self) -> None:
         if self._token is not None:

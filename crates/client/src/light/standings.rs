@@ -20,7 +20,7 @@ type Said = HashMap<AccountId, Standing>;
 
 impl Light {
     /// As [`Self::said_standing`] for each of `ids`, in few requests. `progress` is called after each answer.
-    /// An account counts as open only if that is proved, or if the nodes agree on it.
+    /// An account counts as open only if that is proved, or if all nodes agree on it.
     pub async fn said_standings(&self, ids: &[AccountId], progress: impl Fn()) -> Result<Said> {
         let mut said = Said::new();
         // A few take one round trip anyway. And a list is not answered from a state that is stale.
@@ -41,7 +41,7 @@ impl Light {
         Ok(said)
     }
 
-    /// Those of `ids` on whose existence the nodes agree. `None` if too few answer, as when they lack
+    /// Those of `ids` on whose existence the nodes agree. `None` if one does not answer, as when it lacks
     /// the route like those of release 0.2.
     async fn standings_in_list(&self, ids: &[AccountId]) -> Option<Said> {
         let mut lists = self.lists_of_all(ids).await?;
@@ -58,7 +58,7 @@ impl Light {
         Some(ids.iter().filter_map(agreed).collect())
     }
 
-    /// Each node's answer. `None` if that would be one node's word among several.
+    /// Each node's answer. `None` if one is missing, since that node may be the only honest one.
     async fn lists_of_all(&self, ids: &[AccountId]) -> Option<Vec<Standings>> {
         let query =
             &StandingsQuery { ids: Vec::from_iter(ids.iter().map(AccountId::to_string)).join(",") };
@@ -69,11 +69,11 @@ impl Light {
             .collect();
         let (mut lists, mut deadline) = (Vec::<Standings>::new(), Instant::now() + READ_PATIENCE);
         while let Ok(Some(answer)) = timeout_at(deadline, asked.next()).await {
-            lists.extend(answer);
+            lists.push(answer.ok()?);
             if lists.len() > 1 {
                 deadline = deadline.min(Instant::now() + GRACE);
             }
         }
-        (lists.len() >= nodes.len().min(2)).then_some(lists)
+        (lists.len() == nodes.len()).then_some(lists)
     }
 }

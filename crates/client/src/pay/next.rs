@@ -2,7 +2,8 @@
 //!
 //! A payment may be signed at any verified height up to which its reference is unused, however old:
 //! an old height only makes it expire sooner. So the block of the wallet's last payment will do, and
-//! saves fetching the tip's certificate before the receipt's.
+//! saves fetching the tip's certificate before the receipt's. That does not hold while release 0.1
+//! can pay under a former spelling.
 
 use std::fs;
 use std::path::Path;
@@ -62,6 +63,7 @@ impl Wallet {
         if let Some(last) = LastPayment::take(&self.last_payment_file())
             && (last.network, last.account) == (light.network(), self.id)
             && let Ok(signer) = keyring.signer(&last.keys)
+            && last.header.height >= light.end_of_early_orders()
             && last.is_said_to_be_recent(light).await
             && light.recall(&last.header)?
         {

@@ -24,7 +24,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{
     AccountId, Entry, Height, Outcome, Receipt, Reference, Role, SentOrder, TransferId,
 };
-use keyturn_crypto::{Hash, ProtocolVersion};
+use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
 use self::cache::Cache;
@@ -194,16 +194,30 @@ impl Light {
         sender: AccountId,
         search: &Search,
     ) -> Result<HashSet<Reference>> {
+        let top = search.cache.clone().or_else(|| self.sent_dir(sender));
+        self.early_references_in(sender, Extent::Whole(top.as_deref())).await
+    }
+
+    /// Those of them from [`Search::since`] on, for when nodes have pruned the others.
+    pub async fn early_references_since(
+        &self,
+        sender: AccountId,
+        search: &Search,
+    ) -> Result<HashSet<Reference>> {
+        self.early_references_in(sender, Extent::Since(search.since, search.after)).await
+    }
+
+    async fn early_references_in(
+        &self,
+        sender: AccountId,
+        extent: Extent<'_>,
+    ) -> Result<HashSet<Reference>> {
         if !self.may_have_columns() {
             return Ok(HashSet::new());
         }
-        let (to, schedule) = (self.end_of_search(Height::GENESIS).await?, self.schedule());
-        let too_new = schedule.committees().iter().find(|it| it.version >= ProtocolVersion::V3);
-        let expired_by =
-            too_new.map_or(Height(u64::MAX), |it| it.first_height + self.genesis().window_blocks);
-        let wanted = Wanted { sorted: Vec::new(), expired_by: Some(expired_by) };
-        let top = search.cache.clone().or_else(|| self.sent_dir(sender));
-        let early = self.scan_or_adopt(sender, &wanted, Extent::Whole(top.as_deref()), to).await?;
+        let to = self.end_of_search(Height::GENESIS).await?;
+        let wanted = Wanted { sorted: Vec::new(), expired_by: Some(self.end_of_early_orders()) };
+        let early = self.scan_or_adopt(sender, &wanted, extent, to).await?;
         Ok(early.iter().map(|sent| sent.reference).collect())
     }
 

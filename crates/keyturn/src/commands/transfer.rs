@@ -112,7 +112,7 @@ impl Sending {
             let is_cut_short = ["interrupted", "timeout"].contains(&code.as_str());
             // The text also finds the payment under a former spelling, which its hash does not.
             let name = match named {
-                Some(text) if is_cut_short => format!("{:?}", text.as_given()),
+                Some(text) if is_cut_short => shell_word(text.as_given()),
                 None if has_begun => reference.to_string(),
                 None if is_cut_short => {
                     return failure(&code, format_args!("{error:#}. This run sent nothing"));
@@ -123,6 +123,21 @@ impl Sending {
             failure(&code, format_args!("{error:#}; {doubt}"))
         })
     }
+}
+
+/// `text` as one word for any POSIX shell. A message cannot hold control characters such as a
+/// carriage return, so `printf` makes those.
+fn shell_word(text: &str) -> String {
+    let quote = |letter: char| match letter {
+        '\'' => r"'\''".to_owned(),
+        // A shell would drop a line's end from what `printf` gives.
+        _ if letter.is_control() && letter != '\n' => {
+            let octal = Vec::from_iter(letter.to_string().bytes().map(|it| format!("\\{it:03o}")));
+            format!(r#"'"$(printf '{}')"'"#, octal.concat())
+        }
+        _ => letter.to_string(),
+    };
+    format!("'{}'", text.chars().map(quote).collect::<String>())
 }
 
 async fn check_receiver(light: &Light, action: &Action) {

@@ -93,6 +93,11 @@ fn one_node_of_two_does_not_hide_a_rekey_while_the_other_restarts() {
     let refusal =
         sandbox.fails("bad_input", &format!("{draft} --node {},{}", liar.url, honest.url));
     assert!(refusal.contains("has replaced these keys"), "{refusal}");
+
+    let away = Relay::new(api(&net, 0), dee, Fault::Refuse(ErrorCode::Stalled));
+    let refusal =
+        sandbox.fails("unreachable", &format!("{draft} --node {},{}", liar.url, away.url));
+    assert!(refusal.contains("only one node says"), "{refusal}");
 }
 
 #[test]

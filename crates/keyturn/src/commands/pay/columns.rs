@@ -5,7 +5,7 @@
 use std::collections::HashSet;
 
 use keyturn_chain::{AccountId, Height, Reference};
-use keyturn_client::{Light, Paid, Result, Search};
+use keyturn_client::{Error, Light, Paid, Result, Search};
 use rayon::prelude::*;
 
 use super::file::{Payroll, Row};
@@ -32,7 +32,7 @@ impl Payroll {
         sender: AccountId,
         search: &Search,
     ) -> Result<(Vec<Option<Paid>>, Height)> {
-        let learnt = match self.learn_columns(light, sender, search).await {
+        let learnt = match self.learn_columns(light.early_references(sender, search)).await {
             Err(error) if !error.is_pruned() => return Err(error),
             learnt => learnt,
         };
@@ -44,8 +44,28 @@ impl Payroll {
         Ok((earlier, through))
     }
 
-    async fn learn_columns(&self, light: &Light, sender: AccountId, search: &Search) -> Result<()> {
-        let (used, mut found) = (light.early_references(sender, search).await?, Vec::new());
+    /// As [`Light::known_attempts`], also under those spellings. Pruned orders are left to the signer.
+    pub async fn known_attempts(
+        &self,
+        light: &Light,
+        sender: AccountId,
+        search: &Search,
+    ) -> Result<(Vec<Option<Paid>>, Height, bool)> {
+        let mut learnt = self.learn_columns(light.early_references(sender, search)).await;
+        if learnt.as_ref().is_err_and(Error::is_pruned) {
+            learnt = self.learn_columns(light.early_references_since(sender, search)).await;
+        }
+        match learnt {
+            Err(error) if !error.is_pruned() => Err(error),
+            _ => light.known_attempts(sender, self.payments(search)).await,
+        }
+    }
+
+    async fn learn_columns(
+        &self,
+        used: impl Future<Output = Result<HashSet<Reference>>>,
+    ) -> Result<()> {
+        let (used, mut found) = (used.await?, Vec::new());
         for (rows, first) in self.rows.chunks(ROWS_AT_ONCE).zip((0..).step_by(ROWS_AT_ONCE)) {
             found.extend(used_by(rows, &used).into_iter().map(|(it, at)| (it, first + at as u32)));
             tokio::task::yield_now().await;

@@ -62,7 +62,7 @@ impl Forecast {
                 found.map(|(earlier, through)| (earlier, through, true))
             }
             Purpose::SignNew => Ok((vec![None; payroll.rows.len()], height, true)),
-            Purpose::Submit => light.known_attempts(sender, payroll.payments(search)).await,
+            Purpose::Submit => payroll.known_attempts(light, sender, search).await,
         };
         let (earlier, through, is_whole) = earlier.map_err(explain_pruned)?;
         assert!(height <= through, "a long order must follow only orders that were searched");

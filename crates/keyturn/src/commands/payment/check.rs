@@ -2,6 +2,7 @@
 //! can be checked, and a check that fails for any reason signs nothing.
 
 use std::collections::HashMap;
+use std::fmt::Display;
 
 use keyturn_chain::{Height, Order, Reference};
 use keyturn_client::{History, Light, Search, Signed, Wallet, require_unreplaced};
@@ -101,11 +102,14 @@ impl Check<'_> {
         else {
             let cause = "it has no history, so its payments may have been made. Name nodes that \
                          check it, or draft it anew through nodes that keep all bodies";
-            return Err(failure(UNCHECKED, cause));
+            return Err(self.to_draft_anew(UNCHECKED, cause));
         };
         let (account, height) = proof.0.verify(&mut roots.trust()?).map_err(|error| {
             let remedy = "Give the drafter's --checkpoint, or draft it with --valid-hours";
-            failure(UNCHECKED, format_args!("its history is not proved: {error}. {remedy}"))
+            self.to_draft_anew(
+                UNCHECKED,
+                format_args!("its history is not proved: {error}. {remedy}"),
+            )
         })?;
         if (account.posting.account, account.sent().hash) != (document.sender, history.0.hash()) {
             return Err(failure(
@@ -115,7 +119,7 @@ impl Check<'_> {
         }
         if document.last_valid > height + self.window {
             let cause = format!("its history ends at height {height}, which is too early for it");
-            return Err(failure(UNCHECKED, format_args!("{cause}. Draft it anew")));
+            return Err(self.to_draft_anew(UNCHECKED, cause));
         }
         Ok(height)
     }
@@ -141,8 +145,8 @@ impl Check<'_> {
         if let Some(start) = document.start().filter(|it| it.hash != account.sent().hash) {
             return Err(if light.has_sent_after(&account, start).await? {
                 let cause = "it is void or paid: the account has sent another order since this \
-                             draft, or this very one; a new draft leaves out what is paid";
-                failure("voided", cause)
+                             draft, or this very one";
+                self.to_draft_anew("voided", cause)
             } else {
                 let cause = format!(
                     "it does not follow the account's orders as of height {height}, and may still \
@@ -155,8 +159,8 @@ impl Check<'_> {
             return Err(failure(BAD_INPUT, "the account has other keys or holders than it names"));
         }
         if last_valid <= height {
-            let cause = format!("it was valid through height {last_valid}; draft it again");
-            return Err(failure("expired", cause));
+            let cause = format!("it was valid through height {last_valid}, and may have been paid");
+            return Err(self.to_draft_anew("expired", cause));
         }
         let windows = if after.is_some() { Order::LONG_WINDOWS } else { 1 };
         if last_valid > height + windows * self.window {
@@ -195,7 +199,20 @@ impl Check<'_> {
             "this wallet has signed the reference {reference:?} in a draft that may still take \
              effect. Name nodes that check this one, or draft it anew once that one has expired"
         );
-        Err(failure(UNCHECKED, cause))
+        Err(self.to_draft_anew(UNCHECKED, cause))
+    }
+
+    /// A refusal that leads to a new draft. The command that made this one may have drawn its
+    /// reference, and would then draw another.
+    fn to_draft_anew(&self, code: &str, cause: impl Display) -> anyhow::Error {
+        let same = match &self.payroll.rows[..] {
+            [] => return failure(code, cause),
+            [only] if only.reference.as_str().parse::<Reference>().is_ok() => {
+                format!("--reference {}", only.reference.as_str())
+            }
+            _ => "the same references".to_owned(),
+        };
+        failure(code, format_args!("{cause}. A new draft leaves out what is paid only with {same}"))
     }
 
     /// Holders of a joint account sign only long orders that are checked, and those never lie dormant.
@@ -208,5 +225,32 @@ impl Check<'_> {
         let own = self.payroll.payments.iter().map(|payment| payment.reference).zip(0..);
         let former = self.payroll.former.iter().map(|&(former, place)| (former, place as usize));
         former.chain(own).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, Permissions};
+    use std::os::unix::fs::PermissionsExt;
+    use std::path::Path;
+
+    use super::*;
+    use crate::destination::Destination;
+
+    #[test]
+    fn the_draft_of_release_0_2_is_signed_to_the_same_bytes() {
+        let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/release-0.2");
+        let copy = tempfile::tempdir().unwrap();
+        fs::create_dir(copy.path().join("keys")).unwrap();
+        for name in ["account.json", "keys/ed25519.0.key"] {
+            fs::copy(golden.join("bank").join(name), copy.path().join(name)).unwrap();
+            fs::set_permissions(copy.path().join(name), Permissions::from_mode(0o600)).unwrap();
+        }
+        let keyring = Wallet::open(copy.path()).unwrap().keyring().unwrap();
+        let (mut document, payroll) = Document::read(&golden.join("draft.json")).unwrap();
+        document.sign(&payroll, &keyring, Cleared(Ground::History)).unwrap();
+        let again = copy.path().join("again.json");
+        Destination::new(&again).unwrap().write_json(&document).unwrap();
+        assert_eq!(fs::read(again).unwrap(), fs::read(golden.join("signed.json")).unwrap());
     }
 }

@@ -232,3 +232,41 @@ fn a_signed_bulk_is_not_sent_once_a_row_is_paid_under_a_former_spelling() {
     sandbox.run("payment submit draft");
     assert_eq!(balance(&sandbox), 999);
 }
+
+#[test]
+fn a_trimmed_reference_finds_what_release_0_1_paid_with_the_end_of_its_line() {
+    let texts = ["INV-0   \n", "INV-1   \r\n", "  INV-2\r", "INV-3\r", "INV-4\t", " INV-5 "];
+    let sandbox = with_payments_of_release_0_1(&texts.map(str::to_owned));
+    for text in texts.map(str::trim) {
+        sandbox.ok(&format!("transfer --from bank --to test:1 --amount 1 --reference {text}"));
+    }
+    assert_eq!(balance(&sandbox), 994);
+}
+
+#[test]
+fn a_signed_row_is_not_sent_once_release_0_1_has_paid_it_from_a_column() {
+    let sandbox = with_payments_of_release_0_1(&[]);
+    let payment = "--from bank --to test:1 --amount 1 --reference";
+    sandbox.ok(&format!("payment draft {payment} INV-1 --out draft"));
+    sandbox.ok("payment sign draft --from bank --out draft");
+    sandbox.ok(&format!("transfer {payment} {:.32}", keyturn_crypto::Hash::raw(b"INV-1     ")));
+    assert_eq!(sandbox.ok("payment submit draft")["earlier"], 1);
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn a_shell_reads_the_advised_reference_as_the_one_that_was_given() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let deaf = Relay::new(&net.network.validators[0].api, "/v1", Fault::Hang);
+    let given = "\tO'Neil $2027 `id` \"a\\b\"! \r\n";
+    let pay = format!("transfer --from bank --to test:1 --amount 1 --node {}", deaf.url);
+    let mut run = sandbox.keyturn(&pay);
+    let run = run.args(["--reference", given]).stdout(Stdio::piped()).spawn().unwrap();
+    until("it has begun", || !deaf.requests("/v1").is_empty());
+    kill_process(Pid::from_child(&run), Signal::INT).unwrap();
+    let report: serde_json::Value =
+        serde_json::from_slice(&run.wait_with_output().unwrap().stdout).unwrap();
+    let advice = report["error"]["message"].as_str().unwrap();
+    let (_, word) = advice.split_once("retry only with --reference ").expect(advice);
+    assert_eq!(shell(&sandbox, &format!("printf %s {word}")), given);
+}

@@ -63,3 +63,18 @@ fn no_node_passes_an_unknown_receiver_off_as_open() {
         assert_eq!(report["problems"], rows, "{report}");
     }
 }
+
+#[test]
+fn nodes_that_agree_on_a_long_list_do_not_speak_for_one_that_is_silent() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let all_open = Fault::json(|said: &mut Standings| said.unknown.clear());
+    let relays =
+        [all_open.clone(), all_open, Fault::Hang].map(|it| Relay::new(api(&net, 0), LISTS, it));
+    let mut file = "to,amount,reference\n".to_owned();
+    (0..130).for_each(|row| writeln!(file, "{row:064x},1,R-{row}").unwrap());
+    fs::write(sandbox.path("day.csv"), file).unwrap();
+    let nodes = relays.each_ref().map(|relay| relay.url.as_str()).join(",");
+    let (_, report) = sandbox.run(&format!("pay day.csv --from test:0 --dry-run --node {nodes}"));
+    assert_eq!(report["problems"], 130);
+}

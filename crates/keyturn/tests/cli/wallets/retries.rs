@@ -165,3 +165,34 @@ fn a_paid_draft_is_found_whatever_its_unsigned_height_says() {
         assert_eq!(sandbox.ok("payment submit draft")["earlier"], 1);
     }
 }
+
+#[test]
+fn a_transfer_whose_report_found_no_reader_is_not_repeated() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let pay = "transfer --from bank --to test:1 --amount 1";
+    // Unlike a pipe's, this end stays dead if another test's child inherits it for a moment.
+    let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
+    reader.shutdown(std::net::Shutdown::Both).unwrap();
+    assert!(
+        sandbox.keyturn(pay).stdout(std::os::fd::OwnedFd::from(writer)).status().unwrap().success()
+    );
+    sandbox.fails("undecided", pay);
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn a_late_signer_is_told_the_reference_that_a_paid_draft_had_drawn() {
+    for init in before_and_from_version_4(Init { window_blocks: Some(200), ..short_window(1) }) {
+        let (sandbox, net) = with_bank(&init);
+        let draft = "payment draft --from bank --to test:1 --amount 1 --out draft";
+        let made = sandbox.ok(draft);
+        sandbox.ok("payment sign draft --from bank --out signed");
+        sandbox.ok("payment submit signed");
+        let is_long = made["long"] == true;
+        until("it is over", || is_long || Some(height(&net, 0)) > made["last_valid"].as_u64());
+        let code = if is_long { "voided" } else { "expired" };
+        let advice = sandbox.fails(code, "payment sign draft --from bank --out late");
+        let (_, reference) = advice.split_once("only with --reference ").expect(&advice);
+        assert_eq!(sandbox.ok(&format!("{draft} --reference {reference}"))["earlier"], 1);
+    }
+}
