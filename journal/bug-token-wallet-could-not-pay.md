@@ -6,6 +6,6 @@
 
 **Fix.** They are hidden only where holders are counted: for a draft, and for a joint account. A sole owner pays from its own account with whichever keys the chain proves.
 
-**Cost.** None.
+**Left.** Such an account's drafts are still signed with the other wallet, as the changelog says. Offline, a draft's keys are only its drafter's word, so they must not choose among the token's.
 
 **Test.** Python's `test_a_wallet_of_release_0_2_does_not_sign_for_another_holder_in_its_token`.
