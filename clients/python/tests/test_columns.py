@@ -71,9 +71,10 @@ def test_one_nodes_old_state_hides_no_former_spelling(network, bank, shop):
 def test_columns_are_searched_again_after_an_attempt_has_expired(network, bank, shop):
     class Lagging(Replayer):
         def handle_request(self, request):
-            if request.method == "POST":
+            response = super().handle_request(request)
+            if request.url.path == f"/v1/accounts/{bank.account.hex()}":
                 self.catch_up()
-            return super().handle_request(request)
+            return response
 
     lagging = Lagging(network, bank.account)
     (paid,) = pay_as_version_0_1(network, bank, shop, "INV-1     ")

@@ -155,7 +155,7 @@ def test_a_list_is_finished_though_the_receipt_of_a_paid_row_is_pruned(
             client.pay_many(bank, [first, *rows[1:]])
         assert client.account(bank.account).balance == balance
     with pytest.raises(NodeError, match="1 are rejected or in conflict") as raised:
-        client.pay_many(bank, [*rows[:2], rows[2]._replace(amount=2)])
+        client.pay_many(bank, [rows[0], Payment(shop, 1, "PAY-3"), rows[2]._replace(amount=2)])
     pruned, settled, _ = raised.value.results
     assert (pruned, settled.settled, raised.value.unpaid) == (None, True, [2])
 

@@ -84,11 +84,11 @@ class _Run:
         self._known_receivers: set[bytes] = set()
 
     def account(self, known: Account | None = None) -> Account:
-        # An old height is safe to sign at, so the first try does not wait to hear from all nodes.
-        account = known or self._queries.ask(lambda reader: reader.account(self._wallet.account))
-        if account.height < end_of_early_orders(self._queries.trust):
-            # It is not, if a later order can have a former spelling of the reference.
+        trust = self._queries.trust
+        if (known.height if known else trust.height) < end_of_early_orders(trust):
             return self._search.newest_account()
+        # Any later height is safe to sign at, so the first try does not wait to hear from all nodes.
+        account = known or self._queries.ask(lambda reader: reader.account(self._wallet.account))
         return account if self._wallet.holds(account.keys) else self._queries.account(account.id)
 
     def pay_after_last(self, directory: Path, intent: Intent) -> None:

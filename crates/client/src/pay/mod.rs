@@ -121,9 +121,15 @@ impl Client {
         payments: Payments<'_>,
         mut on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
-        let mut tally = Tally::new(self.light(), payer.account, payments);
+        // The run that had this slot before may have paid these very orders, so the search must
+        // reach its receipts.
+        let (light, slot) = (self.light(), Slot::take(self.light()));
+        let floor = light.floor();
+        light.recall_acknowledged();
+        let height = height.filter(|_| light.floor() == floor);
+        let mut tally = Tally::new(light, payer.account, payments);
         let unused = tally.search_all(height, &mut on_result).await?;
-        self.sign_and_send(payer, payments, tally, unused, on_result).await
+        self.sign_and_send(payer, payments, tally, unused, slot, on_result).await
     }
 
     /// Signs and sends the payments that `tally` has open, until each has an outcome.
@@ -133,6 +139,7 @@ impl Client {
         payments: Payments<'_>,
         mut tally: Tally<'_>,
         mut unused: Unused,
+        slot: Slot,
         mut on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
         let (light, window) = (self.light(), self.light().genesis().window_blocks);
@@ -141,7 +148,6 @@ impl Client {
             light.require_none_dormant(&Signed::new(dir, light.network()), open.clone()).await?;
             light.note_signing(dir, open, unused.through()).await?;
         }
-        let slot = Slot::take(light);
         let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
         unsent.retain(|&place| tally.is_open(place));
         let (mut attempts, mut flow) = (FuturesUnordered::new(), Flow::new(self.copied()));

@@ -15,6 +15,7 @@ use keyturn_crypto::{Hash, Keys};
 use keyturn_files::files;
 
 use super::tally::{Tally, Unused};
+use super::turn::Slot;
 use crate::{Client, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet, checksummed};
 
 /// More entries than this since the last payment cost more to read twice than a certificate does.
@@ -111,7 +112,9 @@ impl NextPayment {
         let tally = Tally::new(&self.light, self.payer.account, payments);
         let unused = Unused::of_drawn(reference, self.height);
         let client = Client::start_briefly(self.light.clone());
-        let paid = client.sign_and_send(&self.payer, payments, tally, unused, |_, _| ()).await?;
+        let slot = Slot::take(&self.light);
+        let paid =
+            client.sign_and_send(&self.payer, payments, tally, unused, slot, |_, _| ()).await?;
         Ok(self.remember(&list[0], paid).await)
     }
 
