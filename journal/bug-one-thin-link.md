@@ -11,7 +11,7 @@
 The common cause is that the window measured the links' queues, which say little of whether transfers arrive in time.
 
 **Fix.** The window in `replica/outflow.rs` now bounds what a node has sent and no block holds yet. For a follower, that is what it has passed since it last got a block.
-The window of each tick, its doubling and the cut's exception are gone.
+The window of each tick, its doubling and the cut's exception are gone. An overdue block now stops a narrowed lane only if a queue shows too.
 
 - The window is what arrives in five block times, and 4 MB for all copies together if that is more.
 - It falls to half of what was under way if the links were backed up while a block was overdue or transfers were lost. A lane loses them when its batch expires, and a follower when it falls behind.
@@ -20,7 +20,7 @@ The window of each tick, its doubling and the cut's exception are gone.
 - A lane passes nothing after a slow block. It repeats a batch on its last try only over an idle link: those copies took more of a thin uplink than the batches themselves.
 
 **Cost.** A very large burst needs a block or two to reach its full rate. The first 4 MB still go before a node knows its links, which is the pause that remains: 7 s at 5 Mbit/s, and longer in proportion on thinner links.
-A thin uplink is only about half used while a burst drains. These are the p99 waits of `keyturn-lab predict` in ms, with one seed each:
+A thin uplink was only about half used while a burst drained, [which is since fixed](bug-after-a-burst.md). These are the p99 waits of `keyturn-lab predict` in ms, with one seed each:
 
 | Scenario | Validators | Before | After |
 |---|---|---|---|

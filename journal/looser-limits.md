@@ -24,9 +24,10 @@ So the whole difference is in quick blocks. One follows a block that liars have 
 and one took six more. A leader that waits longer after a late block brings the count under 36, but breaks the limit of the story of thin links ([inclusion.md](inclusion.md)).
 
 The story's seeds give 34 today, so the limit is 36 again. That holds in only two of the eight sets, and 45 in five, so any change that shifts the simulator's draws will probably fail the story.
+The slowdown is open, and `known_limit_lying_lanes_delay_as_few_payments_with_other_seeds` shows it over 240 further seeds.
 
 ## Late validators: their own payments may lose a block
 
 Ten of 33 validators send everything up to 250 ms late. In 0.2 their peers complained of them, they gave up leading and their lanes, and others carried their payments, none of which missed a block.
 Those complaints let liars keep every honest validator from leading, so they were removed ([inclusion.md](inclusion.md)), and the old story asserted that very mechanism.
-The story still allows no timeout, and no delay for the payments of the other 23. A late validator's own payments may lose one block, and 2 of 200 more than one. None does today.
+The story still allows no timeout, and no delay for the payments of the other 23. A late validator's own payments may lose one block, and no more.

@@ -46,7 +46,7 @@ fn validators_whose_messages_come_late_cost_no_timeout_and_delay_only_their_own_
         network.outcome_of(*payment).is_none_or(|(height, _)| height > open.next())
     };
     let slow = of_the_late.iter().filter(|it| is_slow(it)).count();
-    assert!(slow <= 2, "{slow} of 200 lost more than one block");
+    assert_eq!(slow, 0, "of 200, these lost more than one block");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use crate::seconds;
 const END_S: f64 = 33.0;
 
 /// Four equal validators, each with its troubles. Clients know only the first `entries` of them.
-fn burst(rate: u32, entries: usize, troubles: &[(usize, Trouble)]) -> Prediction {
+fn burst(rate: u32, entries: usize, troubles: &[(usize, Trouble)]) -> Scenario {
     let mut burst = Scenario { rate, account_suite: Suite::LATTICE, ..scenario(Name::Calm, 4, 3) };
     burst.topology.0.iter_mut().for_each(|member| member.weight = 1);
     (burst.known_to_clients, burst.entry_weights) = (entries, vec![1.0; entries]);
@@ -20,7 +20,7 @@ fn burst(rate: u32, entries: usize, troubles: &[(usize, Trouble)]) -> Prediction
         let span = Duration::ZERO..seconds(3600);
         burst.faults.push(Fault { trouble, validators: vec![validator], span });
     }
-    burst.predict(1)
+    burst
 }
 
 /// The most seconds for which transfers waited and no block took any.
@@ -34,15 +34,57 @@ fn longest_pause(prediction: &Prediction) -> f64 {
 #[test]
 fn a_burst_does_not_halt_a_quorum_that_needs_a_validator_on_a_thin_link() {
     let thin = Trouble::ThinLink { mbit_s: 5, loss_percent: 0, delay: Duration::ZERO };
-    let prediction = burst(6000, 2, &[(2, thin), (3, Trouble::Split)]);
+    let prediction = burst(6000, 2, &[(2, thin), (3, Trouble::Split)]).predict(1);
     let pause = longest_pause(&prediction);
     assert!(pause < 12.0, "a pause of {pause} s: {prediction}");
 }
 
 #[test]
 fn a_validator_whose_uplink_alone_is_thin_keeps_settling_after_a_burst() {
-    let prediction = burst(500, 1, &[(0, Trouble::ThinUplink { mbit_s: 5 })]);
+    let prediction = burst(500, 1, &[(0, Trouble::ThinUplink { mbit_s: 5 })]).predict(1);
     let (pause, settled) =
         (longest_pause(&prediction), prediction.transfers - prediction.unanswered);
     assert!(pause < 12.0 && settled > 300, "a pause of {pause} s: {prediction}");
+}
+
+/// The longest gap between blocks, if a burst of `burst_s` settles without a validator that gets only
+/// 5 Mbit/s, and another is then lost.
+fn gap_after_a_burst(burst_s: u64) -> f64 {
+    let mut run = burst(400, 4, &[(2, Trouble::ThinWaysIn { kbit_s: 1700 })]);
+    (run.length, run.entry_weights[2]) = (seconds(burst_s), 0.0);
+    let span = run.length - seconds(1)..seconds(3600);
+    run.faults.push(Fault { trouble: Trouble::Split, validators: vec![3], span });
+    let prediction = run.predict(1);
+    let end = (prediction.unanswered > 0).then_some(burst_s as f64 + 30.0);
+    let times = Vec::from_iter(prediction.blocks.iter().map(|it| it.due_at).chain(end));
+    times.windows(2).map(|pair| pair[1] - pair[0]).fold(0.0, f64::max)
+}
+
+#[test]
+fn a_thin_validator_that_a_burst_left_behind_returns_in_time_when_another_is_lost() {
+    let gaps = [7, 8].map(gap_after_a_burst);
+    assert!(gaps.iter().all(|gap| *gap < 30.0), "no block for {gaps:?} s");
+}
+
+#[test]
+#[should_panic(expected = "no block for")]
+fn known_limit_a_thin_validator_returns_in_time_after_a_long_burst() {
+    let gap = gap_after_a_burst(15);
+    assert!(gap < 30.0, "no block for {gap} s");
+}
+
+/// The transfers a second that settle from 15 s on, if one lane takes 160 a second for 3 s, and then 40.
+fn rate_after_a_burst(trouble: Trouble) -> usize {
+    let mut run = burst(160, 1, &[(0, trouble)]);
+    (run.overload_ends, run.length) = (Some(run.length), seconds(45));
+    let blocks = run.predict(1).blocks;
+    let later = blocks.iter().filter(|it| (15.0..45.0).contains(&it.due_at));
+    later.map(|it| it.transfers).sum::<usize>() / 30
+}
+
+#[test]
+fn a_lane_on_a_thin_uplink_regains_its_rate_after_a_burst() {
+    let far = Trouble::ThinLink { mbit_s: 10, loss_percent: 0, delay: Duration::from_millis(300) };
+    let rates = [Trouble::ThinUplink { mbit_s: 6 }, far].map(rate_after_a_burst);
+    assert!(rates.iter().all(|rate| *rate >= 38), "of 40 a second, {rates:?} settled");
 }

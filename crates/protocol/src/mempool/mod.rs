@@ -14,7 +14,7 @@ use keyturn_chain::control::Control;
 use keyturn_chain::{Committee, Transfer};
 
 pub use ahead::{AHEAD_BLOCKS, Ahead};
-pub use batch_store::BatchStore;
+pub use batch_store::{BATCH_LIFE, BatchStore};
 pub use drafts::Drafts;
 pub use own_lane::{OfferName, OwnLane};
 pub use passes::Passes;

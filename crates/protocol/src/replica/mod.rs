@@ -56,7 +56,7 @@ use self::inquiries::Inquiries;
 use self::last_votes::LastVotes;
 use self::outflow::Outflow;
 use self::pacemaker::Pacemaker;
-use self::peers::Peers;
+use self::peers::{Link, Peers};
 use self::recent_votes::RecentVotes;
 use self::repair::Repair;
 use self::repeats::Repeats;
@@ -65,7 +65,8 @@ use self::rounds::Rounds;
 use self::suspects::Suspects;
 use self::ticks::Ticks;
 use self::tuning::{
-    BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, FAR_BEHIND_BLOCKS, relay_silence, stall_after,
+    BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, FAR_BEHIND_BLOCKS, NEAR_BLOCKS, relay_silence,
+    stall_after, swamped_after,
 };
 use crate::broadcast::{Columns, Haste, Item, Phase, Sources, Subscribers};
 use crate::effects::{EVERYONE, Effects, to};
@@ -135,9 +136,23 @@ impl Context {
         relay_silence(self.pacemaker.to_prepared.typical(), self.batch_store.last_block_cost)
     }
 
+    /// Whether the chain goes on without `peer`, whose link does not carry the batches. More of them
+    /// would only hold up the news that it is behind, and the blocks that it then asks for.
+    fn is_swamped(&self, peer: ValidatorId) -> bool {
+        let long_ago = self.fx.now.saturating_sub(swamped_after(self.pacemaker.block));
+        let is_behind = |link: &Link| link.claimed + NEAR_BLOCKS < self.core.height();
+        self.outflow.is_stuck_since(peer, long_ago)
+            && self.peers.validator(peer).is_some_and(is_behind)
+    }
+
     /// The peers to which this node writes its own item of `phase`, farthest first.
     fn hearers(&self, phase: Phase) -> Vec<To> {
-        let is_direct = |(id, _): &(ValidatorId, _)| self.subscribers.is_direct(*id, phase);
+        self.hearers_but(phase, |_| false)
+    }
+
+    fn hearers_but(&self, phase: Phase, is_spared: impl Fn(ValidatorId) -> bool) -> Vec<To> {
+        let is_direct =
+            |(id, _): &(ValidatorId, _)| self.subscribers.is_direct(*id, phase) && !is_spared(*id);
         if self.peers.validators().all(|peer| is_direct(&peer)) {
             return vec![EVERYONE];
         }

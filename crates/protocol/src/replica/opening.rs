@@ -11,7 +11,9 @@ use super::outflow::{Fate, Progress};
 use super::repair::Repair;
 use super::rounds::Rounds;
 use super::time_lag::Step;
-use super::tuning::{BATCH_MARGIN, FALLING_BEHIND, REMIND_BLOCKS, overdue_after, relay_wait};
+use super::tuning::{
+    BATCH_MARGIN, FALLING_BEHIND, REMIND_BLOCKS, overdue_after, relay_wait, sync_delay,
+};
 use super::{Context, Replica};
 use crate::broadcast::Neighbour;
 use crate::mempool::Limits;
@@ -123,7 +125,10 @@ impl Context {
         let slowness = took.div_duration_f64(overdue_after(self.pacemaker.block)).max(1.0);
         let Some(lane) = self.lane() else {
             // Its requests for blocks leave behind its passes, so the blocks are as late as those.
-            let slowest = match behind + u64::from(slowness > FALLING_BEHIND) {
+            let (block, way) = (self.pacemaker.block, sync_delay(self.peers.one_way()));
+            let behind = behind.saturating_sub(way.div_duration_f64(block).round() as u64);
+            let is_slow = took > overdue_after(block).mul_f64(FALLING_BEHIND) + way;
+            let slowest = match behind + u64::from(is_slow) {
                 0 => Fate::Timely,
                 1 => Fate::Late,
                 _ => Fate::Lost,

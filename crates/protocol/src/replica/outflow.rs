@@ -14,8 +14,9 @@ use keyturn_chain::{Committee, ValidatorId};
 
 use super::tuning::{
     FIRST_WINDOW_BYTES, FOLLOWER_BURST, FOLLOWER_BYTES_A_SECOND, LEAST_WINDOW_BYTES,
-    TOO_SLOW_TO_PASS, WINDOW_BLOCKS,
+    QUEUE_MEMORY_BLOCKS, TOO_SLOW_TO_PASS, WINDOW_BLOCKS,
 };
+use crate::mempool::BATCH_LIFE;
 use crate::{MESSAGE_COST_BYTES, Peer};
 
 /// What a new block shows of the transfers that were under way.
@@ -51,6 +52,10 @@ pub struct Outflow {
     /// Whether the links have been backed up at this height, and whether its block was then overdue.
     was_backed_up: bool,
     is_clogged: bool,
+    /// For how many more blocks a loss is laid to the links, since a queue has shown.
+    suspect_for: u64,
+    /// For how many more blocks transfers may be under way that left before the window last halved.
+    draining_for: u64,
     /// For a node with no lane: when each peer will have read what it was passed.
     read_at: BTreeMap<ValidatorId, Duration>,
 }
@@ -108,8 +113,19 @@ impl Outflow {
         let Progress { arrived, under_way, slowest, slowness } = progress;
         // A narrow window fits into the kernel's buffers, where no queue shows.
         let are_links_suspect = self.was_backed_up || self.is_narrowed();
-        self.window = if self.is_clogged || (slowest == Fate::Lost && are_links_suspect) {
+        // But losses that go on long after the last queue have another cause.
+        self.suspect_for = match self.was_backed_up {
+            true => QUEUE_MEMORY_BLOCKS,
+            false => self.suspect_for.saturating_sub(1),
+        };
+        let have_links_lost = slowest == Fate::Lost && are_links_suspect && self.suspect_for > 0;
+        let is_draining = self.draining_for > 0;
+        self.draining_for = self.draining_for.saturating_sub(1);
+        self.window = if self.is_clogged || (have_links_lost && !is_draining) {
+            self.draining_for = if under_way > 0 { BATCH_LIFE } else { 0 };
             LEAST_WINDOW_BYTES.max(self.window.min(arrived + under_way) / 2)
+        } else if have_links_lost {
+            self.window
         } else {
             // A quick block after a slow one holds what has been under way during both.
             let needed = WINDOW_BLOCKS * arrived as f64 / slowness.max(self.slowness);
@@ -144,6 +160,13 @@ impl Outflow {
     /// The bytes that may be sent now. An overdue block has backed-up links to itself.
     pub fn room(&self) -> usize {
         if self.is_clogged { 0 } else { self.window.saturating_sub(self.under_way) }
+    }
+
+    /// The same for a tick that covers this `part` of a block time. A narrow window is spread over a
+    /// batch's life. In one batch it would miss its block as a whole, and leave the links idle after it.
+    pub fn room_of_tick(&self, part: f64) -> usize {
+        let part = if self.is_narrowed() { part / BATCH_LIFE as f64 } else { 1.0 };
+        self.room().min((self.window as f64 * part) as usize)
     }
 
     pub fn note_sent(&mut self, bytes: usize) {
@@ -211,6 +234,26 @@ mod tests {
         assert_eq!(outflow.room_to_pass(ValidatorId(1), 7), 0);
         assert_eq!(commit(&mut outflow, FIRST / 2, Fate::Timely, 1.0), FIRST);
         assert_eq!(outflow.room_to_pass(ValidatorId(1), 7), 7);
+    }
+
+    #[test]
+    fn a_narrow_window_recovers_though_losses_go_on_with_no_queue() {
+        let mut outflow = Outflow::new();
+        outflow.observe(true, true);
+        let rooms = Vec::from_iter((0..200).map(|_| commit(&mut outflow, 1000, Fate::Lost, 1.0)));
+        assert_eq!((rooms[0], rooms[199]), (LEAST_WINDOW_BYTES, FIRST));
+    }
+
+    #[test]
+    fn the_batches_of_one_window_halve_it_only_once() {
+        let mut outflow = Outflow::new();
+        let lost = Progress { arrived: 0, under_way: FIRST, slowest: Fate::Lost, slowness: 1.0 };
+        let windows = [(); 4].map(|()| {
+            outflow.observe(true, false);
+            outflow.advance(lost, NOW);
+            outflow.window
+        });
+        assert_eq!(windows, [FIRST / 2, FIRST / 2, FIRST / 2, FIRST / 4]);
     }
 
     #[test]

@@ -184,7 +184,7 @@ impl Ticks {
             tell_holding(rounds, cx);
         }
         self.observe_links(rounds, cx);
-        let room = cx.outflow.room() / cx.columns.length();
+        let room = cx.outflow.room_of_tick(self.part) / cx.columns.length();
         let room = if has_room { room.min(cx.limits.share) } else { 0 };
         let is_urgent = room > 0 && cx.own_lane.has_lost();
         let transfers = cx.own_lane.take_transfers(room);
@@ -212,7 +212,8 @@ impl Ticks {
         self.vouched.clear();
         cx.outflow.note_sent(batch.bytes() as usize * cx.columns.length());
         cx.take_batch(lane, batch.clone());
-        for to in cx.hearers(Phase::cut(self.cut)) {
+        let is_spared = |peer| !batch.transfers.is_empty() && cx.is_swamped(peer);
+        for to in cx.hearers_but(Phase::cut(self.cut), is_spared) {
             cx.fx.send(to, Consensus::Batch(batch.clone()));
         }
         batch.hash()
@@ -241,7 +242,7 @@ impl Ticks {
                     true => !is_direct || cx.outflow.is_idle(leader),
                     false => !is_direct && self.urgent.contains(&batch.hash()),
                 };
-                if is_needed {
+                if is_needed && !cx.is_swamped(leader) {
                     cx.fx.send(to(leader), Consensus::Batch(Arc::clone(batch)));
                 }
             }

@@ -288,6 +288,17 @@ pub const LEAST_WINDOW_BYTES: usize = 64 << 10;
 /// A window has room for what arrives in this many block times. In an overload a block takes two or
 /// three of them, and verifiers idle unless the next block's batches are there too.
 pub const WINDOW_BLOCKS: f64 = 5.0;
+/// Losses narrow a window for this many blocks after a queue. It then grows until a queue shows again,
+/// which costs a follower on a thin link some seconds of lag.
+pub const QUEUE_MEMORY_BLOCKS: u64 = 120;
+/// A link is swamped once its queue has not been empty for this long.
+pub fn swamped_after(block: Duration) -> Duration {
+    2 * overdue_after(block)
+}
+/// What distance alone adds to a block's way by sync: a round trip for its header, and one for its body.
+pub fn sync_delay(one_way: Duration) -> Duration {
+    4 * one_way
+}
 /// A lane passes nothing after a block that took this many block times. The quorum may have waited for
 /// a thin link, which passed transfers would cross twice.
 pub const TOO_SLOW_TO_PASS: f64 = 2.0;

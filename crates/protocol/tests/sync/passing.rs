@@ -146,3 +146,25 @@ fn a_follower_on_a_thin_uplink_passes_only_what_lets_it_keep_up() {
     assert!(10 * behind < steps, "it was over two blocks behind for {behind} ms");
     assert!(2 * carried > steps * bytes_a_step, "it passed only {carried} bytes");
 }
+
+#[test]
+fn a_follower_that_is_behind_by_distance_alone_passes_all_its_load() {
+    let mut follower = Follower::new();
+    follower.replica.handle(follower.now, Input::Linked(peer(0), 600 * MILLISECOND));
+    let mut asked = VecDeque::new();
+    for step in 0..20_000 {
+        follower.now += MILLISECOND;
+        follower.offer(step / 10..(step + 1) / 10, false);
+        if step % 500 == 0 {
+            asked.push_back((follower.announce(), step + 1200));
+        }
+        if let Some((tip, _)) = asked.pop_front_if(|(_, comes)| *comes <= step) {
+            follower.replica.handle(follower.now, Input::Done(Done::Advanced(tip)));
+        }
+        // On so long a way, a queue shows for a moment now and then.
+        let unsent = (step % 3000 == 0).then_some((peer(0), 1));
+        follower.replica.handle(follower.now, Input::Unsent(Vec::from_iter(unsent)));
+        follower.act();
+    }
+    assert_eq!(follower.references().len(), 2000);
+}

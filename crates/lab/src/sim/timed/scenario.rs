@@ -95,6 +95,10 @@ pub enum Trouble {
     ThinUplink {
         mbit_s: u32,
     },
+    /// The rate holds for each connection to the validator, and the rest waits at its sender.
+    ThinWaysIn {
+        kbit_s: u32,
+    },
     SlowDisk {
         sync: Duration,
     },

@@ -61,6 +61,8 @@ pub enum Frame {
     Ping,
     Pong,
     Close,
+    /// A piece of a bulk message that comes so slowly that a node's mesh would tell of it.
+    SlowPiece,
     Message(Arc<Message>),
 }
 
@@ -230,6 +232,11 @@ impl<'a> Wire<'a> {
     /// Sends as much as the connection's window allows.
     fn resume(&mut self, now: Duration, to: usize) {
         let round_trip = self.stage.round_trip(self.me, to, now);
+        let thin = self.stage.troubles(to, now).find_map(|trouble| match trouble {
+            Trouble::ThinWaysIn { kbit_s } => Some(Duration::from_millis(8) / kbit_s),
+            _ => None,
+        });
+        let byte_time = thin.max(self.connections[to].is_throttled.then_some(THROTTLED_BYTE));
         loop {
             let connection = &mut self.connections[to];
             connection.open_window(now, round_trip);
@@ -246,7 +253,7 @@ impl<'a> Wire<'a> {
             let free_at = match queue {
                 _ if connection.retries_at > now => connection.retries_at,
                 _ if connection.flight_bytes >= connection.window_bytes => connection.flight_ends,
-                0 if !connection.is_throttled => now,
+                0 if byte_time.is_none() => now,
                 _ => connection.piece_leaves,
             };
             if free_at > now {
@@ -258,16 +265,22 @@ impl<'a> Wire<'a> {
             let unsent = &mut connection.queues[queue][0];
             let piece = unsent.left.min(PACKET_BYTES);
             unsent.left -= piece;
+            let part = match unsent.payload {
+                Payload::Peer(link, _) if queue == 1 && thin.is_some() => {
+                    Payload::Peer(link, Frame::SlowPiece)
+                }
+                _ => Payload::Piece,
+            };
             let whole = connection.queues[queue].pop_front_if(|unsent| unsent.left == 0);
             let arrival = self.transmit(now, to, piece, round_trip);
             let connection = &mut self.connections[to];
             connection.leaving.extend((queue == 0).then_some((self.uplink_free_at, piece)));
-            if connection.is_throttled {
-                connection.piece_leaves = now + THROTTLED_BYTE * (piece + HEADER_BYTES) as u32;
+            if let Some(byte_time) = byte_time {
+                connection.piece_leaves = now + byte_time * (piece + HEADER_BYTES) as u32;
             } else if queue == 1 {
                 connection.piece_leaves = self.uplink_free_at;
             }
-            let (payload, bytes) = whole.map_or((Payload::Piece, 0), |it| (it.payload, it.bytes));
+            let (payload, bytes) = whole.map_or((part, 0), |it| (it.payload, it.bytes));
             self.post(to, arrival, payload, bytes, piece + HEADER_BYTES);
         }
     }

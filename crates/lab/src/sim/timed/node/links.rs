@@ -7,7 +7,7 @@ use std::time::Duration;
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::Keys;
 use keyturn_protocol::wiring::{self, LinkNotice, Mail};
-use keyturn_protocol::{Input, Message, Outgoing, Peer, To};
+use keyturn_protocol::{Input, Message, Outgoing, Peer, To, executor};
 
 use super::{Effect, Node};
 use crate::sim::describe::describe;
@@ -181,6 +181,9 @@ impl Node<'_> {
             (Frame::Proof(proof), Link::Open(link)) => {
                 link.proof = proof;
                 self.identify(far);
+            }
+            (Frame::SlowPiece, &mut Link::Open(Open { peer, .. })) => {
+                self.post(Mail::Executor(executor::Input::Arriving(peer)));
             }
             (Frame::Message(message), &mut Link::Open(Open { peer, .. })) => {
                 self.route(peer, Arc::unwrap_or_clone(message));
