@@ -88,3 +88,11 @@ fn a_lane_on_a_thin_uplink_regains_its_rate_after_a_burst() {
     let rates = [Trouble::ThinUplink { mbit_s: 6 }, far].map(rate_after_a_burst);
     assert!(rates.iter().all(|rate| *rate >= 38), "of 40 a second, {rates:?} settled");
 }
+
+#[test]
+#[should_panic(expected = "a pause of")]
+fn known_limit_a_validator_on_a_very_thin_uplink_keeps_settling_after_a_burst() {
+    let prediction = burst(500, 1, &[(0, Trouble::ThinUplink { mbit_s: 1 })]).predict(1);
+    let pause = longest_pause(&prediction);
+    assert!(pause < 12.0, "a pause of {pause} s");
+}
