@@ -52,7 +52,7 @@ pub struct Outflow {
     /// Whether the links have been backed up at this height, and whether its block was then overdue.
     was_backed_up: bool,
     is_clogged: bool,
-    /// For how many more blocks a loss is laid to the links, since a queue has shown.
+    /// For how many more blocks with the least window a loss is laid to the links, since a queue has shown.
     suspect_for: u64,
     /// For how many more blocks transfers may be under way that left before the window last halved.
     draining_for: u64,
@@ -113,10 +113,11 @@ impl Outflow {
         let Progress { arrived, under_way, slowest, slowness } = progress;
         // A narrow window fits into the kernel's buffers, where no queue shows.
         let are_links_suspect = self.was_backed_up || self.is_narrowed();
-        // But losses that go on long after the last queue have another cause.
+        // But losses that go on with no queue and the least window have another cause.
+        let is_least = self.window <= LEAST_WINDOW_BYTES;
         self.suspect_for = match self.was_backed_up {
             true => QUEUE_MEMORY_BLOCKS,
-            false => self.suspect_for.saturating_sub(1),
+            false => self.suspect_for.saturating_sub(is_least.into()),
         };
         let have_links_lost = slowest == Fate::Lost && are_links_suspect && self.suspect_for > 0;
         let is_draining = self.draining_for > 0;
@@ -240,8 +241,8 @@ mod tests {
     fn a_narrow_window_recovers_though_losses_go_on_with_no_queue() {
         let mut outflow = Outflow::new();
         outflow.observe(true, true);
-        let rooms = Vec::from_iter((0..200).map(|_| commit(&mut outflow, 1000, Fate::Lost, 1.0)));
-        assert_eq!((rooms[0], rooms[199]), (LEAST_WINDOW_BYTES, FIRST));
+        let rooms = Vec::from_iter((0..60).map(|_| commit(&mut outflow, 1000, Fate::Lost, 1.0)));
+        assert_eq!((rooms[0], rooms[59]), (LEAST_WINDOW_BYTES, FIRST));
     }
 
     #[test]

@@ -288,9 +288,9 @@ pub const LEAST_WINDOW_BYTES: usize = 64 << 10;
 /// A window has room for what arrives in this many block times. In an overload a block takes two or
 /// three of them, and verifiers idle unless the next block's batches are there too.
 pub const WINDOW_BLOCKS: f64 = 5.0;
-/// Losses narrow a window for this many blocks after a queue. It then grows until a queue shows again,
-/// which costs a follower on a thin link some seconds of lag.
-pub const QUEUE_MEMORY_BLOCKS: u64 = 120;
+/// Losses keep a window at its least for this many blocks after a queue. Hidden buffers have drained by
+/// then, so it grows until a queue shows again.
+pub const QUEUE_MEMORY_BLOCKS: u64 = 16;
 /// A link is swamped once its queue has not been empty for this long.
 pub fn swamped_after(block: Duration) -> Duration {
     2 * overdue_after(block)
