@@ -1,0 +1,34 @@
+# A burst's harm outlasted it
+
+**Found by** a tester of [the fix for one thin link](bug-one-thin-link.md), which had caused the first case. The figures are of real processes.
+
+| Case | Before | After |
+|---|---|---|
+| A follower is 300 ms from its peers | It settled 20 of 40 transfers a second, for good | All, and its backlog drained |
+| A validator's uplink has 6 Mbit/s | It settled 27 of 40 a second, with its link half idle | All, with its link full until the backlog was gone |
+| One validator has 5 Mbit/s, and another dies after a burst of 12 s | No block for 63 to 77 s | 23 and 36 s in two runs, so **partly open** |
+
+**The follower** took a lag of two blocks for a sign of a full link, though distance alone caused it, and so halved its window with every block.
+It now allows for the two round trips that sync takes. A way that has just grown longer is not measured yet, and other causes of lasting loss set the same trap. So after 16 blocks with the least window and no queue, losses narrow it no more.
+
+**The lane** sent all its room as one batch just after each block. That batch missed its block or expired as a whole, and the link idled meanwhile.
+A narrow window is now spread over the ticks of two blocks. It also halves only once for the batches that were under way together.
+
+**The halt.** Lanes went on queueing batches for a peer that the chain had left behind, and its answers by sync waited behind them.
+A lane now sends no transfers to a peer that is two blocks behind and whose queue has not been empty for two block times.
+
+**What stays open.** The validator must still fetch what it has missed, so a long enough burst always gives a long halt. Some bytes are also still wasted, as the simulator's traces show:
+sync asks again for bodies whose answers wait behind the last batches, and a pull is repeated while its batches are arriving. Relays do not spare such a peer.
+
+**Cost.** Sync wastes more than batches that all arrive in order. In the simulator, if the lost validator had no clients, the gap after a burst of 6 s rose from 14 s to 22 or more, and after one of 9 s from 20 s to over 30.
+If it had clients, bursts of 4 to 9 s now give 20 to 28 s, where five of six gave over 30. Real processes gave 15 s after a burst of 7 s, before and after.
+
+**What failed.**
+
+- Halving only once did nothing by itself: 18 transfers a second in the simulator, against 22 before. Spreading the window over one block gave 36, and over two gave 44.
+- Slower growth while batches are late made no steady difference.
+- Counting those 16 blocks at any window left the follower on a thin uplink behind for a sixth of the time. With 120, the far one stayed stuck for a minute, which only the real processes showed.
+- Not asking one peer twice for the same bodies only moved the copies to other peers.
+
+**Tests.** `a_follower_that_is_behind_by_distance_alone_passes_all_its_load`, `a_lane_on_a_thin_uplink_regains_its_rate_after_a_burst`,
+`a_thin_validator_that_a_burst_left_behind_returns_in_time_when_another_is_lost`, `known_limit_a_thin_validator_returns_in_time_after_a_long_burst`, and two in `outflow.rs`.
