@@ -148,6 +148,12 @@ fn a_leader_of_an_earlier_release_gets_no_payment_in_while_time_catches_up() {
     let reference = network.pay_at(0);
     network.run_until(Height(150));
     assert_eq!(network.outcome_of(reference), None);
+    // With three wrong clocks the judge checks no dates, so this follows the catch-up to its end.
+    while error(&network) >= seconds(60) {
+        let height = network.height();
+        assert!(network.outcome_of(reference).is_none_or(|it| it.0 > height), "paid by {height}");
+        network.run_until(height.next());
+    }
     assert!(pay(&mut network, 1) < seconds(60));
 }
 

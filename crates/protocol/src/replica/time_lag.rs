@@ -16,6 +16,9 @@ pub struct TimeLag {
     /// A bit for each of the last 16 blocks, set if it held payments and was no quick, empty step. Up to
     /// seven are not after a halt, until the clocks from before it have lost their say.
     in_vain: u16,
+    /// The longest lag that those blocks tried to make up. They prove nothing about one that is over
+    /// twice as long. A lag can double only a few times, so payments are not held for good.
+    tried: Duration,
     /// The last block's lag, if that is not being made up, and what another block as slow would add.
     tolerated: Duration,
 }
@@ -34,7 +37,7 @@ pub struct Step {
 
 impl Default for TimeLag {
     fn default() -> Self {
-        Self { makes_up: true, in_vain: 0, tolerated: Duration::ZERO }
+        Self { makes_up: true, in_vain: 0, tried: Duration::ZERO, tolerated: Duration::ZERO }
     }
 }
 
@@ -49,10 +52,15 @@ impl TimeLag {
         let has_helped = step.to_ms.saturating_sub(step.from_ms) >= MAX_STEP_MS
             && step.took <= block_time + SLOWEST_STEP
             && !step.has_payments;
+        let untolerated = lag.saturating_sub(self.tolerated);
+        if untolerated / 2 > self.tried {
+            self.in_vain = 0;
+        }
+        self.tried = self.tried.max(untolerated);
         self.in_vain = if was_held { self.in_vain << 1 | u16::from(!has_helped) } else { 0 };
         self.makes_up = was_held && self.in_vain.count_ones() <= u16::BITS / 2;
         if !self.makes_up {
-            self.in_vain = 0;
+            (self.in_vain, self.tried) = (0, Duration::ZERO);
             self.tolerated =
                 if lag < least_lag(block_time) { Duration::ZERO } else { lag + step.took };
         }
@@ -158,6 +166,33 @@ mod tests {
         chain.run(3, &[500]);
         chain.wall_ms += 30 * DAY_MS;
         assert_eq!(chain.run(100, &[500, 500, 5000]), 0);
+    }
+
+    /// The lag when payments resume after these halts, with `between` quick blocks after each.
+    fn lag_after(halts_ms: &[u64], between: usize) -> Duration {
+        let mut chain = Chain::launched_late(0);
+        chain.run(20, &[500]);
+        for &halt_ms in halts_ms {
+            chain.run(1, &[halt_ms]);
+            chain.run(between, &[10]);
+        }
+        while chain.run(1, &[10]) > 0 {}
+        chain.lag()
+    }
+
+    #[test]
+    fn short_halts_do_not_use_up_the_hold_of_a_long_one() {
+        for (short, between) in (0..6).flat_map(|short| (0..12).map(move |it| (short, it))) {
+            let lag = lag_after(&[vec![60_000; short], vec![DAY_MS]].concat(), between);
+            assert!(lag < least_lag(PACE), "{lag:?} after {short} halts, {between} blocks apart");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "payments are dated early")]
+    fn known_limit_a_long_halt_is_made_up_although_many_short_ones_follow_at_once() {
+        let lag = lag_after(&[vec![DAY_MS], vec![60_000; 8]].concat(), 1);
+        assert!(lag < least_lag(PACE), "payments are dated early");
     }
 
     #[test]
