@@ -3,13 +3,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use keyturn_api::ErrorCode;
-use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::Transfer;
 pub use keyturn_protocol::admission::Client;
-use keyturn_protocol::admission::{Admission, Reply, RequestId, Ticket};
+use keyturn_protocol::admission::{Admission, Member, Reply, RequestId, Ticket};
 use keyturn_protocol::executor::Committed;
 use keyturn_protocol::wiring::admission::{self as wiring, CHECKED_AT_ONCE, Dispatch, Lookups};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -17,10 +16,13 @@ use tokio::runtime;
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::Handle;
-use crate::reader::Reader;
+use crate::reader::{Allowance, Reader};
 use crate::runtime::Command;
 
-type Replier = Box<dyn Fn(Reply) + Send>;
+struct Request {
+    reply: Box<dyn Fn(Reply) + Send>,
+    allowance: Allowance,
+}
 
 pub struct AdmissionShell {
     handle: Handle,
@@ -35,7 +37,7 @@ pub struct AdmissionShell {
 
 struct Inner {
     admission: Admission,
-    replies: HashMap<RequestId, Replier>,
+    requests: HashMap<RequestId, Request>,
     /// When the checking thread looks next by itself.
     wakes_at: Duration,
 }
@@ -48,7 +50,7 @@ impl AdmissionShell {
         doubted: UnboundedSender<Vec<Ticket>>,
     ) -> Self {
         let admission = Admission::new(&handle.genesis);
-        let inner = Inner { admission, replies: HashMap::new(), wakes_at: Duration::ZERO };
+        let inner = Inner { admission, requests: HashMap::new(), wakes_at: Duration::ZERO };
         Self {
             handle,
             reader,
@@ -80,7 +82,9 @@ impl AdmissionShell {
     ) {
         let mut inner = self.inner.lock();
         let request = inner.admission.submit(self.handle.origin.elapsed(), client, transfers);
-        inner.replies.insert(request, Box::new(reply));
+        inner
+            .requests
+            .insert(request, Request { reply: Box::new(reply), allowance: Allowance::default() });
         self.act(&mut inner);
     }
 
@@ -114,13 +118,13 @@ impl AdmissionShell {
         admission.check_due(collects_at).unwrap_or(Duration::MAX)
     }
 
-    fn act(self: &Arc<Self>, Inner { admission, replies, wakes_at }: &mut Inner) {
+    fn act(self: &Arc<Self>, Inner { admission, requests, wakes_at }: &mut Inner) {
         if self.check_due(admission) < *wakes_at {
             self.has_work.notify_one();
         }
         let lookups = wiring::route(admission, |dispatch| match dispatch {
-            Dispatch::Reply(request, reply) => replies[&request](reply),
-            Dispatch::Finished(request) => drop(replies.remove(&request)),
+            Dispatch::Reply(request, reply) => (requests[&request].reply)(reply),
+            Dispatch::Finished(request) => drop(requests.remove(&request)),
             Dispatch::Replica(input) => self.handle.inbox.push(Command::Input(input)),
             Dispatch::Confirm(tickets) => drop(self.doubted.send(tickets)),
         });
@@ -129,18 +133,25 @@ impl AdmissionShell {
         }
     }
 
+    /// That of the request which waits for this payment, if any still does.
+    fn allowance(&self, member: Member) -> Option<Allowance> {
+        let inner = self.inner.lock();
+        Some(inner.requests[&inner.admission.request_of(member)?].allowance.clone())
+    }
+
+    /// Reads only for requests that still wait, so the window bounds this work.
     async fn look_up(self: Arc<Self>, lookups: Lookups) {
-        let (mut places, began) = (Vec::new(), Instant::now());
-        for order in lookups.payments() {
-            // Their requests have ended by then, and the window no longer bounds this work.
-            places.push(match began.elapsed() < COMMIT_TIMEOUT {
-                true => self.reader.find_payment(order).await,
-                false => {
-                    Err(ErrorCode::Undecided.because("the search for a receipt took too long"))
-                }
+        let mut places = Vec::new();
+        for (member, order) in lookups.payments() {
+            places.push(match self.allowance(member) {
+                Some(allowance) => self.reader.find_payment(order, allowance).await,
+                None => Err(ErrorCode::Undecided.because("the request has ended")),
             });
         }
         for repeats in self.drive(|admission, _| lookups.found(admission, places)) {
+            if !self.look(|admission| repeats.is_wanted(admission)) {
+                continue;
+            }
             let block = self.reader.block(repeats.height).await;
             self.drive(|admission, _| repeats.answer(admission, block));
         }

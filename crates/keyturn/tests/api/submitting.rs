@@ -8,7 +8,7 @@ use keyturn_api::{ErrorCode, TransferRecord};
 use keyturn_chain::control::{Author, Change, Control, Proposal, ProposalId, Request};
 use keyturn_chain::{AccountId, Height, Order, Reference, Transfer};
 use keyturn_crypto::{Signatures, Suite};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::{BALANCE, Net, hex_of, receipts, settings, until};
 
@@ -176,12 +176,7 @@ async fn a_transfer_that_makes_its_last_valid_block_is_not_called_expired() {
     .await;
 }
 
-#[tokio::test]
-async fn a_node_that_has_pruned_a_transfer_says_so_and_does_not_guess() {
-    let net = Net::up(&Init { window_blocks: Some(40), body_blocks: Some(1), ..settings(1) }).await;
-    let last_valid = net.height(0).await + 40;
-    let transfer = net.sign(0, Order { last_valid, ..net.order(0, 1, 10, 1) });
-    let height = Height(net.submit(0, &transfer).await.ok()["height"].as_u64().unwrap());
+async fn prune(net: &Net, height: Height) {
     // Bodies go only once a snapshot stands in for them, and it takes work to make one due.
     let (signer, network, mut references) = (net.accounts.signer(2), net.genesis.hash(), 0..);
     let filler = net.order(2, 3, 1, 0);
@@ -197,6 +192,82 @@ async fn a_node_that_has_pruned_a_transfer_says_so_and_does_not_guess() {
         (status.earliest.bodies > height).then_some(())
     })
     .await;
+}
+
+/// Signs `order` anew until a block lists those very bytes. Returns them, and their answer.
+async fn list(net: &Net, order: &Order, window: u64) -> (Transfer, Value) {
+    until("an attempt to be listed", async || {
+        let last_valid = net.height(0).await + window;
+        let transfer = net.sign(0, Order { last_valid, ..order.clone() });
+        let answer = net.submit(0, &transfer).await.body;
+        (answer["id"] == json!(transfer.order.id())).then_some((transfer, answer))
+    })
+    .await
+}
+
+fn height_of(answer: &Value) -> Height {
+    Height(answer["height"].as_u64().unwrap())
+}
+
+#[tokio::test]
+async fn an_earlier_attempts_rejection_does_not_hide_that_the_payment_settled() {
+    let net = Net::up(&Init { window_blocks: Some(20), ..settings(1) }).await;
+    let order = net.order(0, 1, BALANCE + 5, 1);
+    let (first, rejected) = list(&net, &order, 20).await;
+    assert_eq!(rejected["outcome"], "rejected");
+    until("the funds", async || {
+        let top_up = Order { last_valid: net.height(0).await + 20, ..net.order(2, 0, 50, 1) };
+        (net.submit(0, &net.sign(2, top_up)).await.status == 200).then_some(())
+    })
+    .await;
+    let (_, settled) = list(&net, &order, 20).await;
+    assert_eq!(settled["outcome"], "settled");
+    net.reach(0, height_of(&settled) + 22).await;
+    // It was valid at the rejection and not at the settlement, and no block lists it.
+    let mut heights = [height_of(&rejected), height_of(&rejected).next()].into_iter();
+    let last_valid = heights.find(|it| *it != first.order.last_valid).unwrap();
+    assert_eq!(net.submit(0, &net.sign(0, Order { last_valid, ..order })).await.ok(), settled);
+}
+
+#[tokio::test]
+async fn a_later_attempts_rejection_does_not_stand_in_for_a_pruned_receipt() {
+    let init = Init { window_blocks: Some(40), body_blocks: Some(100), ..settings(1) };
+    let net = Net::up(&init).await;
+    let order = net.order(0, 1, BALANCE - 5, 1);
+    let (paid, settled) = list(&net, &order, 40).await;
+    prune(&net, height_of(&settled)).await;
+    let (_, rejected) = list(&net, &order, 40).await;
+    assert_eq!([&settled["outcome"], &rejected["outcome"]], ["settled", "rejected"]);
+    net.submit(0, &paid).await.assert_error(410, "pruned");
+    net.reach(0, height_of(&rejected) + 42).await;
+    net.submit(0, &paid).await.assert_error(410, "pruned");
+}
+
+#[tokio::test]
+async fn a_request_reads_few_bodies_in_vain_and_its_resend_gets_further() {
+    let net = Net::up(&Init { window_blocks: Some(20), ..settings(1) }).await;
+    let mut forged = Vec::new();
+    for reference in 0..40 {
+        list(&net, &net.order(0, 1, 1, reference), 20).await;
+        let expired = Order { last_valid: Height(0), ..net.order(0, 1, 2, reference) };
+        forged.push(hex_of(&net.sign(5, expired)));
+    }
+    net.reach(0, net.height(0).await + 22).await;
+    for expected in [[32, 8], [40, 0]] {
+        let answer = net.post(0, paths::TRANSFERS, json!({ "transfers": forged })).await.ok();
+        let results = answer["results"].as_array().unwrap();
+        let count = |code: &str| results.iter().filter(|it| it["error"]["code"] == code).count();
+        assert_eq!(["expired", "undecided"].map(count), expected, "{answer}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_has_pruned_a_transfer_says_so_and_does_not_guess() {
+    let net = Net::up(&Init { window_blocks: Some(40), body_blocks: Some(1), ..settings(1) }).await;
+    let last_valid = net.height(0).await + 40;
+    let transfer = net.sign(0, Order { last_valid, ..net.order(0, 1, 10, 1) });
+    let height = Height(net.submit(0, &transfer).await.ok()["height"].as_u64().unwrap());
+    prune(&net, height).await;
     net.reach(0, net.height(0).await + 5).await;
     net.submit(0, &transfer).await.assert_error(410, "pruned");
     let Order { sender, reference, .. } = transfer.order;

@@ -91,7 +91,7 @@ impl<T: Clone> AdmissionShell<T> {
             if lookups.is_empty() {
                 return outcomes;
             }
-            let places = lookups.payments().map(|order| self.find(order)).collect();
+            let places = lookups.payments().map(|(_, order)| self.find(order)).collect();
             for repeats in lookups.found(&mut self.admission, places) {
                 let block = self.block(repeats.height);
                 repeats.answer(&mut self.admission, block);
@@ -110,15 +110,26 @@ impl<T: Clone> AdmissionShell<T> {
         block.ok_or_else(|| ErrorCode::Pruned.because("the node lacks that block"))
     }
 
-    /// The height and position of the first attempt at this payment, if one has an outcome.
+    /// As in the node: the place of this order, or else of an attempt that settled its payment, or else,
+    /// if no block is missing, of one that was rejected.
     fn find(&self, order: &Order) -> Result<(Height, u32), ApiError> {
         let tip = wiring::look_at(&self.ledger, |applied| applied.height)?;
-        for height in (order.id().first_valid(self.window_blocks).0.max(1)..=tip.0).map(Height) {
-            let listed = &self.block(height)?.body.transfers;
-            if let Some(at) = listed.iter().position(|(it, _)| order.is_same_payment(&it.order)) {
-                return Ok((height, at as u32));
+        let (id, mut settled, mut missing, mut rejected) = (order.id(), None, None, None);
+        for height in (id.first_valid(self.window_blocks).0.max(1)..=tip.0).map(Height) {
+            let Ok(block) = self.block(height).map_err(|it| missing = Some(Err(it))) else {
+                continue;
+            };
+            let mut listed = (0..).zip(&block.body.transfers);
+            match listed.find(|(_, (it, _))| order.is_same_payment(&it.order)) {
+                Some((at, (it, _))) if it.order.id() == id => return Ok((height, at)),
+                Some((at, (_, keyturn_chain::Outcome::Settled))) => {
+                    settled = settled.or(Some(Ok((height, at))))
+                }
+                Some((at, _)) => rejected = rejected.or(Some(Ok((height, at)))),
+                None => {}
             }
         }
-        Err(ErrorCode::NotFound.because("no such transfer"))
+        let absent = || Err(ErrorCode::NotFound.because("no such transfer"));
+        settled.or(missing).or(rejected).unwrap_or_else(absent)
     }
 }

@@ -7,6 +7,7 @@ mod loaded;
 mod newest;
 mod old;
 mod past;
+mod payments;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -29,7 +30,10 @@ use tokio::sync::{Semaphore, watch};
 use self::loaded::{Loaded, LoadedBlock};
 use self::newest::{Newest, bytes_in_memory};
 use self::old::OldReads;
+use self::past::Past;
 pub use self::past::{AccountBlocks, BlockRead};
+pub use self::payments::Allowance;
+use self::payments::KnownUses;
 use crate::Handle;
 use crate::priority::Priority;
 
@@ -63,6 +67,7 @@ struct Shared {
     handle: Handle,
     recent: Mutex<Newest<Arc<Recent>>>,
     loaded: Mutex<Loaded>,
+    uses: Mutex<KnownUses>,
     committed: watch::Sender<()>,
     /// Only its blocking pool is used.
     threads: runtime::Handle,
@@ -74,6 +79,13 @@ struct Shared {
 struct Recent {
     block: Arc<Committed>,
     evidence: OnceLock<Option<Bytes>>,
+}
+
+/// Which block a search must find, if several would do.
+#[derive(Clone, Copy, PartialEq)]
+enum Sought {
+    Any,
+    Newest,
 }
 
 /// The threads for [`Reader::new`].
@@ -91,6 +103,7 @@ impl Reader {
             handle,
             recent: Mutex::new(Newest::new(RECENT_BLOCKS, RECENT_BYTES)),
             loaded: Mutex::default(),
+            uses: Mutex::default(),
             committed: watch::Sender::new(()),
             threads: threads.handle().clone(),
             free_threads: Arc::new(Semaphore::new(READ_THREADS)),
@@ -229,7 +242,8 @@ impl Reader {
         let earliest = id.first_valid(self.shared.handle.genesis.window_blocks);
         let matches = move |order: &Order| order.last_valid == id.last_valid() && order.id() == id;
         let find = move |store: &ChainStore| store.find_transfer(&id);
-        self.search(earliest..=id.last_valid(), find, (Key::transfer(&id), true), matches).await
+        let key = (Key::transfer(&id), Sought::Any);
+        self.find_order(earliest..=id.last_valid(), find, key, matches).await
     }
 
     /// The same of the newest transfer in `heights` with this sender and reference.
@@ -242,42 +256,44 @@ impl Reader {
         let matches = move |order: &Order| (order.sender, order.reference) == (sender, reference);
         let (key, searched) = (Key::reference(&sender, &reference), heights.clone());
         let find = move |store: &ChainStore| store.find_reference(&sender, &reference, searched);
-        self.search(heights, find, (key, false), matches).await
+        self.find_order(heights, find, (key, Sought::Newest), matches).await
     }
 
-    /// The same of `order`, or else of another attempt at its payment: one from while it was valid, or
-    /// else a later one.
-    pub async fn find_payment(&self, order: &Order) -> Result<(Height, u32), ApiError> {
-        let (id, last) = (order.id(), order.last_valid);
-        let first = id.first_valid(self.shared.handle.genesis.window_blocks);
-        let mut result = self.find_transfer(id).await;
-        for heights in [first..=last, last.next()..=self.tip()?] {
-            let Err(ApiError { code: code @ (ErrorCode::NotFound | ErrorCode::Pruned), .. }) =
-                result
-            else {
-                break;
-            };
-            let key = (Key::reference(&order.sender, &order.reference), false);
-            let (sought, order, searched) = (order.clone(), order.clone(), heights.clone());
-            let find = move |store: &ChainStore| store.find_payment(&sought, searched);
-            let other = self.search(heights, find, key, move |it| order.is_same_payment(it)).await;
-            if other.is_ok() || code == ErrorCode::NotFound {
-                result = other;
-            }
-        }
-        result
-    }
-
-    /// Looks for a transfer on the disk with `find`, and then in the archive. Only a node that has
-    /// seen all of `heights` says "not found", since a client may take that to mean that it must
-    /// pay again.
-    async fn search(
+    /// Looks for a transfer on the disk with `find`, and then in the archive.
+    async fn find_order(
         &self,
         heights: RangeInclusive<Height>,
         find: impl FnOnce(&ChainStore) -> io::Result<Option<(Height, u32)>> + Send + 'static,
-        key: (Key, bool),
+        (key, sought): (Key, Sought),
         matches: impl Fn(&Order) -> bool + Send + 'static,
     ) -> Result<(Height, u32), ApiError> {
+        let shared = self.shared.clone();
+        let found = self.search(heights, sought, find, move |past, unseen| {
+            let found = past.find(key, sought, unseen, |height| {
+                let body = past.body(height)?;
+                let position = body.transfers.iter().position(|(it, _)| matches(&it.order));
+                Ok(position.map(|position| (height, position as u32, body)))
+            })?;
+            let Some((height, position, body)) = found else { return Ok(None) };
+            let loaded = past.load(height, body)?;
+            shared.loaded.lock().push(loaded);
+            Ok(Some((height, position)))
+        });
+        found.await
+    }
+
+    /// Searches the disk with `find`, and the heights that it lacks with `find_old`. Only a node that
+    /// has seen all of `heights` says "not found", since a client may take that to mean that it must
+    /// pay again.
+    async fn search<T: Send + 'static>(
+        &self,
+        heights: RangeInclusive<Height>,
+        sought: Sought,
+        find: impl FnOnce(&ChainStore) -> io::Result<Option<(Height, T)>> + Send + 'static,
+        find_old: impl FnOnce(Past<'_>, RangeInclusive<Height>) -> io::Result<Option<(Height, T)>>
+        + Send
+        + 'static,
+    ) -> Result<(Height, T), ApiError> {
         let (earliest, tip) = (Height(1).max(*heights.start()), self.tip()?);
         let absent = || ErrorCode::NotFound.because(format!("no such transfer up to height {tip}"));
         // Pruning and backfill both move this bound, so it must hold before and after.
@@ -285,21 +301,14 @@ impl Reader {
         let find = move |store: &_| Ok((held_from(store), find(store)?, held_from(store)));
         let (before, on_disk, after) = self.slowly(find).await?;
         // The disk may hold an old epoch below a gap, and the gap a newer transfer that matches.
-        let lowest = on_disk.map_or(earliest, |(height, _)| height.next());
+        let lowest = on_disk.as_ref().map_or(earliest, |(height, _)| height.next());
         let unseen = lowest..=before.max(after).back(1).min(*heights.end());
-        if unseen.is_empty() || (on_disk.is_some() && key.1) {
+        if unseen.is_empty() || (on_disk.is_some() && sought == Sought::Any) {
             return on_disk.ok_or_else(absent);
         }
-        let found = self.or_from_archive(Err(lacks("body", lowest)), move |past| {
-            let found = past.find(key, unseen, matches)?;
-            found
-                .map(|(height, position, body)| Ok((past.load(height, body)?, position)))
-                .transpose()
-        });
-        let Some((loaded, position)) = found.await? else { return on_disk.ok_or_else(absent) };
-        let height = loaded.block.header.height;
-        self.shared.loaded.lock().push(loaded);
-        Ok((height, position))
+        let found =
+            self.or_from_archive(Err(lacks("body", lowest)), move |past| find_old(past, unseen));
+        found.await?.or(on_disk).ok_or_else(absent)
     }
 
     fn recent(&self, height: Height) -> Option<Arc<Recent>> {

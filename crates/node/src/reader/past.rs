@@ -7,10 +7,11 @@ use std::{io, iter, thread};
 use bytes::Bytes;
 use keyturn_archive::Tables;
 use keyturn_archive::index::{Direction, Excerpt, Finder, Key, Search, Span, Trusted};
-use keyturn_chain::{AccountId, Body, Entry, Height, Order};
+use keyturn_chain::{AccountId, Body, Entry, Height};
 use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 
+use super::Sought;
 use super::loaded::LoadedBlock;
 use crate::archive::{ArchiveState, contents_hash, verified_body};
 
@@ -86,23 +87,21 @@ impl<'a> Past<'a> {
         Ok(LoadedBlock::new(header.ok_or_else(unchecked)?, body))
     }
 
-    /// The newest transfer in `heights` with this key that `matches`: its height, its position and
-    /// its block's body. `None` is proved, and so is "newest" unless only one can match.
-    pub fn find(
+    /// Calls `visit` with each of `heights` that may have `key`, newest first, until it gives a result.
+    /// `None` is proved, and so is [`Sought::Newest`].
+    pub(super) fn find<T>(
         self,
-        (key, is_unique): (Key, bool),
+        key: Key,
+        sought: Sought,
         heights: RangeInclusive<Height>,
-        matches: impl Fn(&Order) -> bool,
-    ) -> io::Result<Option<(Height, u32, Body)>> {
+        visit: impl Fn(Height) -> io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
         let mut search = self.finder.search(self.state, key, heights, Direction::Falling);
         loop {
             let height = search.next().transpose()?;
-            let found = height.map(|height| self.body(height)).transpose()?.and_then(|body| {
-                let position = body.transfers.iter().position(|(it, _)| matches(&it.order))?;
-                Some((height?, position as u32, body))
-            });
+            let found = height.map(&visit).transpose()?.flatten();
             // A forged index could also send the search through every block.
-            if !(search.is_proved() || (is_unique && found.is_some())) {
+            if !(search.is_proved() || (sought == Sought::Any && found.is_some())) {
                 return Err(unchecked());
             } else if found.is_some() || height.is_none() {
                 return Ok(found);

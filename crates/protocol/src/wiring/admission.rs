@@ -101,8 +101,8 @@ impl Lookups {
         self.repeats.is_empty() && self.searches.is_empty()
     }
 
-    pub fn payments(&self) -> impl Iterator<Item = &Order> {
-        self.searches.iter().map(|(_, order, _)| order)
+    pub fn payments(&self) -> impl Iterator<Item = (Member, &Order)> {
+        self.searches.iter().map(|(member, order, _)| (*member, order))
     }
 
     /// Takes the height and position of an attempt at each of [`Self::payments`], from its first valid
@@ -137,6 +137,10 @@ impl Lookups {
 }
 
 impl Repeats {
+    pub fn is_wanted(&self, admission: &Admission) -> bool {
+        self.holders.iter().chain(&self.answers).any(|it| admission.request_of(it.0).is_some())
+    }
+
     pub fn answer(self, admission: &mut Admission, block: Result<Arc<Committed>, ApiError>) {
         let Self { height, holders, answers } = self;
         match block {

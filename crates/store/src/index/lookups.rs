@@ -72,14 +72,16 @@ impl ChainStore {
         self.find_order(reference_key(sender, reference), heights, matches)
     }
 
-    /// The same of the newest attempt at the payment of `order`.
-    pub fn find_payment(
+    /// Calls `visit` with each of `heights` whose block may have this sender and reference, newest first,
+    /// until it gives a result.
+    pub fn visit_reference<T>(
         &self,
-        order: &Order,
+        sender: &AccountId,
+        reference: &Reference,
         heights: RangeInclusive<Height>,
-    ) -> io::Result<Option<(Height, u32)>> {
-        let key = reference_key(&order.sender, &order.reference);
-        self.find_order(key, heights, |other| order.is_same_payment(other))
+        visit: impl FnMut(Height) -> io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
+        self.search(reference_key(sender, reference), heights, Direction::Falling, visit)
     }
 
     /// The first `limit` of `heights` whose blocks have a posting for `account`. No body is read, so

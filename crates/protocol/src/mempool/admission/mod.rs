@@ -187,7 +187,7 @@ impl Admission {
                 continue;
             }
             if was_offered || self.openings.allows(&transfer) {
-                self.waiting.admit(ticket, now);
+                self.waiting.admit(ticket, own, now);
                 fit.push(transfer);
             } else {
                 refused.push((
@@ -213,8 +213,14 @@ impl Admission {
     }
 
     /// Ends an [`Output::Search`] with the transfers at these positions of `block`.
-    pub fn answer(&mut self, block: &Committed, found: Vec<(Member, u32)>) {
+    pub fn answer(&mut self, block: &Committed, mut found: Vec<(Member, u32)>) {
+        found.retain(|(member, _)| self.waiting.takes_result(*member));
         self.waiting.answer(block, found);
+    }
+
+    /// The oldest request that waits for this payment's result. With none, its look-ups can stop.
+    pub fn request_of(&self, member: Member) -> Option<RequestId> {
+        self.waiting.request_of(member)
     }
 
     pub fn refuse(&mut self, refusals: Vec<(Member, ApiError)>) {

@@ -338,6 +338,41 @@ fn blocks_that_void_a_verdict_do_not_void_its_confirmation() {
     assert_eq!((entry.results(call), entry.repeats.len()), (vec![], 1));
 }
 
+/// A long order that is out of turn, whose search has outlasted three blocks with its sender.
+fn with_a_slow_search() -> (Entry, RequestId, Member) {
+    let (mut entry, mut long) = (Entry::new(), pay(1, 5));
+    long.order.after = Some(Arc::default());
+    let (call, out_of_turn) = (entry.send(&[&long]), Admissibility::Refused(Refusal::OutOfTurn));
+    let check = entry.unchecked();
+    entry.judge(check, vec![out_of_turn]);
+    entry.admission.confirmed(std::mem::take(&mut entry.doubted), Ok(()));
+    for other in 2..5 {
+        let check = entry.unchecked();
+        entry.judge(check, vec![out_of_turn]);
+        entry.commit(&[&pay(other, 5)]);
+    }
+    let search = entry.repeats[0];
+    (entry, call, search)
+}
+
+#[test]
+fn one_search_answers_a_long_order_however_many_blocks_it_outlasts() {
+    let (mut entry, call, search) = with_a_slow_search();
+    assert_eq!((entry.repeats.len(), entry.admission.request_of(search)), (1, Some(call)));
+    entry.admission.refuse(vec![(search, explain(&Refusal::OutOfTurn))]);
+    assert_eq!(entry.results(call), [(0, Err(ErrorCode::OutOfTurn))]);
+    assert_eq!(entry.admission.request_of(search), None);
+}
+
+#[test]
+fn a_search_denies_no_payment_that_has_become_fit_meanwhile() {
+    let (mut entry, call, search) = with_a_slow_search();
+    assert_eq!(entry.admit_all(), 1);
+    entry.admission.refuse(vec![(search, explain(&Refusal::OutOfTurn))]);
+    entry.admission.answer(&block(Height(1), &[&pay(1, 6)]), vec![(search, 0)]);
+    assert_eq!(entry.results(call), []);
+}
+
 #[test]
 fn the_loser_of_a_race_for_a_reference_gets_the_winners_receipt() {
     let (mut entry, winner) = (Entry::new(), pay(1, 5));

@@ -1,13 +1,14 @@
 //! The transfers that clients wait for, and the one result that each of their payments gets.
 
 use std::cell::LazyCell;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::{Height, Order, Outcome, Reference, Transfer};
-use keyturn_ledger::{Place, Refusal};
+use keyturn_ledger::{Admissibility, Place, Refusal};
 use smallvec::SmallVec;
 
 use super::delivery::Moment;
@@ -78,6 +79,8 @@ struct Attempt {
     open_count: usize,
     check: u32,
     doubt: Doubt,
+    /// The payments for which a search is under way, by place, with the check that started it.
+    searches: BTreeMap<u32, u32>,
     first_offer: Option<Moment>,
     /// The last committed height when it was last offered. `None` while it needs a verdict.
     offered_at: Option<Height>,
@@ -179,7 +182,7 @@ impl Waiting {
             let bytes = borsh::object_length(&transfer).expect("counting takes every write");
             let (open_count, openings) = (open.len(), is_opening(&transfer).into());
             let places = Places { transfers: open_count, bytes, openings };
-            let (check, doubt, first_offer, offered_at, waiters) = Default::default();
+            let (check, doubt, searches, first_offer, offered_at, waiters) = Default::default();
             Box::new(Attempt {
                 transfer,
                 places,
@@ -187,6 +190,7 @@ impl Waiting {
                 open_count,
                 check,
                 doubt,
+                searches,
                 first_offer,
                 offered_at,
                 waiters,
@@ -199,6 +203,18 @@ impl Waiting {
             .get(&ticket.attempt)
             .map(Box::as_ref)
             .filter(|attempt| attempt.check == ticket.check)
+    }
+
+    /// A search may outlast many verdicts. Its result counts unless one has found the payment fit.
+    pub fn takes_result(&self, Member { ticket, place }: Member) -> bool {
+        self.attempts.get(&ticket.attempt).is_some_and(|attempt| {
+            attempt.check == ticket.check || attempt.searches.get(&place) == Some(&ticket.check)
+        })
+    }
+
+    pub fn request_of(&self, Member { ticket, place }: Member) -> Option<RequestId> {
+        let attempt = self.attempts.get(&ticket.attempt)?;
+        attempt.open[place as usize].and(attempt.waiters.first()).map(|waiter| waiter.request)
     }
 
     pub fn has_unchecked(&self) -> bool {
@@ -241,7 +257,8 @@ impl Waiting {
             Denial::Refused(it) => matches!(it.code, ErrorCode::Expired | ErrorCode::OutOfTurn),
             Denial::Held(holder) => first_valid < holder.height.back(self.window_blocks),
         };
-        if may_be_forgotten {
+        if may_be_forgotten && let Entry::Vacant(search) = attempt.searches.entry(place) {
+            search.insert(ticket.check);
             self.outputs.push(Output::Search(member, order.member(place as usize), denial));
         }
         !may_be_forgotten
@@ -273,8 +290,9 @@ impl Waiting {
     }
 
     /// Notes that an attempt is fit, and is offered now.
-    pub fn admit(&mut self, ticket: Ticket, time: Duration) {
+    pub fn admit(&mut self, ticket: Ticket, verdicts: &[Admissibility], time: Duration) {
         let attempt = self.attempts.get_mut(&ticket.attempt).expect("its verdict is wanted");
+        attempt.searches.retain(|place, _| verdicts[*place as usize] != Admissibility::Fit);
         attempt.offered_at = Some(self.height);
         attempt.first_offer.get_or_insert(Moment { time, height: self.height });
     }
@@ -318,9 +336,9 @@ impl Waiting {
 
     pub fn refuse(&mut self, refusals: impl IntoIterator<Item = (Member, ApiError)>) {
         let mut failures = Results::new();
-        for (Member { ticket, place }, error) in refusals {
-            if self.current(ticket).is_some() {
-                self.close(ticket.attempt, place, &mut failures, |_| error);
+        for (member, error) in refusals {
+            if self.takes_result(member) {
+                self.close(member.ticket.attempt, member.place, &mut failures, |_| error);
             }
         }
         self.send(failures, Reply::Failed);
