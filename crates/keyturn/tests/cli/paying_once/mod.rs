@@ -46,8 +46,7 @@ fn a_look_up_names_every_outcome_and_money_that_moved_counts_most() {
     let accounts = TestAccounts::read(&sandbox.path("net")).unwrap();
     let text: ReferenceText = "rent".parse().unwrap();
     // The command repeats no reference, but a program that signs by itself can.
-    for outcome in ["settled", "rejected"] {
-        wait_blocks(&net, 0, 42);
+    let attempt = || {
         let last_valid = Height(height(&net, 0) + 39);
         let receiver = AccountId::of(&accounts.signer(1).keys());
         let (signer, action) = (accounts.signer(0), Action::Pay { receiver, amount: Amount(15) });
@@ -57,7 +56,20 @@ fn a_look_up_names_every_outcome_and_money_that_moved_counts_most() {
             let client = Client::start(sandbox.light(&net));
             Ok(client.submit(order.sign(&client.light().network(), &signer), None).answer().await)
         };
-        let Answer::Committed(receipt) = block_on(send).unwrap() else { panic!("it was refused") };
+        match block_on(send).unwrap() {
+            Answer::Committed(receipt) => Some(receipt),
+            // The order lives for 4 s, which a busy machine can take to send it.
+            Answer::Refused(error) if error.api_code() == Some(ErrorCode::Expired) => {
+                assert!(height(&net, 0) >= last_valid.0, "{error}");
+                println!("signing anew: {error}");
+                None
+            }
+            other => panic!("it was refused: {other:?}"),
+        }
+    };
+    for outcome in ["settled", "rejected"] {
+        wait_blocks(&net, 0, 42);
+        let receipt = (0..10).find_map(|_| attempt()).expect("every attempt expired");
         assert_eq!(receipt.outcome == Outcome::Settled, outcome == "settled");
     }
     let found = sandbox.ok("receipt get --from test:0 --reference rent");
