@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
 use keyturn::commands::block_on;
@@ -208,7 +208,13 @@ fn a_standby_whose_only_peer_was_its_active_node_finds_the_others_when_it_takes_
     wait_blocks(&net, 1, 20);
 
     active.process.signal(Signal::KILL).unwrap();
-    until("the standby votes", || standby.is(true));
+    thread::scope(|scope| {
+        let takeover = scope.spawn(|| until("the standby votes", || standby.is(true)));
+        while !takeover.is_finished() {
+            assert!(standby.process.is_running().unwrap(), "its restart looks like an exit");
+            thread::sleep(Duration::from_micros(200));
+        }
+    });
 }
 
 pub const PIN: &str = "a pin for tests";

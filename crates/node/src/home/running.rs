@@ -5,7 +5,7 @@ use std::io;
 use std::path::PathBuf;
 
 use rustix::fs::{FlockOperation, fcntl_lock};
-use rustix::io::Errno;
+use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 
 use super::{Home, HomeError};
@@ -31,6 +31,15 @@ impl Home {
             }
             Err(error) => Err(HomeError::at(&path)(error)),
         }
+    }
+
+    /// [`Self::lock`], until the process ends. The lock outlasts an `exec`, so a node that restarts
+    /// itself never seems to have exited, and no other can take its home meanwhile.
+    pub(crate) fn lock_until_exit(&self) -> Result<(), HomeError> {
+        let file = self.lock()?;
+        fcntl_setfd(&file, FdFlags::empty()).map_err(HomeError::at(&self.lock_path()))?;
+        std::mem::forget(file);
+        Ok(())
     }
 
     /// The process that is this home's node now. The kernel names the lock's holder, so unlike a

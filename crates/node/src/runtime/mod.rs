@@ -51,8 +51,8 @@ fn start_and_run(home: &Home) -> Result<()> {
     let (config, genesis) = (Arc::new(home.config()?), Arc::new(home.genesis()?));
     process::prepare(config.workers.get())?;
     let mut watch = Watch::new(home)?;
-    // Held until the process ends, since other threads keep its files and ports until then.
-    std::mem::forget(home.lock()?);
+    // Other threads keep the node's files and ports until the process ends.
+    home.lock_until_exit()?;
     let p2p = process::listen(config.p2p, "peers")?;
     let api = process::listen(config.api, "HTTP")?;
     let admin = config.admin.map(|address| process::listen(address, "operators")).transpose()?;
