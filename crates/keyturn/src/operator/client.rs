@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use keyturn_chain::control::view::{Ending, GovernanceView, KeyState, ValidatorView};
 use keyturn_chain::control::{
-    Author, Change, Control, Proposal, ProposalId, Request, Ruling, Share,
+    Author, Change, Control, Proposal, ProposalId, Refusal, Request, Ruling, Share,
 };
 use keyturn_chain::{Epochs, Height, ValidatorId};
 use keyturn_crypto::{Hash, Signer};
@@ -14,7 +14,9 @@ use keyturn_ledger::DeadEnd;
 use keyturn_node::Home;
 use keyturn_signer::{KeyStore, store_of_home};
 use serde::Serialize;
+use tokio::time::sleep;
 
+use super::link::PAUSE;
 use super::{NodeAccess, REFUSED, signed};
 use crate::failure::{BAD_INPUT, Result, WithCode, code_of, failure};
 
@@ -125,8 +127,14 @@ impl OperatorClient {
                 deadline: proposal.deadline,
             };
             let control = signed(|| author.sign_in(view.version, Request::Propose(proposal)))?;
-            if self.send(&author, &control).await?.is_some() {
-                return Ok(proposed);
+            // A node gives the cause of a refusal only in words.
+            let is_late =
+                |error: &anyhow::Error| error.to_string() == Refusal::PastHeight.to_string();
+            match self.send(&author, &control).await {
+                Ok(Some(_)) => return Ok(proposed),
+                Ok(None) => {}
+                Err(error) if terms.at.is_none() && is_late(&error) => sleep(PAUSE).await,
+                Err(error) => return Err(error),
             }
             sent.push(proposed);
         }

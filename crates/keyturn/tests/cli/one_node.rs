@@ -15,7 +15,7 @@ use crate::current_state::frozen;
 use crate::operators::api;
 use crate::paying::write_payments;
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, quick, wait_blocks};
+use crate::support::{Sandbox, height, quick, until, wait_blocks};
 
 const PAY: &str = "transfer --from test:0 --to test:1 --amount 1";
 
@@ -66,11 +66,32 @@ fn a_node_that_sends_handovers_without_end_holds_up_no_command() {
     let net = sandbox.network(&quick(1));
     migrate(&net, Suite::HYBRID);
     let (liar, far) = (Relay::new(api(&net, 0), "handovers", Fault::Drip), far(&net));
-    for command in ["account show test:0", &format!("{PAY} --receipt paid")] {
-        sandbox.forget_anchors();
-        sandbox.ok(&format!("{command} --node {},{}", liar.url, far.url));
-    }
-    assert!(!liar.requests("handovers").is_empty());
+    let mut round = 0;
+    // On a busy machine the far node may answer first.
+    until("the liar has been asked", || {
+        round += 1;
+        let pay = format!("{PAY} --reference round-{round} --receipt paid-{round}");
+        for command in ["account show test:0", &pay] {
+            sandbox.forget_anchors();
+            sandbox.ok(&format!("{command} --node {},{}", liar.url, far.url));
+        }
+        !liar.requests("handovers").is_empty()
+    });
+}
+
+#[test]
+fn a_proposal_is_made_anew_if_its_height_passes_and_the_operator_named_none() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let lagging = Relay::new(api(&net, 0), "/schedule", Fault::Times(3, frozen().into()));
+    let shown = sandbox.ok(&format!("schedule show --node {}", lagging.url));
+    let passed = shown["earliest_activation"].as_u64().unwrap();
+    until("that height has passed", || height(&net, 0) > passed);
+    let propose = "schedule propose --home net/node0 --suite hybrid";
+    let (_, refused) = sandbox.run(&format!("{propose} --at {passed}"));
+    assert_eq!(refused["error"]["message"], "the activation height has passed");
+    let proposed = sandbox.ok(&format!("{propose} --node {}", lagging.url));
+    assert!(proposed["activation_height"].as_u64().unwrap() > passed);
 }
 
 #[test]
