@@ -14,3 +14,6 @@ cut-off that matters to the next. The view gives the result as `earliest` or `ob
 cancelled or lapses, since that is a rule of the chain. The commands now say to cancel it.
 
 **Tests.** `forecasts.rs` of the ledger, and `behind_a_replacement_of_keys_show_and_check_go_by_every_proposal_that_comes_first`.
+
+**A tester of this fix** found that `check` said "would pass" behind a pending proposal that cannot activate. It now refuses, and names that proposal (`check_refuses_behind_a_proposal_that_holds_the_slot_and_cannot_activate`).
+Two finds are known issues: nodes of earlier releases do not say which proposals void the others, and each forecast repeats the steps of all proposals before its own.

@@ -5,8 +5,10 @@ use keyturn::localnet::{Init, Localnet};
 use keyturn_chain::control::{Author, Change, Membership, Proposal, Request};
 use keyturn_chain::{Epochs, ValidatorId};
 use keyturn_crypto::Signer;
+use serde_json::Value;
 
 use crate::operators::{activation, api, get, homes, pass};
+use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, before_version_4, height, quick, until};
 
 /// Submits a request of validator 0 to its node, with none of the command line's checks.
@@ -101,4 +103,33 @@ fn behind_a_replacement_of_keys_show_and_check_go_by_every_proposal_that_comes_f
     assert!(of(&last).contains("voids it") && !of(&last).contains("at the earliest"), "{shown}");
     let check = format!("schedule check --node {} --suite hybrid", api(&net, 0));
     assert!(sandbox.fails("refused", &check).contains("voids it"));
+}
+
+#[test]
+fn check_refuses_behind_a_proposal_that_holds_the_slot_and_cannot_activate() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    pass(&sandbox, 0..1, "--max-accounts 20000000 --at 100000");
+    // As the ledger shows the second of two equal replacements of keys.
+    let stuck = Fault::json(|schedule: &mut Value| {
+        schedule["pending"]["voids_others"] = false.into();
+        schedule["pending"]["obstacle"] = "at its cut-off, it changes nothing; cancel it".into();
+    });
+    let node = Relay::new(api(&net, 0), "/schedule", stuck);
+    let check = format!("schedule check --node {} --suite hybrid", node.url);
+    assert!(sandbox.fails("refused", &check).contains("cannot activate"));
+}
+
+#[test]
+#[should_panic(expected = "it overlooks the pending proposal")]
+fn known_limit_check_sees_through_a_node_of_an_earlier_release_what_would_void_a_change() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    pass(&sandbox, 0..1, "--max-accounts 20000000 --at 100000");
+    let earlier = Fault::json(|schedule: &mut Value| {
+        schedule["pending"].as_object_mut().unwrap().remove("voids_others");
+    });
+    let node = Relay::new(api(&net, 0), "/schedule", earlier);
+    let (_, said) = sandbox.run(&format!("schedule check --node {} --suite hybrid", node.url));
+    assert!(said["would_pass"].is_null(), "it overlooks the pending proposal");
 }

@@ -1,5 +1,7 @@
 //! What the view foretells of a proposal behind a replacement of keys, beside what then happens.
 
+use std::time::Instant;
+
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::control::{Change, Parameter, Proposal, ProposalId, Replacement, Request};
 use keyturn_chain::{Height, ValidatorId};
@@ -95,4 +97,24 @@ fn a_forecast_ends_at_the_last_heights_too() {
     let (mut chain, _) = with_a_replacement_at_80();
     let id = pass(&mut chain, 2, slower(), [u64::MAX / 10 * 10, u64::MAX], 1);
     assert!(forecast(&chain, id).is_err());
+}
+
+#[test]
+#[should_panic(expected = "the work is quadratic")]
+fn known_limit_a_view_costs_in_proportion_to_the_approved_replacements() {
+    let [one, nine] = [1, 9].map(|count| {
+        let mut chain = Chain::of_version_3();
+        for seat in 0..count {
+            let signer = chain.new_signer();
+            let keys = Replacement::sign(&chain.genesis.hash(), ValidatorId(seat), &signer);
+            pass(&mut chain, seat, Change::Keys(keys), [200, 5000], 10);
+        }
+        let time = |_| {
+            let started = Instant::now();
+            std::hint::black_box(chain.view());
+            started.elapsed()
+        };
+        (0..200).map(time).min().unwrap()
+    });
+    assert!(nine < 10 * one, "the work is quadratic: {one:?} for one, {nine:?} for nine");
 }

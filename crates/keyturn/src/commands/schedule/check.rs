@@ -44,6 +44,13 @@ pub async fn report(node: &Node, suite: Suite, min_ready: Share) -> Result<Repor
     if let Some(first) = view.coming().find(|it| it.voids_others && it.suite != suite) {
         return Err(failure(REFUSED, proposals::doom(&first.action)));
     }
+    if let Some(first) = view.pending.as_ref().map(|pending| &pending.terms)
+        && let Some(why) = &first.obstacle
+    {
+        let cause =
+            format!("it would wait behind {}, which cannot activate: {why}", first.proposal);
+        return Err(failure(REFUSED, cause));
+    }
 
     if committee.validators.iter().any(|member| member.unknown) {
         let cause = "this node cannot see which validators vote: ask a validator's node";
