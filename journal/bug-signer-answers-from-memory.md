@@ -14,3 +14,6 @@
 
 **A tester of this fix** found that it made an older bug easier to meet. With the file gone, `key register` made a new key, and any change of keys had the signer forget those in its memory, which lost the active one.
 A signer now forgets only the key that it erases. The same test shows that.
+
+The manual then offered `key rotate` as a way out, which nobody had tried. A further tester saw it report success and never take effect, since the node reports ready only with keys that last. It is refused, as it is with key files
+(`a_signer_that_has_lost_a_key_file_signs_on_but_postpones_a_change_until_it_is_back`).

@@ -246,10 +246,10 @@ impl Core {
         self.recovery.is_settled(self.height())
     }
 
-    /// Whether it may report ready for the next committee.
-    pub fn can_pledge(&self, seat: NextSeat) -> bool {
+    /// Whether it may report ready for the next committee, with the keys that have these fingerprints.
+    pub fn can_pledge(&self, seat: NextSeat, keys: &[Hash]) -> bool {
         let is_in_time =
-            seat != NextSeat::NewAndNeeded || !self.recovery.keeps_mark_in_new_seat(&self.own);
+            seat != NextSeat::NewAndNeeded || !self.recovery.is_lost_in_new_seat(&self.own, keys);
         match self.standing() {
             Standing::Voting => true,
             Standing::Unregistered(_) | Standing::MissingKey(_) | Standing::NotAMember => {

@@ -3,9 +3,12 @@
 
 mod common;
 
+use std::sync::Arc;
+
 use common::{ME, Process, key};
 use keyturn_chain::Height;
-use keyturn_consensus::{Input, Standing, Unused};
+use keyturn_consensus::{Input, NextSeat, Standing, Unused};
+use keyturn_crypto::Keyring;
 
 const OPEN: Height = Height(5);
 const OTHER_KEY: u32 = 9;
@@ -98,4 +101,22 @@ fn new_keys_end_the_stop_for_a_thief_of_the_old_ones() {
     process.hand_over_to_key(OTHER_KEY);
     process.stall([(0, false), (1, false)]);
     assert!(process.core.is_voting());
+}
+
+#[test]
+fn a_needed_new_seat_reports_ready_only_if_it_will_vote() {
+    for (made, has_heard_a_quorum) in [(OTHER_KEY, true), (OTHER_KEY + 1, true), (ME, false)] {
+        let fingerprints = |id| vec![key(id).public().fingerprint()];
+        let blocks = if has_heard_a_quorum { 4 } else { 0 };
+        let mut process = Process::start(Process::before_handover(blocks), |start| {
+            start.unused.fresh_keys = fingerprints(made);
+            start.signer = Arc::new(Keyring(vec![key(made), key(OTHER_KEY)]));
+        });
+        process.pass(blocks, true);
+        process.hear(ME, true, false, Vec::new());
+        let reports = process.core.can_pledge(NextSeat::NewAndNeeded, &fingerprints(OTHER_KEY));
+        process.hand_over_to_key(OTHER_KEY);
+        process.stall([(0, false), (1, false)]);
+        assert_eq!([reports, process.core.is_voting()], [made == OTHER_KEY; 2], "key {made}");
+    }
 }

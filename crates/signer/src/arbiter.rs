@@ -61,6 +61,8 @@ pub enum Claim {
     Unstated,
     /// It took them at its start, and has seen a vote that they lack. It says so until it is answered.
     Doubting,
+    /// It got no answer at its start, so it names its record's last vote again.
+    Unanswered { last_vote: Statement },
 }
 
 /// One process of a node.
@@ -111,11 +113,15 @@ impl<L: GuardLog> Arbiter<L> {
         );
         // A node that is served says that it votes.
         self.guard.require_working()?;
-        if let Claim::Starting { last_vote: Some(vote), .. } = claim
+        if let Claim::Starting { last_vote: Some(vote), .. } | Claim::Unanswered { last_vote: vote } =
+            claim
             && self.guard.guarded().wrongly_lacks(vote)
         {
             self.has_guard = false;
             self.guard.on_lacking_vote()?;
+        }
+        if matches!(claim, Claim::Unanswered { .. }) {
+            claim = Claim::Waiting { could_take_over: false };
         }
         let is_last = self.last_served == Some(asker);
         // A node of the first protocol would learn nothing new of an intact guard, and one of release 0.2

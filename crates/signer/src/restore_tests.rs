@@ -358,3 +358,19 @@ fn a_node_knows_when_a_peer_has_shown_a_vote_that_the_guard_lacks() {
     node.hear(true, &[Vote::sign(network, committee, statement, ME, &key(ME.0).into())]);
     assert!(node.core.past_votes().were_lacking);
 }
+
+#[test]
+fn a_node_that_starts_before_its_signer_still_names_its_last_vote() {
+    let records = Vec::from_iter(guard_up_to(OPEN).1.votes().iter().cloned().map(Record::Signed));
+    let (mut recovered, data) =
+        (Recovered { records, ..Recovered::default() }, TempDir::new().unwrap());
+    let mut record = SigningRecord::create(data.path(), &recovered, &Label::default()).unwrap();
+    let mut tenure = Tenure::start(None, &mut record, &mut recovered).unwrap();
+
+    let signer = Running::new();
+    let mut standby = signer.lease();
+    vote(&of_suite(&take(&mut standby).0, Suite::HYBRID), at(5, 0, Ballot::Skip)).unwrap();
+    signer.lease().renew(tenure.claim(false, false, PastVotes::default())).unwrap();
+    drop(standby);
+    assert_eq!(take(&mut signer.lease()).1.coverage, Coverage::Unknown);
+}

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use keyturn_chain::Vote;
+use keyturn_chain::{Statement, Vote};
 use keyturn_consensus::{Guarding, PastVotes};
 use keyturn_crypto::{Keyring, PublicKey};
 use keyturn_storage::{Log, Record, Recovered};
@@ -18,6 +18,8 @@ pub struct Tenure {
     /// Empty while it is not served.
     keyring: Keyring,
     finding: Finding,
+    /// Its record's last vote, until the signer has first answered.
+    untold_vote: Option<Statement>,
 }
 
 /// What a process knows of a guard that takes itself to be intact. The next node must know it too.
@@ -45,7 +47,10 @@ impl Tenure {
         record: &mut impl Log,
         recovered: &mut Recovered,
     ) -> io::Result<Self> {
-        let Some(Renewal::Taken(keyring, guarded)) = renewal else { return Ok(Self::default()) };
+        let untold_vote = recovered.last_vote().filter(|_| renewal.is_none());
+        let Some(Renewal::Taken(keyring, guarded)) = renewal else {
+            return Ok(Self { untold_vote, ..Self::default() });
+        };
         let (coverage, is_unused) =
             (coverage_beside(&guarded, recovered), recovered.votes().next().is_none());
         let finding = match (guarded.coverage, coverage) {
@@ -79,7 +84,7 @@ impl Tenure {
         if std::mem::replace(&mut recovered.lost, lost) != lost {
             record.set_lost(lost)?;
         }
-        Ok(Self { may_sign: true, guarding, keyring, finding })
+        Ok(Self { may_sign: true, guarding, keyring, finding, untold_vote })
     }
 
     /// What this process says of itself after its start.
@@ -87,7 +92,9 @@ impl Tenure {
         if self.finding == Finding::SeemsIntact && past.were_lacking {
             self.finding = Finding::LacksVotes;
         }
-        if self.finding == Finding::LacksVotes {
+        if let Some(last_vote) = self.untold_vote {
+            Claim::Unanswered { last_vote }
+        } else if self.finding == Finding::LacksVotes {
             Claim::Doubting
         } else if self.may_sign {
             Claim::Serving { is_stuck, settled_from: past.settled_from }
@@ -98,6 +105,7 @@ impl Tenure {
 
     /// Takes a later answer, and says whether [`Self::keyring`] has changed.
     pub fn renew(&mut self, renewal: Option<Renewal>) -> Result<bool, Restart> {
+        self.untold_vote.take_if(|_| renewal.is_some());
         let keyring = match (renewal, self.may_sign) {
             (Some(Renewal::Kept(keyring)), true) => {
                 if self.finding == Finding::LacksVotes {

@@ -2,6 +2,7 @@
 //! never held a vote.
 
 use keyturn_chain::{Height, Member};
+use keyturn_crypto::{Hash, PublicKey};
 
 use super::Recovery;
 use crate::Action;
@@ -32,6 +33,13 @@ impl Recovery {
         actions: &mut Vec<Action>,
     ) {
         let before = self.seating.replace(seating);
+        if let Some(Member { keys, .. }) = self.member(open).filter(|_| seating == Seated) {
+            if self.came_from_elsewhere(keys.iter().map(PublicKey::fingerprint)) {
+                self.began_lost = true;
+                self.doubt(own, actions);
+            }
+            self.unused.fresh_keys.clear();
+        }
         // Whether no process can have signed with the committee's keys before this height.
         let has_new_seat = match occasion {
             Occasion::Height(Some(last)) if seating == Seated => {
@@ -59,18 +67,18 @@ impl Recovery {
         if !goes_on {
             self.start_anew();
         }
-        if let Some(Member { keys, .. }) = self.member(open).filter(|_| seating == Seated) {
-            // Rule R12. Every vote takes all of the member's keys.
-            let fresh = std::mem::take(&mut self.unused.fresh_keys);
-            if !fresh.is_empty() && !keys.iter().any(|key| fresh.contains(&key.fingerprint())) {
-                self.doubt(own, actions);
-            }
-        }
     }
 
-    /// Whether rule R11 would leave its record lost when a committee seats its keys.
-    pub fn keeps_mark_in_new_seat(&self, own: &OwnVotes) -> bool {
-        self.began_lost && own.is_lost()
+    /// Whether its record would be lost when a committee seats the keys with these fingerprints.
+    pub fn is_lost_in_new_seat(&self, own: &OwnVotes, keys: &[Hash]) -> bool {
+        let keeps_mark = self.began_lost || self.fresh_from.is_none();
+        (own.is_lost() && keeps_mark) || self.came_from_elsewhere(keys.iter().copied())
+    }
+
+    /// Rule R12. Every vote takes all of the member's keys.
+    fn came_from_elsewhere(&self, mut keys: impl Iterator<Item = Hash>) -> bool {
+        let fresh = &self.unused.fresh_keys;
+        !fresh.is_empty() && !keys.any(|key| fresh.contains(&key))
     }
 
     /// Whether the committee of `open` has replaced every key that this validator had at `last`.

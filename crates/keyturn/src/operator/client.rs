@@ -9,7 +9,7 @@ use keyturn_chain::control::{
     Author, Change, Control, Proposal, ProposalId, Refusal, Request, Ruling, Share,
 };
 use keyturn_chain::{Epochs, Height, ValidatorId};
-use keyturn_crypto::{Hash, Signer};
+use keyturn_crypto::{Hash, Keyring, Signer};
 use keyturn_ledger::DeadEnd;
 use keyturn_node::Home;
 use keyturn_signer::{KeyStore, store_of_home};
@@ -222,13 +222,16 @@ impl OperatorClient {
     }
 
     pub(super) fn author(&self, view: &GovernanceView) -> Result<Author> {
+        self.author_from(view, &self.keys.keyring().code(BAD_INPUT)?)
+    }
+
+    pub(super) fn author_from(&self, view: &GovernanceView, keyring: &Keyring) -> Result<Author> {
         const REMEDY: &str = "`keyturn key replace` starts a proposal for new keys";
         let standing = self.standing(view)?;
-        let keyring = self.keys.keyring().code(BAD_INPUT)?;
         let active = standing.keys.iter().filter(|key| key.state == KeyState::Active);
         let secrets = active.map(|key| {
             let missing = || format!("the home lacks its scheduled {} key; {REMEDY}", key.scheme);
-            key.secret(&keyring).cloned().with_context(missing).code("missing_key")
+            key.secret(keyring).cloned().with_context(missing).code("missing_key")
         });
         let signer = Signer::new(secrets.collect::<Result<Vec<_>>>()?).map_err(|_| {
             failure("missing_key", format_args!("it has no key in the committee; {REMEDY}"))

@@ -2,7 +2,7 @@
 
 use keyturn_chain::control::Replacement;
 use keyturn_chain::control::view::{GovernanceView, KeyState, KeyView};
-use keyturn_crypto::{PublicKey, Scheme, Signer};
+use keyturn_crypto::{Keyring, PublicKey, Scheme, Signer};
 use keyturn_node::home::KeyFile;
 
 use super::link::PAUSE;
@@ -27,7 +27,9 @@ impl OperatorClient {
     /// Registers a new key of `scheme`. It replaces the present one once the node reports ready.
     pub async fn rotate(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
         let view = self.view_to_register().await?;
-        self.author(&view)?;
+        // A node reports ready for no new key while a present one is only in its signer's memory.
+        let stored = self.keys.list().code(BAD_INPUT)?.into_iter().map(|file| file.secret);
+        self.author_from(&view, &Keyring(stored.collect()))?;
         // On disk first: the chain must never hold a key that a crash could have lost.
         let file = self.generate(&view, scheme)?;
         // The key stays whatever the answer: whoever has the signed registration can still submit it.

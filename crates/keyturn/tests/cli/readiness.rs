@@ -87,6 +87,8 @@ fn a_signer_that_has_lost_a_key_file_signs_on_but_postpones_a_change_until_it_is
     wait_blocks(&net, 0, 10);
     let (keys, aside) = (sandbox.path("signer/keys"), sandbox.path("aside"));
     fs::rename(&keys, &aside).unwrap();
+    let rotated = operating(&sandbox, "key rotate --home net/node0 --scheme ed25519").output();
+    assert!(String::from_utf8(rotated.unwrap().stdout).unwrap().contains("missing_key"));
     // No block commits without the signer's votes from here on.
     net.kill(&[3]).unwrap();
     wait_blocks(&net, 0, 10);

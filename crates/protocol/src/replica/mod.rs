@@ -38,7 +38,7 @@ use std::time::Duration;
 pub use attendance::Attendance;
 pub use check::{Check, Checked};
 pub use interface::{Event, Input, Settings, Status};
-use keyturn_chain::control::BlockSettings;
+use keyturn_chain::control::{BlockSettings, Control, Request};
 use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
 pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, Standing};
 use keyturn_consensus::{Core, Input as CoreInput, Start, Unused, VoteSet};
@@ -572,7 +572,9 @@ impl Replica {
             (Done::Forgeries(peer, _) | Done::ControlFlood(peer), _) if Some(peer) == cx.me => {}
             (Done::Forgeries(peer, senders), _) => self.suspects.add(peer, senders),
             (Done::ControlFlood(peer), _) => cx.convict(peer),
-            (Done::Offer(_, seat), _) if !cx.core.can_pledge(seat) => {
+            (Done::Offer(Control { request: Request::Ready(report), .. }, seat), _)
+                if !cx.core.can_pledge(seat, &report.keys) =>
+            {
                 let (standing, record_lost) = (cx.core.standing(), cx.core.is_record_lost());
                 tracing::warn!(
                     ?standing,
