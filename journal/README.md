@@ -84,6 +84,8 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 Each says who found the bug, how it showed, its cause, the fix and the test. The README lists [those that are open](../README.md#known-issues).
 
 - [One node's refusal ended `account follow` in an outage](bug-a-refusal-hid-an-outage.md)
+- [Two messages advised a step that paid twice](bug-advice-that-paid-twice.md)
+- [A burst's harm outlasted it](bug-after-a-burst.md)
 - [A node took another validator's signing record for its own](bug-anothers-signing-record.md)
 - [The API differed from its page in four ways](bug-api-differs-from-its-page.md)
 - [Operators approved what a lying node described](bug-approval-of-a-liars-description.md)
@@ -93,10 +95,13 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An audit passed data that it had not read, and left out approvers](bug-audit-passed-unread-data.md)
 - [A balance without the payment that had just been acknowledged](bug-balance-before-a-receipt.md)
 - [One burst all but stops the chain on slow links](bug-burst-halts-slow-links.md)
+- [A checkpoint hid a rollback](bug-checkpoint-hid-a-rollback.md)
+- [Two right clocks did not count, so one wrong clock dated payments](bug-clocks-went-untold.md)
 - [Operators' commands reported failure though they had worked](bug-commands-report-false-failure.md)
 - [Damage was never mended, though a good copy existed](bug-damage-never-mended.md)
 - [A disk fault under accounts' lattice keys stops a node](bug-damaged-key-stops-a-node.md)
 - [A row of dead leaders halts a live quorum](bug-dead-leaders.md)
+- [A report into a dead pipe removed the note of a transfer](bug-dead-reader-forgot-a-transfer.md)
 - [A drafter got a paid row signed](bug-drafter-gets-a-paid-row-signed.md)
 - [Two drafts with no reference were one payment](bug-drafts-share-a-fresh-reference.md)
 - [One node that dripped handovers stopped a command](bug-dripped-handovers.md)
@@ -110,18 +115,24 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Both clients' `follow` ended when their node came back by a snapshot](bug-follow-ended-when-its-node-refilled.md)
 - [`account follow` lost payments in a pipe, and a kill emptied its cursor](bug-follow-lost-lines.md)
 - [A crash at the first line of a file stopped `account follow` for good](bug-follow-wedged-at-a-first-line.md)
+- [A follower never caught up with very large blocks](bug-follower-behind-large-blocks.md)
 - [A follower falls behind under its own clients' load](bug-follower-chokes.md)
 - [A follower of an earlier release's validator denied a payment](bug-follower-of-an-old-validator.md)
 - [`account forget` let a payment be made again](bug-forget-pays-again.md)
+- [Three more ways to repeat what release 0.1 had paid](bug-former-spellings-paid-again.md)
 - [A signer with a full disk voted on, and then served nobody](bug-full-signer-disk-stopped-takeover.md)
 - [Guests cost a node more than their limits say](bug-guests-outgrow-their-limits.md)
 - [Seed 62043466: a halt for a block whose last holder has no keys](bug-halt-for-a-keyless-holder.md)
 - [A backup by hard links passed for an intact signing record](bug-hard-linked-record-passes-for-intact.md)
 - [Nodes with lost records vouched for an old height](bug-held-back-nodes-vouch.md)
+- [A hole in the last epoch's headers passed for the archive's end](bug-hole-in-the-last-headers.md)
+- [Three ways past the note of a transfer with no reference](bug-holes-in-the-note-of-a-transfer.md)
 - [`init` hid a lost signing record](bug-init-hides-a-lost-record.md)
+- [`init --validator` made a follower in a home with no keys](bug-init-ignores-validator.md)
 - [A joint account got its holders' replaced keys](bug-joint-account-takes-retired-keys.md)
 - [In JSON, a draft that gave the account away looked empty](bug-json-hides-new-keys.md)
 - [The JSON stream could not pass a very large block](bug-json-stream-cut-at-a-large-block.md)
+- [The simulator's judge excused too much, and its liars had grown weaker](bug-judge-excused-too-much.md)
 - [`key register` and `key claim` reported success, and the validator got no vote](bug-key-commands-report-false-success.md)
 - [A key file whose first read failed was never read again](bug-key-file-never-read-again.md)
 - [A flipped bit made a key file another key](bug-key-file-without-checksum.md)
@@ -130,6 +141,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [New keys were sealed under a mistyped passphrase](bug-keys-sealed-under-a-typo.md)
 - [Under version 4 a key still signs over 5,000 bytes](bug-keys-sign-over-5000-bytes.md)
 - [A wallet stopped with `pruned` after it was killed during a payment](bug-killed-payment-stops-a-wallet.md)
+- [One peer's low height cleared the mark of a validator that is a quorum by itself](bug-laggard-clears-a-heavy-validators-mark.md)
 - [A node that lagged refused the resend of a settled payment](bug-lagging-node-refuses-a-resend.md)
 - [Every node could prune the last copy](bug-last-copy-pruned.md)
 - [An equivocation was not reported if its second vote came late](bug-late-equivocation.md)
@@ -137,6 +149,9 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One liar and one lost disk forked the chain](bug-liar-and-lost-disk-fork.md)
 - [One node chose a payment's block and time, and a checkpoint's age](bug-liar-chooses-heights.md)
 - [In a halt, one liar chooses the balance that a client shows](bug-liar-chooses-the-balance-in-a-halt.md)
+- [Liars decided whether a receiver exists](bug-liars-decide-who-exists.md)
+- [Liars flooded each other, and a seed never ended](bug-liars-flooded-the-simulator.md)
+- [Light founders set the date](bug-light-founders-set-the-date.md)
 - [`light` passed a node that lacked the remembered block](bug-light-passed-a-node-that-is-behind.md)
 - [Verdicts that rested on one node, or on an old state](bug-live-draft-called-void.md)
 - [A lone validator's record stayed lost for good](bug-lone-validator-stays-lost.md)
@@ -147,22 +162,36 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A rehearsal with `--network` paid on the real network](bug-network-option-lost-to-variables.md)
 - [A validator never catches up under a load that it carried before](bug-never-catches-up.md)
 - [A new or reset guard counted as intact after one vote](bug-new-guard-counts-as-intact.md)
+- [A new key got the file name of a lost one](bug-new-key-takes-a-lost-name.md)
 - [A new signer that had made a key vouched for older keys](bug-new-signer-vouches-for-old-keys.md)
+- [A running validator with no key was listed as having no link](bug-no-key-shown-as-no-link.md)
+- [A node refused a proposal on an old state](bug-objection-on-an-old-state.md)
 - [An offline copy of a wallet signed a row that another copy had paid](bug-offline-copy-signs-a-paid-row.md)
 - [An offline owner signed a long draft, and then a short one of the same reference](bug-offline-long-then-short.md)
 - [An old outcome was given as a reference's newest](bug-old-outcome-below-a-gap.md)
+- [Old peers behind relays confirmed a stale node](bug-old-peers-behind-relays.md)
 - [An older copy passed for the archive](bug-older-copy-passed-by-an-upload.md)
+- [An older cursor repeated lines in a rotated file](bug-older-cursor-repeats-lines.md)
+- [One kind of the uploader's work starved the others](bug-one-backlog-starved-the-uploader.md)
+- [A node went on deleting bodies long after their other copy was gone](bug-one-check-for-a-run-of-deletions.md)
+- [One holder signed for all who shared a token](bug-one-holder-signs-for-all.md)
 - [One liar among four nodes stopped every command](bug-one-liar-stops-a-client.md)
 - [One node's failure outranked the others' answers](bug-one-node-outranked-the-others.md)
 - [One node's unproved word still decided](bug-one-nodes-word-decided.md)
-- [A burst still does harm where only one link is thin](bug-one-thin-link.md)
+- [A burst did harm where only one link is thin](bug-one-thin-link.md)
+- [One epoch that a keeper could not read held up all later pruning](bug-one-unreadable-epoch-held-up-pruning.md)
 - [An output replaced a node's files if they lay behind a link](bug-output-behind-a-link.md)
 - [An output lost its access control list](bug-output-drops-an-acl.md)
+- [An output option replaced an archive's objects](bug-output-replaces-an-archive.md)
+- [A node denied a payment that had a receipt](bug-paid-payment-denied.md)
 - [`pay` flooded a thin uplink with its own resends](bug-pay-floods-its-uplink.md)
 - [A payer ignored its timeout, and ended under `nohup`](bug-payer-hangs-or-hangs-up.md)
 - [A payment was refused just after the chain had restarted](bug-payment-refused-after-a-restart.md)
+- [`schedule propose` was refused for a height that it had chosen itself](bug-proposal-outrun-by-blocks.md)
+- [A restarted node answered `pruned` before it had tried a new copy](bug-pruned-before-a-new-copy-was-tried.md)
 - [A node answered 410 for what it held or could get](bug-pruned-for-what-a-node-could-get.md)
 - [A node pruned into a place that was not its archive](bug-pruned-into-another-place.md)
+- [A list with a pruned receipt hid its unpaid rows](bug-pruned-list-hid-unpaid-rows.md)
 - [Signed bodies that were put back still counted as unsigned](bug-put-back-bodies-stayed-unsigned.md)
 - [Python printed a node's control codes, and one rejection was false in an `if`](bug-python-control-codes-and-false-reason.md)
 - [Python's statement of a day covered the wrong hours with a zone of `pytz`](bug-python-day-with-pytz.md)
@@ -180,46 +209,71 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One lying node stopped or misled the Python client](bug-python-took-one-nodes-word.md)
 - [The Python client called a live draft void, and an earlier payment new](bug-python-verdicts-from-an-old-state.md)
 - [A lower limit let one bank use up another's quota](bug-quotas-overbooked.md)
+- [Nodes reported ready though they could not vote at the activation](bug-ready-but-unable-to-vote.md)
 - [A signer that was rebuilt from its backup trusted a record that a standby had outvoted](bug-rebuilt-signer-trusts-a-stale-record.md)
 - [A record that began above genesis paid twice](bug-record-above-genesis.md)
 - [The Rust client destroyed a wallet's only record](bug-record-deleted.md)
+- [A record that named no signer vouched beside a rebuilt one](bug-record-names-no-signer.md)
 - [`key replace` took the signing record from under a node of an earlier release](bug-record-replaced-under-an-old-node.md)
 - [A machine held all of an account's orders, and its wallet stopped with `pruned`](bug-records-that-did-not-join.md)
+- [A faulty validator got all of a node's votes with each new link](bug-redials-multiplied-votes.md)
 - [A reference changed on its way, and was paid again](bug-references-changed-on-their-way.md)
+- [A spreadsheet saved the reference R1001 as 1001](bug-references-read-as-money.md)
 - [A node refuses every start after a fault that it could get over](bug-refused-starts.md)
 - [`key register` erased its key on one node's word](bug-register-erases-on-a-refusal.md)
 - [`key register` gives the seat a key that was stolen](bug-register-takes-a-stolen-key.md)
 - [A lying relay kept a node from blaming any lane](bug-relay-shields-a-lane.md)
+- [A node went on dropping signatures after their other copy was gone](bug-released-signatures-never-expired.md)
 - [Repairs destroyed or hid intact bodies](bug-repairs-destroyed-bodies.md)
+- [Three more ways in which replaced keys got an account](bug-replaced-keys-again.md)
 - [After a key's replacement the new node never voted](bug-replaced-validator-never-votes.md)
+- [`key register` and `schedule check` overlooked a pending replacement of keys](bug-replacement-voids-a-registration.md)
 - [A restart hid an account's orders](bug-restart-hides-sent-orders.md)
+- [A node that restarted itself seemed to have exited](bug-restart-looks-like-an-exit.md)
+- [`restore` mended a sealed epoch, and dropped the intact ones after it](bug-restore-dropped-intact-headers.md)
+- [`restore` checked one reading of the headers, and kept another](bug-restore-kept-a-second-reading.md)
 - [`restore` left behind history that its archive had](bug-restore-left-history-behind.md)
+- [`restore` did not read back the bodies that wait for a keeper](bug-restore-skipped-bodies-that-await-a-keeper.md)
+- [`restore` reported success and left damage on the disk](bug-restore-skipped-damage-on-the-disk.md)
 - [`restore` took a forged history, and refused true ones](bug-restore-trusted-and-refused-wrongly.md)
 - [Backups that were restored in a stall forked the chain](bug-restored-backups-fork.md)
+- [Signatures that came back still counted as lacking, and were then pruned with no keeper](bug-restored-signatures-counted-as-lacking.md)
 - [A node that ran on never heard that its signer was restored, or that its standby had voted](bug-restored-signer-beside-a-running-node.md)
 - [A file of results paid a row again that release 0.1 had paid with a padded reference](bug-results-dropped-a-padding.md)
 - [A slip in the settings deleted history unasked](bug-retention-slips.md)
 - [`key retire` erased a key before the handover was safe](bug-retire-before-the-handover-is-safe.md)
 - [`key retire` erased keys that were needed](bug-retire-erases-a-needed-key.md)
 - [Rows were dropped, or paid against their columns, and a list was half paid](bug-rows-dropped-or-misread.md)
+- [Behind a replacement of keys, the schedule foretold what could not happen](bug-schedule-behind-a-replacement.md)
 - [`schedule show` failed in a halt](bug-schedule-not-shown-in-a-halt.md)
 - [`schedule check`, `show` and `wait` told what would not happen](bug-schedule-tells-what-will-not-happen.md)
+- [The search for a payment denied receipts, and had no bound](bug-search-for-a-payment.md)
 - [A second archive was called whole with epochs left out](bug-second-archive-skipped-epochs.md)
+- [A second descriptor held a founder back at the launch](bug-second-descriptor.md)
 - [A slip in `config.toml` printed a password](bug-settings-error-shows-a-password.md)
+- [Short halts used up the hold of a long one](bug-short-halts-used-up-the-hold.md)
 - [Signatures were dropped before their upload](bug-signatures-dropped-before-upload.md)
+- [A signer told its operator of keys in its memory, not of its files](bug-signer-answers-from-memory.md)
 - [Commands replaced files that a signer needs](bug-signers-files-replaced.md)
 - [A key whose file the signer had lost counted as ready](bug-signers-lost-key-counted-as-ready.md)
+- [Two runs on one machine both reported `paid_now`](bug-slot-taken-after-the-search.md)
 - [A validator with a slow signer cast no votes, and said that it voted](bug-slow-signer-raised-no-alert.md)
 - [A snapshot never arrives on a thin link](bug-snapshot-on-a-thin-link.md)
 - [Nodes denied payments that had receipts](bug-stale-answers.md)
 - [The Rust client's check of a list's balance could be stale](bug-stale-balance-rust.md)
+- [A standby that took over heard no clocks](bug-standby-heard-no-clocks.md)
+- [A standby resumed on a guard that its active node had found to lack votes](bug-standby-trusts-a-guard-found-lost.md)
 - [A node that could not vote kept the signer](bug-stuck-node-kept-the-signer.md)
 - [Two seeds missed the limit for a takeover](bug-takeover-judged-too-early.md)
 - [A node and its standby restarted each other for ever](bug-takeover-lost-its-lease.md)
 - [A thief could hold up the replacement of the keys it had stolen](bug-thief-keeps-the-report-out.md)
+- [Overlapping submits in Python shared a turn](bug-three-submits-shared-a-turn.md)
+- [The catching up of time stopped payments, or was missed](bug-time-stopped-payments.md)
 - [Overlapping rekeys destroyed a token wallet's key](bug-token-rekey-destroys-the-new-key.md)
+- [Python could not pay from a token wallet that had another one's keys](bug-token-wallet-could-not-pay.md)
 - [A `transfer` with no reference paid again after a crash](bug-transfer-repeated-in-doubt.md)
 - [A true chain was reported as a fork](bug-true-chain-called-a-fork.md)
+- [The signer's turns undid `keyturn resume`](bug-turn-undoes-resume.md)
 - [In a long halt, all validators move to standbys that do not know each other](bug-turns-strand-the-standbys.md)
 - [Two copies of a home could both sign](bug-two-copies-both-sign.md)
 - [A wallet that held all its orders could not pay through the other client](bug-two-records-in-one-wallet.md)
@@ -228,7 +282,10 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A key file that a node did not need stopped its start](bug-unneeded-key-stops-the-start.md)
 - [Nodes that could not write their home all ended at the next handover](bug-unwritable-home-halted-a-handover.md)
 - [A node vouched for history that it had lost](bug-vouched-for-a-lost-archive.md)
+- [The manual's waits ended long before an epoch of an hour](bug-waits-of-an-epoch.md)
 - [A wallet or a draft stopped with `pruned`, with no fault](bug-wallet-stops-with-no-fault.md)
+- [Six more ways in which pruning stopped a wallet](bug-wallets-stopped-by-pruning.md)
 - [A wiped node fetched less than it should keep](bug-wiped-node-fetched-too-little.md)
 - [Blocks' times ran ahead or behind](bug-wrong-dates.md)
 - [Wallets used up a shared token's tries](bug-wrong-pins-lock-the-token.md)
+- [Four wrong answers about drafts](bug-wrong-words-about-drafts.md)
