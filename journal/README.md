@@ -266,6 +266,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node that could not vote kept the signer](bug-stuck-node-kept-the-signer.md)
 - [Two seeds missed the limit for a takeover](bug-takeover-judged-too-early.md)
 - [A node and its standby restarted each other for ever](bug-takeover-lost-its-lease.md)
+- [Twelve tests failed on an overloaded machine](bug-tests-on-an-overloaded-machine.md)
 - [A thief could hold up the replacement of the keys it had stolen](bug-thief-keeps-the-report-out.md)
 - [Overlapping submits in Python shared a turn](bug-three-submits-shared-a-turn.md)
 - [The catching up of time stopped payments, or was missed](bug-time-stopped-payments.md)

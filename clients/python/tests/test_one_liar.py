@@ -24,7 +24,7 @@ import pytest
 from keyturn import Client, NodeError, Order, Pay, Payment, Signer, Timeout, Wallet
 from keyturn.refusals import LASTING_CODES
 from local_network import LocalNetwork
-from spoiling import FAULTS, FURTHER_FAULTS, Spoiler
+from spoiling import FAULTS, FURTHER_FAULTS, REFUSALS, Spoiler
 from test_payments import wait_for
 
 AT_ONCE = 6
@@ -265,7 +265,8 @@ def spoil_each(network, directory, work, cases_of, is_harsh):
         try:
             play_with(liar, index, honest_nodes=1 if is_harsh else 2)
         except (AssertionError, NodeError) as error:
-            is_away = liar.fault and liar.fault not in LASTING_CODES
+            silences = {"drip", *REFUSALS} - set(LASTING_CODES)
+            is_away = liar.route == "GET /v1/accounts/*" and liar.fault in silences
             if not (is_harsh and is_away and "only one node says" in str(error)):
                 raise
             play_with(liar, index, honest_nodes=2)
@@ -369,6 +370,16 @@ def test_a_silent_node_keeps_a_new_holder_out_only_if_one_other_is_named(network
         with pytest.raises(AssertionError, match="only one node says"):
             network.run(*command, f"{silent.url},{network.urls[0]}")
         network.run(*command, f"{silent.url},{network.urls[0]},{third.url}")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+def test_known_limit_a_silent_node_does_not_keep_a_new_holder_out(network, bank, tmp_path):
+    new = Wallet.create(tmp_path / "new", "hybrid")
+    with Spoiler(network.urls[0]) as silent:
+        silent.route, silent.fault = "GET /v1/accounts/*", "delay"
+        draft = ("--from", bank.directory, "--new-keys", new.directory, "--out", tmp_path / "draft")
+        nodes = f"{silent.url},{network.urls[0]}"
+        network.run("payment", "draft", *draft, "--timeout=50", "--node", nodes)
 
 
 def test_one_node_of_three_does_not_vouch_for_a_new_holder(network, bank, tmp_path):

@@ -16,8 +16,6 @@ use crate::harness::{Net, PATIENCE, hex_of, settings};
 
 const VALIDATORS: usize = 4;
 const PAYMENTS: u64 = 12;
-/// On a busy machine the flood needs more than one round of payments to get going.
-const MAX_ROUNDS: u64 = 4;
 /// Five seconds at the default pace. Blocks are counted so that a busy machine changes nothing.
 const MAX_WAIT_BLOCKS: u64 = 10;
 /// The requests that the flood keeps open at each node, and the payments or openings in each.
@@ -69,7 +67,7 @@ async fn flood(net: &Net, node: usize, next: impl Fn() -> Vec<Transfer>, outcome
 }
 
 /// Every third of its transfers opens an account, and so needs the room that a flood of openings takes.
-async fn pay_once_a_second(net: &Net, round: u64) {
+async fn pay_once_a_second(net: &Net) {
     let address = IpAddr::from([127, 0, 0, 2]);
     let http = reqwest::Client::builder()
         .no_proxy()
@@ -82,10 +80,9 @@ async fn pay_once_a_second(net: &Net, round: u64) {
         for node in 0..VALIDATORS {
             net.node(node).ready().await.unwrap_or_else(|why| panic!("node {node}: {why}"));
         }
-        let number = (round * PAYMENTS + second).into();
         let payment = match second % 3 {
-            0 => opening(net, 2, number),
-            _ => net.pay(2, 3, 1, number),
+            0 => opening(net, 2, second.into()),
+            _ => net.pay(2, 3, 1, second.into()),
         };
         let node = second as usize % VALIDATORS;
         let (sent_at, url) = (net.height(node).await, net.url(node, paths::TRANSFERS));
@@ -102,17 +99,11 @@ async fn pay_beside(net: Net, request: fn(&Net, u128) -> Vec<Transfer>) {
     let (first, outcomes) = (Cell::new(0), Cell::new(0));
     let next = || request(&net, first.replace(first.get() + ITEMS));
     let floods = (0..VALIDATORS * REQUESTS).map(|at| flood(&net, at % VALIDATORS, next, &outcomes));
-    let has_flooded = || outcomes.get() > 2 * ITEMS as usize;
-    let payments = async {
-        for round in (0..MAX_ROUNDS).take_while(|_| !has_flooded()) {
-            pay_once_a_second(&net, round).await;
-        }
-    };
     tokio::select! {
         _ = join_all(floods) => unreachable!("a flood never ends"),
-        () = payments => {}
+        () = pay_once_a_second(&net) => {}
     }
-    assert!(has_flooded(), "the flood got only {}", outcomes.get());
+    assert!(outcomes.get() > 2 * ITEMS as usize, "the flood got only {}", outcomes.get());
 }
 
 #[tokio::test]

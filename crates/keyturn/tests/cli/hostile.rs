@@ -50,10 +50,7 @@ fn withstands<A: FnMut()>(dose: (&str, u64), attack: impl FnOnce(&Localnet) -> A
         });
         let observed = scope.spawn(|| {
             let (started, from) = (std::time::Instant::now(), height(&net, 0));
-            // At a peer's ration the largest dose takes 100 s, even on a quiet machine.
-            for part in (1..=4).map(|quarters| (dose.1 * quarters).div_ceil(4)) {
-                until("the attack has had its effect", || metric(&net, 0, dose.0) >= part);
-            }
+            until("the attack has had its effect", || metric(&net, 0, dose.0) >= dose.1);
             assert_eq!(
                 sandbox.ok("load --network net/network.json --rate 20 --seconds 1")["settled"],
                 20
@@ -149,7 +146,7 @@ fn largest_messages(net: &Localnet, last_valid: Height) -> impl FnMut() + use<> 
     }
 }
 
-/// Expired transfers are dropped unverified, so their sender is not found out and keeps its whole ration.
+/// Expired transfers are dropped unverified, so their sender is not found out and is read at full speed.
 #[test]
 fn a_validator_that_sends_the_largest_messages_stops_nothing() {
     withstands(("keyturn_p2p_received_bytes_total", 400 << 20), |net| {

@@ -70,7 +70,7 @@ fn a_node_that_sends_handovers_without_end_holds_up_no_command() {
     // On a busy machine the far node may answer first.
     until("the liar has been asked", || {
         round += 1;
-        let pay = format!("{PAY} --reference round-{round} --receipt paid-{round}");
+        let pay = format!("{PAY} --receipt paid-{round}");
         for command in ["account show test:0", &pay] {
             sandbox.forget_anchors();
             sandbox.ok(&format!("{command} --node {},{}", liar.url, far.url));

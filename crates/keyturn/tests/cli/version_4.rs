@@ -8,7 +8,7 @@ use keyturn::commands::block_on;
 use keyturn::load::{Load, Monitor, Outcome, Plan};
 use keyturn::localnet::Localnet;
 
-use crate::operators::{activation, api, get, pass};
+use crate::operators::{api, get, pass};
 use crate::support::{BINARY, DEADLINE, Sandbox, height, until, wait_blocks};
 
 /// Names the `keyturn` of release 0.2. Without it, this build stands in for that.
@@ -87,15 +87,11 @@ fn upgrade(sandbox: &Sandbox, net: &Localnet) {
         net.stop(&[index]).unwrap();
         come_back(&[index]);
     }
-    let id = pass(sandbox, 0..4, "--protocol-version 4");
+    pass(sandbox, 0..4, "--protocol-version 4");
     let mut activation = None;
     until("the activation is two blocks away", || {
         let schedule = get(net, 0, "/v1/schedule");
-        // On a busy machine, those two blocks can pass between two looks.
-        activation = match schedule["version"] == 4 {
-            true => Some(self::activation(sandbox, net, &id)),
-            false => schedule["pending"]["activation_height"].as_u64(),
-        };
+        activation = schedule["pending"]["activation_height"].as_u64();
         activation.is_some_and(|at| height(net, 0) + 2 >= at)
     });
     let activation = activation.unwrap();

@@ -54,13 +54,17 @@ fn a_look_up_names_every_outcome_and_money_that_moved_counts_most() {
         let order = Order { sender, reference, last_valid, after: None, action };
         let send = async {
             let client = Client::start(sandbox.light(&net));
-            Ok(client.submit(order.sign(&client.light().network(), &signer), None).answer().await)
+            let sent_at =
+                keyturn_client::Node::new(&net.network.validators[0].api)?.status().await?.height;
+            let transfer = order.sign(&client.light().network(), &signer);
+            Ok((sent_at, client.submit(transfer, None).answer().await))
         };
-        match block_on(send).unwrap() {
+        let (sent_at, answer) = block_on(send).unwrap();
+        match answer {
             Answer::Committed(receipt) => Some(receipt),
             // The order lives for 4 s, which a busy machine can take to send it.
             Answer::Refused(error) if error.api_code() == Some(ErrorCode::Expired) => {
-                assert!(height(&net, 0) >= last_valid.0, "{error}");
+                assert!(sent_at >= last_valid, "{error}");
                 println!("signing anew: {error}");
                 None
             }
