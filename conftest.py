@@ -7,4 +7,6 @@ import pytest
 def pytest_collection_modifyitems(config, items):
     for item in items:
         is_of_the_run = item.path.is_relative_to(config.rootpath / "check")
-        item.add_marker(pytest.mark.xdist_group("check" if is_of_the_run else item.path.stem))
+        # This file alone takes longer than all others.
+        group = item.originalname if item.path.stem == "test_one_liar" else item.path.stem
+        item.add_marker(pytest.mark.xdist_group("check" if is_of_the_run else group))

@@ -235,6 +235,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`restore` left behind history that its archive had](bug-restore-left-history-behind.md)
 - [`restore` did not read back the bodies that wait for a keeper](bug-restore-skipped-bodies-that-await-a-keeper.md)
 - [`restore` reported success and left damage on the disk](bug-restore-skipped-damage-on-the-disk.md)
+- [`restore` stops at two kinds of damage](bug-restore-stops-at-damage.md)
 - [`restore` took a forged history, and refused true ones](bug-restore-trusted-and-refused-wrongly.md)
 - [Backups that were restored in a stall forked the chain](bug-restored-backups-fork.md)
 - [Signatures that came back still counted as lacking, and were then pruned with no keeper](bug-restored-signatures-counted-as-lacking.md)
@@ -248,6 +249,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`schedule show` failed in a halt](bug-schedule-not-shown-in-a-halt.md)
 - [`schedule check`, `show` and `wait` told what would not happen](bug-schedule-tells-what-will-not-happen.md)
 - [The search for a payment denied receipts, and had no bound](bug-search-for-a-payment.md)
+- [Python's search for padded references used up a draft's time limit](bug-search-used-up-a-drafts-time.md)
 - [A second archive was called whole with epochs left out](bug-second-archive-skipped-epochs.md)
 - [A second descriptor held a founder back at the launch](bug-second-descriptor.md)
 - [A slip in `config.toml` printed a password](bug-settings-error-shows-a-password.md)

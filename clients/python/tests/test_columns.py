@@ -1,11 +1,12 @@
 """What version 0.1 paid with a padded reference is found by the trimmed one."""
 
+import time
 from dataclasses import replace
 from hashlib import sha256
 
 import pytest
 
-from keyturn import Client, Invalid, Payment, Wallet
+from keyturn import Client, Invalid, Payment, Wallet, columns
 from local_network import LocalNetwork, Replayer
 from spoiling import Spoiler
 from test_payments import wait_for
@@ -82,3 +83,13 @@ def test_columns_are_searched_again_after_an_attempt_has_expired(network, bank, 
         wait_for(client, paid.height + network.genesis.window_blocks)
     with network.client(transport=lagging) as client:
         assert client.pay(bank, shop, 1, "INV-1").earlier
+
+
+def test_a_long_search_does_not_use_up_the_time_to_send_a_draft(
+    network, client, bank, shop, monkeypatch
+):
+    draft = client.sign_draft(client.draft(bank, [Payment(shop, 1, "INV-1")]), bank)
+    in_columns = columns.in_columns
+    monkeypatch.setattr(columns, "in_columns", lambda text: time.sleep(11) or in_columns(text))
+    with Client(network.genesis, network.urls, timeout_s=10) as hasty:
+        assert len(hasty.submit_draft(draft)) == 1

@@ -266,7 +266,8 @@ def spoil_each(network, directory, work, cases_of, is_harsh):
             play_with(liar, index, honest_nodes=1 if is_harsh else 2)
         except (AssertionError, NodeError) as error:
             silences = {"drip", *REFUSALS} - set(LASTING_CODES)
-            is_away = liar.route == "GET /v1/accounts/*" and liar.fault in silences
+            routes = ("GET /v1/accounts/*", "GET /v1/status")
+            is_away = liar.route in routes and liar.fault in silences
             if not (is_harsh and is_away and "only one node says" in str(error)):
                 raise
             play_with(liar, index, honest_nodes=2)

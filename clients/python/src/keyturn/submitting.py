@@ -82,10 +82,15 @@ class Submission:
 
     def _run(self, deadline: Deadline) -> None:
         draft, refusal, count, at_least = self._draft, None, 0, 0
+        has_searched = False
         while self._open():
             account = self._search.newest_account(at_least)
             turn = self._turn(account)
             is_overtaken = self._catch_up(account, turn)
+            if not has_searched:
+                # The first search of a long draft can take longer than the limit.
+                has_searched = True
+                deadline.restart()
             if not self._open():
                 return
             if is_overtaken:

@@ -278,3 +278,34 @@ fn rot_near_the_end_of_the_headers_costs_no_later_ones_and_a_real_loss_is_named(
     start_until_voting(&net);
     sandbox.ok(&format!("{AUDIT} --node {} --to {}", net.node(0).unwrap().url(), whole["height"]));
 }
+
+#[test]
+#[should_panic(expected = "the cut handover is not restored")]
+fn known_limit_a_file_of_handovers_that_was_cut_is_restored() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    wait_blocks(&net, 0, 12);
+    export(&sandbox, &net, "backup");
+    net.down().unwrap();
+    let file = net.home(0).data_dir().join("handovers/000000000000.handovers");
+    let good = fs::read(&file).unwrap();
+    fs::write(file, &good[..good.len() - 1]).unwrap();
+    let (status, said) = sandbox.run("restore --home net/node0 --archive backup");
+    assert_eq!(status, 0, "the cut handover is not restored: {said}");
+}
+
+#[test]
+#[should_panic(expected = "the bodies are left out")]
+fn known_limit_bodies_are_restored_beside_rotten_headers_that_the_archive_lacks() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 45);
+    export(&sandbox, &net, "backup --to 19");
+    net.down().unwrap();
+    let file = |kind| net.home(0).data_dir().join(format!("{kind}/000000000000.{kind}"));
+    fs::remove_file(file("bodies")).unwrap();
+    flip_frame(&file("sealed"), 6);
+    sandbox.run("restore --home net/node0 --archive backup");
+    assert!(file("bodies").exists(), "the bodies are left out");
+}
