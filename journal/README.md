@@ -124,6 +124,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Guests cost a node more than their limits say](bug-guests-outgrow-their-limits.md)
 - [Seed 62043466: a halt for a block whose last holder has no keys](bug-halt-for-a-keyless-holder.md)
 - [A backup by hard links passed for an intact signing record](bug-hard-linked-record-passes-for-intact.md)
+- [Seed 508: a node with all its votes said that it was held back](bug-held-back-again.md)
 - [Nodes with lost records vouched for an old height](bug-held-back-nodes-vouch.md)
 - [A hole in the last epoch's headers passed for the archive's end](bug-hole-in-the-last-headers.md)
 - [Three ways past the note of a transfer with no reference](bug-holes-in-the-note-of-a-transfer.md)
@@ -189,6 +190,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A payment was refused just after the chain had restarted](bug-payment-refused-after-a-restart.md)
 - [`schedule propose` was refused for a height that it had chosen itself](bug-proposal-outrun-by-blocks.md)
 - [A restarted node answered `pruned` before it had tried a new copy](bug-pruned-before-a-new-copy-was-tried.md)
+- [`payment submit` calls an earlier payment `paid_now`](bug-pruned-draft-called-paid-now.md)
 - [A node answered 410 for what it held or could get](bug-pruned-for-what-a-node-could-get.md)
 - [A node pruned into a place that was not its archive](bug-pruned-into-another-place.md)
 - [A list with a pruned receipt hid its unpaid rows](bug-pruned-list-hid-unpaid-rows.md)

@@ -120,3 +120,16 @@ fn a_needed_new_seat_reports_ready_only_if_it_will_vote() {
         assert_eq!([reports, process.core.is_voting()], [made == OTHER_KEY; 2], "key {made}");
     }
 }
+
+#[test]
+fn a_process_that_was_once_held_back_does_not_say_so_again_after_a_pause() {
+    let mut process = Process::start(OPEN, |start| start.record_lost = true);
+    process.pass(2, false);
+    process.core.step(Input::Open(OPEN + 3, common::schedule(4)));
+    process.stall([(0, false), (1, false)]);
+    assert_eq!(process.core.standing(), Standing::HeldBack);
+    (0..ME).for_each(|peer| process.hear(peer, true, false, Vec::new()));
+    assert!(process.core.is_voting());
+    process.core.step(Input::LeftBehind);
+    assert_eq!(process.core.standing(), Standing::CatchingUp);
+}

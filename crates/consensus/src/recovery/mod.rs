@@ -187,7 +187,7 @@ impl Recovery {
     }
 
     fn ask_again(&mut self) {
-        (self.key_is_silent, self.resumed) = (false, false);
+        (self.key_is_silent, self.resumed, self.held_back) = (false, false, false);
         self.inquiry.attempt += 1;
         self.first_attempt = self.inquiry.attempt;
         self.reports.clear();

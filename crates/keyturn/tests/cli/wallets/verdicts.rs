@@ -201,3 +201,17 @@ fn of_two_drafts_that_share_a_row_and_are_submitted_at_once_only_one_has_paid_it
     let paid = reports.map(|report| report["paid_now"].as_str().unwrap().parse::<u64>().unwrap());
     assert_eq!(paid.iter().sum::<u64>(), 1000 - balance(&sandbox));
 }
+
+#[test]
+#[should_panic(expected = "the repeat claims the payment")]
+fn known_limit_a_pruned_long_draft_is_not_paid_now_on_another_machine() {
+    let (sandbox, net) = with_bank(&quick(1));
+    sandbox.ok("payment draft --from bank --to test:1 --amount 1 --reference rent --valid-hours 1 --out draft");
+    sandbox.ok("payment sign draft --from bank --out draft");
+    sandbox.ok("payment submit draft");
+    sandbox.forget_anchors();
+    let gone = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
+    let gone = Relay::new(&gone.url, "/v1/transfers", Fault::Refuse(ErrorCode::OutOfTurn));
+    let (_, again) = sandbox.run(&format!("payment submit draft --timeout 20 --node {}", gone.url));
+    assert_ne!(again["paid_now"], "1", "the repeat claims the payment");
+}
