@@ -10,7 +10,6 @@
 
 **Cost.** A spell of slow blocks can hold payments for a few blocks more.
 
-**Limits.** If several more halts follow within a few blocks of a long one, the node still takes them for slow blocks and gives up.
-`known_limit_a_long_halt_is_made_up_although_many_short_ones_follow_at_once` shows that.
+**Since then.** Several halts just after a long one still used up the count, so [the count is gone](bug-holds-gave-up.md).
 
 **Test.** `short_halts_do_not_use_up_the_hold_of_a_long_one`.

@@ -22,10 +22,10 @@ At first it also [stopped payments where that could not help](bug-time-stopped-p
 could outlast every clock that it came from. In two seeds one heavy validator's wrong clock held everybody's payments, so a single clock no longer counts against others. Going by a voter's own clock lets a wrong voter cost every fast round while a third is down.
 A new protocol version with no limit on the step would not help a network before it activates, and its first three blocks after a halt would still be early.
 
-**Open.** A lag of over 100 days is not made up first, so payments get early dates. No node can tell that from one wrong clock on most validators, and making up years would stop payments for days.
+**Open.** A lag of over five years is [not made up first](bug-holds-gave-up.md#what-has-no-fix), so payments get early dates.
 Nor does it help that one heavy validator has the only right clock, as seed 70868 showed. All nodes then see just what they see if that clock alone is wrong, so no rule can date these payments and leave those unheld.
 The judge excuses the heights at which it hears no other right clock, and `known_limit_one_heavy_validators_right_clock_dates_payments_against_all_others` shows the case.
 While nodes of earlier releases weigh two thirds, they decide as before.
 
 **Tests.** The stories of `crates/lab/tests/sim/dates.rs`, and `the_first_payment_after_a_late_launch_has_the_true_time` on real processes. The judge checks the date of every payment in every run, and seeds draw late launches and a wrong clock that the liars share.
-`known_limit_a_payment_has_the_right_date_after_a_launch_that_is_over_100_days_late` is expected to fail.
+`known_limit_a_payment_has_the_right_date_after_a_launch_that_is_ten_years_late` is expected to fail.

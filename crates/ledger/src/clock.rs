@@ -24,6 +24,11 @@ impl Clock {
         self.time_ms
     }
 
+    /// What the last proposer's clock showed, or the time of genesis.
+    pub fn last_ms(&self) -> u64 {
+        self.recent_ms.last().copied().unwrap_or(self.time_ms)
+    }
+
     /// The clock after a block whose proposer's clock showed `clock_ms`.
     pub fn after(&self, clock_ms: u64) -> Self {
         let kept = &self.recent_ms[self.recent_ms.len().saturating_sub(RECENT_CLOCKS - 1)..];

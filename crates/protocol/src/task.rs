@@ -108,6 +108,8 @@ pub struct Tip {
     pub height: Height,
     pub hash: Hash,
     pub time_ms: u64,
+    /// The clock of the block's leader.
+    pub clock_ms: u64,
     /// It holds the open height's committee.
     pub schedule: Arc<Schedule>,
     pub leaders: Leaders,

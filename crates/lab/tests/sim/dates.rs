@@ -208,11 +208,25 @@ fn one_clock_that_is_years_ahead_on_every_validator_holds_no_payment() {
 
 #[test]
 #[should_panic(expected = "dates: the payments of block")]
-fn known_limit_a_payment_has_the_right_date_after_a_launch_that_is_over_100_days_late() {
+fn known_limit_a_payment_has_the_right_date_after_a_launch_that_is_ten_years_late() {
+    // Every node sees the same clocks as in the story above.
     let mut network = with_clocks(4, &[]);
-    network.launch_late(101 * DAY);
+    network.launch_late(3650 * DAY);
     network.start(0..4);
     pay(&mut network, 0);
+}
+
+/// The tests of `TimeLag` follow such a catch-up to its end.
+#[test]
+fn a_launch_that_is_years_late_dates_no_payment_early() {
+    for days in [101, 1500] {
+        let mut network = with_clocks(4, &[]);
+        network.launch_late(days * DAY);
+        network.set_load(50);
+        network.start(0..4);
+        network.run_until(Height(200));
+        assert!(error(&network) < days * DAY - DAY / 4);
+    }
 }
 
 /// Sets all clocks forward by a day while blocks commit, to `offset_ms` ahead of the true time.
@@ -227,28 +241,37 @@ fn with_clocks_set_forward(offset_ms: i64) -> Simulation {
 }
 
 #[test]
-#[should_panic(expected = "dates: the payments of block")]
-fn known_limit_a_payment_has_the_right_date_after_most_clocks_are_set_forward() {
-    pay(&mut with_clocks_set_forward(0), 0);
+fn a_payment_has_the_right_date_after_most_clocks_are_set_forward() {
+    let mut network = with_clocks_set_forward(0);
+    network.set_load(5);
+    // A day takes 720 blocks to make up.
+    network.run_for(seconds(300));
+    assert!(pay(&mut network, 0) < seconds(60));
+    assert!(network.height() < Height(750), "{}", network.height());
 }
 
 #[test]
-#[should_panic(expected = "the restart holds payments")]
-fn known_limit_a_lag_that_was_tolerated_holds_no_payment_after_a_third_restarts() {
+fn clocks_that_jump_together_bring_no_height_forward_and_hold_payments_only_until_set_back() {
     let mut network = with_clocks_set_forward(DAY_MS);
+    network.run_for(seconds(10));
+    assert!(network.height() <= Height(41), "{}", network.height());
+    network.set_wall_clocks(0..4, 0);
     pay(&mut network, 0);
-    assert!(network.height() < Height(30));
-    network.kill(2..4);
-    network.start(2..4);
-    network.run_until(network.height() + 20);
+    assert!(network.height() < Height(50), "{}", network.height());
+}
+
+#[test]
+#[should_panic(expected = "the clocks hold payments")]
+fn known_limit_most_clocks_hold_no_payment_if_they_are_set_forward_wrongly() {
+    // Every node sees the same clocks as when they are set forward rightly.
+    let mut network = with_clocks_set_forward(DAY_MS);
     let reference = network.pay_at(0);
     network.run_until(network.height() + 30);
-    assert!(network.outcome_of(reference).is_some(), "the restart holds payments");
+    assert!(network.outcome_of(reference).is_some(), "the clocks hold payments");
 }
 
 #[test]
-#[should_panic(expected = "dates: the payments of block")]
-fn known_limit_a_payment_has_the_right_date_after_a_halt_if_blocks_take_over_ten_seconds() {
+fn a_payment_has_the_right_date_after_a_halt_if_blocks_take_over_ten_seconds() {
     let mut network = steady(1, 4);
     halt(&mut network, seconds(3600));
     let slow = Rule::new(ALL, ALL, Effect::Lag(seconds(11)));
@@ -311,7 +334,7 @@ fn known_limit_one_heavy_validators_right_clock_dates_payments_against_all_other
 #[should_panic(expected = "dates: the payments of block")]
 fn the_judge_finds_a_wrong_date_beside_a_heavy_validator_that_hears_a_right_clock() {
     let mut network = with_one_heavy(0..1, DAY_MS);
-    network.launch_late(101 * DAY);
+    network.launch_late(3650 * DAY);
     network.start(0..4);
     network.run_until(Height(5));
     pay(&mut network, 1);
@@ -330,6 +353,7 @@ fn the_judge_lets_time_be_only_as_far_ahead_as_a_clock_that_it_has_excused() {
     network.set_wall_clocks(0, DAY_MS);
     network.impose(Rule::lose(1..4, ALL).of_kinds([Kind::Proposal]));
     network.run_until(Height(20));
+    network.set_wall_clocks(0, 0);
     pay(&mut network, 1);
 }
 

@@ -290,8 +290,9 @@ impl Executor {
             let (height, hash, schedule) = (*height, *hash, schedule.clone());
             self.executions.pre_verifier.key_changes.skip_to(height);
             let (leaders, next_leaders) = (state.leaders(), state.likely_next_leaders());
-            let time_ms = state.time_ms();
-            let tip = Tip { height, hash, time_ms, schedule, leaders, next_leaders, rekeyed };
+            let (time_ms, clock_ms) = (state.time_ms(), state.last_clock_ms());
+            let tip =
+                Tip { height, hash, time_ms, clock_ms, schedule, leaders, next_leaders, rekeyed };
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");
             let max_block_bytes = state.governance().block_settings().max_block_bytes;

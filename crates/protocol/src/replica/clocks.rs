@@ -10,7 +10,7 @@ use std::time::Duration;
 use keyturn_chain::{Committee, ValidatorId};
 
 use super::time_lag::{Step, TimeLag};
-use super::tuning::{CLOCK_SPREAD, CLOCK_STEP, RETELL_CLOCK_EVERY, TELL_CLOCK_EVERY};
+use super::tuning::{CLOCK_SLACK, CLOCK_SPREAD, CLOCK_STEP, RETELL_CLOCK_EVERY, TELL_CLOCK_EVERY};
 use crate::effects::{EVERYONE, Effects, to};
 use crate::executor::Now;
 use crate::{Block, Consensus, To};
@@ -101,31 +101,35 @@ impl Clocks {
     }
 
     pub fn note_block(&mut self, step: Step, block_time: Duration, now: Duration) {
-        if let Some(lag) = self.lag_of(step.from_ms, now) {
-            self.lag.note_block(step, lag, block_time);
+        if let Some(clock) = self.trusted() {
+            self.lag.note_block(step, clock.wall_ms(now), block_time);
         }
     }
 
     /// Whether blocks of `time_ms` have to catch up before they take payments.
     pub fn is_behind(&self, time_ms: u64, block_time: Duration, now: Duration) -> bool {
-        self.lag_of(time_ms, now).is_some_and(|lag| self.lag.holds_payments(lag, block_time))
+        let holds =
+            |clock: Reading| self.lag.holds_payments(time_ms, clock.wall_ms(now), block_time);
+        self.trusted().is_some_and(holds)
     }
 
-    /// A node that hears too few clocks goes by its own. If that is fast, the blocks' time does not
-    /// follow it, and the node soon tolerates the difference.
-    fn lag_of(&self, time_ms: u64, now: Duration) -> Option<Duration> {
-        let clock = self.common.or(self.hears_few.then_some(self.own))?;
-        Some(Duration::from_millis(clock.wall_ms(now).saturating_sub(time_ms)))
+    pub fn may_hurry(&self) -> bool {
+        self.lag.may_hurry()
     }
 
-    /// Whether a new block has a wrong clock, or payments with a wrong date. It allows twice what an
-    /// honest leader allows itself, and a leader whose clock is this node's is never wrong.
+    /// The clock by which payments wait. A node that hears too few goes by its own.
+    fn trusted(&self) -> Option<Reading> {
+        self.common.or(self.hears_few.then_some(self.own))
+    }
+
+    /// Whether a new block has a wrong clock, or payments with a wrong date. A leader whose clock is
+    /// this node's is never wrong.
     pub fn misdates(&self, block: &Block, block_time: Duration, now: Duration) -> bool {
         // A voter that skipped by its own clock could come to lead every block, and set the time.
         let Some(common) = self.common else { return false };
-        let (clock, slack) = (Reading::new(block.contents.clock_ms, now), 2 * CLOCK_SPREAD);
-        let is_far = |other| !clock.is_within(slack, other);
-        let time_ms = block.header.time_ms.saturating_add(slack.as_millis() as u64);
+        let clock = Reading::new(block.contents.clock_ms, now);
+        let is_far = |other| !clock.is_within(CLOCK_SLACK, other);
+        let time_ms = block.header.time_ms.saturating_add(CLOCK_SLACK.as_millis() as u64);
         (is_far(common) && is_far(self.own))
             || (block.contents.transfers.size > 0 && self.is_behind(time_ms, block_time, now))
     }

@@ -35,10 +35,8 @@ impl Replica {
         let expired = cx.batch_store.advance(open, committed.map(Arc::as_ref));
         cx.watch_for_lost_time();
         let took = cx.fx.now.saturating_sub(std::mem::replace(&mut cx.peers.opened, cx.fx.now));
-        let to_ms = tip.time_ms;
-        let has_payments = committed.is_some_and(|block| block.contents.transfers.size > 0);
-        let step =
-            closed.as_ref().map(|it| Step { from_ms: it.time_ms(), to_ms, took, has_payments });
+        let clock_ms = tip.clock_ms;
+        let step = closed.as_ref().map(|it| Step { from_ms: it.time_ms(), clock_ms, took });
         cx.pre_verifying.advance(&cx.batch_store);
         if open.0 % REMIND_BLOCKS < blocks {
             cx.peers.remind_executor(open, &mut cx.fx);

@@ -1,81 +1,104 @@
-//! When payments wait for the blocks' time to catch up (journal/bug-time-stopped-payments.md).
+//! When payments wait for the blocks' time to catch up (journal/bug-holds-gave-up.md).
 //!
-//! Only time that was lost while no block committed is made up, and only for as long as that works.
-//! Any other lag is tolerated: blocks keep their pace and take payments.
+//! They wait whenever it is further behind than it always trails at the chain's pace, whatever the
+//! cause. They do not wait for what would never come: for a clock that the leaders do not follow, for
+//! blocks that take longer than their step, or for years to be made up.
 
 use std::time::Duration;
 
 use keyturn_ledger::{MAX_STEP_MS, RECENT_CLOCKS};
 
-use super::tuning::{LEAST_TIME_LAG, MAX_TIME_LAG, SLOWEST_STEP};
+use super::tuning::{CLOCK_SLACK, LEAST_TIME_LAG, MAX_TIME_LAG, PACED_BLOCKS, ms};
 
-#[derive(Debug)]
+/// A block's time is at best the clock of the leader this many blocks back.
+const TRAILING_BLOCKS: usize = RECENT_CLOCKS / 2 + 1;
+
+#[derive(Debug, Default)]
 pub struct TimeLag {
-    /// Whether the node has started, or the chain has stalled, and that has not been made up since.
-    makes_up: bool,
-    /// A bit for each of the last 16 blocks, set if it held payments and was no quick, empty step. Up to
-    /// seven are not after a halt, until the clocks from before it have lost their say.
-    in_vain: u16,
-    /// The longest lag that those blocks tried to make up. They prove nothing about one that is over
-    /// twice as long. A lag can double only a few times, so payments are not held for good.
-    tried: Duration,
-    /// The last block's lag, if that is not being made up, and what another block as slow would add.
-    tolerated: Duration,
+    cause: Cause,
+    /// How long each of the last blocks took, but no longer than a step. Unseen ones count as quick.
+    took: [Duration; PACED_BLOCKS],
+    /// The mean of the quickest [`TRAILING_BLOCKS`] in a row among those. A halt does not change it.
+    pace: Duration,
+    /// How far each of the last leaders' clocks was behind the one that this node goes by.
+    leaders_behind: [Duration; RECENT_CLOCKS],
 }
 
-/// What a block did for the time.
+/// Why the blocks' time is behind.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Cause {
+    /// It was not at the last block.
+    None,
+    /// The chain has stalled, or may have before this node started.
+    #[default]
+    Halt,
+    /// Clocks were set forward while blocks committed.
+    Clocks,
+    /// The clocks are years from the chain's, or were those of its founders.
+    WrongYear,
+}
+
+/// A block that has just committed.
 #[derive(Debug, Clone, Copy)]
 pub struct Step {
     /// The time of the block before.
     pub from_ms: u64,
-    pub to_ms: u64,
+    /// Its leader's clock.
+    pub clock_ms: u64,
     /// How long its height was open.
     pub took: Duration,
-    /// If so, a quorum does not hold them.
-    pub has_payments: bool,
-}
-
-impl Default for TimeLag {
-    fn default() -> Self {
-        Self { makes_up: true, in_vain: 0, tried: Duration::ZERO, tolerated: Duration::ZERO }
-    }
 }
 
 impl TimeLag {
     pub fn note_stall(&mut self) {
-        self.makes_up = true;
-    }
-
-    /// `lag` is that just before the commit, so no leader or voter of the height has seen a longer one.
-    pub fn note_block(&mut self, step: Step, lag: Duration, block_time: Duration) {
-        let was_held = self.holds_payments(lag, block_time);
-        let has_helped = step.to_ms.saturating_sub(step.from_ms) >= MAX_STEP_MS
-            && step.took <= block_time + SLOWEST_STEP
-            && !step.has_payments;
-        let untolerated = lag.saturating_sub(self.tolerated);
-        if untolerated / 2 > self.tried {
-            self.in_vain = 0;
-        }
-        self.tried = self.tried.max(untolerated);
-        self.in_vain = if was_held { self.in_vain << 1 | u16::from(!has_helped) } else { 0 };
-        self.makes_up = was_held && self.in_vain.count_ones() <= u16::BITS / 2;
-        if !self.makes_up {
-            (self.in_vain, self.tried) = (0, Duration::ZERO);
-            self.tolerated =
-                if lag < least_lag(block_time) { Duration::ZERO } else { lag + step.took };
+        if self.cause == Cause::None {
+            self.cause = Cause::Halt;
         }
     }
 
-    /// Slow blocks can take the lag just past the least with no stall. Only a clock takes it further.
-    pub fn holds_payments(&self, lag: Duration, block_time: Duration) -> bool {
-        let least = least_lag(block_time);
-        let most = if self.makes_up { MAX_TIME_LAG } else { 2 * least };
-        (least..most).contains(&lag.saturating_sub(self.tolerated))
+    pub fn note_block(&mut self, step: Step, wall_ms: u64, block_time: Duration) {
+        shift_in(&mut self.leaders_behind, ms(wall_ms.saturating_sub(step.clock_ms)));
+        shift_in(&mut self.took, step.took.min(ms(MAX_STEP_MS)));
+        let runs = self.took.windows(TRAILING_BLOCKS).map(|run| run.iter().sum::<Duration>());
+        self.pace = runs.min().unwrap_or_default() / TRAILING_BLOCKS as u32;
+        let lag = self.lag(step.from_ms, wall_ms);
+        self.cause = match self.cause {
+            _ if lag < self.least_lag(block_time) => Cause::None,
+            _ if lag >= MAX_TIME_LAG => Cause::WrongYear,
+            Cause::None => Cause::Clocks,
+            cause => cause,
+        };
+    }
+
+    /// Whether payments wait after a block of `time_ms`, if the clock shows `wall_ms`.
+    pub fn holds_payments(&self, time_ms: u64, wall_ms: u64, block_time: Duration) -> bool {
+        self.cause != Cause::WrongYear
+            && self.pace < ms(MAX_STEP_MS)
+            && (self.least_lag(block_time)..MAX_TIME_LAG).contains(&self.lag(time_ms, wall_ms))
+    }
+
+    /// Whether blocks that hold payments may come early. After a halt they are fewer than it has cost.
+    /// But clocks that were set may be set back, and the blocks' time cannot follow them there.
+    pub fn may_hurry(&self) -> bool {
+        self.cause == Cause::Halt
+    }
+
+    /// The time follows most leaders' clocks, so no wait would make up what those are behind.
+    fn lag(&self, time_ms: u64, wall_ms: u64) -> Duration {
+        let mut behind = self.leaders_behind;
+        behind.sort_unstable();
+        let unfollowed = behind[RECENT_CLOCKS / 2].saturating_sub(CLOCK_SLACK);
+        ms(wall_ms.saturating_sub(time_ms)).saturating_sub(unfollowed)
+    }
+
+    fn least_lag(&self, block_time: Duration) -> Duration {
+        LEAST_TIME_LAG + block_time.max(self.pace) * RECENT_CLOCKS as u32
     }
 }
 
-fn least_lag(block_time: Duration) -> Duration {
-    LEAST_TIME_LAG + block_time * RECENT_CLOCKS as u32
+fn shift_in(recent: &mut [Duration], newest: Duration) {
+    recent.rotate_right(1);
+    recent[0] = newest;
 }
 
 #[cfg(test)]
@@ -93,17 +116,15 @@ mod tests {
         rule: TimeLag,
         clock: Clock,
         wall_ms: u64,
-        pays_anyway: bool,
+        /// How far the node's clock is ahead of theirs.
+        fast_ms: u64,
+        hurried: usize,
     }
 
     impl Chain {
         fn launched_late(wall_ms: u64) -> Self {
-            Self {
-                rule: TimeLag::default(),
-                clock: Clock::starting_at(0),
-                wall_ms,
-                pays_anyway: false,
-            }
+            let (rule, fast_ms, hurried) = Default::default();
+            Self { rule, clock: Clock::starting_at(0), wall_ms, fast_ms, hurried }
         }
 
         fn lag(&self) -> Duration {
@@ -118,22 +139,20 @@ mod tests {
                 if took >= stall_after(PACE) {
                     self.rule.note_stall();
                 }
-                let lag = self.lag();
-                let was_held = self.rule.holds_payments(lag, PACE);
-                self.clock = self.clock.after(self.wall_ms);
-                self.rule.note_block(
-                    Step {
-                        from_ms,
-                        to_ms: self.clock.time_ms(),
-                        took,
-                        has_payments: self.pays_anyway,
-                    },
-                    lag,
-                    PACE,
-                );
+                let (clock_ms, own_ms) = (self.wall_ms, self.wall_ms + self.fast_ms);
+                let was_held = self.rule.holds_payments(from_ms, own_ms, PACE);
+                self.hurried += usize::from(was_held && self.rule.may_hurry());
+                self.clock = self.clock.after(clock_ms);
+                self.rule.note_block(Step { from_ms, clock_ms, took }, own_ms, PACE);
                 was_held
             };
             took_ms.iter().cycle().take(blocks).filter(commit).count()
+        }
+
+        /// Commits blocks of `took_ms` until one takes payments, and returns how early it dates them.
+        fn pay(&mut self, took_ms: u64) -> Duration {
+            while self.run(1, &[took_ms]) > 0 {}
+            self.lag()
         }
     }
 
@@ -151,21 +170,56 @@ mod tests {
 
     #[test]
     fn a_lag_that_was_too_long_to_make_up_holds_no_payment_as_it_shrinks() {
-        assert_eq!(Chain::launched_late(101 * DAY_MS).run(2000, &[500, 500, 5000]), 0);
+        let late_ms = MAX_TIME_LAG.as_millis() as u64 + DAY_MS;
+        assert_eq!(Chain::launched_late(late_ms).run(2000, &[500, 500, 5000]), 0);
     }
 
     #[test]
-    fn a_node_that_restarts_soon_tolerates_the_lag_that_the_others_do() {
-        let mut chain = Chain { pays_anyway: true, ..Chain::launched_late(99 * DAY_MS) };
-        assert_eq!(chain.run(100, &[500]), 9);
+    fn a_launch_or_a_halt_of_years_is_made_up() {
+        for days in [101, 365, 4 * 365] {
+            assert!(Chain::launched_late(days * DAY_MS).pay(10) < PACE, "{days}");
+            assert!(lag_after(&[days * DAY_MS], 0) < PACE, "{days}");
+        }
     }
 
     #[test]
-    fn clocks_that_jump_while_blocks_commit_neither_hurry_them_nor_hold_payments() {
+    fn slow_blocks_make_up_a_halt_before_they_take_payments() {
+        for took_ms in [11_000, 34_000, 60_000, 110_000] {
+            let mut chain = Chain::launched_late(0);
+            chain.run(20, &[took_ms]);
+            chain.run(1, &[DAY_MS]);
+            assert!(chain.pay(took_ms) < LEAST_TIME_LAG + 7 * ms(took_ms), "{took_ms}");
+            assert_eq!(chain.run(100, &[took_ms]), 0, "{took_ms}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "payments are dated early")]
+    fn known_limit_payments_have_the_right_date_if_each_block_takes_over_two_minutes() {
+        let mut chain = Chain::launched_late(0);
+        chain.run(200, &[600_000]);
+        assert!(chain.pay(600_000) < ms(DAY_MS), "payments are dated early");
+    }
+
+    #[test]
+    fn a_clock_that_no_leader_follows_holds_payments_for_four_blocks_and_not_after_each_stall() {
+        for fast_ms in [47_000, 60_000, 99 * DAY_MS] {
+            let mut chain = Chain { fast_ms, ..Chain::launched_late(0) };
+            chain.run(4, &[500]);
+            assert_eq!(chain.run(100, &[500, 500, 5000]), 0, "{fast_ms}");
+            chain.run(1, &[DAY_MS]);
+            assert!(chain.pay(10) < PACE, "{fast_ms}");
+        }
+    }
+
+    #[test]
+    fn clocks_that_jump_while_blocks_commit_do_not_hurry_them_and_hold_nothing_once_set_back() {
         let mut chain = Chain::launched_late(0);
         chain.run(3, &[500]);
         chain.wall_ms += 30 * DAY_MS;
-        assert_eq!(chain.run(100, &[500, 500, 5000]), 0);
+        assert_eq!(chain.run(100, &[500, 500, 5000]), 100);
+        chain.wall_ms -= 30 * DAY_MS;
+        assert_eq!((chain.run(100, &[500]), chain.hurried), (0, 0));
     }
 
     /// The lag when payments resume after these halts, with `between` quick blocks after each.
@@ -176,23 +230,23 @@ mod tests {
             chain.run(1, &[halt_ms]);
             chain.run(between, &[10]);
         }
-        while chain.run(1, &[10]) > 0 {}
-        chain.lag()
+        chain.pay(10)
     }
 
     #[test]
     fn short_halts_do_not_use_up_the_hold_of_a_long_one() {
         for (short, between) in (0..6).flat_map(|short| (0..12).map(move |it| (short, it))) {
             let lag = lag_after(&[vec![60_000; short], vec![DAY_MS]].concat(), between);
-            assert!(lag < least_lag(PACE), "{lag:?} after {short} halts, {between} blocks apart");
+            assert!(lag < LEAST_TIME_LAG, "{lag:?} after {short} halts, {between} blocks apart");
         }
     }
 
     #[test]
-    #[should_panic(expected = "payments are dated early")]
-    fn known_limit_a_long_halt_is_made_up_although_many_short_ones_follow_at_once() {
-        let lag = lag_after(&[vec![DAY_MS], vec![60_000; 8]].concat(), 1);
-        assert!(lag < least_lag(PACE), "payments are dated early");
+    fn a_long_halt_is_made_up_although_many_others_follow_at_once() {
+        for (halt_ms, between) in [(60_000, 0), (60_000, 1), (60_000, 4), (DAY_MS, 1)] {
+            let lag = lag_after(&[vec![DAY_MS], vec![halt_ms; 30]].concat(), between);
+            assert!(lag < PACE, "{lag:?} after halts of {halt_ms} ms, {between} blocks apart");
+        }
     }
 
     #[test]
@@ -203,7 +257,6 @@ mod tests {
         for _ in 0..2 {
             assert_eq!(chain.run(1, &[DAY_MS]) + chain.run(100, &[10]), 101);
         }
-        while chain.run(1, &[10]) > 0 {}
-        assert!(chain.lag() < PACE);
+        assert!(chain.pay(10) < PACE);
     }
 }

@@ -19,7 +19,7 @@ impl Rounds {
         let leader = self.leader(round);
         // Time rises by a step a block, so blocks that only make up for it do not wait for their turn.
         let catches_up = self.time_is_behind(cx);
-        let is_early = catches_up && !self.expects_commit;
+        let is_early = catches_up && cx.clocks.may_hurry() && !self.expects_commit;
         if Some(leader) != cx.me
             || self.building == Some(round)
             || !cx.core.may_propose()
