@@ -23,6 +23,9 @@ pub struct NetworkStatus {
     /// Whether it is such a node, and has no link to a validator that votes. It turns clients away.
     #[serde(default)]
     pub stranded: bool,
+    /// Whether blocks commit, but take no payments until their time has caught up with the clocks.
+    #[serde(default)]
+    pub time_is_behind: bool,
     pub total_weight: Weight,
     /// The least voting weight with which blocks commit.
     pub needed_weight: Weight,

@@ -75,6 +75,9 @@ impl Seen {
             (false, true) => writeln!(out, "Committing blocks, at height {height}")?,
             (false, false) => writeln!(out, "This node is behind, at height {height}")?,
         }
+        if self.network.time_is_behind {
+            writeln!(out, "Payments wait until the blocks' time has caught up with the clocks")?;
+        }
         let unknown = self.network.unknown_weight;
         let margin = match voting_weight.0.checked_sub(needed_weight.0) {
             _ if unknown.0 > 0 => format!("this node cannot see a further {unknown}"),

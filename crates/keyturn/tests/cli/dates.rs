@@ -49,6 +49,16 @@ fn a_payer_is_told_that_the_time_is_catching_up() {
 }
 
 #[test]
+fn an_operator_is_told_that_the_time_is_catching_up() {
+    let sandbox = Sandbox::new();
+    let _net = launch_late(&sandbox, "400d", 1);
+    until("the status says so", || {
+        let status = sandbox.command(BINARY).args(["status", "--home", "net/node0"]).output();
+        String::from_utf8_lossy(&status.unwrap().stdout).contains("Payments wait")
+    });
+}
+
+#[test]
 fn a_payer_waits_for_the_first_commit_of_a_node_whose_newest_block_is_old() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
