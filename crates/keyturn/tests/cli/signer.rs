@@ -142,6 +142,31 @@ pub fn twins(sandbox: &Sandbox, net: &Localnet, signer_port: u16) -> [Twin; 2] {
 }
 
 #[test]
+fn a_node_whose_lease_has_run_out_unnoticed_confirms_no_read() {
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    let net = sandbox.stopped_network(&quick(1));
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    let node = net.node(0).unwrap();
+    let is_confirmed = || ask(async { Ok(node.supply().await?) }).is_ok();
+    until("it confirms a read", is_confirmed);
+
+    // The thread that renews the lease also reads this file, and hangs in that as on a dead disk.
+    let (mut mkfifo, config) = (sandbox.command("mkfifo"), net.home(0).config_path());
+    mkfifo.arg("pipe");
+    succeed(mkfifo);
+    fs::rename(sandbox.path("pipe"), &config).unwrap();
+    let held = File::options().write(true).open(&config).unwrap();
+    fs::remove_file(config).unwrap();
+    thread::sleep(keyturn_signer::LEASE);
+    assert!(!is_confirmed(), "a standby could have committed blocks by now");
+    drop(held);
+    until("it confirms reads again", is_confirmed);
+}
+
+#[test]
 fn a_standby_takes_over_from_a_node_that_is_killed_paused_or_cut_off() {
     let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
     let net = sandbox.stopped_network(&quick(4));

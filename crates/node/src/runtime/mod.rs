@@ -153,6 +153,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     process::spawn("home", Priority::Normal, &inbox, move |_| disk::watch_home(&watched))?;
     let reload = Reload::new(home.clone(), Config::clone(&config), mesh.board());
     let (own, node) = (post.clone(), (store.clone(), view.subscribe()));
+    let lease = watch.lease_term();
     process::spawn("watch", Priority::Normal, &inbox, move |inbox| {
         watch.run(reload, (&node.0, &node.1), inbox, &own)
     })?;
@@ -170,6 +171,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         origin,
         collects_at,
         barrier: Default::default(),
+        lease,
         timeline: Default::default(),
         stopping_since: None,
     }

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use super::barrier::{Barrier, Word};
 use super::inbox::{Command, Inbox};
 use super::post::Post;
+use super::remote_keys::LeaseTerm;
 use super::timeline::Timeline;
 use crate::clock;
 use crate::mesh::{Bound, Encoded, HeightNews, Mesh, News};
@@ -40,6 +41,8 @@ pub struct Net {
     /// For admission: [`Replica::collects_at`], in microseconds.
     pub collects_at: Arc<AtomicU64>,
     pub barrier: Barrier,
+    /// If the node has a signer.
+    pub lease: Option<LeaseTerm>,
     pub timeline: Timeline,
     pub stopping_since: Option<Instant>,
 }
@@ -109,7 +112,7 @@ impl Net {
             HeightNews::Asked(peer, question) => match question.wanted {
                 Bound::Chain => self.barrier.add_peer(peer, question.nonce, now),
                 Bound::OwnCommits => {
-                    if let Some(bound) = self.replica.commit_bound() {
+                    if let Some(bound) = self.replica.commit_bound().filter(|_| self.may_vouch()) {
                         self.mesh.tell_height(peer, question.nonce, bound);
                     }
                 }
@@ -121,15 +124,21 @@ impl Net {
         }
     }
 
+    /// The replica knows its validator's commits only while no standby can have signed any.
+    fn may_vouch(&self) -> bool {
+        self.lease.as_ref().is_none_or(LeaseTerm::is_running)
+    }
+
     fn run_barrier(&mut self, now: Duration) {
         if self.barrier.wake_at().is_none() {
             return;
         }
-        let Some(outlook) = self.replica.outlook() else {
+        let Some(mut outlook) = self.replica.outlook() else {
             // A node with no ledger can vouch for nothing.
             self.barrier = Barrier::default();
             return;
         };
+        outlook.commit_bound = outlook.commit_bound.filter(|_| self.may_vouch());
         for word in self.barrier.act(now, &outlook) {
             match word {
                 Word::Ask(validator, question) => self.mesh.ask_height(validator, question),

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::env;
 use std::ffi::{CString, OsString};
 use std::os::unix::ffi::OsStringExt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
@@ -14,8 +15,9 @@ use keyturn_crypto::Keyring;
 use keyturn_files::{Stamp, stamp};
 use keyturn_protocol::Status;
 use keyturn_protocol::wiring::Waited;
-use keyturn_signer::{Claim, Lease, ProcessId, Renewal, Restart, Tenure};
+use keyturn_signer::{Claim, LEASE, Lease, ProcessId, Renewal, Restart, Tenure};
 use keyturn_storage::{Log, Recovered};
+use parking_lot::Mutex;
 
 use crate::{Home, signals};
 
@@ -28,6 +30,7 @@ pub struct RemoteKeys {
     home: Home,
     lease: Lease,
     pub tenure: Tenure,
+    pub term: LeaseTerm,
     /// Why it is not served, or gets no signatures, as last logged.
     pub trouble: Option<String>,
     /// Whether the signer last said that it serves another node.
@@ -39,6 +42,17 @@ pub struct RemoteKeys {
     opened: (Height, Instant),
     /// By the process before this one.
     pub waited: Waited,
+}
+
+/// When the node asked for the last renewal that it got. Other threads go by this, since the one
+/// that renews may hang on the disk while a standby takes over.
+#[derive(Clone, Default)]
+pub struct LeaseTerm(Arc<Mutex<Option<Instant>>>);
+
+impl LeaseTerm {
+    pub fn is_running(&self) -> bool {
+        self.0.lock().is_some_and(|asked| asked.elapsed() < LEASE)
+    }
 }
 
 /// What a process leaves to the one that it restarts into.
@@ -96,6 +110,7 @@ impl RemoteKeys {
             home: home.clone(),
             lease,
             tenure,
+            term: LeaseTerm::default(),
             trouble,
             stands_by,
             failures,
@@ -164,7 +179,10 @@ impl RemoteKeys {
     }
 
     fn renew(&mut self, claim: Claim) -> Option<Renewal> {
+        let asked = Instant::now();
         let renewal = self.lease.renew(claim);
+        // Any other answer, or a broken connection, may mean that another node has been served.
+        *self.term.0.lock() = matches!(renewal, Ok(Renewal::Kept(_))).then_some(asked);
         let trouble = match &renewal {
             // Without the signer's address, since anyone can read a node's status.
             Err(error) => Some(format!("its signer: {}", error.root_cause())),

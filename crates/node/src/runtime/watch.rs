@@ -22,7 +22,7 @@ use tokio::sync::watch::Receiver;
 use super::inbox::{Command, Inbox};
 use super::post::Post;
 use super::reload::Reload;
-use super::remote_keys::{RemoteKeys, restart};
+use super::remote_keys::{LeaseTerm, RemoteKeys, restart};
 use crate::{Home, HomeError, View};
 
 /// Listing a small directory this often costs microseconds, and unlike change notifications it
@@ -115,6 +115,10 @@ impl Watch {
 
     pub fn waited(&self) -> wiring::Waited {
         self.remote.as_ref().map(|remote| remote.waited).unwrap_or_default()
+    }
+
+    pub fn lease_term(&self) -> Option<LeaseTerm> {
+        self.remote.as_ref().map(|remote| remote.term.clone())
     }
 
     fn publish_usable(&self) {
