@@ -4,9 +4,9 @@ use keyturn::localnet::Init;
 use keyturn::operator::Terms;
 use keyturn_api::paths;
 use keyturn_chain::{Height, Order};
-use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_crypto::{Hash, ProtocolVersion, Suite};
 
-use crate::harness::{Net, settings};
+use crate::harness::{BALANCE, Net, settings};
 
 fn version_4() -> Init {
     Init { protocol_version: Some(ProtocolVersion::V4), ..settings(1) }
@@ -39,4 +39,19 @@ async fn a_long_order_that_is_sent_again_after_the_window_gets_its_receipt() {
     net.reach(0, Height(first["height"].as_u64().unwrap() + 45)).await;
     assert_eq!(net.submit(0, &long(1)).await.ok(), first);
     net.submit(0, &long(2)).await.assert_error(400, "out_of_turn");
+}
+
+#[tokio::test]
+async fn a_long_order_that_may_yet_come_into_turn_gets_no_earlier_attempts_rejection() {
+    let net = Net::up(&Init { window_blocks: Some(20), ..version_4() }).await;
+    let sender = net.node(0).account(net.accounts.id(0)).await.unwrap().proof.0.account;
+    let overdraft = |after: Hash| {
+        let (after, last_valid) = (Some(after.into()), Height(1500));
+        net.sign(0, Order { after, last_valid, ..net.order(0, 1, BALANCE + 1, 1) })
+    };
+    let first = net.submit(0, &overdraft(sender.sent().hash)).await.ok();
+    assert_eq!(first["outcome"], "rejected");
+    net.reach(0, Height(first["height"].as_u64().unwrap() + 45)).await;
+    assert_eq!(net.submit(0, &overdraft(sender.sent().hash)).await.ok(), first);
+    net.submit(0, &overdraft(Hash([1; 32]))).await.assert_error(400, "out_of_turn");
 }

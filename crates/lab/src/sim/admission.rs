@@ -130,6 +130,6 @@ impl<T: Clone> AdmissionShell<T> {
             }
         }
         let absent = || Err(ErrorCode::NotFound.because("no such transfer"));
-        settled.or(missing).or(rejected).unwrap_or_else(absent)
+        settled.or(missing).or(rejected.filter(|_| order.last_valid <= tip)).unwrap_or_else(absent)
     }
 }

@@ -116,7 +116,7 @@ impl Seeker {
 impl Reader {
     /// The height and position of `order`, or else of an attempt that settled its payment: one from
     /// while it was valid, or else a later one. Another attempt's rejection denies the payment, so it is
-    /// the result only if the search has seen every block.
+    /// the result only if the search has seen every block, and `order` has expired.
     pub async fn find_payment(
         &self,
         order: &Order,
@@ -124,6 +124,7 @@ impl Reader {
     ) -> Result<(Height, u32), ApiError> {
         let (id, last) = (order.id(), order.last_valid);
         let first = id.first_valid(self.shared.handle.genesis.window_blocks);
+        let has_expired = last <= self.tip()?;
         let mut miss = match self.find_transfer(id).await {
             Err(miss) if matches!(miss.code, ErrorCode::NotFound | ErrorCode::Pruned) => miss,
             result => return result,
@@ -158,6 +159,7 @@ impl Reader {
                 Err(error) => return Err(error),
             }
         }
-        seeker.rejected.get().copied().filter(|_| miss.code == ErrorCode::NotFound).ok_or(miss)
+        let is_final = has_expired && miss.code == ErrorCode::NotFound;
+        seeker.rejected.get().copied().filter(|_| is_final).ok_or(miss)
     }
 }
