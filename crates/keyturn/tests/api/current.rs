@@ -51,6 +51,28 @@ async fn in_a_plain_halt_only_final_and_stale_answers_are_given() {
 }
 
 #[tokio::test]
+async fn a_node_that_starts_in_a_plain_halt_gives_final_and_stale_answers_too() {
+    let net = Net::up(&settings(4)).await;
+    let paid = net.pay(0, 1, 1, 1);
+    net.settle(0, std::slice::from_ref(&paid)).await;
+    net.localnet.kill(&[2, 3]).unwrap();
+    until("the halt", async || (net.metric(0, "keyturn_halted").await == 1.0).then_some(())).await;
+    net.localnet.kill(&[0]).unwrap();
+    net.localnet.start(&[0]).unwrap();
+    until("it gives the schedule", async || net.node(0).schedule().await.ok()).await;
+
+    let closed = format!("{}?from=1&to=1", paths::fill(paths::STATEMENT, net.accounts.id(0)));
+    for path in [paths::VALIDATORS, &closed] {
+        net.get(0, path).await.ok();
+    }
+    let [by_reference, _, of_the_present @ ..] = witnesses(&net, &paid);
+    for path in of_the_present.iter().chain([&by_reference]) {
+        net.get(0, &format!("{path}?stale=true")).await.ok();
+        net.get(0, path).await.assert_error(503, "catching_up");
+    }
+}
+
+#[tokio::test]
 async fn requests_that_wait_for_a_paused_node_get_nothing_from_before_the_pause() {
     let net = Net::up(&settings(4)).await;
     let address = net.url(3, "").replace("http://", "");

@@ -42,6 +42,14 @@ impl App {
         if self.is_caught_up() { Ok(()) } else { Err(self.lacks(self.known_height())) }
     }
 
+    /// Whether the chain has halted at this node's tip, by all that it hears. A node that starts in a
+    /// halt never learns more than that.
+    pub fn is_at_a_halt(&self) -> bool {
+        let Status { stalled, cut_off, stranded, .. } = self.handle.view.borrow().status;
+        let is_level = self.reader.tip().is_ok_and(|tip| tip >= self.known_height());
+        stalled && !cut_off && !stranded && is_level
+    }
+
     /// Passes once the ledger has every block that the node knew of at the call.
     pub async fn await_known_blocks(&self) -> Result<(), ApiError> {
         let known = self.known_height();
@@ -67,10 +75,11 @@ impl App {
 
     /// For an answer that claims to be the chain's present state, unless the client accepts less.
     pub async fn require_current(&self, accepts_stale: Option<bool>) -> Result<(), ApiError> {
-        match accepts_stale {
-            Some(true) => Ok(()),
-            _ => self.await_present().await.map(drop),
+        if accepts_stale != Some(true) {
+            self.require_caught_up()?;
+            self.await_present().await?;
         }
+        Ok(())
     }
 
     /// Passes once the ledger has every block that was committed anywhere at the call, and returns

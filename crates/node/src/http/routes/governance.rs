@@ -41,6 +41,7 @@ pub async fn control(
     reader: Reader,
     payload: Payload,
 ) -> Answer<Json<ControlRecord>> {
+    app.require_caught_up()?;
     let ControlSubmission { control: Encoded(control) } = payload.json()?;
     let ruling = tokio::time::timeout(COMMIT_TIMEOUT, await_ruling(&app, &reader, control)).await;
     let undecided = "no commit came in time; the message may still commit";
@@ -53,27 +54,25 @@ async fn await_ruling(
     reader: &Reader,
     control: Control,
 ) -> Result<ControlRecord, ApiError> {
-    let (id, mut again) = (control.id(), false);
+    let (id, mut again, mut is_confirmed) = (control.id(), false, false);
     let mut searched = reader.tip()?;
-    let (_, first) = dry_run(reader, &control).await?;
-    let objects = objection(reader, &control)?.is_some();
-    // A later state may have taken a message that this one refuses.
-    if matches!(first, Err(_) | Ok(Ruling::Refused(_))) || objects {
-        app.require_current(None).await?;
-    }
-    // Peers of an earlier release confirm a state that lacks the proposal's block.
-    if first == Ok(Ruling::Refused(Refusal::UnknownProposal)) {
-        reader.wait_for(searched.next()).await;
-    }
     loop {
-        let (tip, verdict) = match dry_run(reader, &control).await? {
+        let (tip, ruling) = dry_run(reader, &control).await?;
+        let verdict = match ruling {
             // Once it has been offered, only a block can tell its ruling.
-            (tip, Ok(Ruling::Refused(why))) if !again => {
-                (tip, Err(ErrorCode::Refused.because(why)))
-            }
-            (tip, Ok(_)) if !again => (tip, objection(reader, &control)?.map_or(Ok(()), Err)),
-            (tip, verdict) => (tip, verdict.map(drop).map_err(explain)),
+            Ok(Ruling::Refused(why)) if !again => Err(ErrorCode::Refused.because(why)),
+            Ok(_) if !again => objection(reader, &control)?.map_or(Ok(()), Err),
+            ruling => ruling.map(drop).map_err(explain),
         };
+        // A later state may have taken a message that this one refuses.
+        if verdict.is_err() && !again && !std::mem::replace(&mut is_confirmed, true) {
+            app.require_current(None).await?;
+            // Peers of an earlier release confirm a state that lacks the proposal's block.
+            if ruling == Ok(Ruling::Refused(Refusal::UnknownProposal)) {
+                reader.wait_for(searched.next()).await;
+            }
+            continue;
+        }
         if verdict.is_ok() {
             let bundle = Bundle { controls: vec![control.clone()], transfers: Vec::new() };
             app.handle.offer(bundle, std::mem::replace(&mut again, true));
