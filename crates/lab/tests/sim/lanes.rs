@@ -95,8 +95,7 @@ fn lying_lanes_seldom_keep_an_honest_payment_out_of_the_next_block() {
 }
 
 #[test]
-#[should_panic(expected = "payments missed their block")]
-fn known_limit_lying_lanes_delay_as_few_payments_with_other_seeds() {
+fn lying_lanes_delay_as_few_payments_with_other_seeds() {
     let late = late_among_lying_lanes(60..300);
     assert!(late <= 4 * 36, "{late} of 7,200 payments missed their block");
 }

@@ -133,6 +133,11 @@ impl Ticks {
             self.tick(lane, rounds, cx);
             self.plan_next(open, cx);
         }
+        // After a late block the next leader proposes at once if it has every cut. So a cut that went
+        // ahead empty stays open for one batch (journal/bug-empty-cut-ahead.md).
+        if self.cut > open && cx.batch_store.waiting_in(lane).all(|it| it.height() < self.cut) {
+            self.send_transfers(lane, allowance(lane, cx), false, cx);
+        }
         let is_untold = self.told < open && cx.tuning.ticks(cx.columns).len() == 1;
         if is_untold && cx.fx.reached(cx.pacemaker.due.saturating_sub(cx.pacemaker.block / 2)) {
             self.told = open;
@@ -175,7 +180,7 @@ impl Ticks {
 
     fn tick(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let is_cut = self.cuts > Some(self.cut);
-        let has_room = cx.batch_store.has_room(lane, cx.limits);
+        let most = allowance(lane, cx);
         if self.cuts.is_some() {
             self.send_controls(lane, cx);
         }
@@ -184,8 +189,12 @@ impl Ticks {
             tell_holding(rounds, cx);
         }
         self.observe_links(rounds, cx);
-        let room = cx.outflow.room_of_tick(self.part) / cx.columns.length();
-        let room = if has_room { room.min(cx.limits.share) } else { 0 };
+        self.send_transfers(lane, most, is_cut, cx);
+    }
+
+    /// Sends at `most` so many bytes of them. Only a batch that `is_cut` may be empty.
+    fn send_transfers(&mut self, lane: ValidatorId, most: usize, is_cut: bool, cx: &mut Context) {
+        let room = most.min(cx.outflow.room_of_tick(self.part) / cx.columns.length());
         let is_urgent = room > 0 && cx.own_lane.has_lost();
         let transfers = cx.own_lane.take_transfers(room);
         if is_cut || !transfers.is_empty() {
@@ -287,6 +296,11 @@ impl Ticks {
             cx.fx.send(to(peer), Consensus::Forward(bundle));
         }
     }
+}
+
+/// The bytes of transfers that peers would take in the next batch of this node's `lane`.
+fn allowance(lane: ValidatorId, cx: &Context) -> usize {
+    if cx.batch_store.has_room(lane, cx.limits) { cx.limits.share } else { 0 }
 }
 
 /// A leader names a distrusted lane's batch only once enough nodes say that they hold it. It does not
