@@ -20,6 +20,24 @@ A lane now sends no transfers to a peer that is two blocks behind and whose queu
 **What stays open.** The validator must still fetch what it has missed, so a long enough burst always gives a long halt. Some bytes are also still wasted, as the simulator's traces show:
 sync asks again for bodies whose answers wait behind the last batches, and a pull is repeated while its batches are arriving. Relays do not spare such a peer.
 
+**The floor.** A validator cannot vote on a state that it lacks, and gets there by the transfers that it missed. In the story, 1.36 MB of them come each second. Three connections of 1.7 Mbit/s bring them
+during the burst, and two after it. So from a burst of 18 s on, even perfect fetching takes over 30 s. Only holding the whole chain to its thinnest link would avoid that, and one liar could then set its rate.
+
+| Burst | 7 s | 8 s | 15 s | 20 s | 30 s |
+|---|---|---|---|---|---|
+| The least gap | 11 | 13 | 25 | 34 | 51 |
+| The simulated gap | 19 | 22 | 39 | 51 | 75 |
+
+Two other seeds gave 47 and 50 s after the burst of 15 s. In the traces, the waste is batches that come too late in the first 5 s, a few bodies and the last block's batches that come twice,
+and connections that idle while a request for headers waits behind bodies. Three attempts on it failed:
+
+- Not repeating a pull while its batches arrive, and more patience for a first request. With the story's seed each made most gaps longer.
+- Waiting five times as long as the last answer took, in place of twice. It gained 3 s on average over three seeds, and nothing in several runs, and would let a peer that drips its answers hold up more.
+
+**An uplink of 1 Mbit/s** has no such floor, since one transfer's copies take under 0.1 s. Its pause is the first window, which goes before the node knows its links and expires on the way.
+First windows of 2, 1 and 0.5 MB gave pauses of 22, 9.5 and 23 s, so the one that passed did so by chance. Sending no batch while every link has a queue gave 23 s.
+Taking expired batches back out of the links' queues was not tried.
+
 **Cost.** Sync wastes more than batches that all arrive in order. In the simulator, if the lost validator had no clients, the gap after a burst of 6 s rose from 14 s to 22 or more, and after one of 9 s from 20 s to over 30.
 If it had clients, bursts of 4 to 9 s now give 20 to 28 s, where five of six gave over 30. Real processes gave 15 s after a burst of 7 s, before and after.
 
@@ -31,4 +49,5 @@ If it had clients, bursts of 4 to 9 s now give 20 to 28 s, where five of six gav
 - Not asking one peer twice for the same bodies only moved the copies to other peers.
 
 **Tests.** `a_follower_that_is_behind_by_distance_alone_passes_all_its_load`, `a_lane_on_a_thin_uplink_regains_its_rate_after_a_burst`,
-`a_thin_validator_that_a_burst_left_behind_returns_in_time_when_another_is_lost`, `known_limit_a_thin_validator_returns_in_time_after_a_long_burst`, and two in `outflow.rs`.
+`a_thin_validator_that_a_burst_left_behind_returns_in_time_when_another_is_lost`, `known_limit_a_thin_validator_returns_in_time_after_a_long_burst`,
+`the_wait_for_a_thin_validator_after_a_long_burst_is_under_twice_what_its_link_needs`, and two in `outflow.rs`.

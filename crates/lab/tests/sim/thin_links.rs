@@ -52,10 +52,11 @@ fn a_validator_whose_uplink_alone_is_thin_keeps_settling_after_a_burst() {
 fn gap_after_a_burst(burst_s: u64) -> f64 {
     let mut run = burst(400, 4, &[(2, Trouble::ThinWaysIn { kbit_s: 1700 })]);
     (run.length, run.entry_weights[2]) = (seconds(burst_s), 0.0);
+    run.max_drain = seconds(120);
     let span = run.length - seconds(1)..seconds(3600);
     run.faults.push(Fault { trouble: Trouble::Split, validators: vec![3], span });
     let prediction = run.predict(1);
-    let end = (prediction.unanswered > 0).then_some(burst_s as f64 + 30.0);
+    let end = (prediction.unanswered > 0).then_some((run.length + run.max_drain).as_secs_f64());
     let times = Vec::from_iter(prediction.blocks.iter().map(|it| it.due_at).chain(end));
     times.windows(2).map(|pair| pair[1] - pair[0]).fold(0.0, f64::max)
 }
@@ -71,6 +72,21 @@ fn a_thin_validator_that_a_burst_left_behind_returns_in_time_when_another_is_los
 fn known_limit_a_thin_validator_returns_in_time_after_a_long_burst() {
     let gap = gap_after_a_burst(15);
     assert!(gap < 30.0, "no block for {gap} s");
+}
+
+/// The same gap if the link carried only what the validator needs, and never idled. Three connections
+/// bring the transfers until the other validator is lost, and two bring the rest with the open block.
+fn least_gap_after_a_burst(burst_s: u64) -> f64 {
+    let (load, connection, before_s) = (400.0 * 3410.0, 1700e3 / 8.0, burst_s as f64 - 1.0);
+    (load * (before_s + 0.5) - 3.0 * connection * before_s) / (2.0 * connection)
+}
+
+#[test]
+fn the_wait_for_a_thin_validator_after_a_long_burst_is_under_twice_what_its_link_needs() {
+    for burst_s in [15, 20] {
+        let (gap, least) = (gap_after_a_burst(burst_s), least_gap_after_a_burst(burst_s));
+        assert!(gap < 2.0 * least, "no block for {gap} s, where the link needs {least} s");
+    }
 }
 
 /// The transfers a second that settle from 15 s on, if one lane takes 160 a second for 3 s, and then 40.

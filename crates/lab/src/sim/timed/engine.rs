@@ -20,8 +20,6 @@ use crate::bench::migration::topology::REGIONS;
 use crate::sim::rng::SimRng;
 use crate::sim::{Schemes, Seed, schemes};
 
-/// How long the last transfers may take, once clients have stopped sending.
-const MAX_DRAIN: Duration = Duration::from_secs(30);
 const SPINS_BEFORE_SLEEP: u32 = 200;
 
 /// Time moves in windows of [`NEAR`], which are counted from 0.
@@ -69,7 +67,7 @@ impl Scenario {
                 stage: &stage,
                 mailboxes: &mailboxes,
                 progress: threads.clone().map(|it| (it % REGIONS, AtomicU64::new(0))).collect(),
-                last_window: windows(self.warm_up() + self.length + MAX_DRAIN).into(),
+                last_window: windows(self.warm_up() + self.length + self.max_drain).into(),
                 has_panicked: false.into(),
             };
             let (mut diaries, mut experience) = (Vec::new(), None);

@@ -52,6 +52,8 @@ pub struct Scenario {
     pub known_to_clients: usize,
     /// For how long clients send. All other times count from when they begin.
     pub length: Duration,
+    /// For how long they then wait for their last receipts.
+    pub max_drain: Duration,
     pub rate: u32,
     /// When the load falls to a quarter of `rate`, if it does. Senders then also give up on a
     /// transfer that has heard only "busy" for two seconds, as in `bench capacity`.
@@ -163,6 +165,7 @@ impl Scenario {
             entry_weights,
             known_to_clients: validators,
             length,
+            max_drain: Duration::from_secs(30),
             rate: match name {
                 Name::Capacity => 40_000,
                 Name::Overload => 60_000,
