@@ -14,6 +14,10 @@ number then went on, though the other had sent half of it. Now the one further o
 **Result, and what is open.** At a load average of about 50 on 32 cores the follower caught up in under 30 s, and a piece took about 1 ms to serve. At 80 to 120 it did not, in any of five runs.
 The serving thread has a low priority, and then took up to 0.6 s for a piece and 5 s for a first one. Leaving its waits for a core out of a guest's bill did not help, and was dropped.
 
+A validator that the quorum needs is only slowed, since the chain waits for it and its backlog stops growing. With real processes, one had missed 100 MB, and its two peers shared one core with eight busy loops.
+The halt ended 8.9 s after its start, against 5.5 s with all threads at one priority and 5.8 s with no loops, in one run each.
+The priority stays low, since anyone may link as a guest and ask, and would otherwise take a busy core from consensus. `known_limit_serving_history_gets_its_share_of_a_busy_core` shows the priority, and not the lag.
+
 **Weighed and dropped.** Keeping the last body served in memory. Two askers would push out each other's.
 
 **Cost.** Up to 256 MiB more while a node catches up. Damage that arises between two pieces is found by the asker, which then avoids that peer for a minute.

@@ -164,3 +164,19 @@ fn a_follower_syncs_from_nothing_and_settles_transfers() {
     let status = block_on(async { Ok(node.status().await?) }).unwrap();
     assert_eq!((status.voting, status.validator, status.suite), (false, None, Suite::HYBRID));
 }
+
+/// This is why a follower can fall behind overloaded peers. The lag itself depends on the machine.
+#[test]
+#[should_panic(expected = "history waits for other work")]
+fn known_limit_serving_history_gets_its_share_of_a_busy_core() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let pid = net.process(0).signal(rustix::process::Signal::CONT).unwrap().unwrap();
+    let threads = fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero())).unwrap().flatten();
+    let stats = Vec::from_iter(threads.flat_map(|it| fs::read_to_string(it.path().join("stat"))));
+    let niceness = |name: &str| -> i32 {
+        let (_, fields) = stats.iter().find_map(|stat| stat.split_once(name)).unwrap();
+        fields.split_whitespace().nth(16).unwrap().parse().unwrap()
+    };
+    assert!(niceness("(serve)") <= niceness("(executor)"), "history waits for other work");
+}
