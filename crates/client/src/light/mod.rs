@@ -1,6 +1,7 @@
 //! The light client: it asks any node, and believes only what it can verify.
 
 mod acknowledged;
+mod catch_up;
 mod commits;
 mod committees;
 mod headers;
@@ -29,6 +30,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Mutex as Turn, watch};
 use tokio::time::{Instant, sleep};
 
+use self::catch_up::CatchUp;
 pub use self::commits::Commits;
 use self::committees::Anchoring;
 pub use self::incoming::{Cursor, Incoming};
@@ -217,10 +219,19 @@ impl Light {
     /// Tries again for a while if the nodes will soon be able to answer, and once if they lack what
     /// is wanted: the caller may have learnt of it from a node that is a moment ahead.
     async fn persist<T, F: Future<Output = Result<T>>>(&self, read: impl Fn() -> F) -> Result<T> {
-        let (give_up, mut was_absent) = (Instant::now() + READ_PATIENCE, false);
-        let mut was_lone = false;
+        let (mut give_up, mut was_absent) = (Instant::now() + READ_PATIENCE, false);
+        let (mut was_lone, mut catch_up) = (false, CatchUp::default());
         loop {
             let pause = match read().await {
+                Err(error)
+                    if error.api_code() == Some(ErrorCode::CatchingUp)
+                        && self
+                            .lag()
+                            .is_some_and(|lag| catch_up.ends_soon(Instant::now(), lag)) =>
+                {
+                    give_up = Instant::now() + READ_PATIENCE;
+                    READ_PAUSE
+                }
                 Err(error) if error.is_passing() && Instant::now() < give_up => READ_PAUSE,
                 Err(error) if error.api_code() == Some(ErrorCode::NotFound) && !was_absent => {
                     was_absent = true;

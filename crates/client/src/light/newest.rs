@@ -210,6 +210,12 @@ impl Light {
         age(header) < OLD.max(OLD_BLOCKS * self.block_time())
     }
 
+    /// The age of the newest proved block, unless that is recent.
+    pub(super) fn lag(&self) -> Option<Duration> {
+        let newest = self.0.trust.read().newest().cloned()?;
+        (!self.is_recent(&newest)).then(|| age(&newest))
+    }
+
     /// Nodes of another network know none of this one's accounts, which would be the wrong cause.
     pub(super) async fn require_network(&self) -> Result<()> {
         let asked = timeout(GRACE, self.pool().ask(async |node| self.status_from(&node).await));

@@ -42,7 +42,7 @@ fn the_first_payment_after_a_late_launch_has_the_true_time() {
 #[test]
 fn a_payer_is_told_that_the_time_is_catching_up() {
     let sandbox = Sandbox::new();
-    let _net = launch_late(&sandbox, "99d", 4);
+    let _net = launch_late(&sandbox, "999d", 4);
     let error = &sandbox.run(PAY).1["error"];
     assert_eq!(error["code"], "catching_up");
     assert!(error["message"].as_str().unwrap().contains("the blocks' time is behind"), "{error}");
