@@ -19,6 +19,9 @@ Not following clocks that are years ahead would protect the dates, but leave a g
 **Cost.** A halt of a year stops payments for 262,800 quick blocks more. If most clocks are fast by the same amount, payments wait until they are corrected or the time has followed them, which is six minutes for each day at the default pace.
 Before, they did so only after a stall or a restart. A halt takes as long again to make up if blocks take a minute each.
 
+These blocks also count toward a freeze's activation and a late-key window, since only heights may decide those. Neither ends sooner than it would have without the halt, but each day of it takes six minutes from the time to rekey at the default pace.
+Letting rekeys through was not tried: batches mix them with payments, and a voter sees only the number of a block's transfers. A grant recovers whoever misses the deadline.
+
 ## What has no fix
 
 Earlier releases fix the rule that time rises by at most 120 s a block. So a lag of a day costs either 720 blocks with no payments, or wrong dates. No rule has a third choice.
