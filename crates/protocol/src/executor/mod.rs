@@ -13,6 +13,7 @@ mod interface;
 mod job;
 mod key_changes;
 mod loading;
+mod overflow;
 mod pre_verifier;
 mod slice;
 mod snapshots;

@@ -14,6 +14,7 @@ use keyturn_ledger::{Batch, PreVerified, State, Verifying};
 
 use super::inspection::Inspection;
 use super::key_changes::KeyChanges;
+use super::overflow::take_turns;
 use super::slice::{Slice, VerifiedSlice};
 use crate::{BatchRef, Done};
 
@@ -197,11 +198,14 @@ impl PreVerifier {
             Action::Open { .. } => capacity.outcomes / capacity.openings,
             _ => members,
         };
-        let ordered = by_share(named, committee, |held| {
+        let outcomes = |held: &Inspection| -> usize {
             let orders = held.batch().transfers.iter().map(|transfer| &transfer.order);
-            orders.map(|order| places(&order.action, order.member_count()) as u128).sum()
-        });
-        ordered.into_iter().map(|held| held.batch().clone()).collect()
+            orders.map(|order| places(&order.action, order.member_count())).sum()
+        };
+        let ordered = by_share(named, committee, |held| outcomes(held) as u128).into_iter();
+        let ordered = ordered.map(|it| (it.batch().lane(), outcomes(it), it.batch().clone()));
+        let unit = capacity.outcomes as f64 / committee.total_weight().0 as f64;
+        take_turns(ordered, |lane| unit * committee.weight_of([lane]).0 as f64, state.height())
     }
 
     /// Verifies a slice of the batches that a leader has `named`. If they are `optional`, it gives
