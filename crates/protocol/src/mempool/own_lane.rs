@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::control::Control;
-use keyturn_chain::{AccountId, Height, Reference, Transfer, ValidatorId};
+use keyturn_chain::{AccountId, Height, Reference, Transfer};
 use keyturn_ledger::{Batch, Bundle, cost};
 
 use super::Limits;
@@ -34,8 +34,10 @@ pub struct OwnLane {
     again: Queue<Transfer>,
     /// What peers have passed. It stays too, so that nothing circles.
     passed: Queue<Transfer>,
-    /// The bytes that each peer has passed at this height. All guests share one entry.
-    passed_by: BTreeMap<Option<ValidatorId>, usize>,
+    /// The bytes that each peer has passed at this height.
+    passed_by: BTreeMap<Peer, usize>,
+    /// What guests have used of their common allowance, and of its two reserves.
+    passed_by_guests: [usize; 3],
 }
 
 impl OwnLane {
@@ -115,21 +117,32 @@ impl OwnLane {
 
     /// Whether a peer may still have this lane check and carry `bundle` at this height. A peer passes
     /// a share a height, and its heights begin at other moments.
-    pub fn admits(&mut self, from: Peer, bundle: &Bundle, limits: Limits) -> bool {
-        let sender = match from {
-            Peer::Validator(id) => Some(id),
-            Peer::Guest(_) => None,
-        };
-        let (used, bytes) = (self.passed_by.entry(sender).or_default(), size(bundle));
-        let admits = *used < 2 * limits.share && bytes <= limits.batch();
-        *used += if admits { bytes } else { 0 };
-        admits
+    ///
+    /// The linked `guests` have one such allowance together. So that busy ones shut out no quiet one, a
+    /// share is in reserve for those that pass a single item, and another for all in equal parts.
+    pub fn admits(&mut self, from: Peer, bundle: &Bundle, guests: usize, limits: Limits) -> bool {
+        let (used, bytes) = (self.passed_by.get(&from).map_or(0, |it| *it), size(bundle));
+        if used >= 2 * limits.share || bytes > limits.batch() {
+            return false;
+        }
+        if let Peer::Guest(_) = from {
+            let is_single = used == 0 && bundle.controls.len() + bundle.transfers.len() == 1;
+            let is_within_part = (used + bytes) * guests <= limits.share;
+            match &mut self.passed_by_guests {
+                [common, ..] if *common < 2 * limits.share => *common += bytes,
+                [_, singles, _] if is_single && *singles < limits.share => *singles += bytes,
+                [.., parts] if is_within_part && *parts < limits.share => *parts += bytes,
+                _ => return false,
+            }
+        }
+        self.passed_by.insert(from, used + bytes);
+        true
     }
 
     /// Opens a height. What the `rekeyed` accounts signed before is now worthless, and dear
     /// to verify. Admission verifies it anew and offers it again.
     pub fn advance(&mut self, rekeyed: &BTreeSet<AccountId>) {
-        self.passed_by.clear();
+        (self.passed_by, self.passed_by_guests) = Default::default();
         if !rekeyed.is_empty() {
             for queue in [&mut self.fresh, &mut self.again, &mut self.passed] {
                 queue.retain(|transfer| !rekeyed.contains(&transfer.order.sender));
@@ -183,7 +196,7 @@ impl OwnLane {
 
 #[cfg(test)]
 mod tests {
-    use keyturn_chain::{Action, Amount, Order};
+    use keyturn_chain::{Action, Amount, Order, ValidatorId};
     use keyturn_crypto::Signatures;
 
     use super::*;
@@ -220,6 +233,43 @@ mod tests {
             assert_eq!(count_of(1, &batch).min(count_of(2, &batch)), 10);
             assert!(size(&batch) < LIMITS.share + 400);
         }
+    }
+
+    /// A lane after guests 0 to 2 have passed all that it admits.
+    fn with_busy_guests(guests: usize) -> OwnLane {
+        let mut lane = OwnLane::default();
+        for guest in (0..3).map(Peer::Guest) {
+            while lane.admits(guest, &payments(1, 100), guests, LIMITS) {}
+        }
+        lane
+    }
+
+    #[test]
+    fn busy_guests_shut_out_no_quiet_one() {
+        assert!(with_busy_guests(4).admits(Peer::Guest(3), &payments(2, 100), 4, LIMITS));
+        let (mut lane, mut long) = (with_busy_guests(64), payments(2, 1));
+        long.transfers[0].signatures.0.resize(30_000, 0);
+        assert!(lane.admits(Peer::Guest(3), &long, 64, LIMITS));
+        (4..63).for_each(|guest| _ = lane.admits(Peer::Guest(guest), &long, 64, LIMITS));
+        assert!(lane.admits(Peer::Guest(63), &payments(2, 1), 64, LIMITS));
+    }
+
+    #[test]
+    fn guests_that_link_again_and_again_pass_a_bounded_amount() {
+        let (mut lane, one) = (OwnLane::default(), payments(1, 1));
+        let admitted = (0..10_000).filter(|it| lane.admits(Peer::Guest(*it), &one, 1, LIMITS));
+        assert!(admitted.count() <= 4 * LIMITS.share / size(&one) + 3);
+    }
+
+    #[test]
+    #[should_panic(expected = "the last busy guest passes nothing")]
+    fn known_limit_busy_guests_take_turns() {
+        let (mut lane, much) = (OwnLane::default(), payments(1, 700));
+        let has_a_turn = (0..12).any(|_| {
+            lane.advance(&BTreeSet::new());
+            [0, 1, 2].map(|guest| lane.admits(Peer::Guest(guest), &much, 3, LIMITS))[2]
+        });
+        assert!(has_a_turn, "the last busy guest passes nothing");
     }
 
     #[test]
