@@ -42,7 +42,7 @@ pub use block::{BatchRef, Block};
 pub use clock::{Clock, MAX_STEP_MS, RECENT_CLOCKS};
 pub use execute::Execution;
 pub use gate::Refusal;
-pub use governance::{DeadEnd, ErasedClaim, Governance, Overbooked, Reporter};
+pub use governance::{Colleagues, DeadEnd, ErasedClaim, Governance, Overbooked, Reporter};
 pub use leaders::Leaders;
 pub use pre_verify::{PreVerified, Verdicts, Verifying};
 pub use redo::Redo;

@@ -10,7 +10,7 @@ use keyturn_chain::{
 };
 use keyturn_consensus::NextSeat;
 use keyturn_crypto::Hash;
-use keyturn_ledger::{Batch, Bundle, Leaders};
+use keyturn_ledger::{Batch, Bundle, Colleagues, Leaders};
 
 use crate::{BatchRef, Block, Peer};
 
@@ -84,8 +84,9 @@ pub enum Done {
     LaterCommittee(Height),
     /// Sync has stored the header of the open height with this certificate, and has no body for it.
     Certified(Arc<Verified<Certificate>>),
-    /// A control message that the node signed by itself, for its lane.
-    Offer(Control, NextSeat),
+    /// A control message that the node signed by itself, for its lane. A new seat that is needed also
+    /// gets the members with which it would have to make a quorum.
+    Offer(Control, NextSeat, Option<Arc<Colleagues>>),
     /// This validator has sent many transfers that their senders' keys have not signed, among them
     /// one of each of these accounts. None of them has lately changed keys.
     Forgeries(ValidatorId, Vec<AccountId>),

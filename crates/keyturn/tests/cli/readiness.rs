@@ -1,8 +1,7 @@
 //! A node reports ready only while it could sign, and store the handover.
 
+use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
-use std::{fs, thread};
 
 use keyturn::commands::block_on;
 use keyturn::localnet::{Localnet, Process, free_ports};
@@ -207,16 +206,21 @@ fn a_node_that_has_stopped_beside_a_thief_reports_ready_for_its_new_keys() {
 }
 
 #[test]
-#[should_panic(expected = "the new seat has too few links")]
-fn known_limit_a_new_seat_that_can_reach_only_one_validator_halts_nothing() {
+fn a_needed_new_seat_that_reaches_only_one_validator_postpones_the_change_until_it_reaches_more() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(3));
     net.home(2).write_config(&Config { discover: false, ..net.home(2).config().unwrap() }).unwrap();
     let _spare = start_spare(&sandbox, &net);
     sandbox.ok(&format!("key replace --home spare --out request.json --node {}", api(&net, 0)));
-    pass(&sandbox, 0..3, "--replace-keys request.json");
-    await_log(&net, 0, "locked in");
-    let goal = height(&net, 0) + net.genesis().unwrap().epoch_blocks;
-    thread::sleep(Duration::from_secs(8));
-    assert!(height(&net, 0) >= goal, "the new seat has too few links");
+    let id = pass(&sandbox, 0..3, "--replace-keys request.json");
+    postponed(&sandbox, &net, 2);
+    let log = || fs::read_to_string(sandbox.path("spare.log")).unwrap();
+    until("it says why", || log().contains("add their addresses to `peers` lacking=[1]"));
+    wait_blocks(&net, 0, 2 * net.genesis().unwrap().epoch_blocks);
+
+    let spare = Home::new(sandbox.path("spare"));
+    let peers = net.home(2).config().unwrap().peers;
+    spare.write_config(&Config { peers, ..spare.config().unwrap() }).unwrap();
+    activation(&sandbox, &net, &id);
+    wait_blocks(&net, 0, 5);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::control::view::{Delay, Ending, Summary};
-use keyturn_chain::control::{Applicant, Change, Proposal, ProposalId};
+use keyturn_chain::control::{Applicant, Change, Proposal, ProposalId, Replacement};
 use keyturn_chain::{Epochs, Height, ValidatorId, Weight};
 use keyturn_crypto::Keys;
 
@@ -62,6 +62,11 @@ pub struct Closed {
 impl Agenda {
     pub fn new(next_id: ValidatorId) -> Self {
         Self { open: Vec::new(), slot: None, closed: Vec::new(), next_id }
+    }
+
+    /// The approved proposal, then the open ones.
+    pub fn live(&self) -> impl Iterator<Item = &Motion> {
+        self.slot.iter().map(|slot| &slot.motion).chain(&self.open)
     }
 
     pub fn motion_mut(&mut self, id: ProposalId) -> Option<&mut Motion> {
@@ -140,6 +145,13 @@ impl Closed {
 }
 
 impl Motion {
+    pub fn replacement(&self) -> Option<&Replacement> {
+        match &self.proposal.change {
+            Change::Keys(replacement) => Some(replacement),
+            _ => None,
+        }
+    }
+
     /// Whether it only gives new keys. From protocol version 3 such a proposal goes before a
     /// postponed one, and leaves the others open.
     pub fn renews_keys(&self) -> bool {
@@ -161,12 +173,15 @@ impl Slot {
         (self.first_id.0..).map(ValidatorId).zip(added)
     }
 
+    /// The validators to which it gives keys, with those keys.
+    pub fn new_seats(&self) -> impl Iterator<Item = (ValidatorId, &Keys)> {
+        let replaced = self.motion.replacement().map(|new| (new.validator, &new.keys));
+        replaced.into_iter().chain(self.applicants().map(|(id, new)| (id, &new.keys)))
+    }
+
     /// The keys that it gives to `validator`.
     pub fn keys_for(&self, validator: ValidatorId) -> Option<&Keys> {
-        match self.change() {
-            Change::Keys(new) => (new.validator == validator).then_some(&new.keys),
-            _ => self.applicants().find(|(id, _)| *id == validator).map(|(_, new)| &new.keys),
-        }
+        self.new_seats().find(|(id, _)| *id == validator).map(|(_, keys)| keys)
     }
 
     /// The ready weight that it takes to lock in, of a new committee that weighs `total`.

@@ -27,7 +27,7 @@ use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Rule, Schem
 pub use late_keys::ErasedClaim;
 pub use quotas::Overbooked;
 pub(crate) use quotas::Quotas;
-pub use readiness::Reporter;
+pub use readiness::{Colleagues, Reporter};
 pub(crate) use used_keys::{KeyChunk, UsedKeys};
 
 use self::agenda::Agenda;

@@ -1,7 +1,7 @@
 //! Readiness: the chain's rule for it, and the node's side that reports it.
 
 use keyturn_chain::control::{Author, Control, ProposalId, Readiness, Refusal, Ruling};
-use keyturn_chain::{Height, ValidatorId};
+use keyturn_chain::{Committee, Height, ValidatorId};
 use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, PublicKey, Signer, try_signing};
 
 use super::agenda::Slot;
@@ -16,6 +16,24 @@ const REPORTS_A_BLOCK: usize = 24;
 /// admits one. It is still long enough for a node to restart, and never under the least.
 const REPORTING_PART: u64 = 16;
 const LEAST_REPORTING_BLOCKS: u64 = 40;
+
+/// The committee that the pending proposal would give, as one of its new seats must reach it.
+#[derive(Debug)]
+pub struct Colleagues {
+    next: Committee,
+    /// These cannot prove to each other who they are until they are seated.
+    new_seats: Vec<ValidatorId>,
+}
+
+impl Colleagues {
+    /// The members that a new seat does not reach, unless it is in a quorum without them.
+    pub fn lacking(&self, reaches: impl Fn(ValidatorId) -> bool) -> Vec<ValidatorId> {
+        let members = self.next.keyed().map(|member| member.id);
+        let (reached, lacking): (Vec<_>, _) =
+            members.partition(|id| self.new_seats.contains(id) || reaches(*id));
+        if self.next.is_quorum(self.next.weight_of(reached)) { Vec::new() } else { lacking }
+    }
+}
 
 impl Governance {
     pub(super) fn report_ready(&mut self, validator: ValidatorId, report: &Readiness) -> Judgement {
@@ -51,6 +69,16 @@ impl Governance {
     /// Whether the pending proposal gives `validator` a whole set of new keys.
     pub fn seats_anew(&self, validator: ValidatorId) -> bool {
         self.agenda.undecided().is_some_and(|slot| slot.keys_for(validator).is_some())
+    }
+
+    /// The validators to which the pending proposal gives a whole set of new keys, with those keys.
+    pub fn new_seats(&self) -> impl Iterator<Item = (ValidatorId, &Keys)> {
+        self.agenda.slot.iter().flat_map(Slot::new_seats)
+    }
+
+    pub fn colleagues(&self) -> Colleagues {
+        let new_seats = self.new_seats().map(|(id, _)| id).collect();
+        Colleagues { next: self.plan(self.agenda.undecided()), new_seats }
     }
 
     /// Whether those that are ready for the pending proposal are no quorum without `validator`.

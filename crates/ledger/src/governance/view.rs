@@ -126,8 +126,8 @@ impl Governance {
             }
             None if self.height < opens => format!("nodes report ready from height {opens} on"),
             None if slot.keys_for(member.id).is_some() => {
-                "its node has not reported ready: it may be down, lack a private key, or run in \
-                 another home than the one that made its keys"
+                "its node has not reported ready: it may be down, lack a private key or links to \
+                 enough validators, or run in another home than the one that made its keys"
                     .to_owned()
             }
             None => "its node has not reported ready: it may be down, lack a private key, or need \

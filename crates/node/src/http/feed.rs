@@ -64,6 +64,7 @@ pub async fn follow(app: &App) {
                 tokio::task::yield_now().await;
                 milestones.note(&block, &app.handle.genesis, &app.reader);
                 note_keys(app);
+                note_new_seats(app);
             },
             changed = view.changed() => match changed {
                 Ok(()) => app.admission.drive(|admission, _| admission.set_status(&view.borrow().status)),
@@ -81,6 +82,13 @@ fn note_keys(app: &App) {
     let usable = app.handle.usable_keys.read().clone();
     let lacks = app.reader.ledger(|at| at.state.governance().has_unusable_scheme(me, &usable));
     *app.handle.board.unusable_key.lock() = lacks.unwrap_or(false);
+}
+
+fn note_new_seats(app: &App) {
+    let new_seats = app.reader.ledger(|at| {
+        at.state.governance().new_seats().map(|(id, keys)| (id, keys.clone())).collect()
+    });
+    *app.handle.board.new_seats.lock() = new_seats.ok();
 }
 
 fn note(app: &App, event: Event) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_api::Absence;
 use keyturn_chain::ValidatorId;
-use keyturn_crypto::ProtocolVersion;
+use keyturn_crypto::{Keys, ProtocolVersion};
 use parking_lot::Mutex;
 
 use crate::home::PeerAddress;
@@ -55,6 +55,8 @@ pub struct Board {
     pub unusable_key: Mutex<bool>,
     /// To the mesh, when it has changed: the operator's list of peers.
     pub configured: Mutex<Option<Vec<PeerAddress>>>,
+    /// To the mesh, after each block: the keys that the pending proposal would seat.
+    pub new_seats: Mutex<Option<BTreeMap<ValidatorId, Keys>>>,
 }
 
 impl Board {

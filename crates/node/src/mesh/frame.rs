@@ -45,6 +45,8 @@ pub enum Signal {
     } = 11,
     /// The validator that the sender would be, while it lacks a key to prove that with.
     LacksKey(Option<ValidatorId>) = 12,
+    /// [`Self::WantAddresses`] from a guest that proves the keys which the pending proposal would seat.
+    NewSeatWantsAddresses(Proof, Vec<(ValidatorId, u64)>) = 13,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

@@ -7,13 +7,14 @@ use keyturn_chain::ValidatorId;
 use keyturn_protocol::Peer;
 use rand::seq::IteratorRandom;
 
-use super::Mesh;
 use super::dialer::Origin;
 use super::directory::{Announcement, Directory, Source, Whereabouts};
 use super::fault::Fault;
 use super::frame::Signal;
+use super::identity::Proof;
 use super::limits::{ASK_TICKS, SIGNATURE_COST_BYTES};
 use super::link::LinkId;
+use super::{Dialect, Mesh};
 use crate::clock;
 use crate::home::PeerAddress;
 
@@ -51,10 +52,12 @@ impl Mesh {
         self.dialer.set_addresses(announced.chain(configured).collect());
     }
 
-    /// Only members form the full mesh. Anyone else would take a guest's slot at every validator.
+    /// Only members form the full mesh, and new seats, which try their links before they report ready.
+    /// Anyone else would take a guest's slot at every validator.
     fn discovers(&self) -> bool {
         let member = self.credentials.validator.and_then(|id| self.credentials.newest().member(id));
-        self.discovery.is_some() && member.is_some()
+        self.discovery.is_some()
+            && (member.is_some() || self.credentials.new_seat_prover().is_some())
     }
 
     /// The work of one tick.
@@ -62,6 +65,11 @@ impl Mesh {
         let configured = self.board.configured.lock().take();
         if let Some(configured) = configured {
             self.configured = configured;
+            self.retarget();
+        }
+        let new_seats = self.board.new_seats.lock().take();
+        if let Some(new_seats) = new_seats.filter(|it| *it != self.credentials.new_seats) {
+            self.credentials.new_seats = new_seats;
             self.retarget();
         }
         self.use_learned();
@@ -107,8 +115,9 @@ impl Mesh {
             return;
         }
         let missing = self.other_members().filter(|id| !self.linked.validators.contains(id));
-        let ask =
-            Signal::WantAddresses(missing.map(|id| (id, self.directory.time_of(id))).collect());
+        let wanted = Vec::from_iter(missing.map(|id| (id, self.directory.time_of(id))));
+        self.ask_as_new_seat(&wanted);
+        let ask = Signal::WantAddresses(wanted);
         let rng = &mut rand::rng();
         for id in [self.validator_links().choose(rng), self.listed_guest_links().choose(rng)]
             .into_iter()
@@ -116,6 +125,33 @@ impl Mesh {
         {
             self.step(id, |mesh, id| mesh.link(id).map(|link| link.signal(&ask)));
         }
+    }
+
+    fn ask_as_new_seat(&mut self, wanted: &[(ValidatorId, u64)]) {
+        let understands = |id: &LinkId| self.links[id].dialect() >= Dialect::Fourth;
+        if let Some(prover) = self.credentials.new_seat_prover()
+            && let Some(id) = self.validator_links().filter(understands).choose(&mut rand::rng())
+            && let Some(session) = &self.links[&id].session
+            && let Some(proof) = prover.prove(session.own_end)
+        {
+            let ask = Signal::NewSeatWantsAddresses(proof, wanted.to_vec());
+            self.step(id, |mesh, id| mesh.link(id).map(|link| link.signal(&ask)));
+        }
+    }
+
+    pub(super) fn give_addresses_to_new_seat(
+        &mut self,
+        id: LinkId,
+        proof: &Proof,
+        wanted: Vec<(ValidatorId, u64)>,
+    ) -> Result<(), Fault> {
+        let link = self.link(id)?;
+        link.credit -= SIGNATURE_COST_BYTES as isize;
+        let far_end = link.session.as_ref().ok_or(Fault::OutOfTurn)?.own_end.opposite();
+        if self.credentials.proves_new_seat(proof, far_end)? {
+            self.give_addresses(id, wanted)?;
+        }
+        Ok(())
     }
 
     pub(super) fn take_address(

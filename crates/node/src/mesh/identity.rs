@@ -1,6 +1,6 @@
 //! How the ends of a link prove which validators they are.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Committee, Genesis, ValidatorId};
@@ -45,6 +45,13 @@ pub struct Proof {
     pub signatures: Signatures,
 }
 
+impl Proof {
+    fn verify(&self, keys: &Keys, network: &Hash, end: End) -> Result<(), Fault> {
+        keys.verify(network, &IdentityClaim(end, self.validator), &self.signatures)
+            .map_err(|error| Fault::BadProof(self.validator, error))
+    }
+}
+
 /// What this node proves itself with, and judges others by.
 pub struct Credentials {
     pub(super) validator: Option<ValidatorId>,
@@ -53,6 +60,8 @@ pub struct Credentials {
     /// The recent ones, newest first. They may be ahead of the ledger, so that a node which is
     /// still loading or fetching its state already knows its peers and is known by them.
     pub(super) committees: VecDeque<Committee>,
+    /// The keys that the pending proposal would seat. They earn a guest the members' addresses.
+    pub(super) new_seats: BTreeMap<ValidatorId, Keys>,
 }
 
 /// This validator's keys of the newest committee for which it has all their private halves.
@@ -66,7 +75,7 @@ pub struct Prover {
 impl Credentials {
     pub fn new(genesis: &Genesis, validator: Option<ValidatorId>, keyring: Keyring) -> Self {
         let committees = [genesis.committee()].into();
-        Self { validator, keyring, network: genesis.hash(), committees }
+        Self { validator, keyring, network: genesis.hash(), committees, new_seats: BTreeMap::new() }
     }
 
     /// Adds the next committee of the schedule.
@@ -80,8 +89,24 @@ impl Credentials {
     }
 
     pub(super) fn prover(&self) -> Option<Prover> {
+        self.prover_among(self.recent_keys(self.validator?))
+    }
+
+    /// With the keys that the pending proposal gives to this validator, if this node has them.
+    pub(super) fn new_seat_prover(&self) -> Option<Prover> {
+        self.prover_among(self.new_seats.get(&self.validator?).into_iter())
+    }
+
+    /// Whether `end` has the keys of a new seat. Other keys are no fault: either node may be behind.
+    pub(super) fn proves_new_seat(&self, proof: &Proof, end: End) -> Result<bool, Fault> {
+        let keys = self.new_seats.get(&proof.validator);
+        let Some(keys) = keys.filter(|it| it.fingerprint() == proof.keys) else { return Ok(false) };
+        proof.verify(keys, &self.network, end).map(|()| true)
+    }
+
+    fn prover_among<'a>(&self, mut keys: impl Iterator<Item = &'a Keys>) -> Option<Prover> {
         let validator = self.validator?;
-        let signer = self.recent_keys(validator).find_map(|keys| self.keyring.signer(keys).ok())?;
+        let signer = keys.find_map(|keys| self.keyring.signer(keys).ok())?;
         let (network, keys) = (self.network, signer.keys().fingerprint());
         Some(Prover { validator, network, signer, keys })
     }
@@ -156,11 +181,10 @@ impl Identity {
     /// Verifies the kept proof, which `end` signed, if the schedule has its keys by now.
     pub fn try_proof(&mut self, credentials: &Credentials, end: End) -> Result<(), Fault> {
         self.tried_with = Some(credentials.newest().number);
-        let Some(Proof { validator, keys, signatures }) = &self.kept else { return Ok(()) };
+        let Some(proof @ Proof { validator, keys, .. }) = &self.kept else { return Ok(()) };
         let mut recent = credentials.recent_keys(*validator);
         let Some(keys) = recent.find(|recent| recent.fingerprint() == *keys) else { return Ok(()) };
-        keys.verify(&credentials.network, &IdentityClaim(end, *validator), signatures)
-            .map_err(|error| Fault::BadProof(*validator, error))?;
+        proof.verify(keys, &credentials.network, end)?;
         if self.recent_validator() != Some(*validator) {
             self.grace_ticks = 0;
         }

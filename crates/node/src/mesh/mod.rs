@@ -227,6 +227,7 @@ impl Mesh {
     pub fn set_keyring(&mut self, keyring: Keyring) {
         self.credentials.keyring = keyring;
         self.prover = self.credentials.prover();
+        self.retarget();
     }
 
     /// Whether all that was sent is with the kernel.

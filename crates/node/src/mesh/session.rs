@@ -153,6 +153,9 @@ impl Mesh {
                 (Signal::WantAddresses(wanted), Peer::Validator(_)) => {
                     self.give_addresses(id, wanted)?;
                 }
+                (Signal::NewSeatWantsAddresses(proof, wanted), Peer::Guest(_)) => {
+                    self.give_addresses_to_new_seat(id, &proof, wanted)?;
+                }
                 // A guest may be a validator of a committee that this node has yet to learn of.
                 _ => {}
             },

@@ -330,7 +330,9 @@ impl Executor {
                 true => NextSeat::New,
                 false => NextSeat::Kept,
             };
-            out(Output::Done(Done::Offer(control, seat)));
+            let colleagues =
+                (seat == NextSeat::NewAndNeeded).then(|| Arc::new(governance.colleagues()));
+            out(Output::Done(Done::Offer(control, seat, colleagues)));
         }
     }
 }

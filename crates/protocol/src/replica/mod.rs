@@ -572,7 +572,7 @@ impl Replica {
             (Done::Forgeries(peer, _) | Done::ControlFlood(peer), _) if Some(peer) == cx.me => {}
             (Done::Forgeries(peer, senders), _) => self.suspects.add(peer, senders),
             (Done::ControlFlood(peer), _) => cx.convict(peer),
-            (Done::Offer(Control { request: Request::Ready(report), .. }, seat), _)
+            (Done::Offer(Control { request: Request::Ready(report), .. }, seat, _), _)
                 if !cx.core.can_pledge(seat, &report.keys) =>
             {
                 let (standing, record_lost) = (cx.core.standing(), cx.core.is_record_lost());
@@ -582,7 +582,16 @@ impl Replica {
                     "this node does not report ready, since it could not vote at the activation"
                 );
             }
-            (Done::Offer(control, _), _) => {
+            (Done::Offer(control, _, colleagues), _) => {
+                let reaches = |id| cx.peers.validator(id).is_some_and(|link| link.voting);
+                let lacking = colleagues.map(|it| it.lacking(reaches)).unwrap_or_default();
+                if !lacking.is_empty() {
+                    return tracing::warn!(
+                        lacking = ?Vec::from_iter(lacking.iter().map(|id| id.0)),
+                        "this node does not report ready yet, since it has links to too few \
+                         validators that vote; if that lasts, add their addresses to `peers`"
+                    );
+                }
                 let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
                 cx.own_lane.carry(bundle, cx.limits);
             }

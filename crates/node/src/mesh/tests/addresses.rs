@@ -94,6 +94,21 @@ fn a_guest_that_is_not_listed_is_told_no_address() {
 }
 
 #[test]
+fn only_a_guest_with_the_keys_of_a_new_seat_is_told_the_addresses_and_dials_them() {
+    let mut nodes = vec![discovering(0, &[])];
+    let first = [nodes[0].address];
+    nodes.extend([1, 2, 4, 5].map(|id| discovering(id, &first)));
+    let seat = |id| (ValidatorId(id), signer(id, Suite::CLASSICAL).keys());
+    // Only the last node believes in a proposal for its own keys.
+    for (node, id) in nodes.iter().zip([4, 4, 4, 4, 5]) {
+        *node.mesh.board.new_seats.lock() = Some([seat(id)].into());
+    }
+    run_until(&mut nodes, |nodes| nodes[3].peers == [0, 1, 2].map(validator).into());
+    assert!(nodes[4].mesh.directory.addresses().is_empty());
+    assert!(!nodes[0].peers.contains(&validator(4)));
+}
+
+#[test]
 fn a_follower_or_a_validator_without_discovery_dials_only_its_own_list() {
     let mut nodes = vec![discovering(0, &[])];
     let first = [nodes[0].address];
