@@ -2,14 +2,16 @@
 //!
 //! A copy of the state takes the chain's own steps, and leaves out the blocks in which none is due.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use keyturn_chain::Height;
-use keyturn_chain::control::view::{Delay, Ending, Summary};
+use keyturn_chain::control::view::{Delay, Summary};
 use keyturn_chain::control::{ProposalId, Refusal};
 
 use super::Governance;
-use super::agenda::{Closed, Motion, Slot};
+use super::agenda::{Motion, Slot};
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, Clone, thiserror::Error)]
 pub(super) enum Obstacle {
     #[error("the approved proposal to {0} voids it when it activates; propose it again then")]
     Voided(Summary),
@@ -28,69 +30,134 @@ pub(super) enum Obstacle {
     TooFar,
 }
 
+/// The height at which each open or pending proposal activates.
+pub(super) type Forecasts = BTreeMap<ProposalId, Result<Height, Obstacle>>;
+
 impl Governance {
-    /// The height at which the open or pending `motion` activates.
-    pub(super) fn forecast(&self, motion: &Motion) -> Result<Height, Obstacle> {
-        let (mut trial, lacks_approvals) = (self.clone(), !self.has_quorum(motion));
-        let agenda = trial.agenda.edit();
-        agenda.open.retain(|it| it.id == motion.id || self.has_quorum(it));
+    /// The approved proposals share one trial. Each of the others has its own, since it gets its
+    /// approvals there, and the rest do not.
+    pub(super) fn forecasts(&self) -> Forecasts {
+        let mut start = self.clone();
+        let agenda = start.agenda.edit();
         agenda.closed.clear();
-        // In each turn a proposal locks in or closes.
-        loop {
-            trial.open_block();
-            if lacks_approvals && let Some(own) = trial.agenda.edit().motion_mut(motion.id) {
-                own.approvals.extend(self.committee.members.iter().map(|it| it.id));
+        agenda.open.retain(|it| self.has_quorum(it));
+        let mut trial = Trial {
+            state: start.clone(),
+            watched: start.agenda.live().map(|it| it.id).collect(),
+            checked: BTreeSet::new(),
+            ends: Forecasts::new(),
+        };
+        trial.run(None);
+        let mut place = 0;
+        for motion in &self.agenda.open {
+            if self.has_quorum(motion) {
+                place += 1;
+            } else {
+                (trial.state, trial.watched) = (start.clone(), [motion.id].into());
+                trial.state.agenda.edit().open.insert(place, motion.clone());
+                trial.run(Some(motion.id));
             }
-            trial.fill_slot();
-            if let Some(end) = end_of(motion, &trial.agenda.closed) {
-                return end;
+        }
+        trial.ends
+    }
+}
+
+struct Trial {
+    state: Governance,
+    /// The proposals whose ends it has yet to find.
+    watched: BTreeSet<ProposalId>,
+    /// Those that were allowed at their turn. New keys take their turns in one order in every run.
+    checked: BTreeSet<ProposalId>,
+    ends: Forecasts,
+}
+
+impl Trial {
+    fn run(&mut self, to_approve: Option<ProposalId>) {
+        while !self.watched.is_empty() {
+            if let Err(obstacle) = self.turn(to_approve) {
+                let rest = std::mem::take(&mut self.watched);
+                self.ends.extend(rest.into_iter().map(|id| (id, Err(obstacle.clone()))));
             }
-            let slot = trial.agenda.slot.clone().ok_or(Obstacle::LosesQuorum(trial.height))?;
-            let is_its_turn = slot.motion.id == motion.id;
-            trial.hand_over();
-            match (slot.locked, trial.refusal_of(&slot)) {
-                (true, _) if is_its_turn => return Ok(slot.motion.activation),
-                (true, _) => trial.height = slot.motion.activation.back(1),
-                (false, Some(why)) if is_its_turn => return Err(Obstacle::Refused(why)),
-                (false, Some(why)) => return Err(Obstacle::Blocked(slot.motion.id, why)),
-                (false, None) => trial.skip_to_cut_off(&slot, motion)?,
-            }
+        }
+    }
+
+    /// Has a proposal lock in or close. An error holds for all that are still watched.
+    fn turn(&mut self, to_approve: Option<ProposalId>) -> Result<(), Obstacle> {
+        self.open_block();
+        let state = &mut self.state;
+        if let Some(own) = to_approve.and_then(|id| state.agenda.edit().motion_mut(id)) {
+            own.approvals = state.committee.members.iter().map(|it| it.id).collect();
+        }
+        state.fill_slot();
+        let slot = state.agenda.slot.clone().ok_or(Obstacle::LosesQuorum(state.height))?;
+        state.hand_over();
+        if slot.locked {
+            state.height = slot.motion.activation.back(1);
+            return Ok(());
+        }
+        if let Some(why) = self.refusal_of(&slot) {
+            self.end(slot.motion.id, Err(Obstacle::Refused(why)));
+            return Err(Obstacle::Blocked(slot.motion.id, why));
+        }
+        self.skip_to_cut_off(&slot)
+    }
+
+    fn open_block(&mut self) {
+        let locked = self.state.agenda.locked().map(|slot| slot.motion.clone());
+        self.state.open_block();
+        if let Some(motion) = locked {
+            self.end(motion.id, Ok(motion.activation));
+            self.end_the_closed(Obstacle::Voided(motion.proposal.change.summary()));
+        }
+    }
+
+    fn end(&mut self, id: ProposalId, end: Result<Height, Obstacle>) {
+        self.ends.extend(self.watched.take(&id).map(|id| (id, end)));
+    }
+
+    fn end_the_closed(&mut self, obstacle: Obstacle) {
+        let live = self.state.agenda.live().map(|it| it.id).filter(|id| self.watched.contains(id));
+        for id in &self.watched - &live.collect() {
+            self.end(id, Err(obstacle.clone()));
         }
     }
 
     /// Checking verifies signatures, so it is left out where no other proposal can have spoilt the change.
-    fn refusal_of(&self, slot: &Slot) -> Option<Refusal> {
+    fn refusal_of(&mut self, slot: &Slot) -> Option<Refusal> {
         let is_doubtful =
             slot.motion.renews_keys() || matches!(slot.delay, Some(Delay::Refused(_)));
-        (is_doubtful && !slot.locked).then(|| self.check_change(slot.change()).err())?
+        if !is_doubtful || self.checked.contains(&slot.motion.id) {
+            return None;
+        }
+        let refusal = self.state.check_change(slot.change()).err();
+        self.checked.extend(refusal.is_none().then_some(slot.motion.id));
+        refusal
     }
 
-    /// Goes to the cut-off at which `slot` locks in, or else it or `motion` lapses.
-    fn skip_to_cut_off(&mut self, slot: &Slot, motion: &Motion) -> Result<(), Obstacle> {
-        let epochs = self.epochs;
-        let deadline = slot.motion.proposal.deadline.min(motion.proposal.deadline);
+    /// Goes to the cut-off at which `slot` locks in, or else it or a watched proposal lapses.
+    fn skip_to_cut_off(&mut self, slot: &Slot) -> Result<(), Obstacle> {
+        let (epochs, state) = (self.state.epochs, &mut self.state);
+        let watched = state.agenda.open.iter().filter(|it| self.watched.contains(&it.id));
+        let deadline =
+            watched.map(|it| it.proposal.deadline).fold(slot.motion.proposal.deadline, Height::min);
         let last_chance =
-            epochs.start(epochs.of(deadline)).max(epochs.next_open_start(self.height));
+            epochs.start(epochs.of(deadline)).max(epochs.next_open_start(state.height));
         let start = slot.motion.activation.min(last_chance);
         let next_chance = start.0.checked_add(epochs.0).ok_or(Obstacle::TooFar)?;
-        self.height = epochs.cut_off_for(start);
+        state.height = epochs.cut_off_for(start);
         if start == slot.motion.activation {
-            // Only a proposal that is still open afterwards is checked against the next committee.
-            if slot.motion.id != motion.id && !self.voids_the_rest(&slot.motion) {
-                self.successor = Some(self.plan(Some(slot)).into());
-            }
-            self.agenda.edit().slot.iter_mut().for_each(|slot| slot.locked = true);
+            // Planning is costly, and new keys bear only on another replacement for the same seat.
+            let seat = |motion: &Motion| motion.replacement().map(|it| it.validator);
+            let is_repeated = seat(&slot.motion)
+                .is_some_and(|id| state.agenda.open.iter().any(|it| seat(it) == Some(id)));
+            state.successor = Some(match is_repeated {
+                true => state.plan(Some(slot)).into(),
+                false => state.committee.clone(),
+            });
+            state.agenda.edit().slot.iter_mut().for_each(|slot| slot.locked = true);
         }
-        self.close_lapsed(Height(next_chance));
+        state.close_lapsed(Height(next_chance));
+        self.end_the_closed(Obstacle::Lapses(self.state.height));
         Ok(())
     }
-}
-
-fn end_of(motion: &Motion, closed: &[Closed]) -> Option<Result<Height, Obstacle>> {
-    let own = closed.iter().find(|it| it.id == motion.id)?;
-    Some(match own.voider(closed) {
-        Some(voider) => Err(Obstacle::Voided(voider.summary.clone())),
-        None if own.ending == Ending::Activated => Ok(own.height),
-        None => Err(Obstacle::Lapses(own.height)),
-    })
 }

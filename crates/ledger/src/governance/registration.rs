@@ -34,13 +34,17 @@ impl Governance {
     }
 
     /// Whether `validator` has keys of a scheme, scheduled or registered, of which its node can use
-    /// none. `usable` has the fingerprints of those that it can.
-    pub fn has_unusable_scheme(&self, validator: ValidatorId, usable: &[Hash]) -> bool {
+    /// none, or a scheduled key that it cannot use, and so cannot sign a report with. `usable` has the
+    /// fingerprints of those that it can.
+    pub fn has_unusable_key(&self, validator: ValidatorId, usable: &[Hash]) -> bool {
         let can_use = |scheme| {
             self.keys_of(validator)
                 .any(|it| it.scheme == scheme && usable.contains(&it.fingerprint()))
         };
-        self.keys_of(validator).any(|key| !can_use(key.scheme))
+        let mut scheduled =
+            self.upcoming().member(validator).into_iter().flat_map(|it| it.keys.iter());
+        scheduled.any(|key| !usable.contains(&key.fingerprint()))
+            || self.keys_of(validator).any(|key| !can_use(key.scheme))
     }
 
     pub(super) fn check_new_key(&self, key: &PublicKey) -> Result<(), Refusal> {

@@ -12,6 +12,7 @@ use keyturn_crypto::{PublicKey, Rule, Scheme};
 
 use super::Governance;
 use super::agenda::{Closed, Motion, Slot};
+use super::forecast::Forecasts;
 use super::readiness::TRANSIT_BLOCKS;
 
 /// The approved proposal, with the committee that it would give and who is ready for it.
@@ -32,6 +33,7 @@ impl Governance {
         let validators: Vec<_> =
             members.chain(added).map(|member| self.validator_view(member, outlook)).collect();
         let next_open = self.epochs.next_open_start(self.height.next());
+        let forecasts = self.forecasts();
         GovernanceView {
             network: self.network,
             height: self.height,
@@ -42,8 +44,13 @@ impl Governance {
             next_cut_off: self.epochs.cut_off_for(next_open),
             // A proposal, its approvals and the reports go through blocks one after another.
             earliest_activation: self.epochs.next_open_start(self.height + 3 * TRANSIT_BLOCKS),
-            pending: outlook.map(|outlook| self.pending_view(outlook)),
-            open: self.agenda.open.iter().map(|motion| self.proposal_view(motion)).collect(),
+            pending: outlook.map(|outlook| self.pending_view(outlook, &forecasts)),
+            open: self
+                .agenda
+                .open
+                .iter()
+                .map(|motion| self.proposal_view(motion, &forecasts))
+                .collect(),
             past: self.agenda.closed.iter().map(|closed| self.past_view(closed)).collect(),
             operators: operator_views(&validators),
             validators,
@@ -80,7 +87,11 @@ impl Governance {
         Outlook { slot, ready: ready.map(|member| member.id).collect(), next }
     }
 
-    fn pending_view(&self, Outlook { slot, next, ready }: &Outlook<'_>) -> PendingView {
+    fn pending_view(
+        &self,
+        Outlook { slot, next, ready }: &Outlook<'_>,
+        forecasts: &Forecasts,
+    ) -> PendingView {
         let total_weight = next.total_weight();
         let ready_weight = next.weight_of(ready.iter().copied());
         let not_ready = next.members.iter().filter(|member| !ready.contains(&member.id));
@@ -91,7 +102,7 @@ impl Governance {
             reason: self.why_not_ready(slot, next, member),
         });
         PendingView {
-            terms: self.proposal_view(&slot.motion),
+            terms: self.proposal_view(&slot.motion, forecasts),
             state: match slot {
                 Slot { locked: true, .. } => Stage::Locked,
                 Slot { postponements: 0, .. } => Stage::Approved,
@@ -136,20 +147,21 @@ impl Governance {
         }
     }
 
-    fn proposal_view(&self, motion: &Motion) -> ProposalView {
+    fn proposal_view(&self, motion: &Motion, forecasts: &Forecasts) -> ProposalView {
         let (version, suite) = self.rules_after(Some(&motion.proposal.change));
         let pending = self.agenda.slot.as_ref().map(|slot| &slot.motion);
         let voider = pending.filter(|it| it.id != motion.id && self.voids_the_rest(it));
         let voider = voider.filter(|_| !self.is_urgent(motion));
         let lacks_key = |id: &ValidatorId| {
-            let replacement = self.agenda.slot.as_ref().and_then(|slot| slot.keys_for(*id));
+            let slot = self.agenda.slot.as_ref().filter(|it| forecasts[&it.motion.id].is_ok());
+            let replacement = slot.and_then(|slot| slot.keys_for(*id));
             let lacks = |scheme: &Scheme| match replacement {
                 Some(keys) => keys.get(*scheme).is_none(),
                 None => self.keys_of(*id).all(|key| key.scheme != *scheme),
             };
             motion.proposal.change.suite().is_some() && suite.schemes().iter().any(lacks)
         };
-        let forecast = self.forecast(motion);
+        let forecast = &forecasts[&motion.id];
         ProposalView {
             proposal: motion.id,
             proposer: motion.proposer,
@@ -168,7 +180,7 @@ impl Governance {
             voided_by: voider.map(|voider| voider.proposal.change.summary().to_string()),
             voids_others: self.voids_the_rest(motion),
             earliest: forecast.as_ref().ok().copied(),
-            obstacle: forecast.err().map(|it| it.to_string()),
+            obstacle: forecast.as_ref().err().map(|it| it.to_string()),
             dead_end: self.dead_end_of(&motion.proposal.change).map(|it| it.to_string()),
             unregistered: self
                 .upcoming()

@@ -5,6 +5,7 @@ use std::time::Instant;
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::control::{Change, Parameter, Proposal, ProposalId, Replacement, Request};
 use keyturn_chain::{Height, ValidatorId};
+use keyturn_crypto::{Scheme, Suite};
 
 use crate::chain::*;
 
@@ -100,8 +101,29 @@ fn a_forecast_ends_at_the_last_heights_too() {
 }
 
 #[test]
-#[should_panic(expected = "the work is quadratic")]
-fn known_limit_a_view_costs_in_proportion_to_the_approved_replacements() {
+fn a_replacement_that_cannot_activate_is_not_said_to_erase_a_registered_key() {
+    let (mut chain, change) = with_a_replacement_at_80();
+    pass(&mut chain, 2, change, [80, u64::MAX], 10);
+    let id = pass(&mut chain, 3, Change::Suite(Suite::HYBRID), [80, u64::MAX], 1);
+    for (height, lacks_a_key) in [(70, true), (90, false)] {
+        chain.run_until(height);
+        chain.register(0..1, Scheme::ML_DSA_65);
+        let view = chain.view();
+        assert_eq!(view.live(id).unwrap().unregistered.contains(&ValidatorId(0)), lacks_a_key);
+    }
+}
+
+#[test]
+fn a_rotated_key_does_not_stand_in_for_the_lost_one_that_must_sign_its_report() {
+    let mut chain = Chain::of_version_3();
+    chain.register(0..1, Scheme::ED25519);
+    let held = Vec::from_iter(chain.nodes[0].keyring.0.iter().map(|it| it.public().fingerprint()));
+    assert!(!chain.governance.has_unusable_key(ValidatorId(0), &held));
+    assert!(chain.governance.has_unusable_key(ValidatorId(0), &held[1..]));
+}
+
+#[test]
+fn a_view_costs_in_proportion_to_the_approved_replacements() {
     let [one, nine] = [1, 9].map(|count| {
         let mut chain = Chain::of_version_3();
         for seat in 0..count {

@@ -80,7 +80,7 @@ pub async fn follow(app: &App) {
 fn note_keys(app: &App) {
     let Some(me) = app.handle.config.validator else { return };
     let usable = app.handle.usable_keys.read().clone();
-    let lacks = app.reader.ledger(|at| at.state.governance().has_unusable_scheme(me, &usable));
+    let lacks = app.reader.ledger(|at| at.state.governance().has_unusable_key(me, &usable));
     *app.handle.board.unusable_key.lock() = lacks.unwrap_or(false);
 }
 
