@@ -135,9 +135,8 @@ pub struct ProposalView {
     pub grants_root: Option<Hash>,
     /// The action of the pending proposal, if this one is open and that one's activation voids it.
     pub voided_by: Option<String>,
-    /// Whether its activation voids the open proposals.
-    #[serde(default)]
-    pub voids_others: bool,
+    /// Whether its activation voids the open proposals. Earlier releases do not say.
+    pub voids_others: Option<bool>,
     /// When it activates if it gets its approvals now, all nodes are ready, and nothing is cancelled.
     pub earliest: Option<Height>,
     /// Why it does not activate even then.

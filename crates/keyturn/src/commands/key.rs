@@ -290,7 +290,10 @@ fn list(home: &Home, via: &Via) -> Result<Report> {
         line(&state(file), file.secret.public().fingerprint(), &file.path.display().to_string())
     });
     let absent = missing.iter().map(|key| {
-        let cost = if key.state == KeyState::Active { ", so the node cannot vote" } else { "" };
+        let cost = match key.state {
+            KeyState::Active => ", so the node cannot vote unless the key is still in memory",
+            _ => "",
+        };
         let what = format!("no file holds this {} key{cost}", key.scheme);
         line(&key.state.to_string(), key.fingerprint, &what)
     });

@@ -96,7 +96,8 @@ impl OperatorClient {
         loop {
             let view = self.checked(self.link.settled_view().await?)?;
             // An attempt whose answer was lost may have committed, and must not be made twice.
-            if let Some(earlier) = sent.iter().find(|sent| view.live(sent.proposal).is_some()) {
+            let is_known = |id| view.live(id).is_some() || view.closed(id).is_some();
+            if let Some(earlier) = sent.iter().find(|sent| is_known(sent.proposal)) {
                 return Ok(*earlier);
             }
             if change.since() > view.version {
@@ -144,11 +145,15 @@ impl OperatorClient {
     /// [derived](super::proposals::derive) it: a node's description is not enough.
     pub async fn approve(&self, proposal: ProposalId) -> Result<Outcome> {
         let view = self.checked(self.link.view_of(proposal).await?)?;
-        let is_pending = view.pending.as_ref().is_some_and(|p| p.terms.proposal == proposal);
-        let needless = view.closed(proposal).is_some_and(|past| past.ending == Ending::Activated)
-            || view.live(proposal).is_some_and(|live| live.approvals.contains(&self.validator))
-            || (is_pending && !self.standing(&view)?.keyed);
-        if needless {
+        let is_needless = |view: &GovernanceView| {
+            let is_pending = view.pending.as_ref().is_some_and(|p| p.terms.proposal == proposal);
+            view.live(proposal).is_some_and(|live| live.approvals.contains(&self.validator))
+                || (is_pending && view.validator(self.validator).is_some_and(|own| !own.keyed))
+        };
+        let view = self.confirm(view, is_needless).await?;
+        if is_needless(&view)
+            || view.closed(proposal).is_some_and(|it| it.ending == Ending::Activated)
+        {
             return Ok(self.unchanged(&view));
         }
         let open = view.open.iter().find(|open| open.proposal == proposal);
@@ -160,12 +165,26 @@ impl OperatorClient {
 
     pub async fn cancel(&self, proposal: ProposalId) -> Result<Outcome> {
         let view = self.checked(self.link.view_of(proposal).await?)?;
-        let needless = view.closed(proposal).is_some_and(|past| past.ending != Ending::Activated)
-            || view.live(proposal).is_some_and(|live| live.cancellations.contains(&self.validator));
-        if needless {
+        let is_needless = |view: &GovernanceView| {
+            view.live(proposal).is_some_and(|live| live.cancellations.contains(&self.validator))
+        };
+        let view = self.confirm(view, is_needless).await?;
+        if is_needless(&view)
+            || view.closed(proposal).is_some_and(|it| it.ending != Ending::Activated)
+        {
             return Ok(self.unchanged(&view));
         }
         self.submit(view, |_| Request::Cancel(proposal)).await
+    }
+
+    /// Reads `view` anew if it shows that a step `is_needless`. A node that is cut off does not know
+    /// that the step has since been undone.
+    pub(super) async fn confirm(
+        &self,
+        view: GovernanceView,
+        is_needless: impl Fn(&GovernanceView) -> bool,
+    ) -> Result<GovernanceView> {
+        if is_needless(&view) { self.checked(self.link.present_view().await?) } else { Ok(view) }
     }
 
     /// Signs until a message commits. The running node signs its readiness under the same sequence

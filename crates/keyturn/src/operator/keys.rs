@@ -15,9 +15,13 @@ const VOTES_WITHIN_BLOCKS: u64 = 20;
 impl OperatorClient {
     /// Registers a new key of `scheme`, unless one that this home holds is registered.
     pub async fn register(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
-        let view = self.view_to_register().await?;
+        let view = self.fit_to_register(self.view().await?)?;
         let files = self.files(scheme)?;
-        if let Some(file) = files.iter().rfind(|file| self.state(&view, file).is_some()) {
+        let registered =
+            |view: &GovernanceView| files.iter().rfind(|it| self.state(view, it).is_some());
+        let view =
+            self.fit_to_register(self.confirm(view, |view| registered(view).is_some()).await?)?;
+        if let Some(file) = registered(&view) {
             return Ok((file.clone(), self.unchanged(&view)));
         }
         // A key that the chain has never seen may have been stolen, and no replacement voids it.
@@ -26,7 +30,7 @@ impl OperatorClient {
 
     /// Registers a new key of `scheme`. It replaces the present one once the node reports ready.
     pub async fn rotate(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
-        let view = self.view_to_register().await?;
+        let view = self.fit_to_register(self.view().await?)?;
         // A node reports ready for no new key while a present one is only in its signer's memory.
         let stored = self.keys.list().code(BAD_INPUT)?.into_iter().map(|file| file.secret);
         self.author_from(&view, &Keyring(stored.collect()))?;
@@ -126,9 +130,8 @@ impl OperatorClient {
         self.keys.generate_from(scheme, if has_lost { height } else { 0 })
     }
 
-    /// The chain's view, unless a registration would not outlast its pending proposal.
-    async fn view_to_register(&self) -> Result<GovernanceView> {
-        let view = self.view().await?;
+    /// Gives `view` back, unless a registration would not outlast its pending proposal.
+    fn fit_to_register(&self, view: GovernanceView) -> Result<GovernanceView> {
         if proposals::replaced_next(&view).contains(&self.validator) {
             let cause = "the pending proposal replaces this validator's keys, and voids those that it \
                          has registered. Register after its activation";

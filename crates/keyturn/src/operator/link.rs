@@ -50,6 +50,13 @@ impl NodeAccess {
         Ok(self.persist(|node| async move { node.schedule().await }).await?.governance)
     }
 
+    /// A view with every block that was committed at the call. The schedule is given in any state,
+    /// and the supply only in the present one.
+    pub(super) async fn present_view(&self) -> Result<GovernanceView> {
+        let present = self.persist(|node| async move { node.supply().await }).await?.height;
+        self.watch(|view| Ok((view.height >= present).then(|| view.clone()))).await
+    }
+
     pub(super) async fn status(&self) -> Result<Status> {
         Ok(self.persist(|node| async move { node.status().await }).await?)
     }

@@ -54,7 +54,7 @@ fn four_operators_get_from_the_ceremony_to_erased_classical_keys() {
         assert_eq!((names.len(), lattice.count()), (expected, expected), "{home}: {names:?}");
     }
     for words in [
-        "no file holds this ml-dsa-65 key, so the node cannot vote",
+        "no file holds this ml-dsa-65 key, so the node cannot vote unless the key is still in memory",
         "waits for   birch, cedar, dune",
         "elm is the home of validator 4",
         "is validator 5, and votes",

@@ -27,6 +27,7 @@ mod node;
 mod offline;
 mod one_node;
 mod operators;
+mod outages;
 mod paying;
 mod paying_once;
 mod peer;

@@ -27,6 +27,8 @@ pub enum Fault {
     Swallow,
     /// It passes the request on, and keeps the answer.
     Mute,
+    /// It passes the request on, and says that no commit came in time.
+    Lose,
     /// Its answer keeps coming, and never ends.
     Drip,
     /// The answer comes steadily, at 128 KB a second.
@@ -144,6 +146,11 @@ fn is_of(route: &str, path: &str) -> bool {
     route.split('|').any(|part| path.contains(part))
 }
 
+fn refusal(code: ErrorCode) -> Response {
+    let body = axum::Json(ErrorBody { error: code.because("the relay says so") });
+    (StatusCode::from_u16(code.status()).unwrap(), body).into_response()
+}
+
 async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest::Result<Response> {
     Ok(match fault {
         None
@@ -171,6 +178,10 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
             onward.send().await?.bytes().await?;
             std::future::pending().await
         }
+        Some(Fault::Lose) => {
+            onward.send().await?.bytes().await?;
+            refusal(ErrorCode::Undecided)
+        }
         Some(Fault::Hang) => std::future::pending().await,
         Some(Fault::Swallow) => {
             Body::from_stream(futures_util::stream::pending::<Result<Bytes, Infallible>>())
@@ -183,10 +194,7 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
             };
             Body::from_stream(futures_util::stream::unfold((), drip)).into_response()
         }
-        Some(Fault::Refuse(code)) => {
-            let body = axum::Json(ErrorBody { error: code.because("the relay says so") });
-            (StatusCode::from_u16(code.status()).unwrap(), body).into_response()
-        }
+        Some(Fault::Refuse(code)) => refusal(code),
         Some(Fault::OnlyJson) => {
             let json = HeaderValue::from_static("application/json");
             let answer =

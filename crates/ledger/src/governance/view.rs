@@ -178,7 +178,7 @@ impl Governance {
             has_quorum: self.has_quorum(motion),
             classical_accounts: motion.proposal.change.classical_accounts(),
             voided_by: voider.map(|voider| voider.proposal.change.summary().to_string()),
-            voids_others: self.voids_the_rest(motion),
+            voids_others: Some(self.voids_the_rest(motion)),
             earliest: forecast.as_ref().ok().copied(),
             obstacle: forecast.as_ref().err().map(|it| it.to_string()),
             dead_end: self.dead_end_of(&motion.proposal.change).map(|it| it.to_string()),

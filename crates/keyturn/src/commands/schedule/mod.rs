@@ -102,6 +102,13 @@ impl Command {
                 });
                 let (proposed @ Proposed { proposal, activation_height, .. }, view) =
                     block_on(proposing)?;
+                if let Some(past) =
+                    view.closed(proposal).filter(|it| it.ending != Ending::Activated)
+                {
+                    let cause =
+                        format!("it was proposed as {proposal}, and has closed: {}", past.fate());
+                    return Err(failure(REFUSED, cause));
+                }
                 let live = view.live(proposal);
                 let at = live.and_then(|live| live.earliest).unwrap_or(activation_height);
                 match live.and_then(proposals::obstacle) {

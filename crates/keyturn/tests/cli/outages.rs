@@ -1,0 +1,53 @@
+//! Operators' commands through a node that is cut off, or whose answer is lost.
+
+use std::sync::{Arc, Barrier};
+use std::thread;
+
+use crate::operators::{api, get, homes};
+use crate::relay::{Fault, Relay};
+use crate::support::{Sandbox, quick, until};
+
+#[test]
+fn a_node_that_is_cut_off_does_not_make_a_step_needless() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let propose = |by: usize| {
+        let proposed = sandbox.ok(&format!("schedule propose --home net/node{by} --suite hybrid"));
+        proposed["proposal"].as_str().unwrap().to_owned()
+    };
+    let step = |verb: &str, id: &str| format!("schedule {verb} --home net/node0 --proposal {id}");
+    let (approved, cancelled) = (propose(0), propose(1));
+    let register = "key register --home net/node0 --scheme ml-dsa-65".to_owned();
+    sandbox.ok(&step("cancel", &cancelled));
+    sandbox.ok(&register);
+    // To node 0, the others may be going on without it, and undoing these steps.
+    net.kill(&[1, 2, 3]).unwrap();
+    for again in [step("approve", &approved), step("cancel", &cancelled), register] {
+        sandbox.fails("timeout", &format!("{again} --timeout 1"));
+    }
+}
+
+#[test]
+fn a_proposal_that_was_cancelled_while_its_answer_was_lost_is_not_made_again() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let cancelled = Arc::new(Barrier::new(2));
+    let awaited = cancelled.clone();
+    let hold = Fault::Edit(Arc::new(move |answer| {
+        awaited.wait();
+        answer.into()
+    }));
+    let slow = Relay::new(api(&net, 0), "/controls", Fault::Times(1, hold.into()));
+    let node = Relay::new(&slow.url, "/controls", Fault::Times(1, Fault::Lose.into()));
+    let propose = format!("schedule propose --home net/node0 --suite hybrid --node {}", node.url);
+    let open = || get(&net, 0, "/v1/schedule")["open"][0]["proposal"].as_str().map(str::to_owned);
+    let said = thread::scope(|scope| {
+        let proposing = scope.spawn(|| sandbox.fails("refused", &format!("{propose} --at 100000")));
+        until("it is open", || open().is_some());
+        let (id, first) = (open().unwrap(), api(&net, 0));
+        sandbox.ok(&format!("schedule cancel {} --proposal {id} --node {first}", homes(1..4)));
+        cancelled.wait();
+        proposing.join().unwrap()
+    });
+    assert!(said.contains("cancelled") && open().is_none(), "{said}");
+}
