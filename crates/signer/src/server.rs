@@ -5,6 +5,7 @@ use std::fs::File;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -38,6 +39,8 @@ pub struct Server {
     keys: RwLock<Vec<KeyFile>>,
     /// The fingerprints of those of `keys` that the next start would not have.
     lost: RwLock<Vec<Hash>>,
+    /// Whether another file that the next start needs is gone or damaged.
+    cannot_restart: AtomicBool,
     faults: Mutex<Faults>,
     /// Locked while anything is signed for a node, so that no two are ever served at once.
     arbiter: Mutex<Arbiter<Mirrored>>,
@@ -94,6 +97,7 @@ impl Server {
             credentials,
             keys: keys.into(),
             lost: RwLock::default(),
+            cannot_restart: AtomicBool::new(false),
             faults: Mutex::default(),
             store: store.into(),
             arbiter: arbiter.into(),
@@ -128,6 +132,8 @@ impl Server {
             let server = server.clone();
             thread::Builder::new().spawn(move || server.watch_files(KeyFiles::new(dir)))?;
         }
+        let watcher = server.clone();
+        thread::Builder::new().spawn(move || watcher.watch_other_files())?;
         tracing::info!(address = %listener.local_addr()?, keys = server.keys.read().len(), "signing");
         for id in 0.. {
             let accepted = listener.accept().and_then(|(socket, from)| {
@@ -185,6 +191,29 @@ impl Server {
         }
     }
 
+    fn watch_other_files(&self) {
+        let [guard, _] = Mirrored::paths(&self.dir);
+        let check = || {
+            ensure!(guard.exists(), "the guard {} is gone", guard.display());
+            Fingerprints::of(&self.dir, &[])?.check(&self.dir)
+        };
+        loop {
+            let error = check().err().map(|error| format!("{error:#}"));
+            if !self.cannot_restart.swap(error.is_some(), Relaxed) && error.is_some() {
+                tracing::warn!(error, "this signer could not start again");
+            }
+            thread::sleep(SCAN_EVERY);
+        }
+    }
+
+    /// The fingerprints of the keys that would not sign after a restart.
+    fn lost_keys(&self) -> Vec<Hash> {
+        match self.cannot_restart.load(Relaxed) {
+            true => self.keys.read().iter().map(|it| it.secret.public().fingerprint()).collect(),
+            false => self.lost.read().clone(),
+        }
+    }
+
     fn admit(&self, id: ConnectionId, socket: TcpStream) {
         let mut strangers = self.strangers.lock();
         strangers.push_back((id, socket));
@@ -228,9 +257,7 @@ impl Server {
                 Ok(Reply::Keys(self.take_in(store.as_ref())?.iter().map(listed).collect()))
             }
             Request::List => Ok(Reply::Keys(self.list(role))),
-            Request::ListWithLost => {
-                Ok(Reply::KeysWithLost(self.list(role), self.lost.read().clone()))
-            }
+            Request::ListWithLost => Ok(Reply::KeysWithLost(self.list(role), self.lost_keys())),
             Request::Sign { keys, message } => self.sign(id, role, &keys, (&message, &[])),
             Request::SignDigest { keys, message, fields } => {
                 self.sign(id, role, &keys, (&message, &fields))
@@ -280,7 +307,7 @@ impl Server {
         };
         let verdict =
             self.arbiter.lock().acquire(self.started.elapsed(), (id, asker), claim, store)?;
-        let lost = self.lost.read().clone();
+        let lost = self.lost_keys();
         let keys = Hash::raw(&encode(&(self.list(Role::Node), lost)));
         Ok(match verdict {
             Verdict::Kept => {

@@ -10,7 +10,7 @@ use keyturn_files::AnchorFile;
 use keyturn_node::{Config, Home};
 use rustix::process::Signal;
 
-use crate::operators::{activation, api, homes, pass, postponed};
+use crate::operators::{activation, api, get, homes, pass, postponed};
 use crate::signer::{Signer, move_key, operating, succeed};
 use crate::support::{BINARY, Sandbox, height, quick, reason, until, wait_blocks};
 
@@ -99,6 +99,25 @@ fn a_signer_that_has_lost_a_key_file_signs_on_but_postpones_a_change_until_it_is
     fs::rename(aside, keys).unwrap();
     block_on(net.up()).unwrap();
     activation(&sandbox, &net, id);
+}
+
+#[test]
+fn check_names_a_validator_whose_signer_could_not_start_again() {
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    let net = sandbox.stopped_network(&quick(1));
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    let is_named = || get(&net, 0, "/v1/validators")["validators"][0]["unusable_key"].as_bool();
+    for name in ["node.json", "signing.record"] {
+        let (file, aside) = (sandbox.path("signer").join(name), sandbox.path("aside"));
+        until("all is well", || is_named() == Some(false));
+        fs::rename(&file, &aside).unwrap();
+        until(name, || is_named() == Some(true));
+        wait_blocks(&net, 0, 2);
+        fs::rename(aside, file).unwrap();
+    }
 }
 
 fn copy(sandbox: &Sandbox, from: &str, to: &str) {
