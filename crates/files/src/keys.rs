@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 use std::{env, fs, io};
 
 use keyturn_crypto::{Keyring, PemError, Scheme, SecretKey};
@@ -208,12 +209,7 @@ fn discard(path: &Path, unlink: impl FnOnce() -> io::Result<()>) -> io::Result<(
 pub fn passphrase_from_environment(user: &Path) -> Result<Option<Zeroizing<String>>, FileError> {
     // Taking an unusable passphrase for none would write new keys in the clear.
     let passphrase = match env::var_os(PASSPHRASE_FILE_VARIABLE).map(PathBuf::from) {
-        Some(path) => {
-            let text = Zeroizing::new(read_text(&path)?);
-            let line = text.lines().next().filter(|line| !line.is_empty());
-            let empty = || FileError::at(&path)("its first line must hold the passphrase");
-            Some(line.ok_or_else(empty)?.to_owned())
-        }
+        Some(path) => return read_passphrase(&path).map(Some),
         None => {
             let not_text = |_| FileError::at(user)(format!("{PASSPHRASE_VARIABLE} is not UTF-8"));
             let text = env::var_os(PASSPHRASE_VARIABLE).filter(|text| !text.is_empty());
@@ -221,6 +217,27 @@ pub fn passphrase_from_environment(user: &Path) -> Result<Option<Zeroizing<Strin
         }
     };
     Ok(passphrase.map(Zeroizing::new))
+}
+
+/// The passphrase, once it has come through a pipe, which gives it only once.
+static PIPED: Mutex<Option<Zeroizing<String>>> = Mutex::new(None);
+
+/// The passphrase, if this process has taken it out of a pipe.
+pub fn piped_passphrase() -> Option<Zeroizing<String>> {
+    PIPED.lock().unwrap_or_else(PoisonError::into_inner).clone()
+}
+
+fn read_passphrase(path: &Path) -> Result<Zeroizing<String>, FileError> {
+    let mut piped = PIPED.lock().unwrap_or_else(PoisonError::into_inner);
+    if let Some(passphrase) = &*piped {
+        return Ok(passphrase.clone());
+    }
+    let text = Zeroizing::new(read_text(path)?);
+    let line = text.lines().next().filter(|line| !line.is_empty());
+    let empty = || FileError::at(path)("its first line must hold the passphrase");
+    let passphrase = Zeroizing::new(line.ok_or_else(empty)?.to_owned());
+    *piped = (!path.is_file()).then(|| passphrase.clone());
+    Ok(passphrase)
 }
 
 /// Reads a small file that holds a secret, and refuses one that other users can read.

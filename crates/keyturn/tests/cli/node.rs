@@ -14,6 +14,7 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::Value;
 
 use crate::peer::TestPeer;
+use crate::signer::{Signer, succeed};
 use crate::support::{
     BINARY, Sandbox, height, quick, reason, start_until_voting, until, wait_blocks,
 };
@@ -179,4 +180,32 @@ fn known_limit_serving_history_gets_its_share_of_a_busy_core() {
         fields.split_whitespace().nth(16).unwrap().parse().unwrap()
     };
     assert!(niceness("(serve)") <= niceness("(executor)"), "history waits for other work");
+}
+
+#[test]
+fn a_node_whose_passphrase_came_through_a_pipe_restarts_itself() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&quick(1));
+    let piping = |words: &str| {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        std::io::Write::write_all(&mut writer, b"sesame\n").unwrap();
+        let mut command = sandbox.keyturn(words);
+        command.env("KEYTURN_PASSPHRASE_FILE", "/dev/stdin").stdin(reader);
+        command
+    };
+    succeed(piping("key encrypt net/node0"));
+    let log = sandbox.path("log");
+    let mut node = piping("node --home net/node0");
+    let mut node = Signer(node.stderr(fs::File::create(&log).unwrap()).spawn().unwrap());
+    let (record, new) = (sandbox.path("net/node0/data/signing.record"), sandbox.path("new"));
+    for starts in 1..=3 {
+        until("it has read its key", || {
+            let said = fs::read_to_string(&log).unwrap();
+            assert!(node.0.try_wait().unwrap().is_none(), "{said}");
+            said.matches("INFO starting").count() == starts
+        });
+        fs::copy(&record, &new).unwrap();
+        fs::rename(&new, &record).unwrap();
+    }
+    drop((node, net));
 }

@@ -1,8 +1,11 @@
 //! A validator's keys in a remote signer, which serves one node at a time.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::env;
 use std::ffi::{CString, OsString};
+use std::io::Write;
+use std::os::fd::IntoRawFd;
 use std::os::unix::ffi::OsStringExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -12,7 +15,7 @@ use anyhow::{Context, Result};
 use hex::FromHex;
 use keyturn_chain::Height;
 use keyturn_crypto::Keyring;
-use keyturn_files::{Stamp, stamp};
+use keyturn_files::{PASSPHRASE_FILE_VARIABLE, Stamp, piped_passphrase, stamp};
 use keyturn_protocol::Status;
 use keyturn_protocol::wiring::Waited;
 use keyturn_signer::{Claim, LEASE, Lease, ProcessId, Renewal, Restart, Tenure};
@@ -228,13 +231,23 @@ pub fn restart(
 /// then, perhaps to a peer that has gone.
 fn run_anew(legacy: Option<Legacy>) -> Result<Infallible> {
     let words = c_strings(env::args_os())?;
-    let others = env::vars_os().filter(|(name, _)| name != RESTARTED_FROM);
-    let own = legacy.map(|it| (RESTARTED_FROM.into(), it.to_text().into()));
+    let mut variables = BTreeMap::from_iter(env::vars_os().filter(|it| it.0 != RESTARTED_FROM));
+    variables.extend(legacy.map(|it| (RESTARTED_FROM.into(), it.to_text().into())));
+    if let Some(passphrase) = piped_passphrase() {
+        variables.insert(PASSPHRASE_FILE_VARIABLE.into(), pipe_to_heir(&passphrase)?.into());
+    }
     let variables =
-        c_strings(others.chain(own).map(|(name, value)| [name, value].join("=".as_ref())))?;
+        c_strings(variables.into_iter().map(|(name, value)| [name, value].join("=".as_ref())))?;
     // By the name that started it, since an upgrade may have replaced the file that is running.
     let by_name = nix::unistd::execvpe(&words[0], &words, &variables);
     Ok(by_name.or_else(|_| nix::unistd::execve(c"/proc/self/exe", &words, &variables))?)
+}
+
+/// The path of a pipe that holds `secret`, and stays open in the new program.
+fn pipe_to_heir(secret: &str) -> Result<String> {
+    let (reader, mut writer) = std::io::pipe()?;
+    writer.write_all(secret.as_bytes())?;
+    Ok(format!("/dev/fd/{}", rustix::io::dup(reader)?.into_raw_fd()))
 }
 
 fn c_strings(words: impl Iterator<Item = OsString>) -> Result<Vec<CString>> {
