@@ -103,6 +103,9 @@ impl Seen {
                 writeln!(out, "{url} is validator {id}, and does not vote: {why}")?
             }
         }
+        if self.node.reason.as_ref().is_some_and(|why| why.ends_with("whether to resume")) {
+            writeln!(out, "`keyturn resume` can fork the chain, so bring the others back first.")?;
+        }
         if let Some(archived) = self.node.archived {
             writeln!(out, "Its archive reaches height {archived}")?;
             self.node

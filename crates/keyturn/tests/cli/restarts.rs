@@ -136,6 +136,9 @@ fn two_of_four_with_empty_disks_are_held_back_until_an_operator_resumes_them() {
         assert_eq!(too_early()["error"]["code"], "refused");
         let is_held = |index| reason(net, index).is_some_and(|it| it.starts_with("held back"));
         until("both are held back", || is_held(2) && is_held(3));
+        let known_to_0_2 = "held back: the chain has stalled and a third of the weight or more has \
+                            lost its signing record, so an operator must decide whether to resume";
+        until("an earlier `resume` would act", || reason(net, 2).unwrap() == known_to_0_2);
         assert_eq!(sandbox.ok("resume --home net/node2")["voting"], true);
         assert!(is_held(3));
         assert_eq!(sandbox.ok("resume --home net/node3")["voting"], true);
@@ -150,6 +153,7 @@ fn is_held_back_after(harm: impl FnOnce(&Sandbox, &Localnet)) {
         harm(sandbox, net);
         net.start(&[3]).unwrap();
         until("it is held back", || reason(net, 3).is_some_and(|it| it.starts_with("held back")));
+        assert!(reason(net, 3).unwrap().contains("bring those back first"));
     });
 }
 

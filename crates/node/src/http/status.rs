@@ -2,13 +2,18 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use keyturn_api::{Earliest, Status};
+use keyturn_api::{Absence, Earliest, Status};
+use keyturn_chain::Weight;
 use keyturn_protocol::Standing;
 use keyturn_protocol::admission::STRANDED;
 use keyturn_protocol::executor::Reached;
 use keyturn_storage::{ChainReader, Proofs};
 
 use super::App;
+
+/// The `resume` of earlier releases acts only on these very words.
+const A_THIRD_IS_HELD_BACK: &str = "held back: the chain has stalled and a third of the weight or \
+    more has lost its signing record, so an operator must decide whether to resume";
 
 impl App {
     pub fn stands_by(&self) -> bool {
@@ -18,6 +23,13 @@ impl App {
     /// Its replica may still say that it votes, between one failed signature and the next.
     pub fn lacks_signer(&self) -> bool {
         self.handle.signer_trouble.read().is_some()
+    }
+
+    /// Whether the chain cannot move until some node is resumed.
+    fn is_a_third_held_back(&self) -> bool {
+        let network = self.network_status();
+        let held = network.missing.iter().filter(|it| it.reason == Absence::HeldBack);
+        !held.map(|it| it.weight).sum::<Weight>().is_under_a_third_of(network.total_weight)
     }
 
     pub fn status(&self) -> Status {
@@ -32,6 +44,9 @@ impl App {
             None => match (standing, &*self.handle.signer_trouble.read()) {
                 (Some(standing), Some(trouble)) => Some(format!("{standing}: {trouble}")),
                 (None, Some(trouble)) => Some(format!("missing key: {trouble}")),
+                (Some(Standing::HeldBack), None) if self.is_a_third_held_back() => {
+                    Some(A_THIRD_IS_HELD_BACK.to_owned())
+                }
                 (standing, None) => standing.map(Standing::to_string),
             },
         };
