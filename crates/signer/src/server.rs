@@ -251,8 +251,8 @@ impl Server {
                 policy::require(role, Role::Node)?;
                 self.acquire((id, Served { network, process }), claim, addresses)
             }
-            Request::List if role == Role::Operator && self.store.lock().key_dir().is_some() => {
-                // Commands act on what the files hold, which is what a restart would have.
+            Request::List if role == Role::Operator => {
+                // Commands act on what the files or the token hold, which is what a restart would have.
                 let store = self.store.lock();
                 Ok(Reply::Keys(self.take_in(store.as_ref())?.iter().map(listed).collect()))
             }

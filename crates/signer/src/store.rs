@@ -33,7 +33,7 @@ pub trait KeyStore: Send + Sync {
         self.generate_from(scheme, 0)
     }
 
-    /// The same. If the key gets a file, its number is at least `least`.
+    /// The same, with a number of at least `least`.
     fn generate_from(&self, scheme: Scheme, least: u32) -> Result<KeyFile>;
 
     fn import(&self, secret: SecretKey) -> Result<KeyFile>;

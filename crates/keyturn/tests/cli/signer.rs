@@ -252,14 +252,19 @@ pub fn new_token(sandbox: &Sandbox) -> (String, [(&'static str, PathBuf); 2]) {
     fs::write(&settings, text).unwrap();
     fs::write(sandbox.path("pin"), PIN).unwrap();
     for step in [["--init-token", "--label=test"], ["--init-pin", &format!("--pin={PIN}")]] {
-        let mut tool = Command::new("pkcs11-tool");
-        tool.args(["--module", &module, "--so-pin", "the officer's pin"]).args(step);
-        // The tool would load the system's OpenSSL, which is older than the token's.
-        tool.env("LD_LIBRARY_PATH", Path::new(&module).with_file_name("env/lib"));
-        tool.env("KRYOPTIC_CONF", &settings);
+        let mut tool = token_tool(sandbox, &module);
+        tool.args(["--so-pin", "the officer's pin"]).args(step);
         succeed(tool);
     }
     (module, [("KRYOPTIC_CONF", settings), ("KEYTURN_PASSPHRASE_FILE", sandbox.path("pin"))])
+}
+
+pub fn token_tool(sandbox: &Sandbox, module: &str) -> Command {
+    let mut tool = Command::new("pkcs11-tool");
+    tool.args(["--module", module]).env("KRYOPTIC_CONF", sandbox.path("token.conf"));
+    // The tool would load the system's OpenSSL, which is older than the token's.
+    tool.env("LD_LIBRARY_PATH", Path::new(module).with_file_name("env/lib"));
+    tool
 }
 
 #[test]

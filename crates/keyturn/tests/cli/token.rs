@@ -8,7 +8,7 @@ use keyturn::commands::block_on;
 use keyturn::localnet::free_ports;
 use serde_json::{Value, json};
 
-use crate::signer::{PIN, Signer, move_key, new_token, operating, succeed};
+use crate::signer::{PIN, Signer, move_key, new_token, operating, succeed, token_tool};
 use crate::support::{Sandbox, quick, reason, until, wait_blocks};
 
 /// The test token, behind the module of `faulty_token.c`.
@@ -286,4 +286,30 @@ fn a_wallet_in_a_token_gets_its_new_keys_there() {
     token.ok("account claim bank --grant-keys grants.csv");
     token.ok("account rekey bank --suite hybrid");
     assert!(!sandbox.path("bank/keys").exists());
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_key_that_the_token_has_lost_is_listed_as_missing_keeps_its_label_and_can_be_imported() {
+    let sandbox = Sandbox::new();
+    let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
+    token.init_signer();
+    let _signer = token.start_signer();
+    fs::copy(sandbox.path("net/node0/keys/ed25519.0.key"), sandbox.path("backup.key")).unwrap();
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    let lost = files_of_node0(&sandbox);
+    let pin = fs::read_to_string(sandbox.path("pin")).unwrap();
+    for half in ["privkey", "pubkey"] {
+        let mut tool = token_tool(&sandbox, &token.real);
+        tool.args(["--login", "--pin", &pin, "--delete-object", "--type", half]);
+        tool.args(["--label", lost[0].as_str().unwrap().rsplit_once(':').unwrap().1]);
+        succeed(tool);
+    }
+    let listed = || serde_json::from_str::<Value>(&token.ok("key list --home net/node0")).unwrap();
+    assert_eq!(listed()["missing"][0]["state"], "active");
+    token.ok("key replace --home net/node0 --out request.json");
+    assert_ne!(listed()["keys"][0]["file"], lost[0]);
+    token.ok("key import --home net/node0 backup.key");
+    wait_blocks(&net, 0, 5);
 }

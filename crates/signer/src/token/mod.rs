@@ -67,6 +67,7 @@ impl Token {
     fn add(
         &self,
         scheme: Scheme,
+        least: u32,
         create: impl FnOnce(&Session, Vec<Attribute>, Vec<Attribute>) -> Result<()>,
     ) -> Result<KeyFile> {
         let _turn = self.take_turn()?;
@@ -74,7 +75,7 @@ impl Token {
         let halves = self.objects(self.login.lock().session()?, &[])?;
         let numbers =
             halves.iter().filter(|half| half.scheme == scheme).map(|half| half.number + 1);
-        let label = self.keys.label(scheme, numbers.max().unwrap_or(0));
+        let label = self.keys.label(scheme, numbers.fold(least, u32::max));
         // A copy of the directory on another machine may pick the same label. The id tells this
         // call's objects from those, which the other may already have put to use.
         let id = Attribute::Id(rand::random::<[u8; 16]>().into());
@@ -163,13 +164,13 @@ impl KeyStore for Token {
         Ok(keys)
     }
 
-    fn generate_from(&self, scheme: Scheme, _: u32) -> Result<KeyFile> {
+    fn generate_from(&self, scheme: Scheme, least: u32) -> Result<KeyFile> {
         let (_, parameters) = kind(scheme)?;
         let mechanism = match scheme {
             Scheme::ED25519 => Mechanism::EccEdwardsKeyPairGen,
             _ => Mechanism::MlDsaKeyPairGen,
         };
-        self.add(scheme, |session, mut public, private| {
+        self.add(scheme, least, |session, mut public, private| {
             public.push(parameters);
             Ok(session.generate_key_pair(&mechanism, &public, &private).map(drop)?)
         })
@@ -182,7 +183,7 @@ impl KeyStore for Token {
             Scheme::ED25519 => [Attribute::EcPoint(bytes), Attribute::Value(seed)],
             _ => [Attribute::Value(bytes), Attribute::Seed(seed)],
         };
-        self.add(scheme, |session, public, private| {
+        self.add(scheme, 0, |session, public, private| {
             let halves = [(ObjectClass::PUBLIC_KEY, public), (ObjectClass::PRIVATE_KEY, private)];
             for ((class, mut template), value) in halves.into_iter().zip(values) {
                 template.extend([
