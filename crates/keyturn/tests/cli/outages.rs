@@ -1,11 +1,13 @@
 //! Operators' commands through a node that is cut off, or whose answer is lost.
 
 use std::sync::{Arc, Barrier};
-use std::thread;
+use std::{fs, thread};
+
+use keyturn::test_accounts::TestAccounts;
 
 use crate::operators::{api, get, homes};
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, quick, until};
+use crate::support::{Sandbox, quick, until, wait_blocks};
 
 #[test]
 fn a_node_that_is_cut_off_does_not_make_a_step_needless() {
@@ -50,4 +52,24 @@ fn a_proposal_that_was_cancelled_while_its_answer_was_lost_is_not_made_again() {
         proposing.join().unwrap()
     });
     assert!(said.contains("cancelled") && open().is_none(), "{said}");
+}
+
+#[test]
+fn a_validator_that_starts_in_a_halt_gives_its_history_and_on_request_its_last_state() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.voting_network(&quick(4));
+    wait_blocks(&net, 0, 10);
+    net.down().unwrap();
+    fs::remove_file(net.home(1).data_dir().join("signing.record")).unwrap();
+    net.start(&[0, 1]).unwrap();
+    let account =
+        format!("/v1/accounts/{}", TestAccounts::read(&sandbox.path("net")).unwrap().id(1));
+    let of_account = ["?stale=true", "/statement?from=1&to=9", "/sent?from=1&to=9"];
+    let others = ["/v1/schedule?stale=true", "/v1/validators?stale=true"].map(str::to_owned);
+    for path in of_account.map(|rest| format!("{account}{rest}")).iter().chain(&others) {
+        until(path, || !get(&net, 0, path).is_null());
+        assert!(get(&net, 1, path).is_null(), "{path} comes from a node with no record");
+    }
+    assert!(get(&net, 0, "/v1/schedule").is_null() && get(&net, 0, &account).is_null());
+    until("it is shown", || sandbox.run(&format!("schedule show --node {}", api(&net, 0))).0 == 0);
 }

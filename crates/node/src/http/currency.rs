@@ -36,6 +36,15 @@ impl App {
         self.handle.view.borrow().status.caught_up && !Status::is_left_behind(own, known)
     }
 
+    /// Whether this is a validator with its signing record, which sees no commits and knows of no
+    /// block that it lacks.
+    pub fn waits_with_its_record(&self) -> bool {
+        let Status { stalled, follows, record_lost, .. } = self.handle.view.borrow().status;
+        stalled
+            && !(follows || record_lost)
+            && self.reader.tip().is_ok_and(|tip| tip >= self.known_height())
+    }
+
     pub fn require_caught_up(&self) -> Result<(), ApiError> {
         let vouched_for = admission::require_caught_up(&self.handle.view.borrow().status);
         vouched_for.map_err(|error| self.blame_disk(error))?;

@@ -139,6 +139,17 @@ impl HeldBlocks {
         self.if_held(|reader| reader.tip().is_ok_and(|tip| last <= tip)).await
     }
 
+    /// For an answer that `needs_no_present` state. A validator that has started in a halt gives it too.
+    pub async fn in_a_halt(self, needs_no_present: impl FnOnce(&Reader) -> bool) -> Answer<Reader> {
+        let waits = self.app.waits_with_its_record();
+        self.if_held(|reader| waits && needs_no_present(reader)).await
+    }
+
+    /// For a route that takes `stale`.
+    pub async fn accepting(self, stale: Option<bool>) -> Answer<Reader> {
+        self.in_a_halt(|_| stale == Some(true)).await
+    }
+
     pub async fn if_held(self, is_held: impl FnOnce(&Reader) -> bool) -> Answer<Reader> {
         if !is_held(&self.reader) {
             self.app.await_known_blocks().await?;

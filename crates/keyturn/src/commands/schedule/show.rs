@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write};
 
-use keyturn_api::{StateQuery, Supply, paths};
+use keyturn_api::{ErrorCode, ScheduleReport, StateQuery, Supply, paths};
 use keyturn_chain::control::view::{
     GovernanceView, NotReady, ParametersView, PendingView, ProposalView, QuotasView, ValidatorView,
 };
@@ -15,7 +15,7 @@ use serde_json::Value;
 
 use crate::failure::{Result, failure};
 use crate::operator::proposals;
-use crate::output::Report;
+use crate::output::{Report, progress};
 
 /// The accounts with no post-quantum key, which are those that a freeze catches.
 #[derive(Clone, Copy, Serialize)]
@@ -29,7 +29,7 @@ pub async fn report(node: &Node) -> Result<Report> {
     // Like the schedule, the supply is as of the node's height, so that both are there in a halt.
     let query = StateQuery { stale: Some(true) };
     let supply = node.get::<Supply>(paths::SUPPLY, &query);
-    let (mut report, genesis, supply) = tokio::try_join!(node.schedule(), node.genesis(), supply)?;
+    let (mut report, genesis, supply) = tokio::try_join!(schedule(node), node.genesis(), supply)?;
     proposals::correct(&mut report.governance);
     let view = &report.governance;
     let blocks = view.parameters.as_ref().map_or(genesis.first_block_settings(), |set| set.blocks);
@@ -46,6 +46,19 @@ pub async fn report(node: &Node) -> Result<Report> {
     }
     fields["classical"] = serde_json::to_value(classical)?;
     Ok(Report::new(&fields, text))
+}
+
+/// A validator that has started in a halt gives its schedule only to those who accept an old one.
+async fn schedule(node: &Node) -> Result<ScheduleReport, keyturn_client::Error> {
+    match node.schedule().await {
+        Err(error) if error.api_code() == Some(ErrorCode::CatchingUp) => {
+            let own = node.get(paths::SCHEDULE, &StateQuery { stale: Some(true) }).await;
+            let report = own.map_err(|_| error)?;
+            progress("warning: the node has heard no quorum since its start, so this may be old");
+            Ok(report)
+        }
+        answer => answer,
+    }
 }
 
 fn has_line_break(value: &Value) -> bool {

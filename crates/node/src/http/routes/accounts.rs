@@ -13,7 +13,7 @@ use keyturn_chain::{AccountId, AccountProof, Amount, Header};
 use keyturn_crypto::Suite;
 
 use crate::http::App;
-use crate::http::extract::{Answer, Path, Query, malformed};
+use crate::http::extract::{Answer, HeldBlocks, Path, Query, malformed};
 use crate::reader::Reader;
 
 /// An account's balance, with its proof.
@@ -26,8 +26,9 @@ pub async fn account(
     Path(id): Path<AccountId>,
     Query(query): Query<StateQuery>,
     State(app): State<Arc<App>>,
-    reader: Reader,
+    blocks: HeldBlocks,
 ) -> Answer<Json<AccountRecord>> {
+    let reader = blocks.accepting(query.stale).await?;
     app.require_current(query.stale).await?;
     let (proof, header) = prove(&reader, &id)?;
     let suite = proof.account.keys.suite().expect("every account has keys");
@@ -93,8 +94,9 @@ pub fn prove(reader: &Reader, id: &AccountId) -> Result<(AccountProof, Option<He
 pub async fn supply(
     Query(query): Query<StateQuery>,
     State(app): State<Arc<App>>,
-    reader: Reader,
+    blocks: HeldBlocks,
 ) -> Answer<Json<Supply>> {
+    let reader = blocks.accepting(query.stale).await?;
     app.require_current(query.stale).await?;
     let (height, holdings) = reader.ledger(|at| (at.height, at.state.holdings()))?;
     let suites: Vec<_> = (holdings.into_iter())

@@ -7,7 +7,7 @@ use axum::extract::State;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_api::{
     ApiError, ControlRecord, ControlSubmission, Encoded, Equivocations, ErrorCode, NetworkStatus,
-    ScheduleReport, ValidatorSummary, Validators, paths,
+    ScheduleReport, StateQuery, ValidatorSummary, Validators, paths,
 };
 use keyturn_chain::control::{Control, Dropped, Refusal, Ruling};
 use keyturn_chain::{Height, Member};
@@ -15,14 +15,18 @@ use keyturn_ledger::Bundle;
 use keyturn_protocol::REOFFER_BLOCKS;
 
 use crate::http::App;
-use crate::http::extract::{Answer, Payload};
+use crate::http::extract::{Answer, HeldBlocks, Payload, Query};
 use crate::reader::Reader;
 
 /// The eras, the pending proposal with whom to chase, and all other proposals.
-#[utoipa::path(get, path = paths::SCHEDULE, tag = "governance", responses(
+#[utoipa::path(get, path = paths::SCHEDULE, tag = "governance", params(StateQuery), responses(
     (status = OK, body = ScheduleReport),
 ))]
-pub async fn schedule(reader: Reader) -> Answer<Json<ScheduleReport>> {
+pub async fn schedule(
+    Query(query): Query<StateQuery>,
+    blocks: HeldBlocks,
+) -> Answer<Json<ScheduleReport>> {
+    let reader = blocks.accepting(query.stale).await?;
     let (eras, governance) =
         reader.ledger(|at| (at.schedule.eras(at.height), at.state.governance().clone()))?;
     // The view hashes every validator's keys.
@@ -131,10 +135,15 @@ fn explain(dropped: Dropped) -> ApiError {
 }
 
 /// The committee of the open height, and whose votes this node has seen lately.
-#[utoipa::path(get, path = paths::VALIDATORS, tag = "governance", responses(
+#[utoipa::path(get, path = paths::VALIDATORS, tag = "governance", params(StateQuery), responses(
     (status = OK, body = Validators),
 ))]
-pub async fn validators(State(app): State<Arc<App>>, reader: Reader) -> Answer<Json<Validators>> {
+pub async fn validators(
+    Query(query): Query<StateQuery>,
+    State(app): State<Arc<App>>,
+    blocks: HeldBlocks,
+) -> Answer<Json<Validators>> {
+    let reader = blocks.accepting(query.stale).await?;
     let (height, committee) =
         reader.ledger(|at| (at.height, at.schedule.committee_at(at.height.next()).clone()))?;
     let NetworkStatus { missing, unknown, .. } = app.network_status();

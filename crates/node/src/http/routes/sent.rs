@@ -13,7 +13,7 @@ use keyturn_store::ChainStore;
 use super::handovers::in_form;
 use super::statement::MAX_TRANSFERS_READ;
 use crate::http::App;
-use crate::http::extract::{Answer, Form, Path, Query, malformed};
+use crate::http::extract::{Answer, Form, HeldBlocks, Path, Query, malformed};
 use crate::reader::Reader;
 
 /// The most blocks on one page.
@@ -32,8 +32,14 @@ pub async fn sent(
     Query(SentQuery { from, to }): Query<SentQuery>,
     State(app): State<Arc<App>>,
     form: Form,
-    reader: Reader,
+    blocks: HeldBlocks,
 ) -> Answer {
+    let is_recorded = |reader: &Reader| {
+        let holds =
+            reader.ledger(|at| to <= at.height && at.state.governance().has(Rule::SentRecords));
+        holds.unwrap_or(false)
+    };
+    let reader = blocks.in_a_halt(is_recorded).await?;
     if to < from {
         return Err(malformed("`to` is below `from`"));
     }

@@ -17,7 +17,7 @@ use keyturn_storage::{ChainReader, damaged};
 
 use super::accounts::prove;
 use crate::http::App;
-use crate::http::extract::{Answer, Form, Path, Query, malformed, typed};
+use crate::http::extract::{Answer, Form, HeldBlocks, Path, Query, malformed, typed};
 use crate::reader::{AccountBlocks, BlockRead, Reader};
 
 /// A page ends early once its blocks hold this many transfers, which bounds the work of a request.
@@ -46,8 +46,10 @@ pub async fn statement(
     Query(query): Query<StatementQuery>,
     State(app): State<Arc<App>>,
     form: Form,
-    reader: Reader,
+    blocks: HeldBlocks,
 ) -> Answer {
+    let has_ended = |reader: &Reader| query.to.is_some() && query.to <= reader.tip().ok();
+    let reader = blocks.in_a_halt(|it| has_ended(it) || query.stale == Some(true)).await?;
     let (from, limit) = (query.from.unwrap_or_default(), query.limit);
     if query.to.is_some_and(|to| to < from) {
         return Err(malformed("`to` is below `from`"));
