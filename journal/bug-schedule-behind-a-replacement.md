@@ -21,7 +21,7 @@ The same tester found these:
 | Find | Cause and fix | Test |
 |---|---|---|
 | Through an earlier release, `check` passed a change that the pending proposal would void | A missing field read as "no". Now `check` fails there, and says to ask an upgraded node | `check_does_not_pass_behind_a_pending_proposal_of_which_an_earlier_release_says_too_little` |
-| A view took 150 ms with 60 approved replacements | Each forecast verified and planned all proposals before its own. The approved ones now share one trial. Each unapproved one still walks the queue, but verifies only itself | `a_view_costs_in_proportion_to_the_approved_replacements` |
+| A view took 150 ms with 60 approved replacements | Each forecast verified and planned all proposals before its own. The approved ones now share one trial, which takes 10 ms. Each unapproved one still walks the queue, but verifies only itself | `a_view_costs_in_proportion_to_the_approved_replacements` |
 | `show` said "lack a key" of a validator that had registered | It went by a replacement that could not activate | `a_replacement_that_cannot_activate_is_not_said_to_erase_a_registered_key` |
 | `check` passed a validator that had rotated a key and lost the old one | The old key must sign the report, so it counts by itself | `a_rotated_key_does_not_stand_in_for_the_lost_one_that_must_sign_its_report` |
 | `key list` said that a voting node cannot vote | A key whose file is gone signs from memory, and the line now says so | The walk-through in `docs.rs` |

@@ -124,19 +124,22 @@ fn a_rotated_key_does_not_stand_in_for_the_lost_one_that_must_sign_its_report() 
 
 #[test]
 fn a_view_costs_in_proportion_to_the_approved_replacements() {
-    let [one, nine] = [1, 9].map(|count| {
+    let chains = [1, 9].map(|count| {
         let mut chain = Chain::of_version_3();
         for seat in 0..count {
             let signer = chain.new_signer();
             let keys = Replacement::sign(&chain.genesis.hash(), ValidatorId(seat), &signer);
             pass(&mut chain, seat, Change::Keys(keys), [200, 5000], 10);
         }
-        let time = |_| {
-            let started = Instant::now();
-            std::hint::black_box(chain.view());
-            started.elapsed()
-        };
-        (0..200).map(time).min().unwrap()
+        chain
     });
+    let time = |chain: &Chain| {
+        let started = Instant::now();
+        std::hint::black_box(chain.view());
+        started.elapsed()
+    };
+    // In turns, so that a busy machine slows both alike.
+    let times = Vec::from_iter((0..200).map(|_| chains.each_ref().map(time)));
+    let [one, nine] = [0, 1].map(|which| times.iter().map(|it| it[which]).min().unwrap());
     assert!(nine < 10 * one, "the work is quadratic: {one:?} for one, {nine:?} for nine");
 }
