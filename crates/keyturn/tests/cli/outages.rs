@@ -1,6 +1,6 @@
 //! Operators' commands through a node that is cut off, or whose answer is lost.
 
-use std::sync::{Arc, Barrier};
+use std::sync::{Arc, Mutex};
 use std::{fs, thread};
 
 use keyturn::test_accounts::TestAccounts;
@@ -33,22 +33,23 @@ fn a_node_that_is_cut_off_does_not_make_a_step_needless() {
 fn a_proposal_that_was_cancelled_while_its_answer_was_lost_is_not_made_again() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(4));
-    let cancelled = Arc::new(Barrier::new(2));
-    let awaited = cancelled.clone();
+    let outage = Arc::new(Mutex::new(()));
+    let awaited = outage.clone();
     let hold = Fault::Edit(Arc::new(move |answer| {
-        awaited.wait();
+        drop(awaited.lock());
         answer.into()
     }));
-    let slow = Relay::new(api(&net, 0), "/controls", Fault::Times(1, hold.into()));
-    let node = Relay::new(&slow.url, "/controls", Fault::Times(1, Fault::Lose.into()));
+    let slow = Relay::new(api(&net, 0), "/controls", hold);
+    let node = Relay::new(&slow.url, "/controls", Fault::Lose);
     let propose = format!("schedule propose --home net/node0 --suite hybrid --node {}", node.url);
     let open = || get(&net, 0, "/v1/schedule")["open"][0]["proposal"].as_str().map(str::to_owned);
     let said = thread::scope(|scope| {
+        let lasting = outage.lock();
         let proposing = scope.spawn(|| sandbox.fails("refused", &format!("{propose} --at 100000")));
         until("it is open", || open().is_some());
         let (id, first) = (open().unwrap(), api(&net, 0));
         sandbox.ok(&format!("schedule cancel {} --proposal {id} --node {first}", homes(1..4)));
-        cancelled.wait();
+        drop(lasting);
         proposing.join().unwrap()
     });
     assert!(said.contains("cancelled") && open().is_none(), "{said}");

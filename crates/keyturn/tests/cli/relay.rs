@@ -27,7 +27,7 @@ pub enum Fault {
     Swallow,
     /// It passes the request on, and keeps the answer.
     Mute,
-    /// It passes the request on, and says that no commit came in time.
+    /// In place of a success, it says that no commit came in time.
     Lose,
     /// Its answer keeps coming, and never ends.
     Drip,
@@ -179,8 +179,11 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
             std::future::pending().await
         }
         Some(Fault::Lose) => {
-            onward.send().await?.bytes().await?;
-            refusal(ErrorCode::Undecided)
+            let answer = onward.send().await?;
+            match answer.status() {
+                StatusCode::OK => refusal(ErrorCode::Undecided),
+                status => (status, answer.bytes().await?).into_response(),
+            }
         }
         Some(Fault::Hang) => std::future::pending().await,
         Some(Fault::Swallow) => {
