@@ -72,3 +72,9 @@ fn a_standby_that_is_stopped_just_after_its_active_node_stays_stopped() {
     standby.process.await_exit(pid, Instant::now() + DEADLINE).unwrap();
     assert_eq!(fs::read_to_string(&standby.process.log).unwrap().matches(" starting ").count(), 1);
 }
+
+#[test]
+fn the_signers_unit_never_gives_up_on_a_late_token() {
+    let unit = include_str!("../../../../deploy/keyturn-signer.service");
+    assert!(unit.lines().any(|line| line == "StartLimitIntervalSec=0"));
+}
