@@ -338,6 +338,24 @@ fn blocks_that_void_a_verdict_do_not_void_its_confirmation() {
     assert_eq!((entry.results(call), entry.repeats.len()), (vec![], 1));
 }
 
+#[test]
+fn a_long_order_whose_search_failed_is_out_of_turn_only_if_the_node_lacks_its_block() {
+    use ErrorCode::{Busy, CatchingUp, NotFound, OutOfTurn, Pruned, Undecided};
+    let answers = [NotFound, Pruned, Busy, CatchingUp, Undecided].map(|failure| {
+        let (mut entry, mut long) = (Entry::new(), pay(1, 5));
+        long.order.after = Some(Arc::default());
+        let (call, verdict) = (entry.send(&[&long]), Admissibility::Refused(Refusal::OutOfTurn));
+        let check = entry.unchecked();
+        entry.judge(check, vec![verdict]);
+        let check = entry.confirm();
+        entry.admission.checked(entry.now, check, Ok(vec![verdict]));
+        let lookups = crate::wiring::admission::route(&mut entry.admission, drop);
+        lookups.found(&mut entry.admission, vec![Err(failure.because("the search ended"))]);
+        entry.results(call).remove(0).1.unwrap_err()
+    });
+    assert_eq!(answers, [OutOfTurn, OutOfTurn, Busy, CatchingUp, Undecided]);
+}
+
 /// A long order that is out of turn, whose search has outlasted three blocks with its sender.
 fn with_a_slow_search() -> (Entry, RequestId, Member) {
     let (mut entry, mut long) = (Entry::new(), pay(1, 5));
