@@ -37,19 +37,30 @@ impl Folder {
 
     /// The numbers of the files that were set aside as damaged, rising.
     pub fn damaged_numbers(&self) -> io::Result<Vec<u64>> {
-        self.numbers_with(|extension| extension.ends_with(durable::DAMAGED))
+        self.numbers_with(is_damaged)
+    }
+
+    /// All that was set aside from the file of `number`.
+    pub fn damaged_paths(&self, number: u64) -> io::Result<Vec<PathBuf>> {
+        let files = self.files_with(is_damaged)?.into_iter();
+        Ok(files.filter(|&(of, _)| of == number).map(|(_, path)| path).collect())
     }
 
     fn numbers_with(&self, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<u64>> {
-        let mut numbers = Vec::new();
+        Ok(self.files_with(is_wanted)?.into_iter().map(|(number, _)| number).collect())
+    }
+
+    fn files_with(&self, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<(u64, PathBuf)>> {
+        let mut files = Vec::new();
         for entry in durable::if_present(fs_err::read_dir(&self.dir))?.into_iter().flatten() {
             let name = entry?.file_name();
             let parts = name.to_str().and_then(|name| name.split_once('.'));
             let own = parts.filter(|&(_, extension)| is_wanted(extension));
-            numbers.extend(own.and_then(|(number, _)| number.parse::<u64>().ok()));
+            let number = own.and_then(|(number, _)| number.parse::<u64>().ok());
+            files.extend(number.map(|number| (number, self.dir.join(name))));
         }
-        numbers.sort_unstable();
-        Ok(numbers)
+        files.sort_unstable();
+        Ok(files)
     }
 
     /// Makes the folder, and clears it of files that a crash left unfinished.
@@ -63,6 +74,10 @@ impl Folder {
         }
         Ok(())
     }
+}
+
+fn is_damaged(extension: &str) -> bool {
+    extension.ends_with(durable::DAMAGED)
 }
 
 /// One file an epoch, with a frame for each height.

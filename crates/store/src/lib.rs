@@ -20,7 +20,7 @@ mod snapshots;
 mod staging;
 mod uncached;
 
-pub use chain::{ChainStore, Custodian, Prunable, Retention};
+pub use chain::{ChainStore, Custodian, Prunable, Retention, Salvage};
 pub use frame::{Framing, Head, Preamble};
 pub use label::{Coverage, Label};
 pub use probe::DiskProbe;

@@ -14,13 +14,16 @@ use parking_lot::{Mutex, RwLock};
 use super::fence::FENCE_KEY;
 use crate::file_set::FileSet;
 use crate::frame::{Preamble, damaged, is_damage};
-use crate::frame_file::Frames;
+use crate::frame_file::{Frames, Place};
 use crate::layout::{Folder, HANDOVERS};
 use crate::small_files::Cache;
 
-const ONLY_FILE: u64 = 0;
+pub(super) const ONLY_FILE: u64 = 0;
 /// Room for an [`Outline`] with the longest suite, and a frame's stamp.
 const CACHED_BYTES: usize = 64;
+
+/// Gives the committee of a number whose handover the file has lost.
+pub(super) type StandIns<'a> = &'a mut dyn FnMut(u32) -> io::Result<Option<Committee>>;
 
 /// What is kept in memory of each committee.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -66,13 +69,14 @@ pub(super) struct Handovers {
 impl Handovers {
     /// `lowest` is the committee after the store's gap, if it has one. `synced` is the number of a
     /// committee whose handover is known to have been durable. Damage to the handovers up to `mendable`
-    /// does not end the file.
+    /// does not end the file, and those of them that are gone are held as damaged if they have `stand_ins`.
     pub fn open(
         data: &Path,
         genesis: &Genesis,
         lowest: Option<Arc<Committee>>,
         synced: u32,
         mendable: u32,
+        stand_ins: StandIns<'_>,
     ) -> io::Result<Self> {
         let frames = Frames::DependentFrom(u64::from(mendable) + 1);
         let files = FileSet::open(Folder::new(data, genesis.hash(), HANDOVERS), frames)?;
@@ -83,7 +87,8 @@ impl Handovers {
         let held =
             RwLock::new(HeldCommittees { lowest: Arc::clone(&genesis), outlines: VecDeque::new() });
         let handovers = Self { files, genesis, held, cache, damaged: Mutex::default() };
-        handovers.hold_from(lowest)?;
+        handovers
+            .hold_with(lowest, &mut |it| if it <= mendable { stand_ins(it) } else { Ok(None) })?;
         if handovers.newest() < synced {
             let cause = format!("the handover to committee {synced} is damaged or gone");
             return Err(damaged(&handovers.path(), cause));
@@ -101,15 +106,24 @@ impl Handovers {
 
     /// Holds `lowest`, or genesis's committee, and all that follow it in the file.
     pub fn hold_from(&self, lowest: Option<Arc<Committee>>) -> io::Result<()> {
+        self.hold_with(lowest, &mut |_| Ok(None))
+    }
+
+    fn hold_with(&self, lowest: Option<Arc<Committee>>, stand_ins: StandIns<'_>) -> io::Result<()> {
         let (lowest, cached) = (lowest.unwrap_or(Arc::clone(&self.genesis)), self.cache.read()?);
         let mut held = self.held.write();
         let mut outlines = VecDeque::from([Outline::of(&lowest)]);
-        for number in u64::from(lowest.number) + 1.. {
-            let Some(place) = self.files.place(ONLY_FILE, number)? else { break };
-            outlines.push_back(match cached(number) {
-                Some((outline, stamp)) if stamp == place.stamp() => outline,
-                _ => self.outline(&place.value()?)?,
-            });
+        for number in lowest.number + 1.. {
+            let own = |place: Place| match cached(number.into()) {
+                Some((outline, stamp)) if stamp == place.stamp() => Ok(outline),
+                _ => self.outline(&place.value()?),
+            };
+            let mut found = self.files.place(ONLY_FILE, number.into())?.map(own);
+            if found.as_ref().is_none_or(|it| it.as_ref().is_err_and(is_damage)) {
+                found = stand_ins(number)?.map(|it| Ok(Outline::of(&it))).or(found);
+            }
+            let Some(outline) = found else { break };
+            outlines.push_back(outline?);
         }
         *held = HeldCommittees { lowest, outlines };
         Ok(())

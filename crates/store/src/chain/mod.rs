@@ -10,6 +10,7 @@ mod headers;
 mod promises;
 mod releases;
 mod retention;
+mod salvage;
 mod sealed;
 mod signatures;
 mod synced;
@@ -36,13 +37,14 @@ use keyturn_storage::{
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 pub use retention::{Custodian, Retention};
+pub use salvage::Salvage;
 pub use upkeep::Prunable;
 
 use self::anchor::Anchor;
 pub(crate) use self::bodies::Bodies;
 use self::fence::Fence;
 use self::gap::GapRecord;
-use self::handovers::Handovers;
+use self::handovers::{Handovers, StandIns};
 use self::headers::Headers;
 use self::promises::Promises;
 use self::sealed::Sealed;
@@ -93,13 +95,19 @@ impl ChainStore {
     /// Locks the data directory, which may be empty or missing, and recovers from any crash. What
     /// must outlive that directory is kept in `home`.
     pub fn open_in_home(home: &Path, data: &Path, genesis: &Genesis) -> io::Result<Self> {
-        Self::open_with(home, data, genesis, |_| Synced::default())
+        Self::open_with(home, data, genesis, |_| Synced::default(), &mut |_| Ok(None))
     }
 
     /// As [`Self::open_in_home`], for a caller that reads back and mends every sealed epoch and handover
     /// before it uses any. Damage to one that was synced then does not cost those after it.
-    pub fn open_to_mend(home: &Path, data: &Path, genesis: &Genesis) -> io::Result<Self> {
-        Self::open_with(home, data, genesis, SyncMark::at_start)
+    /// `stand_ins` gives the committees whose handovers are gone. None of them is written.
+    pub fn open_to_mend(
+        home: &Path,
+        data: &Path,
+        genesis: &Genesis,
+        stand_ins: StandIns<'_>,
+    ) -> io::Result<Self> {
+        Self::open_with(home, data, genesis, SyncMark::at_start, stand_ins)
     }
 
     fn open_with(
@@ -107,6 +115,7 @@ impl ChainStore {
         data: &Path,
         genesis: &Genesis,
         mendable: fn(&SyncMark) -> Synced,
+        stand_ins: StandIns<'_>,
     ) -> io::Result<Self> {
         let (network, epochs) = (genesis.hash(), genesis.epochs());
         let _lock = durable::lock(data)?;
@@ -115,8 +124,14 @@ impl ChainStore {
         let gap = GapRecord::open(data, network)?;
         let (first_epoch, lowest) = gap.get().map(|gap| (gap.epochs.end, gap.committee)).unzip();
         let (synced, mendable) = (mark.at_start().committee, mendable(&mark));
-        let handovers =
-            Arc::new(Handovers::open(data, genesis, lowest, synced, mendable.committee)?);
+        let handovers = Arc::new(Handovers::open(
+            data,
+            genesis,
+            lowest,
+            synced,
+            mendable.committee,
+            stand_ins,
+        )?);
         let mendable = epochs.of(mendable.headers.next());
         let sealed = Sealed::open(data, network, epochs, first_epoch.unwrap_or(0), mendable)?;
         let headers = Headers::open(data, network, epochs, Arc::clone(&handovers), sealed)?;

@@ -30,7 +30,11 @@ enum Part {
     StartAndRoot,
 }
 
-const PARTS: u64 = 3;
+pub(super) const PARTS: u64 = 3;
+
+pub(super) fn file_epochs(epochs: Epochs) -> u64 {
+    FILE_BLOCKS.div_ceil(epochs.0)
+}
 
 fn key(epoch: u64, part: Part) -> u64 {
     epoch * PARTS + part as u64
@@ -77,7 +81,7 @@ impl Sealed {
         }
         let sealed = Self {
             files,
-            file_epochs: FILE_BLOCKS.div_ceil(epochs.0),
+            file_epochs: file_epochs(epochs),
             roots: RwLock::new(Roots { first: end, roots: VecDeque::new() }),
             cache,
             damaged: Mutex::default(),

@@ -4,6 +4,7 @@
 //! take nothing that it names.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -70,6 +71,11 @@ impl ChainStore {
     pub fn file_that_lost_headers(&self) -> Option<PathBuf> {
         let (headers, synced) = (&self.0.headers, self.0.mark.at_start().headers);
         (headers.tip() < synced).then(|| headers.file_that_lacks(synced))
+    }
+
+    /// The epochs above the last that is held whose seals were durable.
+    pub fn lost_epochs(&self) -> Range<u64> {
+        self.0.headers.sealed.end()..self.0.epochs.of(self.0.mark.at_start().headers.next())
     }
 
     /// The file whose damage keeps a state of this height, or no state, from where it once was.

@@ -203,17 +203,3 @@ fn the_fence_has_version_2_and_outlasts_damage_and_a_later_one_is_refused() {
     let error = ChainStore::open(data.path(), &chain.genesis).unwrap_err().to_string();
     assert!(error.starts_with(&format!("{}: format version 3", fence.display())), "{error}");
 }
-
-/// No frame behind a damaged head is used, since its bytes could be a stranger's, in a payload.
-#[test]
-#[should_panic(expected = "the later epochs are set aside")]
-fn known_limit_a_damaged_head_among_the_sealed_epochs_costs_only_its_own() {
-    let data = tempdir().unwrap();
-    let chain = written(data.path());
-    flip(&file(data.path(), "sealed", 0), 55);
-    let mut store = ChainStore::open_to_mend(data.path(), data.path(), &chain.genesis).unwrap();
-    chain.commit(&mut store, 9);
-    drop(store);
-    let tip = chain.open(data.path()).extent().headers;
-    assert_eq!(tip, Height(BLOCKS), "the later epochs are set aside");
-}

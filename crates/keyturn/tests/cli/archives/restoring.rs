@@ -1,6 +1,8 @@
 //! `restore` takes all that a node keeps of a true history, and nothing of another.
 
 use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 
 use super::*;
 use crate::history::copy;
@@ -165,16 +167,25 @@ fn certificates_that_a_wiped_node_and_its_archive_have_lost_come_back_from_a_rep
     sandbox.ok(&format!("{audit} --node {}", node.url()));
 }
 
-/// Flips a bit in the frame of `key`, and returns another frame.
-fn flip_frame(path: &std::path::Path, key: u64) -> Vec<u8> {
-    let (mut bytes, mut at, mut other) = (fs::read(path).unwrap(), 50, Vec::new());
+/// The key and the place of each frame of a file.
+fn frames(bytes: &[u8]) -> Vec<(u64, Range<usize>)> {
+    let (mut at, mut frames) = (50, Vec::new());
     while at < bytes.len() {
         let end = at + 20 + u32::from_le_bytes(bytes[at + 8..][..4].try_into().unwrap()) as usize;
-        match bytes[at..].starts_with(&key.to_le_bytes()) {
-            true => bytes[end - 1] ^= 1,
-            false => other = bytes[at..end].to_vec(),
-        }
+        frames.push((u64::from_le_bytes(bytes[at..][..8].try_into().unwrap()), at..end));
         at = end;
+    }
+    frames
+}
+
+/// Flips a bit in the frame of `key`, and returns another frame.
+fn flip_frame(path: &Path, key: u64) -> Vec<u8> {
+    let (mut bytes, mut other) = (fs::read(path).unwrap(), Vec::new());
+    for (found, frame) in frames(&bytes) {
+        match found == key {
+            true => bytes[frame.end - 1] ^= 1,
+            false => other = bytes[frame].to_vec(),
+        }
     }
     fs::write(path, bytes).unwrap();
     other
@@ -182,7 +193,7 @@ fn flip_frame(path: &std::path::Path, key: u64) -> Vec<u8> {
 
 /// Flips a bit in the frame of `key`. Copies of another frame then put that out of the reach of a
 /// start, which checks the last 2 MiB of a file.
-fn rot(path: &std::path::Path, key: u64) {
+fn rot(path: &Path, key: u64) {
     let (other, bytes) = (flip_frame(path, key), fs::read(path).unwrap());
     fs::write(path, [bytes, other.repeat((3 << 20) / other.len())].concat()).unwrap();
 }
@@ -260,11 +271,10 @@ fn rot_near_the_end_of_the_headers_costs_no_later_ones_and_a_real_loss_is_named(
     wait_blocks(&net, 0, 25);
     net.down().unwrap();
     let file = |kind| net.home(0).data_dir().join(format!("{kind}/000000000000.{kind}"));
-    let restore = |archive| format!("restore --home net/node0 --archive {archive}");
     let whole = sandbox.ok(&restore("backup"));
 
     let good = fs::read(file("sealed")).unwrap();
-    fs::write(file("sealed"), &good[..good.len() - 1]).unwrap();
+    fs::write(file("sealed"), &good[..good.len() - 200]).unwrap();
     let error = sandbox.fails("bad_input", &restore("backup"));
     assert!(error.contains("000000000000.sealed") && error.contains("needs a peer"), "{error}");
 
@@ -279,33 +289,134 @@ fn rot_near_the_end_of_the_headers_costs_no_later_ones_and_a_real_loss_is_named(
     sandbox.ok(&format!("{AUDIT} --node {} --to {}", net.node(0).unwrap().url(), whole["height"]));
 }
 
-#[test]
-#[should_panic(expected = "the cut handover is not restored")]
-fn known_limit_a_file_of_handovers_that_was_cut_is_restored() {
-    let sandbox = Sandbox::new();
+/// A stopped lone validator with two handovers, a whole export, and an early one from before those.
+/// Returns what `restore` says of it while it is whole.
+fn with_two_exports(sandbox: &Sandbox) -> (Localnet, Value) {
     let net = sandbox.network(&quick(1));
-    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    wait_blocks(&net, 0, 20);
+    export(sandbox, &net, "early --to 19");
+    for suite in ["hybrid", "lattice"] {
+        sandbox.ok(&format!("localnet migrate --dir net --suite {suite}"));
+    }
     wait_blocks(&net, 0, 12);
-    export(&sandbox, &net, "backup");
+    export(sandbox, &net, "backup");
     net.down().unwrap();
-    let file = net.home(0).data_dir().join("handovers/000000000000.handovers");
-    let good = fs::read(&file).unwrap();
-    fs::write(file, &good[..good.len() - 1]).unwrap();
-    let (status, said) = sandbox.run("restore --home net/node0 --archive backup");
-    assert_eq!(status, 0, "the cut handover is not restored: {said}");
+    let whole = sandbox.ok(&restore("backup"));
+    (net, whole)
+}
+
+fn restore(archive: &str) -> String {
+    format!("restore --home net/node0 --archive {archive}")
+}
+
+fn first_file(net: &Localnet, kind: &str) -> PathBuf {
+    net.home(0).data_dir().join(format!("{kind}/000000000000.{kind}"))
+}
+
+/// Zeroes so many bytes from the head of the frame of `key` on.
+fn zero_frame(path: &Path, key: u64, len: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    let (_, frame) = frames(&bytes).into_iter().find(|frame| frame.0 == key).unwrap();
+    bytes[frame.start..][..len].fill(0);
+    fs::write(path, bytes).unwrap();
+}
+
+fn starts_and_passes_an_audit(sandbox: &Sandbox, net: &Localnet, restored: &Value) {
+    start_until_voting(net);
+    let node = net.node(0).unwrap();
+    sandbox.ok(&format!("{AUDIT} --node {} --to {}", node.url(), restored["height"]));
 }
 
 #[test]
-#[should_panic(expected = "the bodies are left out")]
-fn known_limit_bodies_are_restored_beside_rotten_headers_that_the_archive_lacks() {
+fn a_file_of_handovers_that_was_cut_zeroed_or_removed_is_restored() {
+    let sandbox = Sandbox::new();
+    let (net, whole) = with_two_exports(&sandbox);
+    let file = first_file(&net, "handovers");
+    let good = fs::read(&file).unwrap();
+    let faults: [(&str, &dyn Fn()); 5] = [
+        ("backup", &|| fs::write(&file, &good[..good.len() - 1]).unwrap()),
+        ("backup", &|| fs::remove_file(&file).unwrap()),
+        ("backup", &|| drop(flip_frame(&file, 2))),
+        ("early", &|| zero_frame(&file, 1, 20)),
+        ("backup", &|| zero_frame(&file, 1, 512)),
+    ];
+    for (number, (archive, fault)) in faults.into_iter().enumerate() {
+        fs::write(&file, &good).unwrap();
+        fault();
+        fs::remove_file(net.home(0).data_dir().join("committees.cache")).unwrap();
+        assert_eq!(sandbox.ok(&restore(archive)), whole, "{number}");
+    }
+    starts_and_passes_an_audit(&sandbox, &net, &whole);
+}
+
+#[test]
+fn a_damaged_head_among_the_sealed_epochs_costs_no_later_one() {
+    let sandbox = Sandbox::new();
+    let (net, whole) = with_two_exports(&sandbox);
+    let file = first_file(&net, "sealed");
+    let good = fs::read(&file).unwrap();
+    // The early export has the keys up to 5. Of a later epoch, only a head may be lost.
+    for (key, len) in [(0, 20), (3, 512), (6, 20), (7, 20), (8, 20)] {
+        fs::write(&file, &good).unwrap();
+        zero_frame(&file, key, len);
+        assert_eq!(sandbox.ok(&restore("early")), whole, "{key}");
+        fs::remove_file(file.with_added_extension("damaged")).unwrap();
+    }
+
+    // As after a kill: the tail is set aside, and nothing is in its place yet. A changed copy of an
+    // epoch comes first, as a stranger's bytes in a payload could.
+    let tail = frames(&good)[6].1.start;
+    let mut changed = good[tail..].to_vec();
+    changed[60] ^= 1;
+    fs::write(file.with_added_extension("damaged"), [&changed, &good[tail..]].concat()).unwrap();
+    fs::write(&file, &good[..tail]).unwrap();
+    assert_eq!(sandbox.ok(&restore("early")), whole);
+    starts_and_passes_an_audit(&sandbox, &net, &whole);
+}
+
+#[test]
+fn bodies_are_restored_beside_rotten_headers_that_the_archive_lacks() {
+    let sandbox = Sandbox::new();
+    let (net, whole) = with_two_exports(&sandbox);
+    let good = fs::read(first_file(&net, "sealed")).unwrap();
+    // They include the epochs before each handover, and the newest.
+    for epoch in 2..height_of(&whole).next().0 / 10 {
+        fs::write(first_file(&net, "sealed"), &good).unwrap();
+        fs::remove_file(first_file(&net, "bodies")).unwrap();
+        flip_frame(&first_file(&net, "sealed"), 3 * epoch);
+        let error = sandbox.fails("bad_input", &restore("early"));
+        assert!(error.contains(&format!("the node's headers of epoch {epoch}")), "{error}");
+        assert!(first_file(&net, "bodies").exists(), "{error}");
+    }
+    fs::write(first_file(&net, "sealed"), &good).unwrap();
+    starts_and_passes_an_audit(&sandbox, &net, &whole);
+}
+
+#[test]
+fn an_export_from_a_later_height_extends_and_mends_a_node_that_has_the_blocks_before_it() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
-    wait_blocks(&net, 0, 45);
-    export(&sandbox, &net, "backup --to 19");
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    let moved = sandbox.ok("localnet migrate --dir net --suite lattice");
+    let from = moved["activation_height"].as_u64().unwrap() - 10;
+    wait_blocks(&net, 0, 2);
+    export(&sandbox, &net, &format!("early --to {from}"));
+    export(&sandbox, &net, &format!("late --from {from}"));
     net.down().unwrap();
-    let file = |kind| net.home(0).data_dir().join(format!("{kind}/000000000000.{kind}"));
-    fs::remove_file(file("bodies")).unwrap();
-    flip_frame(&file("sealed"), 6);
-    sandbox.run("restore --home net/node0 --archive backup");
-    assert!(file("bodies").exists(), "the bodies are left out");
+    new_home(&sandbox, "new", &[net.network.validators[0].p2p.clone()], "");
+    let restore = |archive| format!("restore --home new --archive {archive}");
+    let error = sandbox.fails("bad_input", &restore("late"));
+    assert!(error.contains(&format!("begins at block {from}")), "{error}");
+    sandbox.ok(&restore("early"));
+    let whole = sandbox.ok(&restore("late"));
+    assert!(height_of(&whole).0 > from + 10 && whole["bodies_from"] == 1, "{whole}");
+
+    let bodies = sandbox.path(&format!("new/data/bodies/{:012}.bodies", from / 10));
+    fs::remove_file(&bodies).unwrap();
+    fs::remove_dir_all(sandbox.path("new/data/snapshots")).unwrap();
+    let error = sandbox.fails("bad_input", &restore("late"));
+    assert!(error.contains("the snapshot at height 0") && bodies.exists(), "{error}");
+    assert_eq!(sandbox.ok(&restore("early")), whole);
+    let (_, new) = start_home(&sandbox, &net, "new");
+    await_status(&new, "it has the state", |now| now.height == height_of(&whole));
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keyturn_archive::{Archive, Kind, is_loss};
 use keyturn_chain::{
     Checkpoint, Genesis, Handover, Header, HeaderRun, Height, History, Schedule, TrustAnchor,
@@ -13,7 +13,7 @@ use keyturn_storage::{Append, ChainReader, ChainWriter, EpochStart, Proofs};
 use keyturn_store::ChainStore;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
-use super::mending::{mend_headers, unless_damaged};
+use super::mending::{Spares, Unmended, mend_headers, unless_damaged};
 
 /// The epochs whose headers are fetched and verified at once.
 const WINDOW_EPOCHS: u64 = 64;
@@ -44,7 +44,9 @@ struct Walk<'a> {
     archive: &'a Archive,
     schedule: &'a Schedule,
     trusted: &'a Trusted,
-    /// The epoch after the archive's last.
+    /// The node's own epochs that damage has hidden. They take the place of the archive's.
+    hidden: BTreeMap<u64, HeaderRun>,
+    /// The epoch after the last that can be taken.
     end: u64,
     /// The last block of each epoch that was walked. The store may answer a second walk otherwise.
     walked: BTreeMap<u64, Hash>,
@@ -63,9 +65,10 @@ impl Walk<'_> {
         let mut seen = None;
         for first in (history.sealed().size()..end).step_by(WINDOW_EPOCHS as usize) {
             let verify = |epoch| {
-                let run = match epoch + 1 == self.end {
-                    true => self.archive.intact_run(epoch)?,
-                    false => self.archive.run(epoch)?,
+                let run = match self.hidden.get(&epoch) {
+                    Some(own) => own.clone(),
+                    None if epoch + 1 == self.end => self.archive.intact_run(epoch)?,
+                    None => self.archive.run(epoch)?,
                 };
                 anyhow::Ok((run.verify(self.schedule)?, run))
             };
@@ -110,8 +113,9 @@ impl Walk<'_> {
             return Ok(());
         };
         for (block, _) in self.trusted.blocks() {
-            store
-                .header(block.height)?
+            // A start checks one in a damaged epoch, once that is mended.
+            unless_damaged(store.header(block.height))?
+                .flatten()
                 .map_or(Ok(()), |it| self.trusted.check(Checkpoint::of(&it)))?;
         }
         let seen = self.run(history, self.archive.epochs().of(highest), |_, _, _| Ok(()))?;
@@ -137,20 +141,48 @@ pub struct Taken {
     pub last: Height,
     /// Why it lacks later ones that it shows to have had, and that the node may lack too.
     pub loss: Option<anyhow::Error>,
+    pub unmended: Unmended,
+}
+
+/// The epochs that the node once had above its last, as far as its disk still gives them.
+fn hidden_runs(
+    spares: &mut Spares<'_>,
+    schedule: &Schedule,
+    store: &ChainStore,
+) -> Result<BTreeMap<u64, HeaderRun>> {
+    let mut hidden = BTreeMap::new();
+    for epoch in store.lost_epochs() {
+        hidden.extend(spares.hidden_run(schedule, epoch)?.map(|run| (epoch, run)));
+    }
+    Ok(hidden)
 }
 
 pub fn restore_headers(
-    archive: &Archive,
+    spares: &mut Spares<'_>,
     genesis: &Genesis,
     trusted: &Trusted,
     store: &mut ChainStore,
     progress: &dyn Fn(String),
 ) -> Result<Taken> {
     progress("the headers that the node holds".to_owned());
-    let mut schedule = mend_headers(archive, genesis, store)?;
+    let (archive, (mut schedule, unmended)) =
+        (spares.archive, mend_headers(spares, genesis, store)?);
+    // Nothing can be shown to follow a block whose header is damaged.
+    if unmended.contains_key(&store.epochs().of(store.extent().headers)) {
+        return Ok(Taken { schedule, last: Height::GENESIS, loss: None, unmended });
+    }
     let claimed = archive.inventory()?.last_epoch;
-    let end = match archive.numbers(Kind::Headers)?.pop() {
-        Some(last) => last + u64::from(unless_damaged(archive.intact_run(last))?.is_some()),
+    let (listed, tip) = (archive.numbers(Kind::Headers)?, store.extent().headers);
+    let reached = store.lost_epochs().end.max(store.epochs().of(tip.next()));
+    if let Some(&first) = listed.first().filter(|&&first| first > reached) {
+        bail!(
+            "the archive begins at block {}, and the node ends at block {tip}. First restore from an \
+             archive that has the blocks between",
+            store.epochs().start(first)
+        );
+    }
+    let mut end = match listed.last() {
+        Some(&last) => last + u64::from(unless_damaged(archive.intact_run(last))?.is_some()),
         None => 0,
     };
     let later = store.epochs().of(schedule.newest().first_height) + 1..=end;
@@ -166,7 +198,15 @@ pub fn restore_headers(
     if let Some(start) = store.epoch_start(history.sealed().size())? {
         history = History::after_epochs(genesis.epochs(), history.sealed().clone(), start.parent);
     }
-    let mut walk = Walk { archive, schedule: &schedule, trusted, end, walked: BTreeMap::new() };
+    let hidden = hidden_runs(spares, &schedule, store)?;
+    if !hidden.is_empty() {
+        let lacked = store.epochs().of(archive.next_header(end.saturating_sub(1))?);
+        let beyond =
+            (lacked.max(history.sealed().size())..).take_while(|it| hidden.contains_key(it));
+        end = beyond.last().map_or(end, |last| last + 1);
+    }
+    let mut walk =
+        Walk { archive, schedule: &schedule, trusted, hidden, end, walked: BTreeMap::new() };
     walk.require_trusted(store, history.clone())?;
     let seen = walk.run(history, u64::MAX, |run, last, root| {
         let (first, tip) = (store.epochs().first_header(run.epoch), store.extent().headers);
@@ -180,10 +220,21 @@ pub fn restore_headers(
             return Ok(());
         }
         let next = schedule.committee_at(last.height.next());
-        if next.number > store.newest_committee() {
+        if last.next_committee != last.committee {
             let (header, seal, committee) =
                 (last.clone(), run.certificate.clone(), (**next).clone());
-            store.append_handover(&Handover { header, seal, committee })?;
+            let handover = Handover { header, seal, committee };
+            if next.number > store.newest_committee() {
+                store.append_handover(&handover)?;
+            } else if unless_damaged(store.handover(next.number))?.is_none() {
+                let is_same = store.committee_hash(next.first_height) == next.hash();
+                ensure!(
+                    is_same,
+                    "the archive holds another committee {} than this node",
+                    next.number
+                );
+                store.mend_handover(&handover)?;
+            }
         }
         store.append_headers(Append {
             start: EpochStart { parent: run.parent, earlier_epochs: run.earlier_epochs },
@@ -204,5 +255,5 @@ pub fn restore_headers(
         Some(Err(error)) if is_loss(&error) => Some(error.into()),
         read => read.transpose().map(|_| None)?,
     };
-    Ok(Taken { schedule, last: seen.map_or(Height::GENESIS, |last| last.height), loss })
+    Ok(Taken { schedule, last: seen.map_or(Height::GENESIS, |last| last.height), loss, unmended })
 }

@@ -1,13 +1,14 @@
 //! Reads back the headers and handovers that the node holds, and mends the damaged ones.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use anyhow::{Context, Result, ensure};
-use keyturn_archive::{Archive, is_loss};
-use keyturn_chain::{Genesis, Handover, Height, Schedule};
+use keyturn_archive::{Archive, Kind, is_loss};
+use keyturn_chain::{Committee, Genesis, Handover, HeaderRun, Height, Schedule};
 use keyturn_crypto::Hash;
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
-use keyturn_store::ChainStore;
+use keyturn_store::{ChainStore, Salvage};
 
 /// For a read that is made so that the store notices any damage.
 pub fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
@@ -18,49 +19,103 @@ pub fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+/// Whether the archive has no good copy, as against one that is out of reach for now.
+pub fn is_lack(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_none_or(is_loss)
+}
+
+/// The node's damaged epochs of which there is no good copy, each with the cause.
+pub type Unmended = BTreeMap<u64, anyhow::Error>;
+
+/// The other copies of what damage has taken: the archive's, and those that it only hides on the disk.
+pub struct Spares<'a> {
+    pub archive: &'a Archive,
+    pub salvage: Salvage,
+}
+
+impl Spares<'_> {
+    /// Nothing about it is verified.
+    pub fn committee(&mut self, number: u32) -> io::Result<Option<Committee>> {
+        // An archive may lack some handovers, so this one's is in its own place or before that.
+        let epochs = self.archive.numbers(Kind::Handovers)?;
+        for &epoch in epochs.iter().take(number as usize).rev() {
+            match unless_damaged(self.archive.handover(epoch))?.map(|it| it.committee) {
+                Some(found) if found.number == number => return Ok(Some(found)),
+                Some(found) if found.number < number => break,
+                _ => {}
+            }
+        }
+        self.salvage.committee(number)
+    }
+
+    /// The node's own copy of `epoch`, if a search finds one that its committee has sealed.
+    pub fn hidden_run(&mut self, schedule: &Schedule, epoch: u64) -> Result<Option<HeaderRun>> {
+        let next = schedule.committee_at(schedule.epochs().start(epoch + 1)).hash();
+        Ok(self.salvage.runs(epoch, next)?.into_iter().find(|run| run.verify(schedule).is_ok()))
+    }
+}
+
 /// Returns the schedule of the node's own committees. It goes in order, since mending an epoch needs
 /// its committee, and mending a handover needs the epoch before it.
 pub fn mend_headers(
-    archive: &Archive,
+    spares: &mut Spares<'_>,
     genesis: &Genesis,
     store: &mut ChainStore,
-) -> Result<Schedule> {
+) -> Result<(Schedule, Unmended)> {
     let (mut schedule, tree) = (Schedule::new(genesis)?, store.epoch_tree());
+    let mut unmended = Unmended::new();
     for (epoch, root) in (tree.first..).zip(tree.roots) {
         if unless_damaged(store.header_run(epoch))?.is_none() {
-            mend_epoch(archive, &schedule, store, epoch, root)
-                .with_context(|| format!("cannot mend the node's headers of epoch {epoch}"))?;
+            let mended = mend_epoch(spares, &schedule, store, epoch, root);
+            match mended.with_context(|| format!("cannot mend the node's headers of epoch {epoch}"))
+            {
+                Err(error) if is_lack(&error) => drop(unmended.insert(epoch, error)),
+                mended => mended?,
+            }
         }
         let first = store.epochs().start(epoch + 1);
         if store.committee_hash(first) != store.committee_hash(first.back(1)) {
-            let held = unless_damaged(store.handover(schedule.newest().number + 1))?.flatten();
-            let handover = held
-                .map_or_else(|| mend_handover(archive, store, first), Ok)
+            let number = schedule.newest().number + 1;
+            let handover = unless_damaged(store.handover(number))?
+                .flatten()
+                .map_or_else(|| mend_handover(spares, store, number, first), Ok)
                 .with_context(|| format!("cannot mend the node's handover at height {first}"))?;
             schedule.hand_over(&handover)?;
         }
     }
-    Ok(schedule)
+    // These follow headers that the node has lost.
+    while let Some(Some(later)) = unless_damaged(store.handover(schedule.newest().number + 1))? {
+        schedule.hand_over(&later)?;
+    }
+    Ok((schedule, unmended))
 }
 
 /// The store still has a damaged epoch's root, which fixes every header of it.
 fn mend_epoch(
-    archive: &Archive,
+    spares: &mut Spares<'_>,
     schedule: &Schedule,
     store: &mut ChainStore,
     epoch: u64,
     root: Hash,
 ) -> Result<()> {
-    let run = archive.run(epoch)?;
-    let is_same = run.verify(schedule)?.end().root() == root;
-    ensure!(is_same, "the archive holds only a part of it, or another history");
+    let is_same = |run: &HeaderRun| run.verify(schedule).is_ok_and(|it| it.end().root() == root);
+    let next = store.committee_hash(store.epochs().start(epoch + 1));
+    let hidden = spares.salvage.runs(epoch, next)?.into_iter().find(is_same);
+    let run = hidden.map_or_else(|| spares.archive.run(epoch), Ok)?;
+    ensure!(is_same(&run), "the archive holds only a part of it, or another history");
     Ok(store.mend_epoch(&run, root)?)
 }
 
-/// Only the committee is taken from the archive. The header and the seal are stored with their epoch.
-fn mend_handover(archive: &Archive, store: &mut ChainStore, first: Height) -> Result<Handover> {
-    let committee = archive.handover(store.epochs().of(first))?.committee;
+/// Only the committee is taken from elsewhere. The header and the seal are stored with their epoch.
+fn mend_handover(
+    spares: &mut Spares<'_>,
+    store: &mut ChainStore,
+    number: u32,
+    first: Height,
+) -> Result<Handover> {
+    let committee = spares.committee(number)?.context("the archive has no good copy of it")?;
     ensure!(committee.hash() == store.committee_hash(first), "the archive holds another history");
+    // That hash may be a stand-in's. With a wrong one, the epoch's headers do not give its root.
     let own = store.header(first.back(1))?.zip(store.certificate(first.back(1))?);
     let (header, seal) = own.context("the node lacks the block before it")?;
     let handover = Handover { header, seal, committee };

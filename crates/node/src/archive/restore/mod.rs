@@ -11,12 +11,12 @@ use keyturn_audit::is_whole_snapshot;
 use keyturn_chain::{Certificate, Genesis, Height, Schedule, decode};
 use keyturn_ledger::Restore;
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
-use keyturn_store::ChainStore;
+use keyturn_store::{ChainStore, Salvage};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::Serialize;
 
 use self::headers::{Taken, Trusted, restore_headers};
-use self::mending::unless_damaged;
+use self::mending::{Spares, is_lack, unless_damaged};
 use super::verified_body;
 use crate::Home;
 
@@ -42,31 +42,37 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
         archive.claimed_network()? == Some(genesis.hash()),
         "{location} is no archive of this network"
     );
-    let mut store = ChainStore::open_to_mend(home.dir(), &home.data_dir(), &genesis)?;
+    let data = home.data_dir();
+    let mut spares = Spares { archive: &archive, salvage: Salvage::new(&data, &genesis) };
+    let mut store =
+        ChainStore::open_to_mend(home.dir(), &data, &genesis, &mut |it| spares.committee(it))?;
     let epochs = genesis.epochs();
     ensure!(
         store.gap().is_none(),
         "{} holds a chain whose past is not checked yet; restore once the node has done that",
-        home.data_dir().display()
+        data.display()
     );
     // Its first start would take the bodies of a short chain for a sign that it has kept all.
     home.require_retention(&store, &config)?;
     let trusted = Trusted { checkpoint: config.checkpoint, anchor: store.anchor()? };
-    let Taken { schedule, last, loss } =
-        restore_headers(&archive, &genesis, &trusted, &mut store, progress)?;
+    let Taken { schedule, last, loss, unmended } =
+        restore_headers(&mut spares, &genesis, &trusted, &mut store, progress)?;
     // The rest goes by what a start will find, which includes the open epoch above a mended seal.
     drop(store);
-    let mut store = ChainStore::open_in_home(home.dir(), &home.data_dir(), &genesis)?;
+    let mut store = match unmended.is_empty() {
+        true => ChainStore::open_in_home(home.dir(), &data, &genesis)?,
+        false => ChainStore::open_to_mend(home.dir(), &data, &genesis, &mut |_| Ok(None))?,
+    };
     let height = store.extent().headers;
     ensure!(height > Height::GENESIS, "the archive has no block that can be taken");
-    let snapshot = restore_state(&archive, &genesis, &mut store, progress)?;
+    let (snapshot, no_accounts) = restore_state(&archive, &genesis, &mut store, progress)?;
 
     // The newest come first, so that the node can start even if this is stopped.
     let first_kept = store.first_kept(config.retention.body_blocks, genesis.window_blocks, height);
     let first_wanted = epochs.of(first_kept.min(snapshot.next()));
     let (held, mut lack) = (store.epochs_of(&store.stock().bodies), None);
-    for epoch in (0..=epochs.of(height)).rev().filter(|it| *it >= first_wanted || held.contains(it))
-    {
+    let with_headers = || (0..=epochs.of(height)).rev().filter(|it| !unmended.contains_key(it));
+    for epoch in with_headers().filter(|it| *it >= first_wanted || held.contains(it)) {
         progress(format!("the bodies from height {}", epochs.first_header(epoch)));
         // An earlier epoch that is still held waits for a keeper, so it may be the last copy.
         let restored = read_back_bodies(&store, epoch).and_then(|is_whole| {
@@ -78,10 +84,15 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
         let context = || format!("cannot take the bodies of epoch {epoch}");
         lack = restored.with_context(context)?.map(|it| it.context(context())).or(lack);
     }
-    for epoch in (0..=epochs.of(height)).rev().filter(|_| config.retention.keep_certificates) {
+    for epoch in with_headers().filter(|_| config.retention.keep_certificates) {
         progress(format!("the certificates from height {}", epochs.first_header(epoch)));
         let restored = restore_certificates(&archive, &schedule, &mut store, epoch);
         restored.with_context(|| format!("cannot take the certificates of epoch {epoch}"))?;
+    }
+    if let Some(lack) = unmended.into_values().next().or(no_accounts) {
+        return Err(
+            lack.context("all else is restored, but the node needs a peer or another archive")
+        );
     }
     if let Some(lack) = lack {
         return Err(
@@ -104,13 +115,14 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
     Ok(Restored { height, snapshot, bodies_from, left_out: last.since(height) })
 }
 
-/// Takes the genesis accounts and the newest snapshot that is intact. Returns the height of that.
+/// Takes the genesis accounts and the newest snapshot that is intact. Returns the height of that,
+/// and why the genesis accounts are lacking if they are.
 fn restore_state(
     archive: &Archive,
     genesis: &Genesis,
     store: &mut ChainStore,
     progress: &dyn Fn(String),
-) -> Result<Height> {
+) -> Result<(Height, Option<anyhow::Error>)> {
     let mut heights = Vec::from_iter(archive.numbers(Kind::Snapshots)?.into_iter().map(Height));
     heights.retain(|&it| it <= store.extent().headers);
     for at in store.snapshots() {
@@ -129,16 +141,19 @@ fn restore_state(
         let restored = restore_snapshot(archive, genesis, store, at).map(|()| at);
         restored.with_context(|| format!("cannot take the snapshot at height {at}"))
     };
-    take(Height::GENESIS)?;
+    let no_accounts = match take(Height::GENESIS) {
+        Err(error) if is_lack(&error) => Some(error),
+        taken => taken.map(|_| None)?,
+    };
     for at in heights.into_iter().rev() {
         match take(at) {
-            Err(error) if error.downcast_ref().is_none_or(keyturn_archive::is_loss) => {
+            Err(error) if is_lack(&error) => {
                 progress(format!("an earlier snapshot: {error:#}"));
             }
-            taken => return taken,
+            taken => return Ok((taken?, no_accounts)),
         }
     }
-    Ok(Height::GENESIS)
+    Ok((Height::GENESIS, no_accounts))
 }
 
 fn restore_snapshot(

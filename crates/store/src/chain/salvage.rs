@@ -1,0 +1,102 @@
+//! Searches the files of sealed epochs and handovers for what lies behind damage.
+//!
+//! A search cannot tell a frame from a stranger's bytes in a payload, so the store itself uses none.
+//! The caller has to verify what it gets here as it would a peer's answer.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use borsh::BorshDeserialize;
+use keyturn_chain::{Certificate, Committee, Epochs, Genesis, Handover, HeaderRun, StoredHeader};
+use keyturn_crypto::Hash;
+use keyturn_storage::EpochStart;
+
+use super::{handovers, sealed};
+use crate::durable;
+use crate::frame::{Head, Preamble};
+use crate::layout::{Folder, HANDOVERS, SEALED};
+
+/// A frame whose head may be damaged.
+type Frame<T> = ([u8; Head::BYTES], T);
+type SealedEpoch = (Frame<Vec<StoredHeader>>, Frame<Certificate>, Frame<EpochStart>);
+
+/// Reads a data directory's files, and what was set aside from them. It changes none.
+#[derive(Debug)]
+pub struct Salvage {
+    epochs: Epochs,
+    sealed: Folder,
+    handovers: Folder,
+    /// The number of the sealed file that was searched last, and its finds by epoch.
+    found_epochs: Option<(u64, BTreeMap<u64, Vec<SealedEpoch>>)>,
+    found_committees: Option<Vec<Committee>>,
+}
+
+impl Salvage {
+    pub fn new(data: &Path, genesis: &Genesis) -> Self {
+        Self {
+            epochs: genesis.epochs(),
+            sealed: Folder::new(data, genesis.hash(), SEALED),
+            handovers: Folder::new(data, genesis.hash(), HANDOVERS),
+            found_epochs: None,
+            found_committees: None,
+        }
+    }
+
+    /// All that looks like the whole of `epoch`, which `next_committee` follows.
+    pub fn runs(&mut self, epoch: u64, next_committee: Hash) -> io::Result<Vec<HeaderRun>> {
+        let file = epoch / sealed::file_epochs(self.epochs);
+        let found = match self.found_epochs.take() {
+            Some((searched, found)) if searched == file => found,
+            _ => self.search_sealed(file)?,
+        };
+        let (_, found) = self.found_epochs.insert((file, found));
+        let run = |((_, headers), (_, certificate), (_, start)): SealedEpoch| {
+            let EpochStart { parent, earlier_epochs } = start;
+            HeaderRun { epoch, parent, earlier_epochs, headers, next_committee, certificate }
+        };
+        Ok(found.get(&epoch).into_iter().flatten().cloned().map(run).collect())
+    }
+
+    fn search_sealed(&self, file: u64) -> io::Result<BTreeMap<u64, Vec<SealedEpoch>>> {
+        let mut by_epoch = BTreeMap::<_, Vec<_>>::new();
+        for found in search::<SealedEpoch>(&self.sealed, file, sealed::PARTS)? {
+            let (_, (_, seal), _) = &found;
+            if self.epochs.is_last(seal.statement.height) {
+                by_epoch.entry(self.epochs.of(seal.statement.height)).or_default().push(found);
+            }
+        }
+        Ok(by_epoch)
+    }
+
+    /// What looks like the committee of this number.
+    pub fn committee(&mut self, number: u32) -> io::Result<Option<Committee>> {
+        if self.found_committees.is_none() {
+            let found = search::<Frame<Handover>>(&self.handovers, handovers::ONLY_FILE, 1)?;
+            let whole =
+                found.into_iter().filter(|(_, it)| it.header.next_committee == it.committee.hash());
+            self.found_committees = Some(whole.map(|(_, it)| it.committee).collect());
+        }
+        Ok(self.found_committees.iter().flatten().find(|it| it.number == number).cloned())
+    }
+}
+
+/// Reads a value of so many `frames` wherever one may begin: at the first frame of the file or of a
+/// tail that was set aside, at an intact head that begins one, and after one that ends another.
+fn search<T: BorshDeserialize>(folder: &Folder, file: u64, frames: u64) -> io::Result<Vec<T>> {
+    let (path, framing, mut found) = (folder.path(file), folder.preamble.framing(), Vec::new());
+    for path in folder.damaged_paths(file)?.into_iter().chain([path]) {
+        let bytes = durable::if_present(fs_err::read(path))?.unwrap_or_default();
+        let mut starts = vec![0, Preamble::BYTES];
+        for at in (0..bytes.len()).filter(|&at| framing.starts_whole_frame(&bytes[at..])) {
+            let head = framing.head(&bytes[at..]).expect("it starts a frame");
+            starts.extend(head.key.is_multiple_of(frames).then_some(at));
+            let end = at + head.frame_bytes() as usize;
+            starts.extend((head.key % frames == frames - 1).then_some(end));
+        }
+        starts.sort_unstable();
+        starts.dedup();
+        found.extend(starts.iter().filter_map(|&at| T::deserialize(&mut bytes.get(at..)?).ok()));
+    }
+    Ok(found)
+}
