@@ -264,6 +264,33 @@ fn a_replay_waits_for_peers_to_mend_a_damaged_epoch() {
     start_until_voting(&net);
 }
 
+/// With its anchor ahead, the node skips and asks for a snapshot. Its own state can be loaded only once
+/// it has checked the past, which is also when the snapshot's first part comes.
+#[test]
+fn a_load_that_meets_damage_while_a_snapshot_is_asked_for_goes_on_once_that_is_mended() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    wait_blocks(&net, 3, 70);
+    net.stop(&[3]).unwrap();
+    copy(&sandbox, "net/node3/data", "backup");
+    start_until_voting(&net);
+    wait_blocks(&net, 3, 20);
+    block_on(net.migrate(Suite::HYBRID, Terms::default())).unwrap();
+    wait_blocks(&net, 3, 5);
+    net.stop(&[3]).unwrap();
+    let data = net.home(3).data_dir();
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(sandbox.path("backup"), &data).unwrap();
+    // Copies of the last frame take the first ones out of the end of the file, which a start checks.
+    let sealed = data.join("sealed/000000000000.sealed");
+    spoil_frames(&sealed, |key| key < 3 * 6);
+    let bytes = fs::read(&sealed).unwrap();
+    let last_frame = &bytes[bytes.len() - (20 + 3 * 32)..];
+    fs::write(sealed, [bytes.clone(), last_frame.repeat(20_000)].concat()).unwrap();
+
+    start_until_voting(&net);
+}
+
 /// A directory with certificates and no mark is taken for one of release 0.2, and a power cut in its
 /// first sync would then pass for damage.
 #[test]

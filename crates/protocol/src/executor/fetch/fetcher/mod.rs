@@ -161,7 +161,10 @@ impl Fetcher {
         self.headers.plan(chain, &self.trail, &mut self.peers, with_headers);
         self.bodies
             .retain(|height| is_ahead(chain, applied_state, height) || self.backfill.wants(height));
-        if !applied_state.is_reading_disk() && !applied_state.awaits_mending {
+        if applied_state.awaits_mending {
+            // A snapshot that is left half fetched would keep the load from beginning again.
+            self.snapshot = Snapshot::IDLE;
+        } else if !applied_state.is_reading_disk() {
             let is_wanted =
                 self.is_stuck(chain, applied_state) || self.is_far(chain, applied_state);
             let is_wanted = is_wanted && chain.is_usable() && !self.trail.is_far(chain);
