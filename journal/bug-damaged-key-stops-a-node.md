@@ -1,14 +1,18 @@
-# A disk fault under accounts' lattice keys stops a node
+# A disk fault under accounts' lattice keys left a node with no remedy that works
 
 **Found by** a review of the store of keys.
 
-**How it shows.** Keys beyond 256 MB lie on the disk. If one cannot be read back or written, the ledger panics. The node turns that into a plain stop that names the file, and its next start loads the keys anew.
-No verdict or answer is ever made from such a key.
+**How it showed.** Keys beyond 256 MB lie on the disk. If one cannot be read back or written, the node stops with status 1. After a failed write it named neither the file nor a remedy.
+After a bad sector in a snapshot it advised a restart, which would stop at the same key: only a snapshot with a wrong checksum was set aside, and not one that could not be read.
 
-**Cause.** Reading an account cannot fail in the ledger's interface, and execution, hashing, snapshots and the API all rely on that.
+**Fix.** Each of the three faults names the file, the cause and the remedy. A snapshot whose keys cannot be read is set aside, so the next start loads an earlier one, or a peer's.
 
-**Open.** Three ways were weighed, and none was built. An error in place of the panic would run through all of those callers, and the node would have to stop all the same, since it cannot judge the
-account's transfers. A flag with a stand-in key is less code, but each thread that answers would have to look at it, and one that forgot would answer wrongly. To go on, the node must get the key from a peer by its fingerprint,
-which takes a new request, and a ledger that can wait for it.
+**Seen on a real node** with 140,000 lattice accounts. With its unnamed file of keys zeroed, it stopped with that message, and settled all payments after a restart. With the keys of its increment zeroed, its start set that aside and went on.
 
-**Test,** expected to fail: `known_limit_a_damaged_key_is_reported_with_no_panic`.
+**Why it still stops.** The node cannot judge that account's transfers, and it stops on any other failed write too. To go on, it would have to get the key from a peer, which takes a new request and a ledger that can wait.
+Inside the process the stop is a panic that the node's hook reports, and no other command keeps keys on the disk. An error in its place would run through execution, hashing, snapshots and the API to the same end,
+and a caller that dropped it would answer wrongly.
+
+**Cost.** After a read error that passes, a start goes by an earlier snapshot.
+
+**Tests.** `a_snapshot_whose_keys_cannot_be_read_is_set_aside`, `a_damaged_account_key_ends_the_process_with_a_remedy_and_no_word_of_a_bug`, `a_start_reads_no_key_and_a_damaged_one_is_found_later_and_never_used`.

@@ -73,6 +73,12 @@ impl Place {
         self.head.len.into()
     }
 
+    /// The same place on a disk that fails every read.
+    #[cfg(test)]
+    pub fn unreadable(self) -> Self {
+        Self { file: Arc::new(OpenOptions::new().write(true).open(self.path()).unwrap()), ..self }
+    }
+
     fn end(&self) -> u64 {
         self.start + self.head.frame_bytes()
     }

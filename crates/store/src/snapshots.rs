@@ -62,7 +62,8 @@ impl PartFile for LoadedPart {
     fn check(&self) {
         let Some(error) = self.place.bytes().err() else { return };
         tracing::error!(%error, "cannot read accounts' keys");
-        if let Some(snapshots) = self.snapshots.upgrade().filter(|_| is_damage(&error))
+        // Also for a bad sector, or each start would stop at the same key.
+        if let Some(snapshots) = self.snapshots.upgrade()
             && let Err(error) = snapshots.set_aside(self.height)
         {
             tracing::error!(%error, "cannot set a snapshot aside");
@@ -317,5 +318,20 @@ mod tests {
         draft.finish().unwrap();
         let snapshots = open();
         assert!((0..).map_while(|index| snapshots.part(Height(1), index).unwrap()).eq(parts));
+    }
+
+    #[test]
+    fn a_snapshot_whose_keys_cannot_be_read_is_set_aside() {
+        let (data, height) = (tempfile::tempdir().unwrap(), Height(1));
+        let folder = || Folder::new(data.path(), Hash([7; 32]), SNAPSHOTS);
+        let open = || Arc::new(Snapshots::open(folder(), height).unwrap());
+        let snapshots = open();
+        let mut draft = Box::new(snapshots.draft(height, false).unwrap());
+        draft.append(b"keys").and_then(|()| draft.finish()).unwrap();
+        let place = snapshots.files.require(height.0, 0).unwrap();
+        for (place, kept) in [(place.clone(), 1), (place.unreadable(), 0)] {
+            snapshots.loaded(height, place, Vec::new()).file.unwrap().check();
+            assert_eq!(open().heights().len(), kept);
+        }
     }
 }

@@ -31,6 +31,7 @@ impl dyn Scratch {
 }
 
 const SCRATCH_NAME: &str = "a file with no name in data/";
+const REMEDY: &str = "Check the disk, and start the node again: it then loads the keys anew";
 
 static STORE: OnceLock<KeyStore> = OnceLock::new();
 
@@ -105,8 +106,11 @@ impl KeyStore {
         room.disk_end = room.disk_end.max(offset + u64::from(len));
         drop(room);
         let written = self.scratch.write_at(&bytes, offset);
-        written
-            .unwrap_or_else(|error| panic!("{DISK_FAULT}failed to take accounts' keys: {error}"));
+        written.unwrap_or_else(|error| {
+            panic!(
+                "{DISK_FAULT}failed to take accounts' keys into {SCRATCH_NAME}: {error}. {REMEDY}"
+            )
+        });
         Stored::OnDisk { store: self, offset, len, width }
     }
 }
@@ -174,7 +178,6 @@ fn read(
 }
 
 fn stop(error: Option<io::Error>, file: &str) -> ! {
-    const REMEDY: &str = "Check the disk, and start the node again: it then loads the keys anew";
     match error {
         Some(error) => {
             panic!("{DISK_FAULT}failed to give an account's keys from {file}: {error}. {REMEDY}")
