@@ -60,8 +60,12 @@ impl FromStr for Location {
     type Err = LocationError;
 
     fn from_str(text: &str) -> Result<Self, LocationError> {
+        // As a directory, `s3:/history` would leave the only copy on the node's own disk.
+        let names_cloud = text.split_once(':').is_some_and(|(start, _)| {
+            Cloud::ALL.iter().any(|cloud| start.eq_ignore_ascii_case(cloud.scheme()))
+        });
         match text.split_once("://") {
-            None if !text.is_empty() => Ok(Self::Directory(text.into())),
+            None if !text.is_empty() && !names_cloud => Ok(Self::Directory(text.into())),
             Some((scheme, rest)) => {
                 let cloud = Cloud::ALL.into_iter().find(|cloud| cloud.scheme() == scheme);
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
@@ -105,7 +109,15 @@ mod tests {
         {
             assert_eq!(text.parse::<Location>().unwrap().to_string(), text);
         }
-        for text in ["", "s3://", "s3://key:secret@bucket", "s3://b/../c", "https://example/b"] {
+        for text in [
+            "",
+            "s3://",
+            "s3:/b/c",
+            "gs:b/c",
+            "s3://key:secret@bucket",
+            "s3://b/../c",
+            "https://example/b",
+        ] {
             assert!(text.parse::<Location>().is_err(), "{text}");
         }
     }

@@ -65,10 +65,13 @@ impl Preamble {
         with_checksum(encode(&self), 0)
     }
 
+    fn intact(bytes: &[u8]) -> Option<Self> {
+        decode_checksummed::<Self>(bytes.get(..Self::BYTES)?, 0).filter(|it| it.magic == MAGIC)
+    }
+
     /// Reads the start of a file. Damage gives `None`, and an unknown version an error.
     pub fn parse(path: &Path, kind: Kind, bytes: &[u8]) -> io::Result<Option<Self>> {
-        let found = bytes.get(..Self::BYTES).and_then(|bytes| decode_checksummed::<Self>(bytes, 0));
-        match found.filter(|found| found.magic == MAGIC) {
+        match Self::intact(bytes) {
             Some(Self { version, .. }) if version != FORMAT_VERSION => {
                 let cause = format!("{}: {}", path.display(), Rejection::UnknownFormat(version));
                 Err(io::Error::new(io::ErrorKind::Unsupported, cause))
@@ -79,17 +82,22 @@ impl Preamble {
 
     /// Whether a file starts with this preamble. One of another version or network is an error.
     pub fn starts(&self, path: &Path, bytes: &[u8]) -> io::Result<bool> {
-        match Self::parse(path, self.kind, bytes)? {
-            Some(found) if found != *self => {
-                let (path, owner) = (path.display(), found.owner);
-                let cause = format!(
-                    "{path} is of another network, whose genesis hash is {owner}. If it should be of \
-                     this one, put back a good copy of genesis.json"
-                );
-                Err(io::Error::new(io::ErrorKind::InvalidInput, cause))
-            }
-            found => Ok(found.is_some()),
-        }
+        let is_of_kind = Self::parse(path, self.kind, bytes)?.is_some();
+        if is_of_kind { self.require_owner(path, bytes).map(|()| true) } else { Ok(false) }
+    }
+
+    /// Fails for a file of another network, whatever its version.
+    pub(crate) fn require_owner(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let Some(Self { owner, .. }) = Self::intact(bytes).filter(|it| it.owner != self.owner)
+        else {
+            return Ok(());
+        };
+        let cause = format!(
+            "{} is of another network, whose genesis hash is {owner}. If it should be of this one, \
+             put back a good copy of genesis.json",
+            path.display()
+        );
+        Err(io::Error::new(io::ErrorKind::InvalidInput, cause))
     }
 
     pub fn framing(&self) -> Framing {

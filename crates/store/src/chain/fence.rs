@@ -56,6 +56,7 @@ impl Fence {
         if found == self.bytes {
             return Ok(());
         }
+        self.preamble.require_owner(&self.path, &found)?;
         self.preamble.starts(&self.path, &found)?;
         durable::replace(&self.path, &self.bytes)
     }

@@ -199,6 +199,10 @@ fn the_fence_has_version_2_and_outlasts_damage_and_a_later_one_is_refused() {
     assert_whole(&chain, &chain.open(data.path()));
     assert_eq!(fs::read(&fence).unwrap(), raised);
 
+    let other = keyturn_chain::Genesis { time_ms: 1, ..chain.genesis.clone() };
+    let error = ChainStore::open(data.path(), &other).unwrap_err().to_string();
+    assert!(error.contains("is of another network"), "{error}");
+
     raise_version(&fence);
     let error = ChainStore::open(data.path(), &chain.genesis).unwrap_err().to_string();
     assert!(error.starts_with(&format!("{}: format version 3", fence.display())), "{error}");
