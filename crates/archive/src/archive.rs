@@ -12,7 +12,7 @@ use keyturn_store::Preamble;
 use crate::bucket::{cut_short, damaged, is_loss};
 use crate::fill::PART_BYTES;
 use crate::index::EPOCH_INDEXES;
-use crate::{Bucket, Kind, Location, Series};
+use crate::{Bucket, Items, Kind, Location, Series};
 
 /// It checks checksums. Hashes and signatures are the caller's to verify.
 #[derive(Debug, Clone)]
@@ -21,6 +21,9 @@ pub struct Archive {
     network: Hash,
     epochs: Epochs,
 }
+
+/// What an epoch's first intact frames of headers give, and how the reading ended.
+type Reading = (Option<HeaderRun>, io::Result<()>);
 
 /// What the names in an archive claim.
 #[derive(Debug, Clone)]
@@ -74,6 +77,11 @@ impl Archive {
         Ok(numbers)
     }
 
+    /// Whether a node has written to it, as only nodes write indexes.
+    pub fn is_of_nodes(&self) -> io::Result<bool> {
+        Ok(!self.bucket.list(EPOCH_INDEXES)?.is_empty())
+    }
+
     pub fn inventory(&self) -> io::Result<Inventory> {
         let last = |kind| io::Result::Ok(self.numbers(kind)?.pop());
         // These come first, since a node that uploads meanwhile writes them last.
@@ -93,8 +101,8 @@ impl Archive {
         let (certificates, bodies) = (last(Kind::Certificates)?, last(Kind::Bodies)?);
         let handover_epochs = self.numbers(Kind::Handovers)?;
         let handed_over = handover_epochs.last().map(|epoch| epoch.saturating_sub(1));
-        // Only nodes write indexes. They upload an epoch's headers last, and an export does so first.
-        let is_of_nodes = !self.bucket.list(EPOCH_INDEXES)?.is_empty();
+        // Nodes upload an epoch's headers last, and an export does so first.
+        let is_of_nodes = self.is_of_nodes()?;
         let shown = certificates.max(bodies).max(handed_over).filter(|_| !is_of_nodes);
         Ok(Inventory {
             last_epoch: headers.max(shown),
@@ -125,13 +133,13 @@ impl Archive {
     /// The epoch's headers under the last certificate. The series has a frame for each time that the
     /// epoch was written and had grown.
     pub fn run(&self, epoch: u64) -> io::Result<HeaderRun> {
-        let (run, end) = self.run_so_far(epoch);
+        let (run, end) = self.longest_run(epoch);
         end.and_then(|()| self.require_run(epoch, run))
     }
 
     /// The same, but only up to any hole or damage. It fails if that leaves no header.
     pub fn intact_run(&self, epoch: u64) -> io::Result<HeaderRun> {
-        match self.run_so_far(epoch) {
+        match self.longest_run(epoch) {
             (Some(run), Err(error)) if is_loss(&error) => Ok(run),
             (run, end) => end.and_then(|()| self.require_run(epoch, run)),
         }
@@ -141,8 +149,26 @@ impl Archive {
         run.ok_or_else(|| cut_short(&self.series(Kind::Headers, epoch).folder()))
     }
 
-    /// What its first intact frames give, and how the reading ended.
-    fn run_so_far(&self, epoch: u64) -> (Option<HeaderRun>, io::Result<()>) {
+    /// An export of release 0.2 knows no later parts, and extends the first past them. Writers do not
+    /// go by that, so that they leave what every release with parts can read.
+    fn longest_run(&self, epoch: u64) -> Reading {
+        let len = |(run, _): &Reading| run.as_ref().map_or(0, |run| run.headers.len() as u64);
+        let by_parts = self.run_so_far(epoch);
+        if by_parts.1.is_err()
+            || self.epochs.first_header(epoch) + len(&by_parts) > self.epochs.last(epoch)
+        {
+            return by_parts;
+        }
+        let by_first = self.read_run(epoch, Series::items_through_first_part);
+        let is_away = by_first.1.as_ref().is_err_and(|error| !is_loss(error));
+        if is_away || len(&by_first) > len(&by_parts) { by_first } else { by_parts }
+    }
+
+    fn run_so_far(&self, epoch: u64) -> Reading {
+        self.read_run(epoch, Series::items)
+    }
+
+    fn read_run(&self, epoch: u64, items: fn(&Series) -> io::Result<Items<HeaderRun>>) -> Reading {
         let (series, mut run) = (self.series(Kind::Headers, epoch), None);
         let mut add = |later: HeaderRun| {
             if later.epoch != epoch {
@@ -152,7 +178,7 @@ impl Archive {
             run = Some(HeaderRun { headers: [earlier, later.headers].concat(), ..later });
             Ok(())
         };
-        let end = series.items().and_then(|mut items| items.try_for_each(|later| add(later?)));
+        let end = items(&series).and_then(|mut items| items.try_for_each(|later| add(later?)));
         (run, end)
     }
 

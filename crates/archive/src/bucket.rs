@@ -49,7 +49,8 @@ pub(crate) fn unreadable(cause: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, Unreadable(cause))
 }
 
-pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+/// Whether a [loss](is_loss) is only that the store fails to give the object, which may pass.
+pub fn is_unreadable(error: &io::Error) -> bool {
     error.get_ref().is_some_and(|inner| inner.is::<Unreadable>())
 }
 

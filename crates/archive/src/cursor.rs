@@ -35,8 +35,13 @@ impl Part {
 
 impl Cursor {
     pub fn new(series: &Series) -> io::Result<Self> {
-        let starts = series.later_parts()?.into_keys().chain([series.first_key()]).collect();
-        Ok(Self { series: series.clone(), starts, open: BTreeMap::new(), current: None })
+        Ok(Self::over(series, series.later_parts()?.into_keys()))
+    }
+
+    /// One that knows of the first part, and of those that start at the keys `later`.
+    pub fn over(series: &Series, later: impl IntoIterator<Item = u64>) -> Self {
+        let starts = later.into_iter().chain([series.first_key()]).collect();
+        Self { series: series.clone(), starts, open: BTreeMap::new(), current: None }
     }
 
     /// The name of the object that is being read.

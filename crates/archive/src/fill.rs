@@ -27,7 +27,8 @@ const MAX_REPLACED: usize = 64;
 pub struct Filled {
     /// For each key, the place from which it was read and passed the check.
     pub places: Vec<Option<Place>>,
-    /// The first damage that was met, whether or not it was mended.
+    /// The first damage that was met, whether or not it was mended. An [unreadable](is_unreadable)
+    /// object goes before any other.
     pub damage: Option<io::Error>,
 }
 
@@ -69,7 +70,9 @@ impl Walk<'_> {
             Ok(Some(Frame { place, flaw: None, .. })) => return Ok(Some(place)),
             Ok(Some(Frame { place, payload, flaw, .. })) => (Some((place, payload)), flaw),
         };
-        self.filled.damage = self.filled.damage.take().or(damage);
+        if self.filled.damage.is_none() || damage.as_ref().is_some_and(is_unreadable) {
+            self.filled.damage = damage;
+        }
         let payload = match frame {
             Some((place, _)) if !self.series.archive.bucket().repairs() => return Ok(Some(place)),
             Some((_, payload)) => Some(payload),

@@ -20,7 +20,7 @@ mod series;
 mod table;
 
 pub use archive::{Archive, Inventory};
-pub use bucket::{Bucket, Traffic, is_loss};
+pub use bucket::{Bucket, Traffic, is_loss, is_unreadable};
 pub use claim::{ArchiveId, keeps};
 pub use clouds::{Cloud, Variables};
 pub use fill::{Encoded, Filled};

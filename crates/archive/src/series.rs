@@ -128,7 +128,15 @@ impl Series {
 
     /// Its values from that of `key` on. It reads no earlier part unless one lacks a key.
     pub fn items_from<T>(&self, key: u64) -> io::Result<Items<T>> {
-        let mut cursor = Cursor::new(self)?;
+        self.items_by(Cursor::new(self)?, key)
+    }
+
+    /// As [`Self::items`], but no part takes over before the first has ended.
+    pub(crate) fn items_through_first_part<T>(&self) -> io::Result<Items<T>> {
+        self.items_by(Cursor::over(self, []), self.first_key())
+    }
+
+    fn items_by<T>(&self, mut cursor: Cursor, key: u64) -> io::Result<Items<T>> {
         match cursor.enter(key)? {
             true => Ok(Items { cursor: Some(cursor), next: key, item: PhantomData }),
             false => Err(absent(&self.name(self.first_key()))),

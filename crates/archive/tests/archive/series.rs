@@ -140,6 +140,17 @@ fn an_open_epoch_grows_by_new_parts_and_only_with_its_own_history() {
     fs::write(&path, &first_bytes[..60]).unwrap();
     scratch.archive.put_run(&up_to(9)).unwrap();
     assert_eq!(scratch.archive.run(0).unwrap(), up_to(9));
+
+    // Release 0.2 appends to the first part, though another goes on from there.
+    let (mixed, mut bytes) = (Scratch::new(), first_bytes);
+    [4, 6].into_iter().for_each(|last| mixed.archive.put_run(&up_to(last)).unwrap());
+    let rest = HeaderRun { headers: up_to(8).headers[4..].to_vec(), ..up_to(8) };
+    let framing = keyturn_store::Preamble::new(*b"head", genesis().hash()).framing();
+    framing.push(&mut bytes, 8, &rest).unwrap();
+    fs::write(mixed.path("headers/000000000000.headers"), bytes).unwrap();
+    assert_eq!(mixed.archive.run(0).unwrap(), up_to(8));
+    mixed.archive.put_run(&up_to(9)).unwrap();
+    assert_eq!(mixed.archive.run(0).unwrap(), up_to(9));
 }
 
 #[test]

@@ -118,6 +118,12 @@ async fn resume(home: &Home, node: &Node) -> Result<Status> {
     let mut status = node.status().await?;
     let was_held = status.reason.as_deref().is_some_and(is_held);
     if was_held {
+        if let Some(trouble) = &status.archive_trouble {
+            if trouble.starts_with(keyturn_node::ARCHIVE_IS_AHEAD) {
+                return Err(failure("refused", trouble.clone()));
+            }
+            progress(format_args!("warning: its archive is in trouble: {trouble}"));
+        }
         home.request_resume()?;
     } else if let Some(reason) = status.reason.as_deref().filter(|it| is_on_its_way(it)) {
         progress(format_args!("The node is not held back but {reason:?}. Waiting until it votes"));

@@ -5,7 +5,7 @@ use std::io;
 use std::path::PathBuf;
 
 use keyturn_archive::index::{EpochKeys, Root};
-use keyturn_archive::{Archive, Encoded, Kind, Place, is_loss};
+use keyturn_archive::{Archive, Encoded, Kind, Place, is_loss, is_unreadable};
 use keyturn_audit::{has_snapshot, is_whole_snapshot};
 use keyturn_chain::{
     Body, Genesis, Handover, HeaderRun, Height, Schedule, Witnesses, decode, encode,
@@ -90,6 +90,12 @@ impl Copier {
                 break;
             }
         }
+        // A store that throttles an object looks the same, so this is no gap, and is soon tried again.
+        if let Some(cause) = copied.damage.as_ref().filter(|it| is_unreadable(it))
+            && places.contains(&None)
+        {
+            return Err(io::Error::other(cause.to_string()));
+        }
         self.archive.series(Kind::Bodies, epoch).note_places(&places)?;
         for (height, place) in heights.clone().map(Height).zip(&places) {
             let is_unsigned = place.is_some_and(|place| place.kind == Kind::Unsigned);
@@ -137,7 +143,7 @@ impl Copier {
     }
 
     /// One that has only the committee of `epoch`.
-    fn schedule_of(&self, epoch: u64) -> io::Result<Schedule> {
+    pub fn schedule_of(&self, epoch: u64) -> io::Result<Schedule> {
         let first = self.store.epochs().first_header(epoch);
         let committee =
             self.store.committee_at(first)?.ok_or_else(|| damaged("a committee is missing"))?;

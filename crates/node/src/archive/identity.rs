@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use keyturn_archive::{Archive, ArchiveId, Location, is_loss};
 use keyturn_chain::Genesis;
@@ -19,6 +20,10 @@ const FILE: &str = "archive.id";
 /// have one of the newest epochs.
 pub const TELLING_EPOCHS: usize = 3;
 
+/// Each node looks at its archive at least once an epoch, and writes a lost id again. So a node that
+/// joins an archive with no id waits for this many epochs and this long, before it gives it another.
+const NAMING_WAIT: (u64, Duration) = (2, Duration::from_secs(3600));
+
 /// The epochs that a node has seen whole in its archive.
 pub struct Filled {
     pub first: u64,
@@ -29,6 +34,8 @@ pub struct Filled {
 pub struct Identity {
     path: PathBuf,
     id: Option<ArchiveId>,
+    /// From when on it may make up an id. The first claim decides that.
+    names_at: Option<Instant>,
     /// The directory, if it is locked against release 0.2.
     lock: Option<File>,
 }
@@ -40,7 +47,7 @@ impl Identity {
             true => Some(files::read_json(&path, "archive's id").map_err(io::Error::other)?),
             false => None,
         };
-        Ok(Self { path, id, lock: None })
+        Ok(Self { path, id, names_at: None, lock: None })
     }
 
     pub fn is_known(&self) -> bool {
@@ -73,6 +80,7 @@ impl Identity {
         } else if network != Some(archive.network()) {
             archive.claim(genesis)?;
         }
+        let is_new = filled.is_none();
         if let Some(Filled { first, newest }) = filled {
             for epoch in newest {
                 // Earlier releases gave no id, and only nodes write indexes.
@@ -88,7 +96,7 @@ impl Identity {
         } else if self.is_known() && !is_named {
             return Err(not_its_own("it has no id"));
         }
-        if !is_named {
+        if !is_named && (found.or(self.id).is_some() || self.may_name(archive, genesis, is_new)?) {
             let id = archive.name(self.id.unwrap_or_else(|| Hash(rand::random())))?;
             if self.id.is_some_and(|own| own != id) {
                 return Err(not_its_own("it has another id"));
@@ -98,6 +106,17 @@ impl Identity {
         }
         self.shut_out_release_0_2(archive.bucket().location(), genesis);
         Ok(())
+    }
+
+    fn may_name(&mut self, archive: &Archive, genesis: &Genesis, is_new: bool) -> io::Result<bool> {
+        if self.names_at.is_none() {
+            let (epochs, more) = NAMING_WAIT;
+            let wait_ms = epochs * genesis.epoch_blocks * u64::from(genesis.block_ms);
+            let joins = is_new && archive.is_of_nodes()?;
+            let wait = if joins { Duration::from_millis(wait_ms) + more } else { Duration::ZERO };
+            self.names_at = Some(Instant::now() + wait);
+        }
+        Ok(self.names_at <= Some(Instant::now()))
     }
 
     /// An export of release 0.2 cuts a file off at a damaged frame, in place. It refuses a locked

@@ -8,6 +8,7 @@ mod identity;
 mod lacks;
 mod mirrors;
 mod restore;
+mod rival;
 mod roots;
 mod tasks;
 mod uploader;
@@ -31,6 +32,9 @@ pub use self::restore::{Restored, restore};
 pub use self::roots::FILE as ROOTS_FILE;
 pub use self::uploader::upload;
 
+/// How the trouble of a node begins that must not be resumed.
+pub const ARCHIVE_IS_AHEAD: &str = "the archive has later blocks than this node";
+
 /// What the uploader shares with the API.
 #[derive(Debug, Default)]
 pub struct ArchiveState {
@@ -43,6 +47,8 @@ pub struct ArchiveState {
 #[derive(Debug, Default)]
 struct Known {
     roots: BTreeMap<Span, Root>,
+    /// The archive's last block when it was last looked over. Nothing about it is verified.
+    surveyed_end: Height,
     /// The epochs that have a root, and were whole when they were last read.
     whole: RangeSet<u64>,
     /// The epochs that are whole, or whose lack is known.
@@ -114,6 +120,17 @@ impl ArchiveState {
     pub fn lacks_all(&self, spans: &[Span]) -> bool {
         let known = self.known.lock();
         spans.iter().all(|&span| known.is_beyond_mending(span))
+    }
+
+    /// Why a node whose headers end at `tip` would decide blocks anew if it were resumed.
+    pub fn lead_over(&self, tip: Height) -> Option<String> {
+        let end = self.known.lock().surveyed_end;
+        (end > tip).then(|| {
+            format!(
+                "{ARCHIVE_IS_AHEAD}, up to {end}. If no peer has them, stop the node and run \
+                 `keyturn restore`"
+            )
+        })
     }
 
     pub fn health(&self, epochs: Epochs) -> ArchiveHealth {

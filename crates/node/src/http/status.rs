@@ -58,6 +58,8 @@ impl App {
         let (extent, room) = (store.extent(), store.disk_room());
         let (archive, local_bodies) = (self.handle.archive.as_ref(), extent.earliest_body(height));
         let health = archive.map(|archive| archive.health(store.epochs()));
+        let may_be_resumed = replica.stalled && replica.record_lost;
+        let lead = archive.filter(|_| may_be_resumed).and_then(|it| it.lead_over(extent.headers));
         Status {
             network: self.network,
             height,
@@ -87,7 +89,7 @@ impl App {
                 local_bodies,
             },
             archived: health.as_ref().map(|health| health.archived),
-            archive_trouble: health.and_then(|health| health.trouble),
+            archive_trouble: lead.or(health.and_then(|health| health.trouble)),
         }
     }
 }

@@ -3,10 +3,11 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use keyturn_api::{ApiError, ErrorCode};
-use keyturn_archive::is_loss;
+use keyturn_archive::{Traffic, is_loss};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::Semaphore;
 
@@ -23,6 +24,9 @@ const QUEUE: usize = 256;
 /// How long a read that has met damage waits to learn whether that can be mended.
 const MENDING_WAIT: Duration = Duration::from_secs(5);
 const MENDING_POLL: Duration = Duration::from_millis(50);
+/// A read is given up once the store has given nothing for this long. Its requests and their repeats
+/// could take minutes, and clients wait for 40 s.
+const SILENCE: Duration = Duration::from_secs(30);
 
 pub struct OldReads {
     /// Only its blocking pool is used, and only `drop` takes it.
@@ -49,6 +53,17 @@ impl Drop for OldReads {
     }
 }
 
+/// Returns once nothing was read from the store for [`SILENCE`].
+async fn silence(traffic: &Traffic) {
+    loop {
+        let before = traffic.read_bytes.load(Relaxed);
+        tokio::time::sleep(SILENCE).await;
+        if traffic.read_bytes.load(Relaxed) == before {
+            return;
+        }
+    }
+}
+
 impl Reader {
     /// `held`, unless that says that the disk lacks the data and the node has an archive.
     pub async fn or_from_archive<T: Send + 'static>(
@@ -63,16 +78,25 @@ impl Reader {
         };
         let busy = |why: &str| ErrorCode::Busy.because(format!("{why}; try again, or ask another"));
         let _place = old.queue.try_acquire().map_err(|_| busy("too many reads of old history"))?;
-        let _turn = self.turn.archive.acquire().await;
-        // The permit goes with the work, so that clients who hang up leave no queue behind.
-        let (permit, store) = (old.free_threads.clone().acquire_owned().await, node.store.clone());
         let archive = Arc::clone(&state);
-        let result = old.threads.as_ref().expect("it is not dropped").spawn_blocking(move || {
-            let _permit = permit;
-            let read = Past::new(&store, &archive).and_then(read);
-            read.map_err(|error| (error, archive.suspects()))
-        });
-        let (error, suspects) = match result.await {
+        let reading = async {
+            let _turn = self.turn.archive.acquire().await;
+            // The permit goes with the work, so that clients who hang up leave no queue behind.
+            let (permit, store) =
+                (old.free_threads.clone().acquire_owned().await, node.store.clone());
+            let result =
+                old.threads.as_ref().expect("it is not dropped").spawn_blocking(move || {
+                    let _permit = permit;
+                    let read = Past::new(&store, &archive).and_then(read);
+                    read.map_err(|error| (error, archive.suspects()))
+                });
+            result.await
+        };
+        let result = tokio::select! {
+            result = reading => result,
+            () = silence(&state.traffic) => Ok(Err((io::ErrorKind::TimedOut.into(), Vec::new()))),
+        };
+        let (error, suspects) = match result {
             Ok(Ok(found)) => return Ok(found),
             Ok(Err(failed)) => failed,
             Err(error) => (io::Error::other(error), Vec::new()),

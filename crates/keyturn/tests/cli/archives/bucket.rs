@@ -122,6 +122,43 @@ fn two_nodes_share_a_bucket_that_is_read_only_full_throttled_away_and_slow() {
     assert_eq!(server.ok(&sandbox, &format!("{AUDIT} {copy}"))["transfers_checked"], 1);
 }
 
+/// A node whose one payment is only in the bucket.
+fn with_a_pruned_payment(sandbox: &Sandbox) -> (Server, Node, Value) {
+    let server = Server::start(sandbox);
+    let net = sandbox.stopped_network(&pruning(1, server.archive.clone()));
+    server.ok(sandbox, "localnet up --dir net");
+    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    wait_blocks(&net, 0, 10);
+    load_until_a_snapshot(sandbox, &net);
+    await_pruning(&node, height_of(&paid) + 10);
+    (server, node, paid)
+}
+
+#[test]
+#[ignore = "needs MinIO"]
+fn a_look_up_in_a_bucket_that_hangs_says_busy_before_its_client_gives_up() {
+    let sandbox = Sandbox::new();
+    let (server, node, paid) = with_a_pruned_payment(&sandbox);
+    server.gate.set(Mode::Hanging);
+    assert_eq!(look_up(&node, &paths_of(&paid)[0][0]), Err(Some(ErrorCode::Busy)));
+}
+
+#[test]
+#[ignore = "needs MinIO"]
+fn bodies_that_a_bucket_throttles_are_never_called_pruned() {
+    let sandbox = Sandbox::new();
+    let (server, node, paid) = with_a_pruned_payment(&sandbox);
+    let is_busy = || look_up(&node, &paths_of(&paid)[0][0]) == Err(Some(ErrorCode::Busy));
+    let object = format!("bodies/{:012}.bodies", height_of(&paid).0 / 10);
+    server.gate.set(Mode::Throttling(format!("GET /history/a/net/{object}").leak()));
+    assert!(is_busy());
+    await_status(&node, "it names the object", is_troubled(&object));
+    assert_eq!((metric(&node, "archive_gaps"), is_busy()), (0.0, true));
+    server.gate.set(Mode::Open);
+    assert_served(&node, &paid);
+    await_status(&node, "the trouble is over", |now| now.archive_trouble.is_none());
+}
+
 #[test]
 #[ignore = "needs MinIO"]
 fn a_node_that_is_killed_at_each_request_of_its_uploads_and_pruning_loses_nothing() {

@@ -16,6 +16,8 @@ pub enum Mode {
     Slow(Duration),
     /// It answers writes with this status and code.
     Refusing(u16, &'static str),
+    /// It throttles the requests that start so.
+    Throttling(&'static str),
     /// It passes the requests that it has hung at before. At a new one it starts `Hanging`.
     Repeating,
     /// It passes a few bytes of each request, and no more.
@@ -117,6 +119,13 @@ fn pass(mut client: &TcpStream, store_port: u16, state: &Mutex<State>) -> io::Re
                 let head = format!("connection: close\r\ncontent-length: {}", body.len());
                 write!(client, "HTTP/1.1 {status} No\r\n{head}\r\n\r\n{body}")?;
                 io::copy(&mut client, &mut io::sink())?;
+                break;
+            }
+            Mode::Throttling(start) if bytes.starts_with(start.as_bytes()) => {
+                write!(
+                    client,
+                    "HTTP/1.1 503 No\r\nconnection: close\r\ncontent-length: 0\r\n\r\n"
+                )?;
                 break;
             }
             Mode::Hanging => {

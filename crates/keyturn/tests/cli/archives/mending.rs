@@ -77,7 +77,13 @@ fn a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_ar
     await_status(&node, "it shows the gap", |now| {
         now.archive_trouble.as_ref().is_some_and(|it| it.contains("does not match its header"))
     });
-    restart(&["../../forged", "../../absent", "../../copy"], &|| ());
+    // A copy that does not answer holds up the start's try, so the gap may yet be mended.
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", silent.local_addr().unwrap());
+    restart(&["../../forged", "../../absent", &url, "../../copy"], &|| ());
+    let answer = look_up(&node, &paths_of(&paid)[0][0]);
+    assert!([Err(Some(ErrorCode::Busy)), Ok(height)].contains(&answer), "{answer:?}");
+    drop(silent);
     await_mending();
 
     restart(&["../../forged", keeper.url()], &|| {

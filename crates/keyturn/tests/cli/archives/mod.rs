@@ -16,6 +16,8 @@ mod restoring;
 #[cfg(feature = "protocol-2")]
 mod seeded;
 #[cfg(feature = "protocol-2")]
+mod sharing;
+#[cfg(feature = "protocol-2")]
 mod shelf;
 
 use std::fs;

@@ -42,6 +42,8 @@ struct Uploader<'a> {
     lacks: LackFile,
     /// Whether the archive has been looked over since the start, and since it was last away.
     is_surveyed: bool,
+    /// The height up to which the node's history was compared with the archive's since then.
+    compared: Height,
     failed: Failed,
     /// Whose turn is next among the kinds of work.
     turn: usize,
@@ -178,6 +180,7 @@ impl<'a> Uploader<'a> {
             roots,
             lacks,
             is_surveyed: false,
+            compared: Height::GENESIS,
             failed: Failed::default(),
             turn: 0,
             unmerged,
@@ -206,7 +209,7 @@ impl<'a> Uploader<'a> {
             (Task::Secure(merged.span), self.note_merged(merged))
         } else {
             let Some(task) = self.choose() else { return Ok(Step::Idle) };
-            self.claim()?;
+            self.claim().and_then(|()| self.compare_histories())?;
             let before = self.written_bytes();
             let outcome = self.perform(task).map(|()| self.written_bytes() > before);
             if outcome.is_ok() && !self.can_begin(task) {
@@ -246,13 +249,27 @@ impl<'a> Uploader<'a> {
         self.identity.claim(&self.copier.archive, &self.node.genesis, filled)
     }
 
+    /// A node that is behind its archive may go another way, and must then write nothing at all.
+    fn compare_histories(&mut self) -> io::Result<()> {
+        let tip = self.node.store.extent().headers;
+        let shared = tip.min(self.state.known.lock().surveyed_end);
+        if shared > self.compared {
+            self.copier.require_same_history(self.node.store.epochs().of(shared))?;
+            self.compared = shared;
+        }
+        Ok(())
+    }
+
     /// Goes by the names in the archive, and has each epoch tried again that cannot be whole.
     fn survey(&mut self) -> io::Result<()> {
         let listed = |kind| {
             let epochs = self.copier.archive.numbers(kind)?.into_iter();
             io::Result::Ok(RangeSet::from_iter(epochs.map(|it| it..it.saturating_add(1))))
         };
-        let named = &listed(Kind::Headers)? & &listed(Kind::Bodies)?;
+        let headers = listed(Kind::Headers)?;
+        let next = headers.last().map(|run| self.copier.archive.next_header(run.end - 1));
+        let end = next.transpose()?.unwrap_or_default().back(1);
+        let named = &headers & &listed(Kind::Bodies)?;
         let certified = self.copier.keeps_certificates.then(|| listed(Kind::Certificates));
         let (certified, known) = (certified.transpose()?, &mut *self.state.known.lock());
         for epoch in without(known.whole.clone(), named.iter()).into_iter().flatten() {
@@ -267,7 +284,7 @@ impl<'a> Uploader<'a> {
             known.lacking.entry(Span::epoch(epoch)).or_default().certificates = true;
         }
         self.tell_store(known);
-        self.is_surveyed = true;
+        (known.surveyed_end, self.compared, self.is_surveyed) = (end, Height::GENESIS, true);
         Ok(())
     }
 

@@ -130,7 +130,11 @@ impl Uploader<'_> {
 
     fn secure_epoch(&self, task: Task, span: Span, earlier: &Lack) -> io::Result<Outcome> {
         let held = || Holdings::of(&self.node.store).held(span);
-        let indexes = !matches!(task, Task::Release(_)) || self.state.root(span).is_none();
+        let is_new = self.state.root(span).is_none();
+        if is_new {
+            self.copier.require_same_history(span.number)?;
+        }
+        let indexes = is_new || !matches!(task, Task::Release(_));
         let (held_before, copied) = (held(), self.copier.copy_epoch(span.number, indexes)?);
         if let Some(error) = &copied.damage {
             let is_mended = copied.lacks.or(copied.unsigned).is_none();
