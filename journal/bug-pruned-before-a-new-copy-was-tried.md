@@ -8,4 +8,4 @@
 
 **Cost.** Just after a start, a look-up in a real gap may get `busy` first.
 
-**Test.** `a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_archive`. Without the fix it fails only if the look-up beats the uploader.
+**Test.** `a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_archive`. A copy that does not answer holds up the uploader there, so that the look-up comes first.

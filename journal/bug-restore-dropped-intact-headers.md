@@ -5,10 +5,9 @@
 **Cause.** A store takes a spoilt frame in the last 2 MiB of `sealed/` for the file's end, as a crash may leave it. So `restore` appended the epoch there, which cut off the rest. It never compared its result with the mark of what had been synced.
 
 **Fix.** `restore` opens the store so that a spoilt frame below that mark stays in its place, and mends it like older damage. That also mends the newest handovers, on which it used to fail.
-It then opens the store as a start does, and goes by that. If synced headers are still lacking, as after a cut or behind a frame's damaged head, it takes all else and fails with the file's name.
+It then opens the store as a start does, and goes by that. If synced headers are still lacking, as after a cut, it takes all else and fails with the file's name.
 
-**Open.** The epochs behind a damaged head still go to `*.damaged`. Frames that a search finds could be a stranger's bytes, so they would have to be verified as a peer's are. That was not tried.
-`known_limit_a_damaged_head_among_the_sealed_epochs_costs_only_its_own` shows it.
+The epochs behind a frame's damaged head needed [a fix of their own](bug-damaged-head-hid-later-epochs.md).
 
 **Cost.** The store is opened twice.
 

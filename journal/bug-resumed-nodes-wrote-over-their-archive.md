@@ -1,0 +1,15 @@
+# Resumed nodes wrote over the certified history in their archive
+
+**Found by** a tester of custody. All four validators lost `data/`, and were resumed as the manual said. They certified other blocks, and replaced the archive's as damage. An audit then passed with none of 200 payments.
+
+**Cause.** The uploader took any headers but its own for damage, whether or not their seal was valid, and wrote the bodies before it looked at them. Neither `status` nor `resume` knew of blocks above the node's last.
+
+**Fix.** A halted node with a lost record says in `archive_trouble` that its archive has later blocks, and `resume` then refuses and names `restore`. Since a rollback with no trace needs no `resume`,
+the uploader also compares the last epoch that both have before it writes anything, and each epoch before it first uploads it. If they differ, it goes back to one that its own committee has sealed,
+as two histories can have other committees later. If there is one, the archive counts as away.
+
+**What is left.** `resume` only warns if the node cannot reach its archive, since a store that is away must not keep a chain halted. Two halves of a fork that share an archive and both still run can mix one epoch's bodies, since headers go last. The replaced objects are in `damaged/`.
+
+**Cost.** Two or three requests an epoch. Headers that were forged with a past quorum's keys are no longer mended by a new node, which stops uploading and alerts.
+
+**Test.** `a_node_that_is_behind_its_archive_is_not_resumed_and_never_writes_over_that_history`.
