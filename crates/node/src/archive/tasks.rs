@@ -48,6 +48,12 @@ struct Failure {
     strikes: u32,
 }
 
+impl Failure {
+    fn may_pass(&self) -> bool {
+        self.strikes < STRIKES && self.first_at.elapsed() < PATIENCE
+    }
+}
+
 #[derive(Default)]
 pub struct Failed {
     /// The one that was tried longest ago is first.
@@ -63,7 +69,12 @@ impl Failed {
 
     /// Whether a failure may have been the store's, and so may soon pass.
     pub fn may_pass(&self) -> bool {
-        self.failures.iter().any(|it| it.strikes < STRIKES && it.first_at.elapsed() < PATIENCE)
+        self.failures.iter().any(Failure::may_pass)
+    }
+
+    /// Whether `task` has failed in such a way.
+    pub fn may_pass_for(&self, task: Task) -> bool {
+        self.failures.iter().any(|failure| failure.task.is_like(task) && failure.may_pass())
     }
 
     /// A task to try again before any other work.

@@ -145,7 +145,7 @@ fn a_look_up_in_a_bucket_that_hangs_says_busy_before_its_client_gives_up() {
 
 #[test]
 #[ignore = "needs MinIO"]
-fn bodies_that_a_bucket_throttles_are_never_called_pruned() {
+fn bodies_that_a_bucket_throttles_are_no_gap() {
     let sandbox = Sandbox::new();
     let (server, node, paid) = with_a_pruned_payment(&sandbox);
     let is_busy = || look_up(&node, &paths_of(&paid)[0][0]) == Err(Some(ErrorCode::Busy));

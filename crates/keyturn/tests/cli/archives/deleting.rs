@@ -87,6 +87,38 @@ fn an_epoch_with_a_lost_body_stays_on_the_disk_and_holds_up_no_other() {
 }
 
 #[test]
+fn later_uploads_wait_while_a_failed_one_may_pass_and_pruning_never_goes_past_it() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    await_status(&node, "it is archived", |now| now.archived >= Some(height_of(&paid)));
+    let object =
+        |kind: &str, epoch: u64| sandbox.path(&format!("history/{kind}/{epoch:012}.{kind}"));
+    let on_disk = |epoch: u64| net.home(0).data_dir().join(format!("bodies/{epoch:012}.bodies"));
+    let mut epoch = 0;
+    restart_with(&sandbox, &net, |_| {
+        epoch = (0..).find(|&it| !on_disk(it).exists()).unwrap();
+        fs::create_dir(object("bodies", epoch)).unwrap();
+    });
+    await_status(&node, "the upload fails", is_troubled(&format!("{epoch:012}.bodies")));
+    wait_blocks(&net, 0, 50);
+    assert!(!object("headers", epoch + 1).exists());
+
+    // Each repair shows that the store takes writes, so the fault is that epoch's own.
+    until("later epochs go up", || {
+        (0..epoch).for_each(|earlier| drop(fs::remove_file(object("headers", earlier))));
+        // A repair fails if its object is removed again before it is read back.
+        wait_blocks(&net, 0, 15);
+        object("headers", epoch + 1).exists()
+    });
+    load_until_a_snapshot(&sandbox, &net);
+    until("the earlier epochs are pruned", || !on_disk(epoch - 1).exists());
+    wait_blocks(&net, 0, 30);
+    assert_eq!(status(&node).unwrap().earliest.local_bodies, Height(10 * epoch));
+    assert_served(&node, &paid);
+}
+
+#[test]
 fn with_no_archive_a_node_prunes_only_once_a_peer_keeps_all_for_good() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&Init { archive: None, ..pruning(1, directory(&sandbox)) });

@@ -393,6 +393,23 @@ fn bodies_are_restored_beside_rotten_headers_that_the_archive_lacks() {
 }
 
 #[test]
+fn all_below_a_lacking_epoch_or_handover_is_restored_and_that_is_named() {
+    let sandbox = Sandbox::new();
+    let (net, _) = with_two_exports(&sandbox);
+    let handovers = fs::read_dir(sandbox.path("backup/handovers")).unwrap();
+    let first_handover = handovers.map(|it| it.unwrap().path()).min().unwrap();
+    let headers = sandbox.path("backup/headers/000000000002.headers");
+    for (home, lost, words) in [("a", first_handover, "the handover"), ("b", headers, "epoch 2")] {
+        fs::remove_file(lost).unwrap();
+        new_home(&sandbox, home, &[net.network.validators[0].p2p.clone()], "");
+        let error = sandbox.fails("bad_input", &format!("restore --home {home} --archive backup"));
+        assert!(error.contains("is restored") && error.contains(words), "{error}");
+        let (_, node) = start_home(&sandbox, &net, home);
+        await_status(&node, "it has the blocks below", |now| now.height >= Height(19));
+    }
+}
+
+#[test]
 fn an_export_from_a_later_height_extends_and_mends_a_node_that_has_the_blocks_before_it() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));

@@ -1,19 +1,18 @@
 //! Takes an archive's headers, once they are known to be of the history that the node trusts.
 
 use std::collections::BTreeMap;
-use std::io;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use keyturn_archive::{Archive, Kind, is_loss};
 use keyturn_chain::{
     Checkpoint, Genesis, Handover, Header, HeaderRun, Height, History, Schedule, TrustAnchor,
 };
 use keyturn_crypto::Hash;
-use keyturn_storage::{Append, ChainReader, ChainWriter, EpochStart, Proofs};
+use keyturn_storage::{Append, ChainReader, ChainWriter, EpochStart, Proofs, damaged};
 use keyturn_store::ChainStore;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
-use super::mending::{Spares, Unmended, mend_headers, unless_damaged};
+use super::mending::{Spares, Unmended, is_lack, mend_headers, unless_damaged};
 
 /// The epochs whose headers are fetched and verified at once.
 const WINDOW_EPOCHS: u64 = 64;
@@ -48,6 +47,8 @@ struct Walk<'a> {
     hidden: BTreeMap<u64, HeaderRun>,
     /// The epoch after the last that can be taken.
     end: u64,
+    /// Why the walk ends before the archive does.
+    hole: Option<anyhow::Error>,
     /// The last block of each epoch that was walked. The store may answer a second walk otherwise.
     walked: BTreeMap<u64, Hash>,
 }
@@ -74,8 +75,14 @@ impl Walk<'_> {
             };
             let window = (first..end.min(first + WINDOW_EPOCHS)).into_par_iter();
             let verify = |it| verify(it).with_context(|| format!("cannot take epoch {it}"));
-            for verified in window.map(verify).collect::<Vec<_>>() {
-                let (checked, run) = verified?;
+            for (epoch, verified) in (first..).zip(window.map(verify).collect::<Vec<_>>()) {
+                let (checked, run) = match verified {
+                    Err(error) if error.downcast_ref().is_some_and(is_loss) => {
+                        (self.end, self.hole) = (epoch, Some(error));
+                        return Ok(seen);
+                    }
+                    verified => verified?,
+                };
                 let (root, last) =
                     (history.extend(&checked)?, seen.insert(Header::clone(checked.last())));
                 ensure!(
@@ -93,13 +100,15 @@ impl Walk<'_> {
                 // An export may end with a part of an epoch, or before a handover.
                 let next = self.schedule.committee_at(last.height.next());
                 let has_next = next.hash() == last.next_committee;
-                ensure!(
-                    (has_next && root.is_some()) || run.epoch + 1 == self.end,
-                    "the archive lacks the end of epoch {}, or the handover after it",
-                    run.epoch
-                );
                 if has_next {
                     take(run, last, root)?;
+                }
+                if !(has_next && root.is_some()) && epoch + 1 < self.end {
+                    self.end = epoch + 1;
+                    self.hole.get_or_insert(anyhow!(
+                        "the archive lacks the end of epoch {epoch}, or the handover after it"
+                    ));
+                    return Ok(seen);
                 }
             }
         }
@@ -185,13 +194,19 @@ pub fn restore_headers(
         Some(&last) => last + u64::from(unless_damaged(archive.intact_run(last))?.is_some()),
         None => 0,
     };
+    let mut hole = None;
     let later = store.epochs().of(schedule.newest().first_height) + 1..=end;
     for epoch in archive.numbers(Kind::Handovers)?.into_iter().filter(|epoch| later.contains(epoch))
     {
-        let handed_over = archive
-            .handover(epoch)
-            .and_then(|it| schedule.hand_over(&it).map_err(io::Error::other));
-        handed_over.with_context(|| format!("cannot take the handover to epoch {epoch}"))?;
+        let handed_over =
+            archive.handover(epoch).and_then(|it| schedule.hand_over(&it).map_err(damaged));
+        match handed_over.with_context(|| format!("cannot take the handover to epoch {epoch}")) {
+            Err(error) if is_lack(&error) => {
+                hole = Some(error);
+                break;
+            }
+            taken => taken?,
+        };
     }
     let mut history: History = store.history(genesis.hash())?.expect("it has no gap");
     // The store may hold a part of an epoch, and a run is verified from the epoch's start.
@@ -206,7 +221,7 @@ pub fn restore_headers(
         end = beyond.last().map_or(end, |last| last + 1);
     }
     let mut walk =
-        Walk { archive, schedule: &schedule, trusted, hidden, end, walked: BTreeMap::new() };
+        Walk { archive, schedule: &schedule, trusted, hidden, end, hole, walked: BTreeMap::new() };
     walk.require_trusted(store, history.clone())?;
     let seen = walk.run(history, u64::MAX, |run, last, root| {
         let (first, tip) = (store.epochs().first_header(run.epoch), store.extent().headers);
@@ -255,5 +270,6 @@ pub fn restore_headers(
         Some(Err(error)) if is_loss(&error) => Some(error.into()),
         read => read.transpose().map(|_| None)?,
     };
+    let loss = walk.hole.or(loss);
     Ok(Taken { schedule, last: seen.map_or(Height::GENESIS, |last| last.height), loss, unmended })
 }

@@ -64,7 +64,10 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
         false => ChainStore::open_to_mend(home.dir(), &data, &genesis, &mut |_| Ok(None))?,
     };
     let height = store.extent().headers;
-    ensure!(height > Height::GENESIS, "the archive has no block that can be taken");
+    if height == Height::GENESIS {
+        let cause = loss.map_or(String::new(), |loss| format!(": {loss:#}"));
+        bail!("the archive has no block that can be taken{cause}");
+    }
     let (snapshot, no_accounts) = restore_state(&archive, &genesis, &mut store, progress)?;
 
     // The newest come first, so that the node can start even if this is stopped.

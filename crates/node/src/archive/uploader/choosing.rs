@@ -58,13 +58,17 @@ impl Uploader<'_> {
         let known = self.state.known.lock();
         // The node goes on serving what it holds of an epoch that the archive cannot serve.
         let due = due.into_iter().flatten().filter(|&it| !known.lacks_bodies(Span::epoch(it)));
-        // No look-up can search past an epoch that has no index, so a passing failure skips none.
-        let due = due.take_while(|_| !self.failed.may_pass());
+        // No look-up can search past an epoch that has no index, so pruning never passes one that failed.
+        let lacks_index =
+            |it: u64| self.failed.has(Task::Release(it)) && !known.tried.contains(&it);
+        let due = due.take_while(|&it| !self.failed.may_pass() && !lacks_index(it));
         let untried = match ended.is_empty() {
             true => RangeSet::new(),
             false => known.tried.gaps(ended).collect(),
         };
         let uploads = untried.intersection(&held).flatten().map(Span::epoch);
+        // An audit cannot tell an epoch that comes late from one that is lost.
+        let uploads = uploads.take_while(|&it| !self.failed.may_pass_for(Task::Secure(it)));
         let come = known
             .lacking
             .iter()
@@ -97,10 +101,12 @@ impl Uploader<'_> {
     /// In the time of an epoch it checks one old span, and tries one that was lacking again. So the
     /// scrub costs what keeping up does. Each node starts elsewhere, and they share the work.
     fn next_to_scrub(&mut self, ended: &Range<u64>) -> Option<Span> {
+        let mut known = self.state.known.lock();
+        // It would upload a later epoch out of its turn.
+        let ended = ended.start..ended.end.min(known.tried.last()?.end);
         if Instant::now() < self.scrub_at || ended.is_empty() {
             return None;
         }
-        let mut known = self.state.known.lock();
         let gaps = || known.gaps().rev().map(|(span, _)| span);
         self.retried = gaps().find(|&span| Some(span) < self.retried).or(gaps().next());
         known.suspects.extend(self.retried);

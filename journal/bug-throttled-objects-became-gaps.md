@@ -1,6 +1,6 @@
 # A store that throttled some objects left lasting gaps
 
-**Found by** a tester of custody. A bucket answered 503 under `bodies/` for a while. The node showed gaps, and answered 410 long after the store was well.
+**Found by** a tester of custody. A bucket answered 503 under `bodies/` for a while. The node showed gaps and raised their alert for epochs after the store was well.
 
 **Cause.** An object that the store fails to give while it gives others counts as rotten. With no other copy that became a gap, and one gap is tried again in each epoch.
 
@@ -10,4 +10,4 @@
 
 **Cost.** An object that stays unreadable, with no other copy, gives `busy` and `KeyturnArchiveFailing` until it is deleted. It then becomes a gap.
 
-**Test.** `bodies_that_a_bucket_throttles_are_never_called_pruned`.
+**Test.** `bodies_that_a_bucket_throttles_are_no_gap`.
