@@ -211,10 +211,12 @@ impl Archive {
         let keys = self.keys_of(run, held.len());
         let rest = HeaderRun { headers: run.headers[held.len()..].to_vec(), ..run.clone() };
         series.put_one(keys, &rest, false)?;
-        // What a crash or damage has left under that name keeps the new part out.
-        match self.next_header(run.epoch)?.0 > keys.0 {
-            true => Ok(()),
-            false => series.put_one(keys, &rest, true),
+        match self.next_header(run.epoch)?.0 {
+            // What a crash or damage has left under that name keeps the new part out.
+            next if next <= keys.0 => series.put_one(keys, &rest, true),
+            // Another writer was quicker, and had fewer headers.
+            next if next <= keys.1 => self.put_run(run),
+            _ => Ok(()),
         }
     }
 

@@ -141,6 +141,17 @@ fn an_open_epoch_grows_by_new_parts_and_only_with_its_own_history() {
     scratch.archive.put_run(&up_to(9)).unwrap();
     assert_eq!(scratch.archive.run(0).unwrap(), up_to(9));
 
+    // A writer that loses the race for a part to a shorter run goes on after that.
+    for _ in 0..20 {
+        let (raced, start) = (Scratch::new(), std::sync::Barrier::new(2));
+        let put = |last| {
+            start.wait();
+            raced.archive.put_run(&up_to(last)).unwrap();
+        };
+        std::thread::scope(|scope| drop([4, 9].map(|last| scope.spawn(move || put(last)))));
+        assert_eq!(raced.archive.run(0).unwrap(), up_to(9));
+    }
+
     // Release 0.2 appends to the first part, though another goes on from there.
     let (mixed, mut bytes) = (Scratch::new(), first_bytes);
     [4, 6].into_iter().for_each(|last| mixed.archive.put_run(&up_to(last)).unwrap());
