@@ -15,7 +15,10 @@ the lease of 2 s, and then the 3 s in which the restarted process had to see the
 With the judge put back, one seed in 2,500 still failed, as the first two had: a validator that had just got its seat, a moving chain, and slow blocks. So the node that is served now tells its signer the height of rule R3, once it has
 reached it. That node started after the signer did, so only this run of the signer can have signed there or above, and a standby knows its votes from that height on. A guard that is lost gains nothing by it.
 
-**Tests.** `a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed`, `a_standby_waits_for_no_new_heights_that_the_first_node_has_waited_for_already`,
+Seed 84003560 then missed the limit by 0.15 s. Its first node had found that height, resumed in a stall one block below it, and failed. It told the signer only of a height that it had reached, though the standby
+checks that for itself. It now tells it as soon as it is free to sign.
+
+**Tests.** `a_standby_waits_for_no_new_heights_after_a_first_node_that_resumed_in_a_stall`, `a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed`, `a_standby_waits_for_no_new_heights_that_the_first_node_has_waited_for_already`,
 `a_restarted_guard_spares_a_standby_its_wait_only_from_the_height_that_a_node_has_found_unsigned`. The seeds themselves take another course on today's code.
 The model check explores the last rule in its scenario of a signer's start.
 

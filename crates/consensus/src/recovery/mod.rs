@@ -25,7 +25,7 @@ pub const SILENT_HEIGHTS: u64 = 3;
 /// What a process has found out about the votes of those before it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct PastVotes {
-    /// The height from which none of them can have signed, once it has reached that.
+    /// The height from which none of them can have signed, once this one may sign.
     pub settled_from: Option<Height>,
     /// Whether a peer has shown one that its record lacked.
     pub were_lacking: bool,
@@ -136,7 +136,7 @@ impl Recovery {
 
     pub fn past_votes(&self, open: Height) -> PastVotes {
         PastVotes {
-            settled_from: self.fresh_from.filter(|_| self.is_settled(open) && !self.has_copy()),
+            settled_from: self.fresh_from.filter(|_| self.standing(open) == Standing::Voting),
             were_lacking: self.last_lacked.is_some(),
         }
     }
