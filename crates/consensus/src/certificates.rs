@@ -1,12 +1,12 @@
 //! The certificates of one height, and which proposals they justify.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use keyturn_chain::{Ballot, Certificate, Round, Statement, Verified};
 use keyturn_crypto::Hash;
 
-use crate::Proposal;
+use crate::{Proposal, Unrivalled};
 
 pub type Certified = Arc<Verified<Certificate>>;
 
@@ -15,6 +15,8 @@ pub struct Certificates {
     prepared: BTreeMap<Round, (Hash, Certified)>,
     skipped: BTreeMap<Round, Certified>,
     committed: Option<(Hash, Certified)>,
+    /// These justify a proposal as a prepare certificate does, but no commit vote.
+    unrivalled: BTreeSet<(Round, Hash)>,
 }
 
 impl Certificates {
@@ -37,6 +39,16 @@ impl Certificates {
             Ballot::Commit(block) => self.committed = Some((block, certificate)),
             Ballot::Propose { .. } => unreachable!("no certificate is on a proposal"),
         }
+    }
+
+    /// Returns whether it was news.
+    pub fn keep_unrivalled(&mut self, Unrivalled(it): Unrivalled) -> bool {
+        self.unrivalled.insert((it.round(), it.block()))
+    }
+
+    /// In rising order of round.
+    pub fn unrivalled(&self) -> impl DoubleEndedIterator<Item = (Round, Hash)> {
+        self.unrivalled.iter().copied()
     }
 
     /// The decided block, and its commit certificate.
@@ -73,7 +85,8 @@ impl Certificates {
 
     /// Rule 1. A round that committed has no skip certificate, so no later proposal can pass it by.
     pub fn justify(&self, Proposal { round, block, prepared }: Proposal) -> bool {
+        let mut grounds = self.prepared().chain(self.unrivalled());
         self.skips_between(prepared, round)
-            && prepared.is_none_or(|earlier| self.prepared().any(|held| held == (earlier, block)))
+            && prepared.is_none_or(|earlier| grounds.any(|held| held == (earlier, block)))
     }
 }

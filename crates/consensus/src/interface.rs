@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keyturn_chain::{Height, Round, Schedule, ValidatorId, Vote};
 use keyturn_crypto::{Hash, Scheme};
 
-use crate::{Certified, PartlyPrepared, Signer, VerifiedAnswer};
+use crate::{Certified, PartlyPrepared, Signer, Unrivalled, VerifiedAnswer};
 
 /// What a process knows when it starts.
 #[derive(Debug)]
@@ -53,7 +53,7 @@ pub enum Guarding {
 pub struct Proposal {
     pub round: Round,
     pub block: Hash,
-    /// The earlier round whose prepare certificate is on this block, unless the block is new.
+    /// The earlier round in which this block was prepared or unrivalled, unless the block is new.
     pub prepared: Option<Round>,
 }
 
@@ -74,6 +74,8 @@ pub enum Input {
     Valid(Hash),
     /// As `Valid`, for a block that others have prepared. It needs no proposal (rule 8).
     Echo(PartlyPrepared),
+    /// Votes stand in for the lost prepare certificate of a round (rule 9).
+    Unrivalled(Unrivalled),
     /// Sign this proposal. [`Core::may_propose`](crate::Core::may_propose) must allow it.
     Propose(Proposal),
     /// Wait no longer for the current round.

@@ -25,4 +25,4 @@ pub use interface::{Action, Guarding, Input, NextSeat, Proposal, Standing, Start
 pub use machine::Core;
 pub use recovery::{PastVotes, SILENT_HEIGHTS};
 pub use signer::{Seat, Signer};
-pub use vote_set::{Counted, PartlyPrepared, VoteSet};
+pub use vote_set::{Counted, PartlyPrepared, Unrivalled, VoteSet};

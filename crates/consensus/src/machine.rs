@@ -10,7 +10,8 @@ use crate::recovery::{Occasion, PastVotes, Recovery};
 use crate::seating::{Seating, seating_of, standing_without};
 use crate::voting::OpenHeight;
 use crate::{
-    Action, Answer, Guarding, Input, Inquiry, NextSeat, Report, Seat, Signer, Standing, Start,
+    Action, Answer, Guarding, Input, Inquiry, NextSeat, Proposal, Report, Seat, Signer, Standing,
+    Start,
 };
 
 /// One process of one validator. It signs nothing until its first [`Input::Open`].
@@ -76,6 +77,7 @@ impl Core {
             (Input::Proposed(proposal), Some(open)) => open.on_proposal(proposal),
             (Input::Valid(block), Some(open)) => wanted = open.prepares(block, &self.own),
             (Input::Echo(others), Some(open)) => wanted.extend(open.echo(others)),
+            (Input::Unrivalled(block), Some(open)) => open.on_unrivalled(block, &mut actions),
             (Input::GiveUp, Some(open)) => wanted = open.skips(),
             (Input::Propose(proposal), Some(open)) => {
                 wanted.push(open.propose(proposal).expect("rule 1: a proposal is justified"));
@@ -224,6 +226,11 @@ impl Core {
     /// Whether it may sign a justified proposal in the current round.
     pub fn may_propose(&self) -> bool {
         self.is_voting() && !self.has_signed(|ballot| matches!(ballot, Ballot::Propose { .. }))
+    }
+
+    /// What it could propose now besides a new block, the best first.
+    pub fn earlier_proposals(&self) -> Vec<Proposal> {
+        self.open.iter().flat_map(|open| open.earlier_proposals(&self.own)).collect()
     }
 
     /// The blocks that it would prepare again, each in its round, once they are [`Input::Valid`].

@@ -53,6 +53,11 @@ impl PartlyPrepared {
     }
 }
 
+/// A partly prepared block of a round in which no other can commit, since each member of a quorum has
+/// signed skip there, or commit on this block.
+#[derive(Debug, Clone, Copy)]
+pub struct Unrivalled(pub(crate) PartlyPrepared);
+
 impl VoteSet {
     pub fn new(height: Height, schedule: Arc<Schedule>) -> Self {
         Self {
@@ -128,6 +133,19 @@ impl VoteSet {
             _ => None,
         });
         blocks.filter(|it| is_stuck(&it.round)).collect()
+    }
+
+    /// Those of the [partly prepared](Self::partly_prepared) blocks that are unrivalled (rule 9).
+    pub fn unrivalled(&self) -> Vec<Unrivalled> {
+        let has_quorum = |it: &PartlyPrepared| {
+            let bars_others = |vote: &Verified<Vote>| {
+                let Statement { round, ballot, .. } = vote.statement;
+                round == it.round && [Ballot::Skip, Ballot::Commit(it.block)].contains(&ballot)
+            };
+            let bound = self.votes.iter().filter(|(_, votes)| votes.iter().any(bars_others));
+            self.committee.is_quorum(self.committee.weight_of(bound.map(|(id, _)| *id)))
+        };
+        self.partly_prepared().into_iter().filter(has_quorum).map(Unrivalled).collect()
     }
 
     /// The validators that have said that they hold all of `block`.

@@ -10,7 +10,7 @@ use keyturn_chain::{Ballot, Committee, Height, Round, Schedule, Statement};
 use keyturn_crypto::Hash;
 
 use crate::own_votes::OwnVotes;
-use crate::{Action, Certificates, Certified, PartlyPrepared, Proposal};
+use crate::{Action, Certificates, Certified, PartlyPrepared, Proposal, Unrivalled};
 
 /// What the core knows of the height that is being decided.
 #[derive(Debug, Clone)]
@@ -55,6 +55,14 @@ impl OpenHeight {
         self.enter(round.next(), matches!(ballot, Ballot::Prepare(_)), actions);
     }
 
+    /// Rule 9: a round whose block is unrivalled is over too.
+    pub fn on_unrivalled(&mut self, block: Unrivalled, actions: &mut Vec<Action>) {
+        let Statement { height, round, .. } = block.0.statement();
+        if height == self.height && self.certificates.keep_unrivalled(block) {
+            self.enter(round.next(), false, actions);
+        }
+    }
+
     pub fn on_proposal(&mut self, proposal: Proposal) {
         if proposal.round >= self.round {
             self.proposals.entry(proposal.round).or_insert(proposal);
@@ -84,6 +92,18 @@ impl OpenHeight {
         let Proposal { round, block, prepared } = proposal;
         (round == self.round && self.certificates.justify(proposal))
             .then(|| self.statement(round, Ballot::Propose { block, prepared }))
+    }
+
+    /// The justified proposals of earlier blocks, the best first. A liar's votes can make a block
+    /// unrivalled here alone, and no peer can ask for them. So whatever certificates justify comes
+    /// first, even a new block, and then a block on which this node has signed commit.
+    pub fn earlier_proposals(&self, own: &OwnVotes) -> impl Iterator<Item = Proposal> {
+        let (held, round) = (&self.certificates, self.round);
+        let may_be_new = held.skips_between(None, round);
+        let unrivalled = self.uncertified_commits(own).chain(held.unrivalled().rev());
+        let earlier = held.prepared().rev().chain(unrivalled.filter(move |_| !may_be_new));
+        let again = earlier.map(move |(at, block)| Proposal { round, block, prepared: Some(at) });
+        again.filter(|it| held.justify(*it))
     }
 
     /// Rule 2: prepare the current round's proposal, if it is justified and of this `valid` block.

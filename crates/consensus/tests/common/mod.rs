@@ -26,6 +26,11 @@ fn genesis(validators: u32) -> Genesis {
     Genesis::new("test".to_owned(), 0, founders, accounts)
 }
 
+pub fn vote(schedule: &Schedule, signer: u32, statement: Statement) -> Vote {
+    let (network, committee) = (schedule.network(), schedule.newest().hash());
+    Vote::sign(network, committee, statement, ValidatorId(signer), &key(signer).into())
+}
+
 pub const ME: u32 = 3;
 
 /// A process of the last of four validators.
@@ -92,9 +97,8 @@ impl Process {
     }
 
     pub fn skip_by_a_copy(&self) -> Vote {
-        let (network, committee) = (self.schedule.network(), self.schedule.newest().hash());
         let skip = Statement { height: self.core.height(), round: Round(0), ballot: Ballot::Skip };
-        Vote::sign(network, committee, skip, ValidatorId(ME), &key(ME).into())
+        vote(&self.schedule, ME, skip)
     }
 
     /// The other three commit `blocks`, and answer at each height. They show the votes of a copy of

@@ -17,6 +17,8 @@ pub enum Event {
     Valid(u8),
     /// A third of the weight has signed this prepare vote, and its block proves valid.
     Echo(Id),
+    /// A third has signed this prepare vote, and a quorum skip or commit on its block.
+    Unrivalled(Id),
     GiveUp,
     /// It gets the open height's committed block.
     Commit,

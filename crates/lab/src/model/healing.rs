@@ -4,7 +4,7 @@
 //! sent before may never arrive, so only the votes and certificates that nodes still hold count.
 
 use hashbrown::HashSet;
-use keyturn_chain::{Ballot, Round, ValidatorId};
+use keyturn_chain::ValidatorId;
 
 use super::event::Event;
 use super::network::{Evidence, Local, Network, State, canonical, certifiable};
@@ -23,10 +23,13 @@ pub struct Healing(HashSet<State>);
 impl Healing {
     pub fn check(&mut self, network: &mut Network, mut state: State) -> Verdict {
         // Operators who resume two of four, or one beside a liar, go beyond the fault bound.
-        let faults = network.scenario.faults;
-        if (network.lost_disks(state) > 1 && faults != Faults::LoneQuorum)
-            || faults == Faults::LiarInStall
-        {
+        let has_forgotten = |it: &&Local| it.node.fate.is_some() && !it.node.has_kept_its_votes();
+        let is_beyond = match network.scenario.faults {
+            Faults::LoneQuorum => false,
+            Faults::LiarInStall => network.locals(state).iter().any(has_forgotten),
+            _ => network.lost_disks(state) > 1,
+        };
+        if is_beyond {
             return Ok(());
         }
         // A state goes in before it has healed. If it does not heal, the whole search ends.
@@ -137,9 +140,12 @@ fn deliveries(network: &Network, state: State, place: usize) -> Vec<Event> {
     let has_commit =
         |id: &Id| (a | b | c).at(*height).any(|it| it.is_commit() && it.round() == id.round());
     let is_open = |id: &Id| !known.at(*height).any(|it| it.round() == id.round());
-    let vouched = Evidence::of(repeated, false).vouched.at(*height).filter(|id| id.is_prepare());
+    let evidence = Evidence::of(repeated, false);
+    let vouched = evidence.vouched.at(*height).filter(|id| id.is_prepare());
     let echoes = vouched.filter(has_commit).filter(is_open).map(Event::Echo);
-    certificates.chain(again).chain(echoes).collect()
+    let unrivalled = (evidence.unrivalled - node.unrivalled).at(*height);
+    let unrivalled = unrivalled.filter(has_commit).filter(is_open).map(Event::Unrivalled);
+    certificates.chain(again).chain(echoes).chain(unrivalled).collect()
 }
 
 fn answers(network: &Network, state: State, place: usize) -> Vec<Event> {
@@ -159,11 +165,7 @@ fn proposal(network: &Network, state: State) -> Option<Event> {
     if voters.iter().any(|it| (it.height, it.round) != (*height, *round) || has_signed(it)) {
         return None;
     }
-    let prepared = node.held.at(*height).filter_map(|id| match id.statement().ballot {
-        Ballot::Prepare(block) => Some((id.statement().round, block.0[0])),
-        _ => None,
-    });
-    let (prepared, block) =
-        prepared.last().map_or((None::<Round>, 0), |(at, block)| (Some(at), block));
+    let again = node.core.earlier_proposals().first().map(|it| (it.block.0[0], it.prepared));
+    let (block, prepared) = again.unwrap_or_default();
     Some(Event::Proposal { block, prepared })
 }

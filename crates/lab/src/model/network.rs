@@ -34,16 +34,21 @@ pub struct Evidence {
     pub certificates: Statements,
     /// The statements that a third of the weight has signed.
     pub vouched: Statements,
+    /// The prepare votes whose block is unrivalled in their round.
+    pub unrivalled: Statements,
 }
 
 impl Evidence {
     pub fn of(sent @ [a, b, c]: [Statements; 3], with_fourth: bool) -> Self {
         let vouched = if with_fourth { a | b | c } else { certifiable(sent, true) };
-        Self { certificates: certifiable(sent, with_fourth), vouched }
+        let unrivalled = vouched & certifiable(sent.map(Statements::without_rivals), with_fourth);
+        Self { certificates: certifiable(sent, with_fourth), vouched, unrivalled }
     }
 
     pub fn is_within(self, other: Self) -> bool {
-        self.certificates.is_within(other.certificates) && self.vouched.is_within(other.vouched)
+        self.certificates.is_within(other.certificates)
+            && self.vouched.is_within(other.vouched)
+            && self.unrivalled.is_within(other.unrivalled)
     }
 }
 
@@ -186,7 +191,12 @@ impl Network {
 
     /// All that can happen to the validator at `place`.
     pub fn events(&self, state: State, place: usize, events: &mut Vec<Event>) {
-        let evidence = self.evidence(state);
+        let mut evidence = self.evidence(state);
+        let has_found = self.locals(state).map(|it| it.node.unrivalled != Statements::default());
+        let others = (0..state.len()).filter(|other| *other != place && has_found[*other]);
+        if others.count() >= self.scenario.unrivalled_at {
+            evidence.unrivalled = Statements::default();
+        }
         self.voting_events(state[place], evidence, events);
         if self.lost_disks(state) < self.scenario.lost_disks {
             self.losses(state, place, events);
@@ -272,9 +282,11 @@ impl Network {
         }
         if *is_voting && !only_commits {
             let prepares = evidence.vouched.at(*height).filter(|id| id.is_prepare());
-            // A node echoes only in a round of which it holds no certificate.
+            // Rules 8 and 9 apply only in a round of which it holds no certificate.
             let is_open = |id: &Id| !node.held.at(*height).any(|it| it.round() == id.round());
             events.extend(prepares.filter(is_open).map(Event::Echo));
+            let unrivalled = (evidence.unrivalled - node.unrivalled).at(*height).filter(is_open);
+            events.extend(unrivalled.filter(|id| id.round().0 + 1 < rounds).map(Event::Unrivalled));
         }
         events.extend((faults == Faults::LiarAndCrashes).then_some(Event::Reboot));
     }

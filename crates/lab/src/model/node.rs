@@ -35,6 +35,8 @@ pub struct Node {
     pub disk: Disk,
     /// The certificates of the open height that this process holds.
     pub held: Statements,
+    /// The prepare votes on the blocks that it has found unrivalled there.
+    pub unrivalled: Statements,
     /// All that any process of this validator has signed.
     pub sent: Statements,
     /// The highest height at which it signed something that its disk has since lost.
@@ -74,6 +76,7 @@ impl Node {
             core: Core::new(world.start(none, false)),
             disk: Disk::default(),
             held: none,
+            unrivalled: none,
             sent: none,
             forgotten: Height::GENESIS,
             lost_disks: 0,
@@ -109,7 +112,8 @@ impl Node {
                 }
                 match event {
                     Event::Certificate(id) => next.held.insert(id),
-                    Event::Commit => next.held = Statements::default(),
+                    Event::Unrivalled(id) => next.unrivalled.insert(id),
+                    Event::Commit => (next.held, next.unrivalled) = Default::default(),
                     Event::LaterCommittee => next.is_superseded = true,
                     Event::Stall if is_traceless => {
                         next.excuse = next.excuse.or(Some(Excuse::NoTrace))
@@ -157,6 +161,7 @@ impl Node {
             }
             Event::Valid(number) => vec![Input::Valid(block(number))],
             Event::Echo(id) => vec![Input::Echo(world.partly_prepared(id))],
+            Event::Unrivalled(id) => vec![Input::Unrivalled(world.unrivalled(id))],
             Event::GiveUp => vec![Input::GiveUp],
             Event::Commit => {
                 let open = self.core.height().next();
@@ -189,7 +194,7 @@ impl Node {
         }
         self.core =
             Core::new(Start { guarding, unused, ..world.start(self.disk.votes, self.disk.lost) });
-        (self.held, self.excuse, self.is_superseded) = (Statements::default(), None, false);
+        (self.held, self.unrivalled, self.excuse, self.is_superseded) = Default::default();
         self.step(Input::Open(open, world.schedule(open).clone()), world)?;
         self.restore_certificates(world)
     }

@@ -10,7 +10,7 @@ use keyturn_chain::Height;
 
 use super::event::Event;
 use super::network::{Evidence, Network, check_agreement};
-use super::node::Verdict;
+use super::node::{Node, Verdict};
 use super::scenario::Scenario;
 use super::search::{Explored, Limit};
 use super::statements::Statements;
@@ -48,18 +48,19 @@ impl Growth {
         growth.number(Statements::default());
         let (mut seen, mut waiting) = (HashSet::<u32>::from_iter([first]), vec![first]);
         let any = Statements::of_rounds(Height(1), network.scenario.rounds);
-        let any = Evidence { certificates: any, vouched: any };
+        let any = Evidence { certificates: any, vouched: any, unrivalled: any.without_rivals() };
         while let Some(from) = waiting.pop() {
             if !limit.allows(seen.len()) {
                 return Ok(None);
             }
-            let (sent, held) = (network.local(from).node.sent, network.local(from).node.held);
+            let Node { sent, held, unrivalled, .. } = network.local(from).node;
             network.voting_events(from, any, &mut events);
             for event in events.drain(..) {
-                let mut needs = Evidence { certificates: held, ..Evidence::default() };
+                let mut needs = Evidence { certificates: held, unrivalled, ..Evidence::default() };
                 match event {
                     Event::Certificate(id) => needs.certificates.insert(id),
                     Event::Echo(id) => needs.vouched.insert(id),
+                    Event::Unrivalled(id) => needs.unrivalled.insert(id),
                     _ => {}
                 }
                 let outcomes = network.outcomes(from, event);

@@ -54,6 +54,9 @@ pub struct Scenario {
     pub lost_disks: u8,
     /// Whether the validator that lost its disk may later be left behind once, as by a pause (rule R10).
     pub has_pause: bool,
+    /// How many validators at once may find a block unrivalled before the faults end (rule 9). The
+    /// coarser search lets all do so.
+    pub unrivalled_at: usize,
     /// Whether it takes the coarser search, which looks for no dead ends.
     pub only_safety: bool,
 }
@@ -68,14 +71,16 @@ impl Scenario {
             blocks,
             lost_disks,
             has_pause: false,
+            unrivalled_at: 0,
             only_safety: false,
         };
         let paused = |scenario| Self { has_pause: true, ..scenario };
+        let split = |unrivalled_at| Self { unrivalled_at, ..of(LiarAndCrashes, 1, 2, 1, 0) };
         let safety = |rounds| Self { only_safety: true, ..of(LiarAndCrashes, 1, rounds, 2, 0) };
         match size {
             Size::Small => vec![
                 safety(3),
-                of(LiarAndCrashes, 1, 2, 1, 0),
+                split(1),
                 of(LiarAndLostDisks, 3, 1, 1, 1),
                 of(LiarInStall, 1, 1, 2, 1),
                 paused(of(LostDiskInStall, 1, 1, 1, 1)),
@@ -84,6 +89,7 @@ impl Scenario {
             Size::Full => vec![
                 safety(3),
                 of(LiarAndCrashes, 1, 2, 2, 0),
+                split(3),
                 of(LiarAndLostDisks, 4, 1, 1, 1),
                 of(LiarAndLostDisks, 3, 1, 1, 2),
                 of(LiarAndStandby, 3, 1, 1, 2),
@@ -145,7 +151,7 @@ impl Scenario {
 
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { faults, heights, rounds, blocks, lost_disks, has_pause, only_safety } = self;
+        let Self { faults, heights, rounds, blocks, lost_disks, has_pause, only_safety, .. } = self;
         let faults = match faults {
             Faults::LiarAndCrashes => "a liar and crashes",
             Faults::LiarAndLostDisks => "a liar and lost disks",

@@ -99,6 +99,12 @@ impl Statements {
         (0..=MAX_HEIGHT.0).flat_map(move |height| self.at(Height(height)))
     }
 
+    /// The prepare votes on each block whose rivals these votes rule out: by a commit on it, or a skip.
+    pub fn without_rivals(self) -> Self {
+        let firsts = (0..=MAX_ROUND.0).fold(0, |bits, round| bits | 1 << (round * BALLOTS));
+        Self(self.0.map(|bits| ((bits >> 2) & (3 * firsts)) | (3 * ((bits >> 4) & firsts))))
+    }
+
     pub fn since(mut self, height: Height) -> Self {
         self.0[..height.0 as usize].fill(0);
         self

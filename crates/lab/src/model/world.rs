@@ -10,7 +10,8 @@ use keyturn_chain::{
     Statement, ValidatorId, Verified, Vote, Weight,
 };
 use keyturn_consensus::{
-    Certified, Core, Guarding, PartlyPrepared, Report, Start, Unused, VerifiedAnswer, VoteSet,
+    Certified, Core, Guarding, PartlyPrepared, Report, Start, Unrivalled, Unused, VerifiedAnswer,
+    VoteSet,
 };
 use keyturn_crypto::registry::{self, Algorithm, Claim, Sign};
 use keyturn_crypto::{Hash, Keyring, PublicKey, Scheme, SecretKey, Seed};
@@ -143,6 +144,17 @@ impl World {
         let (_, commits) = self.to_count([LIAR].into_iter(), commit);
         prepares.chain(commits).for_each(|vote| drop(vote_set.count(vote)));
         vote_set.partly_prepared().pop_first().expect("two of four are over a third")
+    }
+
+    /// Two validators have signed the prepare vote `id` and then skip, and a third commit on its block.
+    pub fn unrivalled(&self, id: Id) -> Unrivalled {
+        let Ballot::Prepare(block) = id.statement().ballot else { panic!("{id:?} is no prepare") };
+        let with = |ballot| Statement { ballot, ..id.statement() };
+        let (mut vote_set, prepares) = self.to_count(1..LIAR, id.statement());
+        let (_, skips) = self.to_count(1..LIAR, with(Ballot::Skip));
+        let (_, commits) = self.to_count([LIAR].into_iter(), with(Ballot::Commit(block)));
+        prepares.chain(skips).chain(commits).for_each(|vote| drop(vote_set.count(vote)));
+        vote_set.unrivalled().pop().expect("three of four are a quorum")
     }
 
     /// Whose votes a certificate holds makes no difference to the core, so it is always the same three.

@@ -237,7 +237,7 @@ impl Simulation {
             return;
         }
         let doubtful = self.doubtful();
-        // A standby counts as faulty only for progress, so runs that pile up faults leave it out.
+        // A standby has forgotten no vote, so runs that pile up faults leave it out.
         let guarded = self.guarded();
         let doubtful = if self.setup.piles_up { doubtful - guarded } else { doubtful | guarded };
         let doubtful = doubtful | machine.into();

@@ -210,6 +210,28 @@ fn a_standby_waits_for_no_new_heights_that_the_first_node_has_waited_for_already
     network.run_until(network.height() + 5);
 }
 
+#[test]
+fn a_standby_waits_for_no_new_heights_after_a_first_node_that_resumed_in_a_stall() {
+    let mut network = with_standby(14);
+    network.restart_signer(3, None);
+    network.wait_for(|network| matches!(network.status(3).standing, Standing::Waiting(_)));
+    let Standing::Waiting(unsigned) = network.status(3).standing else { unreachable!() };
+    network.pause(0);
+    network.wait_for(|network| is_voting(network, 3));
+    let cut = network.impose(Rule::partition(3));
+    // The time of one renewal.
+    network.run_for(Duration::from_millis(200));
+    assert!(network.status(3).open_height < unsigned);
+    network.kill(3);
+    network.lift(cut);
+    network.resume(0);
+    network.wait_for(|network| {
+        assert!(!matches!(network.status(4).standing, Standing::Waiting(_)));
+        is_voting(network, 4)
+    });
+    network.run_until(network.height() + 5);
+}
+
 /// So it seems to one that has missed a rotation, once the old key is retired.
 #[test]
 fn a_stranded_standby_that_finds_its_key_missing_gives_the_signer_back() {
@@ -262,8 +284,7 @@ fn with_a_split_round(seed: u64) -> Option<Simulation> {
 }
 
 #[test]
-#[should_panic(expected = "the round of two proposals never ends")]
-fn known_limit_a_takeover_after_a_commit_in_a_round_with_two_proposals_halts_nothing() {
+fn a_takeover_after_a_commit_in_a_round_with_two_proposals_halts_nothing() {
     let goes_on = |takes_over: bool| {
         let mut network = (0..100).find_map(with_a_split_round).expect("some seed splits a round");
         network.kill([0, 3]);

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use keyturn_chain::{Ballot, Committee, Height, Vote};
+use keyturn_chain::{Committee, Height};
 use keyturn_protocol::Standing;
 use keyturn_storage::ChainReader;
 
 use super::{Simulation, trace};
 use crate::sim::Group;
-use crate::sim::judge::{Finding, is_quorum, is_under_a_third, require};
+use crate::sim::judge::{is_quorum, is_under_a_third, require};
 use crate::sim::machine::Machine;
 
 /// The longest that a fit quorum may go without a new block. It covers new links, catching up, a
@@ -58,9 +58,6 @@ impl Simulation {
             return;
         }
         self.watch.steady = steady;
-        if self.now >= self.watch.since + PATIENCE && self.is_halted_beyond_the_bound() {
-            return self.check(Err(Finding::BeyondBound(height)));
-        }
         let verdict = require!(
             self.now < self.watch.since + PATIENCE,
             Progress,
@@ -93,26 +90,6 @@ impl Simulation {
                 || lacks_certificates
                 || self.judge.has_forgotten(it.validator)
         })
-    }
-
-    /// A halt that the guarantees leave: a standby has signed commit and lacks the certificate, in a
-    /// round with two proposals. The judge of votes does not count it, since it has forgotten no vote.
-    /// Only runs that pile up faults go so far.
-    fn is_halted_beyond_the_bound(&self) -> bool {
-        let (committee, doubtful) = (self.judge.committee(), self.doubtful());
-        let votes = self.judge.votes_at(self.judge.height().next());
-        let has_two_proposals = |round| {
-            let said = votes.iter().map(|vote| vote.statement).filter(|it| it.round == round);
-            said.filter(|it| matches!(it.ballot, Ballot::Propose { .. })).count() > 1
-        };
-        let is_bound = |Vote { signer, statement, .. }: &Vote| {
-            matches!(statement.ballot, Ballot::Commit(_))
-                && has_two_proposals(statement.round)
-                && (doubtful & self.guarded()).any(|it| self.machines[it].validator == *signer)
-        };
-        self.setup.piles_up
-            && !is_under_a_third(self.weight_of(doubtful, committee), committee)
-            && votes.iter().any(is_bound)
     }
 
     fn held_back(&self) -> Group {

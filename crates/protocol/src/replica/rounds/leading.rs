@@ -28,13 +28,9 @@ impl Rounds {
             return;
         }
         let held = &self.vote_set.certificates;
-        let justifies = |&(earlier, block): &_| {
-            held.justify(Proposal { round, block, prepared: Some(earlier) })
-        };
-        let at_hand = |(earlier, hash)| Some((earlier, self.blocks.get(&hash)?.clone()));
-        let again = held.prepared().rev().filter(justifies).find_map(at_hand);
-        if let Some((earlier, block)) = again {
-            self.sign_proposal(block, Some(earlier), cx);
+        let at_hand = |it: Proposal| Some((it.prepared, self.blocks.get(&it.block)?.clone()));
+        if let Some((prepared, block)) = cx.core.earlier_proposals().into_iter().find_map(at_hand) {
+            self.sign_proposal(block, prepared, cx);
         } else if held.skips_between(None, round) && (catches_up || has_waited_for_lanes(cx)) {
             let careful = round > Round(0) && self.entered > cx.pacemaker.due + 2 * LANE_PATIENCE;
             let mut candidates = cx.batch_store.choose(

@@ -305,6 +305,7 @@ impl Rounds {
             }
             if cx.fx.reached(cx.pacemaker.due + stall_after(cx.pacemaker.block)) {
                 self.echo(cx);
+                self.pass_split_rounds(cx);
             }
         }
         let outlook = match self.justified() {
@@ -353,6 +354,16 @@ impl Rounds {
             let (block, leader) = (others.block(), self.leader(others.round()));
             if self.blocks.execute(block, leader, true, &self.vote_set, cx) == Some(true) {
                 self.step(CoreInput::Echo(others), cx);
+            }
+        }
+    }
+
+    /// Leaves a round whose lost prepare certificate may never form again, since its leader proposed
+    /// two blocks (rule 9).
+    fn pass_split_rounds(&mut self, cx: &mut Context) {
+        for block in self.vote_set.unrivalled() {
+            if self.vote_set.certificates.keep_unrivalled(block) {
+                self.step(CoreInput::Unrivalled(block), cx);
             }
         }
     }
