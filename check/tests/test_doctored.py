@@ -367,6 +367,18 @@ def a_node_does_not_prune(r: Record) -> Record:
     return changed(r, old, args=old.args | {"prunes": True})
 
 
+@breaks(disks.prunes, "pruned a header")
+def a_header_is_gone_that_a_wiped_node_had_got_back(r: Record) -> Record:
+    read = last(r, "evidence")
+    audit = last(r, "audit", lambda e: e.node == read.node)
+    status = last(r, "status", lambda e: e.node == read.node)
+    r = changed(r, audit, args=audit.args | {"prunes": True})
+    r = answering(r, status, earliest=status.answer["earliest"] | {"bodies": 2})
+    late = status.done + 1
+    r = changed(r, read, status=410, args={"height": 1}, sent=late, done=late)
+    return with_fault(r, "wiped_data", [read.node], status.sent - 2, status.sent - 1)
+
+
 @breaks(progress.resumes_in_time, "three blocks took")
 def a_slow_return(r: Record) -> Record:
     old = last(r, "status", lambda e: not e.closing)

@@ -3,7 +3,7 @@
 from keyturn.encoding import from_hex
 from keyturn.errors import require
 
-from ..record import LOST_DISKS, Exchange
+from ..record import LOST_DISKS, REJOIN_LIMIT_S, Exchange
 from .facts import Facts
 from .money import check_acknowledgement
 from .tally import Tally
@@ -103,13 +103,27 @@ def prunes(facts: Facts, tally: Tally) -> None:
     for node in sorted(pruners):
         with tally.case(f"node {node}"):
             require(last[node].answer["earliest"]["bodies"] > 1, "it has pruned nothing")
+            require(last[node].answer["earliest"]["headers"] == 1, "it lacks headers at the end")
     for exchange in facts.asked("block", "evidence"):
         if exchange.node in pruners and exchange.status:
             with tally.case(exchange):
-                require(exchange.status != 410, "it has pruned a header or its evidence")
+                is_pruned = exchange.status == 410 and not _checks_its_past(facts, exchange)
+                require(not is_pruned, "it has pruned a header or its evidence")
     gone = sum(e.status == 410 and e.node in pruners for e in facts.record.exchanges)
     tally.applies = bool(pruners)
     tally.note = f"{gone} answers of 410"
+
+
+def _checks_its_past(facts: Facts, read: Exchange) -> bool:
+    """Whether the node lost its disk just before, and has not had the header since."""
+    losses = (f for f in facts.timeline.of_kind(*LOST_DISKS) if read.node in f.nodes)
+    recent = [f for f in losses if f.start < read.done and read.sent < f.end + REJOIN_LIMIT_S]
+    if not recent:
+        return False
+    own = (e for e in facts.answered("status") if e.node == read.node)
+    since = (e.answer for e in own if recent[-1].sure_from < e.sent and e.done < read.sent)
+    height = int(read.args["height"])
+    return not any(s["earliest"]["headers"] <= height <= s["height"] for s in since)
 
 
 def mends_old_bodies(facts: Facts, tally: Tally) -> None:

@@ -11,8 +11,9 @@ from keyturn.encoding import encode
 from keyturn.signer import Signer
 from keyturn.transfers import Order, Pay, Transfer
 
+from ..record import now
 from .accounts import FUNDS, Board
-from .tap import Tap
+from .tap import REQUEST_TIMEOUT_S, Tap
 
 GROUP_SIZE = 12
 BULK_SIZE = 8
@@ -143,17 +144,20 @@ class Payments:
 
     async def insist(self, transfer: Transfer) -> str:
         """Sends the same bytes to one node after another, until an answer is final."""
-        backoff_s = 0.1
-        while not (ending := await self.send_once(transfer)):
+        backoff_s, began = 0.1, now()
+        while not (ending := await self.send_once(transfer, now() > began + REQUEST_TIMEOUT_S)):
             await asyncio.sleep(backoff_s)
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
         self.recent += transfer.order.members()
         return ending
 
-    async def send_once(self, transfer: Transfer) -> str | None:
+    async def send_once(self, transfer: Transfer, is_late: bool = False) -> str | None:
+        """One that `is_late` avoids dead hosts, where a few more timeouts would use up its life."""
+        live = [node for node in self._tap.nodes if is_late and self._tap.statuses[node]]
+        node = self._random.choice(live) if live else self._node()
         encoded, is_single = encode(transfer).hex(), len(transfer.order.members()) == 1
         body = {"transfer": encoded} if is_single else {"transfers": [encoded]}
-        return _ending((await self._tap.ask(self._node(), "submit", body)).answer)
+        return _ending((await self._tap.ask(node, "submit", body)).answer)
 
     def _order(self, sender: bytes | None = None) -> Order:
         sender = sender or self._random.choice(self.senders)
