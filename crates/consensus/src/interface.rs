@@ -92,6 +92,8 @@ pub enum Input {
     Resume,
     /// The private keys have changed.
     Keys(Arc<dyn Signer>),
+    /// The keys with these fingerprints have come from elsewhere since the record last voted (rule R12).
+    StrangeKeys(Vec<Hash>),
     /// Sign no further vote.
     Stop,
 }

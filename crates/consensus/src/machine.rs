@@ -66,6 +66,7 @@ impl Core {
                 self.find_keys(Occasion::Keys, &mut actions);
             }
             (Input::LaterCommittee(first), _) => self.recovery.on_later_committee(first),
+            (Input::StrangeKeys(keys), _) => self.recovery.strange_keys = keys,
             (Input::Stop, _) => self.stopping = true,
             (_, None) => {}
             (Input::Certificate(held), Some(open)) => {

@@ -104,6 +104,22 @@ fn new_keys_end_the_stop_for_a_thief_of_the_old_ones() {
 }
 
 #[test]
+fn a_record_does_not_vouch_for_keys_that_took_the_seat_while_it_was_away() {
+    for (is_strange, was_away) in [(true, true), (true, false), (false, true)] {
+        let blocks = if was_away { 0 } else { 4 };
+        let mut process = Process::start(Process::before_handover(blocks), |_| {});
+        let strange = Vec::from_iter(is_strange.then(|| key(OTHER_KEY).public().fingerprint()));
+        process.core.step(Input::StrangeKeys(strange));
+        process.give_keys([ME, OTHER_KEY]);
+        process.pass(blocks, false);
+        process.hand_over_to_key(OTHER_KEY);
+        process.stall([(0, false), (1, false)]);
+        let expected = if is_strange && was_away { Standing::HeldBack } else { Standing::Voting };
+        assert_eq!(process.core.standing(), expected, "{is_strange} {was_away}");
+    }
+}
+
+#[test]
 fn a_needed_new_seat_reports_ready_only_if_it_will_vote() {
     for (made, has_heard_a_quorum) in [(OTHER_KEY, true), (OTHER_KEY + 1, true), (ME, false)] {
         let fingerprints = |id| vec![key(id).public().fingerprint()];

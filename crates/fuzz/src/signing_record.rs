@@ -13,8 +13,10 @@ use keyturn_store::{Keeper, SigningRecord};
 const MAX_STEPS: usize = 64;
 
 fn open(dir: &std::path::Path) -> std::io::Result<(SigningRecord, Vec<Vote>, bool)> {
-    let (record, recovered) =
-        SigningRecord::open(dir, Keeper { validator: Some(ValidatorId(0)), signer: None })?;
+    let (record, recovered) = SigningRecord::open(
+        dir,
+        Keeper { network: Default::default(), validator: Some(ValidatorId(0)), signer: None },
+    )?;
     let vote = |record| if let Record::Signed(vote) = record { vote } else { panic!("invented") };
     Ok((record, recovered.records.into_iter().map(vote).collect(), recovered.lost))
 }

@@ -260,7 +260,10 @@ fn protected(real: &Path) -> Option<String> {
     if let Some(what) = kept(real) {
         return Some(what);
     }
-    if ["signing.record", "signing.copy", "signing.mark"].iter().any(|name| real.ends_with(name)) {
+    if ["signing.record", "signing.copy", "signing.mark", "signing.keys"]
+        .iter()
+        .any(|name| real.ends_with(name))
+    {
         return Some("the name of a signing record".to_owned());
     }
     if has(real, "key") && directory_of(real).ends_with("keys") {

@@ -188,7 +188,7 @@ impl<L: GuardLog> Arbiter<L> {
         now - since >= self.patience
     }
 
-    fn newest_height(&self) -> Height {
+    pub fn newest_height(&self) -> Height {
         self.votes().iter().map(|vote| vote.statement.height).max().unwrap_or_default()
     }
 

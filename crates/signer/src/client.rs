@@ -9,7 +9,7 @@ use keyturn_crypto::{Custodian, Hash, Keyring, PublicKey, Scheme, SecretKey, Uns
 use keyturn_files::KeyFile;
 use parking_lot::Mutex;
 
-use crate::link::{Link, Listed, Reply, Request};
+use crate::link::{Doubts, Link, Listed, Reply, Request};
 use crate::{Credential, Erased, KeyStore};
 
 /// Clones share one connection.
@@ -58,15 +58,14 @@ impl Client {
         reply.with_context(|| self.0.name())
     }
 
-    /// The keys, and the fingerprints of those that the signer's restart would lose.
-    pub fn keyring_and_lost(&self) -> Result<(Keyring, Vec<Hash>)> {
-        let (keys, lost) = match self.ask(&Request::ListWithLost)? {
-            Reply::KeysWithLost(keys, lost) => (keys, lost),
+    pub fn keyring_and_doubts(&self) -> Result<(Keyring, Doubts)> {
+        let (keys, doubts) = match self.ask(&Request::ListWithLost)? {
+            Reply::KeysWithLost(keys, doubts) => (keys, doubts),
             // A signer of the first protocol cannot tell.
-            Reply::Keys(keys) => (keys, Vec::new()),
+            Reply::Keys(keys) => (keys, Doubts::default()),
             _ => return Err(unexpected()),
         };
-        Ok((Keyring(self.known(keys).map(|key| key.secret).collect()), lost))
+        Ok((Keyring(self.known(keys).map(|key| key.secret).collect()), doubts))
     }
 
     fn known(&self, keys: Vec<Listed>) -> impl Iterator<Item = KeyFile> {
@@ -170,7 +169,7 @@ impl KeyStore for Client {
 
     /// A key whose file is gone is not listed, but still signs.
     fn keyring(&self) -> Result<Keyring> {
-        Ok(self.keyring_and_lost()?.0)
+        Ok(self.keyring_and_doubts()?.0)
     }
 }
 

@@ -19,11 +19,16 @@ pub trait GuardLog: Log {
     fn set_label(&mut self, label: &Label) -> io::Result<()>;
 }
 
-/// The votes of the two newest heights, under any keys.
+/// One validator's votes of the two newest heights, under any keys.
 pub struct Guard<L = Mirrored> {
     record: L,
-    /// Their `signer` means nothing, since a signer is not told whose keys it holds.
+    /// Their `signer` means nothing, since earlier releases were not told whose keys they held.
     votes: Vec<Vote>,
+    /// Whose votes these are. Only a vote settles that, since any node can name a validator, but
+    /// asks for votes only under the keys that the chain has for it.
+    validator: Option<ValidatorId>,
+    /// The validator that the node which is served has named.
+    pub(crate) serving: Option<ValidatorId>,
     coverage: Coverage,
     /// While it has no vote: the keys that its signer has made. If there are any, it covers no others.
     fresh_keys: Vec<Hash>,
@@ -75,8 +80,8 @@ impl Guard {
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
-        let (record, records, Label { coverage, fresh_keys, .. }) = Mirrored::open(dir)?;
-        Ok(Self { fresh_keys, ..Self::new(record, records, coverage)? })
+        let (record, records, Label { coverage, fresh_keys, validator, .. }) = Mirrored::open(dir)?;
+        Ok(Self { fresh_keys, validator, ..Self::new(record, records, coverage)? })
     }
 }
 
@@ -90,6 +95,8 @@ impl<L: GuardLog> Guard<L> {
         let mut guard = Self {
             record,
             votes: votes.collect(),
+            validator: None,
+            serving: None,
             coverage,
             fresh_keys: Vec::new(),
             began_at: None,
@@ -131,6 +138,18 @@ impl<L: GuardLog> Guard<L> {
         self.cover(Coverage::Unknown)
     }
 
+    /// Another validator's node would take these votes for its own, and for all that it has signed.
+    pub fn require_validator(&self, named: ValidatorId) -> Result<()> {
+        let own = self.validator.unwrap_or(named);
+        ensure!(
+            own == named,
+            "it has voted for validator {own}, and this node is validator {named}. Correct \
+             signer.json or config.toml. If validator {own} has left, stop its nodes and run \
+             `keyturn signer reset-guard`"
+        );
+        Ok(())
+    }
+
     /// The signer has made `key`, which so has never signed. It `is_first` if there is no other.
     pub fn on_new_key(&mut self, key: &PublicKey, is_first: bool) -> io::Result<()> {
         if !self.votes.is_empty() || (!is_first && self.fresh_keys.is_empty()) {
@@ -144,12 +163,20 @@ impl<L: GuardLog> Guard<L> {
     }
 
     fn relabel(&mut self, coverage: Coverage, fresh_keys: Vec<Hash>) -> io::Result<()> {
-        if (coverage, &fresh_keys) != (self.coverage, &self.fresh_keys) {
+        self.set_label(Label { coverage, fresh_keys, ..self.label() })
+    }
+
+    fn label(&self) -> Label {
+        let Self { coverage, validator, .. } = *self;
+        Label { coverage, validator, fresh_keys: self.fresh_keys.clone(), ..Label::default() }
+    }
+
+    fn set_label(&mut self, label: Label) -> io::Result<()> {
+        if label != self.label() {
             let was_broken = std::mem::replace(&mut self.is_broken, true);
-            let label = Label { coverage, fresh_keys, ..Label::default() };
             self.record.set_label(&label)?;
-            (self.coverage, self.fresh_keys, self.is_broken) =
-                (coverage, label.fresh_keys, was_broken);
+            (self.coverage, self.fresh_keys, self.validator, self.is_broken) =
+                (label.coverage, label.fresh_keys, label.validator, was_broken);
         }
         Ok(())
     }
@@ -185,6 +212,9 @@ impl<L: GuardLog> Guard<L> {
         {
             // Rule R12: these keys came from elsewhere, and may have signed there.
             self.cover(Coverage::Unknown)?;
+        }
+        if self.validator.is_none() {
+            self.set_label(Label { validator: self.serving, ..self.label() })?;
         }
         let signatures = keys.sign_encoded(message)?;
         let vote = Vote { signer: ValidatorId(0), statement, signatures: signatures.clone() };

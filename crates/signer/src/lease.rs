@@ -7,7 +7,7 @@ use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Hash, Keyring};
 
 use crate::client::{Client, unexpected};
-use crate::link::{Addresses, ProcessId, Reply, Request};
+use crate::link::{Addresses, Doubts, ProcessId, Reply, Request};
 use crate::{Claim, Credential, Guarded};
 
 /// The answer at a start waits for the signer's disk. A process that misses it has to restart, and no
@@ -21,7 +21,7 @@ pub struct Lease {
     process: ProcessId,
     /// The signer's keys when they were last listed, and the hash that it then gave for them.
     keys: Option<(Hash, Keyring)>,
-    lost: Vec<Hash>,
+    doubts: Doubts,
     /// Whether a renewal has ever failed.
     has_lapsed: bool,
     /// Left with the signer by each renewal, and replaced when the lease is taken.
@@ -46,7 +46,7 @@ impl Lease {
             validator,
             process: rand::random(),
             keys: None,
-            lost: Vec::new(),
+            doubts: Doubts::default(),
             has_lapsed: false,
             addresses: Addresses::new(),
         }
@@ -58,7 +58,12 @@ impl Lease {
 
     /// The fingerprints of the keys that the signer's restart would lose, as of the last renewal.
     pub fn lost(&self) -> &[Hash] {
-        &self.lost
+        &self.doubts.lost
+    }
+
+    /// Likewise, those that may have signed elsewhere.
+    pub fn strange(&self) -> &[Hash] {
+        &self.doubts.strange
     }
 
     /// Whether a signature has failed since the last call.
@@ -73,7 +78,13 @@ impl Lease {
 
     fn ask(&mut self, claim: Claim) -> Result<Renewal> {
         let Self { network, process, validator, .. } = *self;
-        let request = Request::Claim { network, process, claim, addresses: self.addresses.clone() };
+        let request = Request::Claim {
+            network,
+            validator,
+            process,
+            claim,
+            addresses: self.addresses.clone(),
+        };
         let reply = match claim {
             Claim::Starting { .. } => self.client.ask_within(&request, START_TIMEOUT),
             _ => self.client.ask(&request),
@@ -95,7 +106,7 @@ impl Lease {
             Some((_, keyring)) => keyring,
             None => {
                 let keyring;
-                (keyring, self.lost) = self.client.keyring_and_lost()?;
+                (keyring, self.doubts) = self.client.keyring_and_doubts()?;
                 keyring
             }
         };

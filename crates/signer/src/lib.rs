@@ -17,11 +17,14 @@ mod lease;
 mod lease_tests;
 mod link;
 mod mirror;
+#[cfg(test)]
+mod owner_tests;
 mod policy;
 #[cfg(test)]
 mod restore_tests;
 mod server;
 mod store;
+mod strange_keys;
 mod tenure;
 #[cfg(test)]
 mod tests;

@@ -48,6 +48,7 @@ pub enum Request {
     /// Takes the place of `Acquire`.
     Claim {
         network: Hash,
+        validator: ValidatorId,
         process: ProcessId,
         claim: Claim,
         addresses: Addresses,
@@ -79,6 +80,15 @@ impl Request {
     }
 }
 
+/// What a node must know of its signer's keys, by their fingerprints.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Doubts {
+    /// The signer's restart would lose these.
+    pub lost: Vec<Hash>,
+    /// These have come from elsewhere since its last vote.
+    pub strange: Vec<Hash>,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Reply {
     /// `continues` if this run of the signer gave the process the guard's votes at its start, and has served no other since.
@@ -102,7 +112,7 @@ pub enum Reply {
         addresses: Addresses,
     },
     /// The lost ones are given by their fingerprints.
-    KeysWithLost(Vec<Listed>, Vec<Hash>),
+    KeysWithLost(Vec<Listed>, Doubts),
     /// Takes the place of `Erased` if the key's file has another name.
     ErasedOneName,
 }

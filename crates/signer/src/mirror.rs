@@ -81,8 +81,9 @@ impl Mirrored {
             tracing::warn!("{} is a copy, so it may lack votes", record_path.display());
         }
         let is_unused = held.is_empty() && coverage == Coverage::All;
+        let validator = label.as_ref().and_then(|it| it.validator);
         let fresh_keys = label.filter(|_| is_unused).map(|it| it.fresh_keys).unwrap_or_default();
-        let label = Label { coverage, signer, fresh_keys };
+        let label = Label { coverage, signer, fresh_keys, network: None, validator };
         let record = Self::write(dir, &held, &label)?;
         let mut both = Self { dir: dir.to_owned(), signer, record, copy, held: held.clone() };
         both.append_and_sync(&[])?;

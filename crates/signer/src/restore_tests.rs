@@ -52,7 +52,7 @@ impl Node {
             (Arc::new(Schedule::new(&genesis).unwrap()), TempDir::new().unwrap());
 
         own.inspect(|_| SigningRecord::init(data.path()).unwrap());
-        let keeper = Keeper { validator: Some(ME), signer: None };
+        let keeper = Keeper { network: crate::tests::NETWORK, validator: Some(ME), signer: None };
         let (mut record, mut recovered) = SigningRecord::open(data.path(), keeper).unwrap();
         recovered.records.extend(own.into_iter().flatten().cloned().map(Record::Signed));
         record.append_and_sync(&recovered.records).unwrap();

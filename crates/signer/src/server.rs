@@ -10,18 +10,20 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use keyturn_chain::encode;
-use keyturn_crypto::{Hash, SecretKey, Signer, Unsigned};
+use keyturn_chain::{ValidatorId, encode};
+use keyturn_crypto::{Hash, SecretKey, Signatures, Signer, Unsigned};
 use keyturn_files::{KeyFile, KeyFiles, Purpose, files};
+use keyturn_store::KnownKeys;
 use parking_lot::{Mutex, RwLock};
 
 use crate::arbiter::{Arbiter, Claim, ConnectionId, LEASE, Served, Verdict};
 use crate::faults::Faults;
 use crate::fingerprints::{Fingerprints, RESTORE, last_served, note_served, served_path};
 use crate::guard::Guard;
-use crate::link::{self, Addresses, Link, Listed, Reply, Request};
+use crate::link::{self, Addresses, Doubts, Link, Listed, Reply, Request};
 use crate::mirror::Mirrored;
 use crate::store::store_of_signer;
+use crate::strange_keys::StrangeKeys;
 use crate::token::Token;
 use crate::{Coverage, Credential, Erased, KeyStore, Role, TokenSettings, policy};
 
@@ -42,6 +44,7 @@ pub struct Server {
     /// Whether another file that the next start needs is gone or damaged.
     cannot_restart: AtomicBool,
     faults: Mutex<Faults>,
+    strange: Mutex<StrangeKeys>,
     /// Locked while anything is signed for a node, so that no two are ever served at once.
     arbiter: Mutex<Arbiter<Mirrored>>,
     /// What the last node that was served has left for the next.
@@ -93,6 +96,7 @@ impl Server {
         let arbiter = Arbiter::new(Duration::ZERO, Guard::open(dir)?, last_served(dir)?);
         fingerprints.write(dir)?;
         Ok(Self {
+            strange: StrangeKeys::open(dir, &keys, !arbiter.votes().is_empty())?.into(),
             dir: dir.to_owned(),
             credentials,
             keys: keys.into(),
@@ -108,12 +112,14 @@ impl Server {
         })
     }
 
-    /// Empties the guard of a signer that is not running, and frees it for any network.
+    /// Empties the guard of a signer that is not running, and frees it for any network and validator.
     pub fn reset_guard(dir: &Path) -> Result<()> {
         Credential::read(&Role::Operator.file_in(dir))?;
         let lock = File::open(dir)?;
         lock.try_lock().context("stop the signer first")?;
-        for path in Mirrored::paths(dir).into_iter().chain([served_path(dir)]) {
+        for path in
+            Mirrored::paths(dir).into_iter().chain([served_path(dir), KnownKeys::beside(dir).0])
+        {
             path.exists().then(|| std::fs::remove_file(&path)).transpose()?;
         }
         Ok(Guard::init(dir, Coverage::Unknown)?)
@@ -245,11 +251,16 @@ impl Server {
         match request {
             Request::Acquire { network, process } => {
                 policy::require(role, Role::Node)?;
-                self.acquire((id, Served { network, process }), Claim::Unstated, Addresses::new())
+                self.acquire(
+                    (id, Served { network, process }),
+                    None,
+                    Claim::Unstated,
+                    Addresses::new(),
+                )
             }
-            Request::Claim { network, process, claim, addresses } => {
+            Request::Claim { network, validator, process, claim, addresses } => {
                 policy::require(role, Role::Node)?;
-                self.acquire((id, Served { network, process }), claim, addresses)
+                self.acquire((id, Served { network, process }), Some(validator), claim, addresses)
             }
             Request::List if role == Role::Operator => {
                 // Commands act on what the files or the token hold, which is what a restart would have.
@@ -257,7 +268,7 @@ impl Server {
                 Ok(Reply::Keys(self.take_in(store.as_ref())?.iter().map(listed).collect()))
             }
             Request::List => Ok(Reply::Keys(self.list(role))),
-            Request::ListWithLost => Ok(Reply::KeysWithLost(self.list(role), self.lost_keys())),
+            Request::ListWithLost => Ok(Reply::KeysWithLost(self.list(role), self.doubts())),
             Request::Sign { keys, message } => self.sign(id, role, &keys, (&message, &[])),
             Request::SignDigest { keys, message, fields } => {
                 self.sign(id, role, &keys, (&message, &fields))
@@ -268,6 +279,7 @@ impl Server {
                 self.change_keys(role, |store| {
                     let (is_first, key) =
                         (store.list()?.is_empty(), store.generate_from(scheme, least)?);
+                    self.strange.lock().on_made(key.secret.public().fingerprint())?;
                     self.arbiter.lock().on_new_key(key.secret.public(), is_first)?;
                     Ok(Reply::Added(listed(&key)))
                 })
@@ -291,6 +303,7 @@ impl Server {
     fn acquire(
         &self,
         (id, asker): (ConnectionId, Served),
+        validator: Option<ValidatorId>,
         claim: Claim,
         addresses: Addresses,
     ) -> Result<Reply> {
@@ -305,10 +318,14 @@ impl Server {
             tracing::info!(process = hex::encode(asker.process), "serving another node");
             Ok(())
         };
-        let verdict =
-            self.arbiter.lock().acquire(self.started.elapsed(), (id, asker), claim, store)?;
-        let lost = self.lost_keys();
-        let keys = Hash::raw(&encode(&(self.list(Role::Node), lost)));
+        let mut arbiter = self.arbiter.lock();
+        validator.map(|named| arbiter.guard().require_validator(named)).transpose()?;
+        let verdict = arbiter.acquire(self.started.elapsed(), (id, asker), claim, store)?;
+        if !matches!(verdict, Verdict::Busy) {
+            arbiter.guard().serving = validator;
+        }
+        drop(arbiter);
+        let keys = Hash::raw(&encode(&(self.list(Role::Node), self.doubts())));
         Ok(match verdict {
             Verdict::Kept => {
                 if !addresses.is_empty() {
@@ -334,7 +351,7 @@ impl Server {
         let keys = Signer::new(secrets.collect::<Result<Vec<_>>>()?)?;
         let signatures = match role {
             Role::Node => {
-                let signed = self.arbiter.lock().sign(id, &keys, message, fields);
+                let signed = self.sign_for_node(id, &keys, (message, fields));
                 if signed.as_ref().is_err_and(anyhow::Error::is::<Unsigned>) {
                     self.faults.lock().suspect();
                 }
@@ -348,11 +365,31 @@ impl Server {
         Ok(Reply::Signed(signatures.0))
     }
 
+    fn doubts(&self) -> Doubts {
+        let keys = self.keys.read().clone();
+        Doubts { lost: self.lost_keys(), strange: self.strange.lock().among(&keys) }
+    }
+
     /// A node is shown only the keys that sign, so that it knows when it cannot vote.
     fn list(&self, role: Role) -> Vec<Listed> {
         let (faults, keys) = (self.faults.lock(), self.keys.read());
         let shown = keys.iter().filter(|key| role == Role::Operator || !faults.includes(key));
         shown.map(listed).collect()
+    }
+
+    fn sign_for_node(
+        &self,
+        id: ConnectionId,
+        keys: &Signer,
+        (message, fields): (&[u8], &[u8]),
+    ) -> Result<Signatures> {
+        let (held, mut arbiter) = (self.keys.read().clone(), self.arbiter.lock());
+        let before = arbiter.newest_height();
+        let signatures = arbiter.sign(id, keys, message, fields)?;
+        if arbiter.newest_height() > before {
+            self.strange.lock().on_vote(keys, &held, arbiter.guard())?;
+        }
+        Ok(signatures)
     }
 
     fn find(&self, fingerprint: Hash) -> Result<KeyFile> {

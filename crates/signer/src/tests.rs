@@ -43,7 +43,7 @@ impl Running {
         Self(dir)
     }
 
-    fn credential(&self, role: Role) -> Credential {
+    pub fn credential(&self, role: Role) -> Credential {
         Credential::read(&role.file_in(self.0.path())).unwrap()
     }
 

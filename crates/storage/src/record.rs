@@ -41,6 +41,8 @@ pub struct Recovered {
     pub is_unused_copy: bool,
     /// While it holds no vote: the keys that were made with it, if it says nothing of others.
     pub fresh_keys: Vec<Hash>,
+    /// The keys that have come from elsewhere since it last voted.
+    pub strange_keys: Vec<Hash>,
 }
 
 impl Recovered {

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::ValidatorId;
 use keyturn_crypto::Hash;
 
 /// Which of its validator's recent votes a signer's guard holds.
@@ -29,6 +30,10 @@ pub struct Label {
     pub signer: Option<Hash>,
     /// While it holds no vote: the keys that were made with it. It says nothing of older ones.
     pub fresh_keys: Vec<Hash>,
+    /// The network whose node last opened the record. A guard names none.
+    pub network: Option<Hash>,
+    /// Whose votes a guard holds, once a node that names its validator has asked for one.
+    pub validator: Option<ValidatorId>,
 }
 
 /// Tells a file from its copies. A rename, a reboot and a change of owner or mode all keep it.

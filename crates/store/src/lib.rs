@@ -10,6 +10,7 @@ mod file_set;
 mod frame;
 mod frame_file;
 mod index;
+mod known_keys;
 mod label;
 mod layout;
 mod probe;
@@ -22,6 +23,7 @@ mod uncached;
 
 pub use chain::{ChainStore, Custodian, Prunable, Retention, Salvage};
 pub use frame::{Framing, Head, Preamble};
+pub use known_keys::KnownKeys;
 pub use label::{Coverage, Label};
 pub use probe::DiskProbe;
 pub use record::{Found, Keeper, SigningRecord};

@@ -84,6 +84,7 @@ fn open_mark(data: &Path) -> io::Result<(Mark<Synced>, Option<Synced>)> {
 /// Who opens a node's record.
 #[derive(Debug, Clone, Copy)]
 pub struct Keeper {
+    pub network: Hash,
     /// `None` for a follower.
     pub validator: Option<ValidatorId>,
     /// Stands for the signer that holds the keys.
@@ -153,11 +154,13 @@ impl SigningRecord {
     }
 
     /// Opens a node's record. One that may lack votes of the `keeper` gets the mark of a lost
-    /// record, and keeps what could be saved. Another validator's is refused.
+    /// record, and keeps what could be saved. Another validator's or network's is refused.
     pub fn open(data: &Path, keeper: Keeper) -> io::Result<(Self, Recovered)> {
         let Found { mut recovered, label, is_copy } = Self::find(data)?;
-        // An earlier release did not write down which signer served it.
-        let is_unplaced = label.is_none() && keeper.signer.is_some();
+        let is_unused = recovered.votes().next().is_none();
+        // An earlier release did not write down which signer served it, and wrote empty records for
+        // followers and for keys that had signed elsewhere.
+        let is_unplaced = label.is_none() && (keeper.signer.is_some() || is_unused);
         let (path, label) = (Self::path(data), label.unwrap_or_default());
         let signers = recovered.votes().map(|vote| vote.signer);
         if let Some((other, own)) =
@@ -169,10 +172,18 @@ impl SigningRecord {
                 path.display()
             )));
         }
-        let is_unused = recovered.votes().next().is_none();
+        let is_foreign = label.network.is_some_and(|last| last != keeper.network);
+        if is_foreign && !is_unused {
+            return Err(io::Error::other(format!(
+                "{} holds votes of another network. Correct genesis.json. Or, if that network was \
+                 a rehearsal, delete the record",
+                path.display()
+            )));
+        }
         let was_sound = !recovered.lost || label.coverage == Coverage::UnusedCopy;
         let doubt = match keeper {
             Keeper { validator: None, .. } => Some("is a follower's"),
+            _ if is_foreign => Some("was kept for another network"),
             _ if label.signer.is_some_and(|last| Some(last) != keeper.signer) => Some(
                 "was kept beside another signer (reset that one's guard, and stop its standbys)",
             ),
@@ -191,6 +202,8 @@ impl SigningRecord {
             coverage: if recovered.is_unused_copy { Coverage::UnusedCopy } else { Coverage::All },
             signer: keeper.signer,
             fresh_keys: recovered.fresh_keys.clone(),
+            network: Some(keeper.network),
+            validator: None,
         };
         // The last frame may be only in the kernel's cache, and after a failed sync Linux no longer
         // means to write it. Writing it again in place could tear one that is durable already.

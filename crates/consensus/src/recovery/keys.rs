@@ -33,13 +33,6 @@ impl Recovery {
         actions: &mut Vec<Action>,
     ) {
         let before = self.seating.replace(seating);
-        if let Some(Member { keys, .. }) = self.member(open).filter(|_| seating == Seated) {
-            if self.came_from_elsewhere(keys.iter().map(PublicKey::fingerprint)) {
-                self.began_lost = true;
-                self.doubt(own, actions);
-            }
-            self.unused.fresh_keys.clear();
-        }
         // Whether no process can have signed with the committee's keys before this height.
         let has_new_seat = match occasion {
             Occasion::Height(Some(last)) if seating == Seated => {
@@ -47,11 +40,18 @@ impl Recovery {
             }
             _ => false,
         };
+        let is_in_time = has_new_seat && self.fresh_from.is_some_and(|from| open.height >= from);
+        if let Some(Member { keys, .. }) = self.member(open).filter(|_| seating == Seated) {
+            let keys = Vec::from_iter(keys.iter().map(PublicKey::fingerprint));
+            if self.came_from_elsewhere(&keys) || (self.are_strange(&keys) && !is_in_time) {
+                self.began_lost = true;
+                self.doubt(own, actions);
+            }
+            self.unused.fresh_keys.clear();
+            self.strange_keys.retain(|key| !keys.contains(key));
+        }
         // A copy keeps its mark, since the home that made the keys signs from this very height.
-        if has_new_seat
-            && !self.began_lost
-            && self.fresh_from.is_some_and(|from| open.height >= from)
-        {
+        if is_in_time && !self.began_lost {
             own.mark_lost(false, actions);
         }
         let goes_on = match (before, seating) {
@@ -72,13 +72,19 @@ impl Recovery {
     /// Whether its record would be lost when a committee seats the keys with these fingerprints.
     pub fn is_lost_in_new_seat(&self, own: &OwnVotes, keys: &[Hash]) -> bool {
         let keeps_mark = self.began_lost || self.fresh_from.is_none();
-        (own.is_lost() && keeps_mark) || self.came_from_elsewhere(keys.iter().copied())
+        (own.is_lost() && keeps_mark)
+            || self.came_from_elsewhere(keys)
+            || (self.are_strange(keys) && self.fresh_from.is_none())
     }
 
     /// Rule R12. Every vote takes all of the member's keys.
-    fn came_from_elsewhere(&self, mut keys: impl Iterator<Item = Hash>) -> bool {
+    fn came_from_elsewhere(&self, keys: &[Hash]) -> bool {
         let fresh = &self.unused.fresh_keys;
-        !fresh.is_empty() && !keys.any(|key| fresh.contains(&key))
+        !fresh.is_empty() && !keys.iter().any(|key| fresh.contains(key))
+    }
+
+    fn are_strange(&self, keys: &[Hash]) -> bool {
+        keys.iter().all(|key| self.strange_keys.contains(key))
     }
 
     /// Whether the committee of `open` has replaced every key that this validator had at `last`.

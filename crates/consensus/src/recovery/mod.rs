@@ -52,6 +52,8 @@ pub struct Recovery {
     knows_from: Height,
     has_signer: bool,
     unused: Unused,
+    /// Its record may lack votes that were signed with only these keys.
+    pub strange_keys: Vec<Hash>,
     /// Whether its record was lost at the start, as that of a home's copy is.
     began_lost: bool,
     /// `None` until a height is open.
@@ -99,6 +101,7 @@ impl Recovery {
             },
             has_signer: guarding != Guarding::None,
             unused,
+            strange_keys: Vec::new(),
             began_lost,
             seating: None,
             stalled: false,

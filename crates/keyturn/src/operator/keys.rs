@@ -4,6 +4,7 @@ use keyturn_chain::control::Replacement;
 use keyturn_chain::control::view::{GovernanceView, KeyState, KeyView};
 use keyturn_crypto::{Keyring, PublicKey, Scheme, Signer};
 use keyturn_node::home::KeyFile;
+use keyturn_store::KnownKeys;
 
 use super::link::PAUSE;
 use super::{OperatorClient, Outcome, REFUSED, proposals, signed};
@@ -127,7 +128,9 @@ impl OperatorClient {
         };
         let has_lost = self.standing(view)?.keys.iter().any(is_lost);
         let height = u32::try_from(view.height.next().0).unwrap_or(u32::MAX);
-        self.keys.generate_from(scheme, if has_lost { height } else { 0 })
+        let file = self.keys.generate_from(scheme, if has_lost { height } else { 0 })?;
+        KnownKeys::beside(&self.home.data_dir()).add(file.secret.public().fingerprint())?;
+        Ok(file)
     }
 
     /// Gives `view` back, unless a registration would not outlast its pending proposal.

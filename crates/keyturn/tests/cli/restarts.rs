@@ -232,3 +232,23 @@ fn resume_while_catching_up(
     assert!(line.contains("Waiting until it votes"), "{line}");
     || serde_json::from_slice(&child.wait_with_output().unwrap().stdout).unwrap()
 }
+
+#[test]
+fn an_old_record_does_not_vouch_for_a_key_that_was_made_and_used_elsewhere() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let data = net.home(3).data_dir();
+    wait_blocks(&net, 3, 20);
+    net.kill(&[3]).unwrap();
+    fs::rename(&data, sandbox.path("first-machine")).unwrap();
+    start_until_voting(&net);
+    sandbox.ok("key rotate --home net/node3 --scheme ed25519 --wait");
+    net.kill(&[3]).unwrap();
+    // Until no peer could show one of its votes.
+    wait_blocks(&net, 0, 8);
+    net.kill(&[2]).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(sandbox.path("first-machine"), &data).unwrap();
+    net.start(&[3]).unwrap();
+    until("it is held back", || reason(&net, 3).is_some_and(|why| why.starts_with("held back")));
+}

@@ -397,3 +397,14 @@ fn a_record_vouches_only_beside_the_signer_that_made_or_first_got_its_keys() {
         );
     }
 }
+
+#[test]
+fn a_start_that_is_refused_beside_key_files_does_not_tie_the_record_to_the_signer() {
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    let _net = sandbox.stopped_network(&quick(1));
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    fs::copy(sandbox.path("signer/node.json"), sandbox.path("net/node0/signer.json")).unwrap();
+    assert!(sandbox.fails("bad_input", "node --home net/node0").contains("also has key files"));
+    let record = keyturn_store::SigningRecord::find(&sandbox.path("net/node0/data")).unwrap();
+    assert_eq!((record.recovered.lost, record.label.unwrap().signer), (false, None));
+}

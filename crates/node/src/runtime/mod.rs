@@ -62,14 +62,18 @@ fn start_and_run(home: &Home) -> Result<()> {
     store.check_home().context("the node must be able to write its home, as well as data/")?;
     damage::require_headers(&store, config.validator)?;
     home.require_retention(&store, &config)?;
+    // Before the record is tied to the signer, so that a start that is refused changes nothing.
+    let lease = watch.lease(genesis.hash(), config.validator)?;
     let signer = Credential::signer_of(home.dir())?;
+    let keeper = Keeper { network: genesis.hash(), validator: config.validator, signer };
     let (mut record, mut recovered) =
-        SigningRecord::open(&home.data_dir(), Keeper { validator: config.validator, signer })
-            .context("cannot open the signing record")?;
+        SigningRecord::open(&home.data_dir(), keeper).context("cannot open the signing record")?;
     watch.note_record();
     let probe = DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?;
     crate::spill_keys_into(&home.data_dir()).context("cannot make a file for accounts' keys")?;
-    watch.connect_signer((genesis.hash(), config.validator), &mut record, &mut recovered)?;
+    if let Some(lease) = lease {
+        watch.connect_signer(lease, &mut record, &mut recovered)?;
+    }
     let (validator, keyring) = (config.validator, watch.keyring());
     let settings = ExecutorSettings {
         validator,
@@ -84,6 +88,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     let executor = Executor::new(&genesis, settings, store.clone())?;
     let (nonce, guarding) = (rand::random(), watch.guarding());
     let settings = Settings { validator, keyring: keyring.clone(), nonce, guarding };
+    recovered.strange_keys = watch.strange_keys();
     let replica = Replica::new(&genesis, settings, recovered).after(watch.waited());
 
     let (counters, origin) = (Arc::<Counters>::default(), Instant::now());

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use hex::FromHex;
 use keyturn_chain::Height;
-use keyturn_crypto::Keyring;
+use keyturn_crypto::{Hash, Keyring};
 use keyturn_files::{PASSPHRASE_FILE_VARIABLE, Stamp, piped_passphrase, stamp};
 use keyturn_protocol::Status;
 use keyturn_protocol::wiring::Waited;
@@ -133,6 +133,10 @@ impl RemoteKeys {
         let mut keyring = self.tenure.keyring().clone();
         keyring.0.retain(|key| !self.lease.lost().contains(&key.public().fingerprint()));
         keyring
+    }
+
+    pub fn strange(&self) -> Vec<Hash> {
+        self.lease.strange().to_vec()
     }
 
     fn inherit_addresses(&self) {

@@ -11,10 +11,10 @@ use anyhow::Result;
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Hash, Keyring};
 use keyturn_files::KeyFiles;
-use keyturn_protocol::{Input, wiring};
+use keyturn_protocol::{Input, Standing, wiring};
 use keyturn_signer::{Credential, Guarding, Lease, Restart};
 use keyturn_storage::{Log, Recovered};
-use keyturn_store::{ChainStore, SigningRecord};
+use keyturn_store::{ChainStore, KnownKeys, SigningRecord};
 use parking_lot::RwLock;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::sync::watch::Receiver;
@@ -34,6 +34,7 @@ pub struct Watch {
     signals: UnixStream,
     is_stopping: Arc<AtomicBool>,
     files: KeyFiles,
+    known: KnownKeys,
     /// Takes the place of the files, if the home names a signer.
     remote: Option<RemoteKeys>,
     /// The inode of the signing record that this process writes to.
@@ -62,6 +63,7 @@ impl Watch {
             signals,
             is_stopping,
             files: KeyFiles::new(home.keys()?),
+            known: KnownKeys::beside(&home.data_dir()),
             remote: None,
             record: None,
             usable: Arc::default(),
@@ -88,14 +90,9 @@ impl Watch {
         SigningRecord::path(&self.home.data_dir()).metadata().ok().map(|file| file.ino())
     }
 
-    /// Turns to the home's signer, if it names one, and holds the signing record against its guard.
-    pub fn connect_signer(
-        &mut self,
-        (network, validator): (Hash, Option<ValidatorId>),
-        record: &mut impl Log,
-        recovered: &mut Recovered,
-    ) -> Result<()> {
-        let Some(credential) = Credential::of_home(self.home.dir())? else { return Ok(()) };
+    /// The way to the home's signer, if it names one.
+    pub fn lease(&self, network: Hash, validator: Option<ValidatorId>) -> Result<Option<Lease>> {
+        let Some(credential) = Credential::of_home(self.home.dir())? else { return Ok(None) };
         let refusal = |cause| HomeError::at(&Credential::file_in_home(self.home.dir()))(cause);
         if !self.files.is_empty() {
             return Err(
@@ -103,7 +100,16 @@ impl Watch {
             );
         }
         let validator = validator.ok_or_else(|| refusal("config.toml names no validator"))?;
-        let lease = Lease::new(credential, network, validator);
+        Ok(Some(Lease::new(credential, network, validator)))
+    }
+
+    /// Turns to the signer, and holds the signing record against its guard.
+    pub fn connect_signer(
+        &mut self,
+        lease: Lease,
+        record: &mut impl Log,
+        recovered: &mut Recovered,
+    ) -> Result<()> {
         self.remote = Some(RemoteKeys::start(&self.home, lease, record, recovered)?);
         self.publish_usable();
         Ok(())
@@ -129,6 +135,25 @@ impl Watch {
         match &self.remote {
             Some(remote) => remote.tenure.keyring().clone(),
             None => self.files.keyring(),
+        }
+    }
+
+    /// The keys that have come from elsewhere since the record or the guard last voted.
+    pub fn strange_keys(&self) -> Vec<Hash> {
+        let held = fingerprints(&self.keyring());
+        match &self.remote {
+            Some(remote) => remote.strange(),
+            None => self.known.strange(&held).unwrap_or(held),
+        }
+    }
+
+    fn log_strange(&self, keys: &[Hash]) {
+        let list = match self.remote {
+            Some(_) => "its signer's signing.keys".to_owned(),
+            None => self.known.0.display().to_string(),
+        };
+        for key in keys {
+            tracing::info!("{list} lacks the key {key:.16}, so that may have signed elsewhere");
         }
     }
 
@@ -164,6 +189,8 @@ impl Watch {
         post: &Post,
     ) -> Result<()> {
         let (mut last_error, mut last_pledged) = (None, fingerprints(&self.keyring()));
+        let (mut is_vouched_for, mut strange) = (false, self.strange_keys());
+        self.log_strange(&strange);
         loop {
             self.stands_by.store(self.remote.as_ref().is_some_and(|it| it.stands_by), Relaxed);
             match self.signals.read(&mut [0]) {
@@ -195,6 +222,19 @@ impl Watch {
                 if error != last_error {
                     tracing::warn!(error, "ignoring a key file");
                     last_error = error;
+                }
+            }
+            is_vouched_for &= !has_changed;
+            let votes = status.standing == Standing::Voting && !status.stalled;
+            if votes && !is_vouched_for && self.remote.is_none() {
+                // On a full disk it tries again.
+                is_vouched_for = self.known.vouch_for(&fingerprints(&self.keyring())).is_ok();
+            }
+            if has_changed || !strange.is_empty() {
+                let before = std::mem::replace(&mut strange, self.strange_keys());
+                if strange != before {
+                    self.log_strange(&strange);
+                    inbox.push(Command::Input(Input::StrangeKeys(strange.clone())));
                 }
             }
             self.publish_usable();

@@ -45,6 +45,8 @@ pub enum Input {
     Withdraw(Vec<OfferName>),
     /// The key files changed.
     Keys(Keyring),
+    /// The keys that may have signed on another machine. It comes before the keys themselves.
+    StrangeKeys(Vec<keyturn_crypto::Hash>),
     /// The operator's decision to resume a node that is [`Standing::HeldBack`].
     Resume,
     /// A clean stop: sign nothing more, and say goodbye.

@@ -220,18 +220,13 @@ impl Replica {
         }
         let (signer, record_lost) = (Arc::new(keyring), record.lost);
         let unused = Unused { fresh_keys: record.fresh_keys, is_copy: record.is_unused_copy };
+        let start = Start { validator: me, signer, nonce, signed, record_lost, unused, guarding };
+        let mut core = Core::new(start);
+        core.step(CoreInput::StrangeKeys(record.strange_keys));
         let cx = Context {
             me,
             fx: Effects::default(),
-            core: Core::new(Start {
-                validator: me,
-                signer,
-                nonce,
-                signed,
-                record_lost,
-                unused,
-                guarding,
-            }),
+            core,
             pacemaker: Pacemaker::new(block),
             clocks: Clocks::default(),
             peers: Peers::default(),
@@ -302,6 +297,7 @@ impl Replica {
             Input::Offer { bundle, again: true } => self.ticks.offer_again(bundle, &mut self.cx),
             Input::Withdraw(names) => self.cx.own_lane.withdraw(names),
             Input::Keys(keyring) => self.step(CoreInput::Keys(Arc::new(keyring))),
+            Input::StrangeKeys(keys) => self.step(CoreInput::StrangeKeys(keys)),
             Input::Resume => self.step(CoreInput::Resume),
             Input::Goodbye => self.step(CoreInput::Stop),
         }

@@ -10,7 +10,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::{TempDir, tempdir};
 
-pub const KEEPER: Keeper = Keeper { validator: Some(ValidatorId(0)), signer: None };
+pub const KEEPER: Keeper =
+    Keeper { network: Hash([0; 32]), validator: Some(ValidatorId(0)), signer: None };
 
 fn vote(height: u64, bytes: usize) -> Record {
     let statement = Statement { height: Height(height), round: Round(0), ballot: Ballot::Skip };
@@ -245,6 +246,20 @@ fn another_validators_record_is_refused_and_left_alone() {
 }
 
 #[test]
+fn another_networks_record_is_refused_if_it_has_votes_and_otherwise_lost() {
+    let (data, other) = (with_a_vote(), Keeper { network: Hash([1; 32]), ..KEEPER });
+    let error = SigningRecord::open(data.path(), other).unwrap_err().to_string();
+    assert!(error.contains("votes of another network"), "{error}");
+    assert!(!reopen(data.path()).lost);
+
+    std::fs::remove_file(SigningRecord::path(data.path())).unwrap();
+    SigningRecord::init(data.path()).unwrap();
+    assert!(!reopen(data.path()).lost);
+    let (_, recovered) = SigningRecord::open(data.path(), other).unwrap();
+    assert!(recovered.lost && !recovered.is_unused_copy);
+}
+
+#[test]
 fn a_record_is_lost_once_its_node_has_followed_or_has_left_a_signer() {
     let beside = |signer| Keeper { signer: Some(Hash([signer; 32])), ..KEEPER };
     let follower = Keeper { validator: None, ..KEEPER };
@@ -286,6 +301,16 @@ fn the_record_of_an_earlier_release_is_lost_beside_a_signer_since_another_may_ha
         remove_label(&data);
         let (_, recovered) = SigningRecord::open(data.path(), Keeper { signer, ..KEEPER }).unwrap();
         assert_eq!((recovered.lost, recovered.records), (signer.is_some(), vec![vote(1, 64)]));
+    }
+}
+
+#[test]
+fn the_empty_record_of_an_earlier_release_counts_only_at_the_first_block() {
+    let (data, _) = fresh();
+    remove_label(&data);
+    for _ in 0..2 {
+        let recovered = reopen(data.path());
+        assert!(recovered.lost && recovered.is_unused_copy);
     }
 }
 

@@ -1,0 +1,54 @@
+//! A guard holds the votes of one validator, and vouches for no other.
+
+use keyturn_chain::{Ballot, ValidatorId};
+use keyturn_crypto::{Scheme, SecretKey, Signer, Suite};
+
+use crate::tests::{NETWORK, Running, STARTING, VOTING, at, of_suite, take, vote};
+use crate::{Claim, Coverage, KeyStore, Lease, Renewal, Role};
+
+fn stranger(signer: &Running) -> Lease {
+    Lease::new(signer.credential(Role::Node), NETWORK, ValidatorId(1))
+}
+
+#[test]
+fn a_signer_that_has_voted_neither_serves_nor_believes_another_validators_node() {
+    let signer = Running::new();
+    // A node that only asks has no hold on the signer.
+    take(&mut stranger(&signer));
+    let mut own = signer.lease();
+    let (keyring, _) = take(&mut own);
+    vote(&of_suite(&keyring, Suite::HYBRID), at(5, 0, Ballot::Skip)).unwrap();
+
+    let claim = Claim::Starting { after: None, last_vote: Some(at(6, 0, Ballot::Skip)) };
+    let refusal = format!("{:#}", stranger(&signer).renew(claim).unwrap_err());
+    assert!(refusal.contains("voted for validator 7, and this node is validator 1"), "{refusal}");
+    assert!(matches!(own.renew(VOTING).unwrap(), Renewal::Kept(_)));
+
+    drop((own, keyring));
+    signer.client(Role::Operator).import(SecretKey::generate(Scheme::ED25519)).unwrap();
+    assert!(stranger(&signer).renew(STARTING).is_err());
+    assert_eq!(take(&mut signer.lease()).1.coverage, Coverage::All);
+    let restarted = crate::Guard::open(signer.0.path()).unwrap();
+    assert!(restarted.require_validator(ValidatorId(1)).is_err());
+}
+
+#[test]
+fn a_guard_does_not_vouch_for_keys_that_came_after_its_last_vote() {
+    let signer = Running::new();
+    let (operator, mut lease) = (signer.client(Role::Operator), signer.lease());
+    let own = of_suite(&take(&mut lease).0, Suite::HYBRID);
+    let import = || operator.import(SecretKey::generate(Scheme::ED25519)).unwrap().secret;
+    vote(&own, at(5, 0, Ballot::Skip)).unwrap();
+    import();
+    (6..9).for_each(|height| drop(vote(&own, at(height, 0, Ballot::Skip)).unwrap()));
+    operator.generate(Scheme::ED25519).unwrap();
+    let late = import();
+    let Renewal::Kept(mut keyring) = lease.renew(VOTING).unwrap() else { panic!("it is served") };
+    assert_eq!(lease.strange(), [late.public().fingerprint()]);
+
+    keyring.0.retain(|key| key.public() == late.public());
+    vote(&Signer::new(keyring.0).unwrap(), at(50, 0, Ballot::Skip)).unwrap();
+    drop((lease, own));
+    let (_, guarded) = take(&mut signer.lease());
+    assert_eq!((guarded.coverage, guarded.is_whole), (Coverage::Unknown, false));
+}
