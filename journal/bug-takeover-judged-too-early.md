@@ -18,7 +18,9 @@ reached it. That node started after the signer did, so only this run of the sign
 Seed 84003560 then missed the limit by 0.15 s. Its first node had found that height, resumed in a stall one block below it, and failed. It told the signer only of a height that it had reached, though the standby
 checks that for itself. It now tells it as soon as it is free to sign.
 
-**Tests.** `a_standby_waits_for_no_new_heights_after_a_first_node_that_resumed_in_a_stall`, `a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed`, `a_standby_waits_for_no_new_heights_that_the_first_node_has_waited_for_already`,
+In seed 85006637 the first node lost power 0.2 s after its start, when it had voted but not yet renewed its lease. The signer kept it the 4 s that a start may take. A first signature now ends that time.
+
+**Tests.** `a_node_that_dies_just_after_its_first_signature_holds_the_signer_no_longer_than_any`, `a_standby_waits_for_no_new_heights_after_a_first_node_that_resumed_in_a_stall`, `a_standby_takes_over_within_five_seconds_however_little_its_signer_has_signed`, `a_standby_waits_for_no_new_heights_that_the_first_node_has_waited_for_already`,
 `a_restarted_guard_spares_a_standby_its_wait_only_from_the_height_that_a_node_has_found_unsigned`. The seeds themselves take another course on today's code.
 The model check explores the last rule in its scenario of a signer's start.
 

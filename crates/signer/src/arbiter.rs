@@ -36,6 +36,8 @@ pub struct Arbiter<L> {
     reserved_until: Duration,
     /// What it last said of itself.
     claim: Claim,
+    /// Whether it has had something signed since anyone last asked. Then its start is over.
+    has_signed: bool,
     /// While it is stuck: when a node that could take over first asked, and when it last did.
     contested: Option<(Duration, Duration)>,
     /// Each of these doubles when it runs out, so two slow nodes do not unseat each other for ever.
@@ -92,6 +94,7 @@ impl<L: GuardLog> Arbiter<L> {
             holder: None,
             reserved_until: now + LEASE,
             claim: Claim::Unstated,
+            has_signed: false,
             contested: None,
             start_time: FIRST_START_TIME,
             patience: FIRST_PATIENCE,
@@ -111,6 +114,9 @@ impl<L: GuardLog> Arbiter<L> {
             self.last_served.is_none_or(|last| last.network == asker.network),
             "this signer serves a validator of another network"
         );
+        if std::mem::take(&mut self.has_signed) && matches!(self.claim, Claim::Starting { .. }) {
+            self.reserved_until = self.reserved_until.min(now + LEASE);
+        }
         // A node that is served says that it votes.
         self.guard.require_working()?;
         if let Claim::Starting { last_vote: Some(vote), .. } | Claim::Unanswered { last_vote: vote } =
@@ -213,6 +219,7 @@ impl<L: GuardLog> Arbiter<L> {
         ensure!(self.holder == Some(id), "this is not the node that is served");
         let is_own_network = self.last_served.is_some_and(|last| last.network == allowed.network);
         ensure!(is_own_network, "the statement is for another network");
+        self.has_signed = true;
         match allowed.vote {
             Some(statement) => self.guard.sign(statement, message, keys),
             None => Ok(keys.sign_encoded(message)?),

@@ -285,3 +285,11 @@ fn a_guard_counts_as_reset_as_soon_as_any_node_starts_with_a_vote_that_it_lacks(
     assert_eq!(desk.arbiter.guard().guarded().coverage, Coverage::Unknown);
     assert!(!desk.is_kept(1, VOTING) && !desk.signs_for(1));
 }
+
+#[test]
+fn a_node_that_dies_just_after_its_first_signature_holds_the_signer_no_longer_than_any() {
+    let mut desk = Desk::new();
+    let heir = desk.restart(1);
+    assert!(desk.signs_for(heir));
+    assert_eq!(desk.wait(None, (9, ABLE)), Some(2));
+}
