@@ -144,3 +144,25 @@ fn a_long_row_of_dead_leaders_costs_no_timeouts_after_a_disturbance() {
         assert!(network.now() - start < Duration::from_secs(10), "seed {seed}");
     }
 }
+
+#[test]
+fn a_validator_that_missed_hundreds_of_rounds_soon_helps_to_commit() {
+    let weights = [vec![1000; 4], vec![1; 56]].concat();
+    let mut network = running_with(1, Setup { weights, ..Setup::new(60) });
+    network.kill(3..60);
+    network.run_until(network.height() + 3);
+    let disturbance = network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Proposal]));
+    while network.status(0).round < Round(300) {
+        network.run_for(Duration::from_secs(1));
+    }
+    network.kill(2);
+    network.lift(disturbance);
+    // A real node cannot check so many repeated votes at once.
+    network.impose(
+        Rule::lose(ALL, 3)
+            .only(|sent| vote_in(sent).is_some_and(|it| it.statement.round < Round(290))),
+    );
+    network.start(3);
+    let open = network.height().next();
+    assert!(network.wait_for(|it| it.height() >= open) < Duration::from_secs(10));
+}

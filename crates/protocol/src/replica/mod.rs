@@ -517,7 +517,7 @@ impl Replica {
 
     fn repeat_votes(&mut self) {
         let Some(rounds) = self.rounds.as_ref().filter(|_| self.repeats_votes()) else { return };
-        for vote in self.cx.core.signed() {
+        for vote in repeats::in_order(self.cx.core.signed()) {
             let (me, message) = (vote.signer, rounds.message(vote.clone(), &self.cx));
             self.cx.fx.publish(me, vec![EVERYONE], message);
         }
@@ -553,7 +553,7 @@ impl Replica {
         if !self.repeats.admit(peer, self.cx.core.signed().count(), self.cx.fx.now) {
             return;
         }
-        for vote in self.cx.core.signed() {
+        for vote in repeats::in_order(self.cx.core.signed()) {
             let message = rounds.message(vote.clone(), &self.cx);
             self.cx.fx.send_after_sync(to(peer), message);
         }

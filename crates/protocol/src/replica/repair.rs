@@ -12,8 +12,8 @@ use super::Context;
 use super::peers::Costly;
 use super::rounds::Rounds;
 use super::tuning::{
-    ASK_CERTIFICATES_EVERY, BEHIND_GRACE, MAX_CERTIFICATES, MAX_REPEAT_PERIOD, MAX_TRICKLE,
-    REPEAT_EVERY,
+    ASK_CERTIFICATES_EVERY, BEHIND_GRACE, MAX_REPEAT_PERIOD, MAX_TRICKLE, REPEAT_EVERY,
+    max_certificates,
 };
 use crate::effects::to;
 use crate::mempool::Limits;
@@ -167,8 +167,9 @@ pub fn send_certificates(
         Ballot::Skip => !skipped.contains(&held.statement.round),
         _ => !prepared.contains(&held.statement.round),
     };
-    let lacking =
-        rounds.vote_set.certificates.of_rounds().into_iter().filter(lacks).take(MAX_CERTIFICATES);
+    let held = rounds.vote_set.certificates.of_rounds();
+    let signers = held.iter().map(|it| it.signers.len()).max().unwrap_or(1);
+    let lacking = held.into_iter().filter(lacks).take(max_certificates(signers));
     let certificates: Vec<_> = match rounds.vote_set.certificates.committed() {
         Some((_, committed)) => vec![committed],
         None => lacking.collect(),

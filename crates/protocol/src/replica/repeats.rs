@@ -35,3 +35,22 @@ impl Repeats {
         self.owed.extract_if(.., |peer| fx.reached(self.paused_until[peer])).collect()
     }
 }
+
+/// A peer checks only so many `votes` at once, and drops the rest. So those of the last rounds go first.
+pub fn in_order<T>(votes: impl Iterator<Item = T>) -> Vec<T> {
+    let mut votes = Vec::from_iter(votes);
+    let last = votes.len().min(super::tuning::MAX_CHECKS as usize / 2);
+    votes.rotate_right(last);
+    votes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_of_many_votes_go_first_and_a_few_keep_their_order() {
+        assert_eq!(in_order(0..400), Vec::from_iter((368..400).chain(0..368)));
+        assert_eq!(in_order(0..3), [0, 1, 2]);
+    }
+}
