@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
 use keyturn_crypto::Scheme;
-use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
+use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation, Summary, Trace};
 use keyturn_storage::Proofs;
 
 use crate::{ALL, seconds, steady};
@@ -368,4 +368,9 @@ fn a_standby_that_takes_over_is_told_the_clocks_at_once() {
     network.pause(3);
     network.wait_until_voting(4);
     network.run_while(seconds(3), |network| !network.status(4).time_is_behind);
+}
+
+#[test]
+fn the_judge_sees_the_clock_of_a_block_that_it_reads_from_a_disk() {
+    assert_eq!(Summary::of(85_012_574..85_012_575, Trace::Nothing, 1).unwrap().violations, 0);
 }

@@ -213,13 +213,14 @@ impl Judge {
     }
 
     /// A disk holds this chain. It may end in blocks that its process did not live to announce.
-    pub fn stored(&mut self, chain: &MemoryChain) -> Verdict {
-        for height in (self.height().0 + 1..=chain.extent().headers.0).map(Height) {
-            let held = (chain.header(height), chain.body(height), chain.certificate(height));
-            let (Ok(Some(header)), Ok(Some(body)), Ok(certificate)) = held else { break };
-            self.committed(&header, &Arc::new(body), certificate.as_ref())?;
-        }
-        Ok(())
+    /// Returns the first of those, which the judge then knows.
+    pub fn stored(&mut self, chain: &MemoryChain) -> Result<Option<(Header, Arc<Body>)>, Finding> {
+        let height = self.height().next();
+        let held = (chain.header(height), chain.body(height), chain.certificate(height));
+        let (Ok(Some(header)), Ok(Some(body)), Ok(certificate)) = held else { return Ok(None) };
+        let body = Arc::new(body);
+        self.committed(&header, &body, certificate.as_ref())?;
+        Ok(Some((header, body)))
     }
 
     /// Audits a disk from genesis, as a newcomer would: it must prove the one chain, and hold no
