@@ -10,6 +10,6 @@ requests, so it is the likely cause there, and not a proved one.
 - A read waits for each node that is not known to be down. It used to wait for as many answers, from any nodes, which was the first guess at the cause.
 - A machine remembers the height of its last receipt, and takes no older state as current. That holds even if only lagging nodes answer.
 
-Tests: `however_many_nodes_lack_a_block_the_one_that_has_it_is_asked`, `no_later_command_takes_a_state_from_before_this_machines_receipt`.
+Tests: `the_last_node_is_asked_though_five_before_it_lack_the_block`, `however_many_nodes_lack_a_block_the_one_that_has_it_is_asked`, `no_later_command_takes_a_state_from_before_this_machines_receipt`.
 
 Cost: after a payment, a command that names only lagging nodes waits for up to 10 s, and then fails with `catching_up`.

@@ -11,4 +11,4 @@
 **Cost.** On a network that began before version 3, a row takes about 1,000 hashes in place of 260. That was not timed. Until a window into version 3, a payment fetches one more certificate.
 
 **Test.** `test_one_nodes_old_state_hides_no_former_spelling`, `test_columns_are_searched_again_after_an_attempt_has_expired`, `a_signed_row_is_not_sent_once_release_0_1_has_paid_it_from_a_column`, and in both clients `…_with_the_end_of_its_line`.
-The changes for `last-payment` and for pruned orders come from reading, and have no test of their own.
+For `last-payment` and for pruned orders: `while_release_0_1_can_pay_no_node_hides_a_payment_under_a_former_spelling` and `a_signed_row_is_searched_in_columns_though_orders_before_its_draft_are_pruned`.

@@ -14,3 +14,6 @@ dropped, rejected or overtaken. A guess counts only if it gives the proved hash,
 **Left.** Bulks that were sent side by side commit in any order, and n of them have n! orders. A rejection inside a bulk is not tried either, nor a gap that also has another copy's order. Sending one bulk at a time would cut a file's speed to 256 payments a block.
 `known_limit_many_bulks_that_were_in_flight_are_found_in_any_order` shows it. A record that is lost has no fix, since a hash does not show which references are under it:
 `known_limit_a_wallet_that_has_lost_its_record_pays_though_nodes_have_pruned_its_orders`.
+
+A bound of four bulks in flight would not be enough. A run of the command line writes its receipts only when it ends, so after a kill the order of all its bulks is unknown. A fix needs that bound, shared by all runs of a wallet,
+and a record that takes each block's receipts as they come. That has not been built.

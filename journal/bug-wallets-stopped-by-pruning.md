@@ -18,3 +18,6 @@ It leaves out a row whose id is in the record as settled. `pay_many` then pays t
 `test_a_record_gets_its_receipt_however_many_others_are_used_meanwhile`, `test_a_wallet_that_pays_on_through_version_4_keeps_a_record_that_leads_on`, `test_a_record_that_starts_after_a_transfer_with_no_reference_leads_on` and `test_a_list_is_finished_though_the_receipt_of_a_paid_row_is_pruned`.
 
 **Left.** `payment submit` has no wallet, so its orders are only in the machine's record until the wallet is next used there. Python still needs the receipt of a row that a long draft paid.
+
+**Records that were spoiled before the fix.** No released Python client writes `sent/`. But that of 194854a spoils its `sent.sqlite` in the same way: the tester's case stops with `pruned` under it too. By reading, the next payment that
+reads the account mends the file, while nodes have the blocks. After they are pruned there is no fix. The wrong hash cannot be undone, and the true one starts from amounts and others' payments, which the file never held.

@@ -1,5 +1,6 @@
 """A payment whose call never learns its outcome, and whose block the nodes then prune."""
 
+import errno
 import json
 import shutil
 from itertools import permutations
@@ -7,7 +8,7 @@ from itertools import permutations
 import httpx
 import pytest
 
-from keyturn import Order, Pay, Payment, Wallet
+from keyturn import KeyFileError, Order, Pay, Payment, Wallet
 from keyturn.sent import ZERO, SentOrder, hash_after
 from keyturn.transfers import OUTCOMES
 from keyturn.unanswered import Unanswered
@@ -162,3 +163,28 @@ def test_any_of_three_orders_are_found_in_any_order(tmp_path):
         assert unanswered.guess_path(ZERO, 1, hash_after(ZERO, truth), []) == truth
     unanswered.forget(9)
     assert unanswered.guess_path(ZERO, 1, hash_after(ZERO, truth), []) is None
+
+
+def test_an_order_is_not_sent_if_a_full_disk_leaves_no_note_of_it(
+    network, client, shop, tmp_path, monkeypatch
+):
+    def write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    bank = new_wallet(network, client, tmp_path / "bank")
+    with monkeypatch.context() as full:
+        full.setattr("keyturn.unanswered.write_summed", write)
+        with pytest.raises(KeyFileError, match="not sent"):
+            client.pay(bank, shop, 1, "INV-1")
+    assert not client.pay(bank, shop, 1, "INV-1").earlier
+
+
+def test_the_note_of_a_killed_submit_on_this_machine_is_used(network, client, shop, tmp_path):
+    bank = new_wallet(network, client, tmp_path / "bank")
+    copy = Wallet.load(shutil.copytree(bank.directory, tmp_path / "copy"))
+    with network.client(transport=Dying()) as dying, pytest.raises(KilledError):
+        dying.pay(copy, shop, 1, "INV-1")
+    # Both clients write the same note.
+    machine = client._queries.trust.record_on_machine(bank.account)
+    shutil.copytree(copy.directory / "sent/unanswered", machine / "unanswered")
+    assert goes_on(network, bank, client.tip().height + 1)

@@ -249,7 +249,11 @@ def test_a_wallet_loads_with_old_plain_keys_and_new_encrypted_ones(
     network, client, bank, shop, tmp_path
 ):
     directory = tmp_path / "bank"
+    plain = (first := directory / "keys/ed25519.0.key").read_bytes()
+    network.run("key", "encrypt", directory, KEYTURN_PASSPHRASE="sésame")
     network.run("account", "rekey", directory, "--suite=hybrid", KEYTURN_PASSPHRASE="sésame")
+    # A rekey by an earlier release left the old key in the clear.
+    first.write_bytes(plain)
     for wrong in (None, "other"):
         with pytest.raises(KeyFileError, match="cannot read the key"):
             Wallet.load(directory, wrong)

@@ -65,8 +65,8 @@ pub enum Error {
     )]
     Voided,
     #[error(
-        "it has no outcome yet, and may still take effect up to height {last_valid}. Submit the \
-         file again, or draft the same references anew"
+        "no node shows an outcome, but it may still take effect up to height {last_valid}, or \
+         have done so in a pruned block. Submit the same file again, to a node with all bodies"
     )]
     NotYet { last_valid: Height },
     #[error(

@@ -139,6 +139,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn the_last_node_is_asked_though_five_before_it_lack_the_block() {
+        let nodes = (1..=6).map(|port| Node::new(&format!("http://127.0.0.1:{port}")).unwrap());
+        let (pool, count) = (Pool::new(nodes.collect()).unwrap(), Cell::new(0));
+        let read = async |node: Node| match count.replace(count.get() + 1) {
+            5 => Ok(()),
+            _ => Err(node.lacks(ErrorCode::NotFound, "it is cut off")),
+        };
+        pool.ask(read).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_read_that_is_as_slow_as_usual_goes_to_one_node_and_a_slower_one_to_more() {
         assert_eq!([asked(4, 4).await, asked(0, 4).await, asked(60, 15).await], [1, 3, 2]);
     }

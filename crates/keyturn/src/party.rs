@@ -7,6 +7,7 @@ use std::str::FromStr;
 use keyturn_chain::{AccountId, Height};
 use keyturn_client::{AccountFile, Light, NextPayment, Payer, Search, Wallet};
 use keyturn_crypto::{Keyring, Signer};
+use keyturn_files::files::directory_of;
 
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::source::Roots;
@@ -79,6 +80,11 @@ impl Party {
     pub fn search(&self, since: Height) -> Result<Search> {
         match self {
             Self::Path(wallet) if self.is_wallet() => Ok(Wallet::open(wallet)?.search(since)),
+            Self::Path(file)
+                if file.ends_with("account.json") && file.with_file_name("sent").is_dir() =>
+            {
+                Ok(Wallet::open(directory_of(file))?.search(since))
+            }
             _ => Ok(Search::since(since)),
         }
     }

@@ -30,7 +30,7 @@ from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, VerifiedReceipt
 from .records import Records
 from .references import known_as, make_reference
-from .replaced import check_can_open, check_unreplaced
+from .replaced import check_can_open, check_not_overtaken, check_unreplaced
 from .searching import Intent, NewReference, Search, receipts_in
 from .sending import Conflict, Result
 from .signer import Signer
@@ -223,7 +223,9 @@ class Client:
             signer, self.genesis.hash, wallet.account, make_reference(_name(reference))
         )
         wallet.add(signer)
-        return self._once(wallet, action, reference, since)
+        receipt = self._once(wallet, action, reference, since)
+        check_not_overtaken(self._queries, receipt, signer.keys)
+        return receipt
 
     def claim(
         self,

@@ -4,7 +4,7 @@ from .deadline import Deadline
 from .errors import Invalid, KeyFileError, NodeError
 from .owners import Joint, Owner
 from .queries import Queries
-from .reader import Account, Reader
+from .reader import Account, Reader, VerifiedReceipt
 from .refusals import LASTING_CODES, RESTART_S
 
 
@@ -25,6 +25,21 @@ def check_can_open(queries: Queries, owner: Owner) -> None:
     """An account that exists gets nothing new by an opening, which may be a repeat."""
     if isinstance(owner, Joint) and _find(queries, owner) is None:
         check_unreplaced(queries, owner)
+
+
+def check_not_overtaken(queries: Queries, rekey: VerifiedReceipt, keys: Owner) -> None:
+    """Two copies of a wallet can each settle a rekey in one block, and the later keys stay."""
+    if rekey.earlier or not rekey.settled:
+        return
+    try:
+        account = queries.account(rekey.order.sender, Deadline(RESTART_S), at_least=rekey.height)
+    except NodeError:
+        return
+    if account.keys != keys:
+        raise KeyFileError(
+            "the rekey has settled, but another one has replaced its keys since. Keep every copy "
+            "of the wallet: only the one that made that rekey reaches the money"
+        )
 
 
 def _find(queries: Queries, owner: Owner) -> Account | None:

@@ -15,7 +15,7 @@ from .proofs import ProofFile
 from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, Reader
 from .references import Reference
-from .sent import ZERO, Sent, link
+from .sent import ZERO, Sent, SentOrder, link
 from .transfers import Outcome
 
 # A draft carries no longer one.
@@ -88,8 +88,9 @@ def fetch_history(queries: Queries, account: Account) -> SentHistory | None:
     """None if it is too long, or if the nodes have pruned a part of it."""
     if (sent := account.sent) is None or sent.count > MAX_LENGTH:
         return None
+    reached = [0]
     try:
-        return queries.ask(lambda reader: _read(reader, account, sent))
+        return queries.ask(lambda reader: _read(reader, account, sent, reached))
     except NodeError as error:
         _log.info("no node gives all the orders of %s: %s", account.id.hex(), error)
         return None
@@ -105,17 +106,27 @@ def fetch_proved_history(queries: Queries, sender: bytes) -> tuple[SentHistory, 
     return (history, proof) if len(encode(proof)) <= MAX_PROOF_BYTES else None
 
 
-def _read(reader: Reader, account: Account, sent: Sent) -> SentHistory:
-    orders = lacking.read(reader, account.id, sent, 0).orders if sent.height else []
-    entries, first, known = list[Entry](), 0, None
-    while len(entries) < (count := sent.count - len(orders)):
+def _read(reader: Reader, account: Account, sent: Sent, reached: list[int]) -> SentHistory:
+    """A node lists only the orders on its own disk. Its statement also has those in its archive.
+
+    `reached` has the heights up to which attempts have read, since reading again is no progress.
+    """
+    listed = lacking.Listed(account.height + 1, [])
+    if sent.height:
+        listed = lacking.read(reader, account.id, sent, 0)
+    entries, stated, first, known = list[Entry](), list[SentOrder](), 0, None
+    while len(entries) + len(orders := max(listed.orders, stated, key=len)) < sent.count:
         require(first <= account.height, "it lists too few orders")
         page = reader.statement_page(account.id, first, account.height, PAGE_ENTRIES, known)
-        entries += page.entries
+        entries += (it for it in page.entries if it.height < listed.activation)
+        stated += (it for it in page.own_orders() if it.height >= listed.activation)
         first, known = page.through + 1, page.closing_hash
-        if page.entries:
+        if page.entries and page.through > reached[-1]:
+            reached.append(page.through)
             reader.node.note_progress()
+        elif page.entries:
+            reader.node.note_claim()
     links = (Link(order.transfer, order.reference, order.outcome) for order in orders)
-    history = SentHistory(tuple(entries[:count]), tuple(links))
+    history = SentHistory(tuple(entries), tuple(links))
     require(history.hash == sent.hash, "the orders do not give the account's hash")
     return history

@@ -53,6 +53,11 @@ class Unanswered:
 
     def __init__(self, record: Path) -> None:
         self._directory = record / "unanswered"
+        self._others = list[Unanswered]()
+
+    def also_guess_from(self, record: Path) -> None:
+        """Takes another record's orders into its guesses. It never changes that record."""
+        self._others.append(Unanswered(record))
 
     def add(self, order: Order, after: int) -> Path:
         """Returns its file once that is on disk."""
@@ -71,7 +76,10 @@ class Unanswered:
 
     def has_any_from(self, height: int) -> bool:
         """Whether one of them can have taken effect at that height or later."""
-        return any(last_valid >= height for _, last_valid in self._files())
+        return any(last_valid >= height for _, last_valid in self._all_files())
+
+    def _all_files(self) -> list[tuple[Path, int]]:
+        return [file for it in (*self._others, self) for file in it._files()]
 
     def guess_path(
         self, start: bytes, first: int, proved: bytes, known: Sequence[SentOrder]
@@ -79,7 +87,7 @@ class Unanswered:
         """The orders from the height `first` on that lead from one hash to the other, if those are
         the `known` ones and some of its own. The latter come with no height."""
         answered, steps = {order.transfer for order in known}, list[_Step]()
-        for file, last_valid in self._files():
+        for file, last_valid in self._all_files():
             sent = read_summed(file, _Sent) if last_valid >= first else None
             if sent and any(it.transfer not in answered for it in sent.members):
                 orders = [

@@ -8,6 +8,7 @@ From protocol version 4 the sender's own receipts keep it up to date, and a node
 orders that came from elsewhere.
 """
 
+import errno
 import logging
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
@@ -125,12 +126,15 @@ class Record:
         return True
 
     def keep_unanswered(self, orders: Iterable[Order], after: int) -> list[Path]:
-        """Comes before they are sent, and returns their files. Without those, a later call relies on
-        nodes alone to learn what became of them."""
-        with suppress(OSError):
+        """Comes before they are sent, and returns their files. It raises on a full disk. Whoever
+        keeps a wallet read-only relies on nodes alone to learn what became of them."""
+        try:
             if self._files is not None:
                 unanswered = self._files.unanswered()
                 return [unanswered.add(order, after) for order in orders]
+        except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+                raise KeyFileError(f"an order that cannot be noted is not sent: {error}") from error
         return []
 
     def entries_read(self) -> int:
@@ -227,6 +231,8 @@ class Record:
             return None
         try:
             unanswered = self._files.unanswered()
+            if machine := self._queries.trust.record_on_machine(account.id):
+                unanswered.also_guess_from(machine)
             if not unanswered.has_any_from(held.end):
                 return None
         except OSError:

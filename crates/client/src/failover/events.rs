@@ -14,6 +14,8 @@ const BUSY_PAUSE: Duration = Duration::from_millis(200);
 const LEAST_ROOM: usize = 32;
 /// A node may lie or lag, so its word that a transfer is invalid is not enough alone.
 const REFUSALS: u32 = 3;
+/// The most nodes that are asked then. A backlog that has expired must not go to all of 150.
+const MAX_ASKED: usize = 16;
 /// A gap between commits of this many block times, and this long, is a halt.
 const HALT_BLOCKS: u32 = 4;
 const HALT: Duration = Duration::from_secs(2);
@@ -148,7 +150,8 @@ impl<T: Clone> Failover<T> {
     }
 
     /// Asks elsewhere, and then again after a block, in which a lagging node catches up. One node's
-    /// word ends the transfer only if no other node is up.
+    /// word ends the transfer only if no other node is up, and that of several only once the others
+    /// have been asked.
     fn refused(&mut self, now: Duration, request: RequestId, id: TicketId) {
         let ticket = self.tickets.get_mut(&id).filter(|ticket| ticket.owner == Some(request));
         let Some(ticket) = ticket else { return };
@@ -156,11 +159,22 @@ impl<T: Clone> Failover<T> {
         let is_alone = ticket.refusals == 0 || ticket.lone_refuser == Some(node);
         ticket.lone_refuser = is_alone.then_some(node);
         ticket.refusals = ticket.refusals.saturating_add(1);
+        if !ticket.asked.contains(&node) {
+            ticket.asked.push(node);
+        }
         let mut others = self.nodes.iter().enumerate().filter(|&(other, _)| other != node);
         let awaits_other = is_alone && others.any(|(_, it)| it.health.reach == Reach::Up);
         if ticket.refusals < REFUSALS || awaits_other {
             let pause = self.block_time * (ticket.refusals.min(REFUSALS) - 1);
             return self.hand_on(now, request, id, Setback::Failure, pause);
+        }
+        let is_left = |it: &usize| !ticket.asked.contains(it) && self.nodes[*it].takes_more(now);
+        if ticket.asked.len() < MAX_ASKED
+            && let Some(next) = (0..self.nodes.len()).find(is_left)
+        {
+            ticket.asked.push(next);
+            self.disown(id);
+            return self.enqueue(id, next);
         }
         self.outputs.push(Output::Refused(ticket.cargo.clone()));
         self.close(id);

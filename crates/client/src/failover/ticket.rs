@@ -34,6 +34,8 @@ pub(super) struct Ticket<T> {
     pub refusals: u32,
     /// The first node that said so, until a second has.
     pub lone_refuser: Option<usize>,
+    /// The nodes that have said so, or were asked before it is given up.
+    pub asked: Vec<usize>,
     /// Nodes that have taken it and have not answered.
     pub holders: u32,
     pub heard_busy: bool,
@@ -50,6 +52,7 @@ impl<T> Ticket<T> {
             tries,
             refusals,
             lone_refuser: None,
+            asked: Vec::new(),
             holders,
             heard_busy: false,
             heard_other: false,

@@ -30,6 +30,10 @@ impl Light {
 
     pub(super) async fn header_from(&self, node: &Node, height: Height) -> Result<Header> {
         self.start(node).await?;
+        // An anchor from a node of release 0.1 lies below the checkpoint, so no path leads to it.
+        if !self.is_below_top(height) && self.is_past(height) {
+            self.by_certificate(node, node.status().await?.height).await?;
+        }
         if self.is_below_top(height) {
             return self.by_path(node, height).await;
         }

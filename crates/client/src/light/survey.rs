@@ -73,6 +73,10 @@ impl Light {
                 }
             }
         }
+        if !self.is_recent(newest) || newest.height < self.floor() {
+            // This fails if the nodes are halted, cut off or behind this machine's last receipt.
+            self.tip().await?;
+        }
         let newest = newest.clone();
         let tips = tips.into_iter().map(|(node, tip)| (node.url().to_owned(), tip));
         Ok(Survey { tips: tips.collect(), newest })

@@ -6,7 +6,7 @@ mod signed;
 mod tally;
 mod turn;
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use futures_util::StreamExt;
@@ -17,7 +17,7 @@ use keyturn_crypto::{Rule, Signer};
 
 use self::flow::Flow;
 pub use self::next::{Drawn, NextPayment};
-use self::tally::{Tally, Unused};
+use self::tally::{Columns, Tally, Unused};
 use self::turn::Slot;
 use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search, Signed};
 
@@ -110,7 +110,20 @@ impl Client {
         payments: Payments<'_>,
         on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
-        self.pay_at(None, payer, payments, on_result).await
+        self.pay_at(None, payer, payments, None, on_result).await
+    }
+
+    /// As [`Self::pay_all`], for payments whose [columns](crate::ReferenceText::in_columns) are too
+    /// many for [`Payments::former`]. Before a search, `columns` gets [`Light::early_references`], and
+    /// gives those that are spellings of a payment, each with that payment's place.
+    pub async fn pay_all_with_columns(
+        &self,
+        payer: &Payer,
+        payments: Payments<'_>,
+        columns: impl Fn(HashSet<Reference>) -> Vec<(Reference, u32)> + Sync,
+        on_result: impl FnMut(usize, &Paid),
+    ) -> Result<Vec<Paid>> {
+        self.pay_at(None, payer, payments, Some(&columns), on_result).await
     }
 
     /// As [`Self::pay_all`]. The first attempts are signed at the verified `height`, or at the tip.
@@ -119,6 +132,7 @@ impl Client {
         height: Option<Height>,
         payer: &Payer,
         payments: Payments<'_>,
+        columns: Option<Columns<'_>>,
         mut on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
         // The run that had this slot before may have paid these very orders, so the search must
@@ -127,7 +141,7 @@ impl Client {
         let floor = light.floor();
         light.recall_acknowledged();
         let height = height.filter(|_| light.floor() == floor);
-        let mut tally = Tally::new(light, payer.account, payments);
+        let mut tally = Tally::new(light, payer.account, payments).with_columns(columns);
         let unused = tally.search_all(height, &mut on_result).await?;
         self.sign_and_send(payer, payments, tally, unused, slot, on_result).await
     }
@@ -169,7 +183,7 @@ impl Client {
                 let signed = orders.into_iter().map(|it| it.sign(&light.network(), &payer.signer));
                 let signed: Vec<_> = signed.collect();
                 for transfer in &signed {
-                    tally.keep_unanswered(&transfer.order, unused.through()).await;
+                    tally.keep_unanswered(&transfer.order, unused.through()).await?;
                 }
                 // Signing takes long, and a caller that gave up meanwhile must have nothing more sent.
                 tokio::task::yield_now().await;

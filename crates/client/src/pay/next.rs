@@ -99,7 +99,7 @@ impl NextPayment {
         let (list, search) = (&[payment], self.search(since.unwrap_or_default()));
         let payments = Payments { list, former: &former, search: Some(&search) };
         let client = Client::start_briefly(self.light.clone());
-        let paid = client.pay_at(Some(self.height), &self.payer, payments, |_, _| ()).await?;
+        let paid = client.pay_at(Some(self.height), &self.payer, payments, None, |_, _| ()).await?;
         Ok(self.remember(&list[0], paid).await)
     }
 

@@ -97,6 +97,7 @@ impl Client {
             |it: &Payment| matches!(it.action, Action::Rekey { .. } | Action::Claim { .. });
         let is_searched = (payments.search.is_none() && payments.list.iter().all(is_rekey))
             || run.tally.search_signed(start, &mut run.on_result).await?;
+        run.tally.unsearched_through = (!is_searched).then_some(start);
         let (mut short, mut places, mut row) = (Vec::new(), 0..0, Vec::new());
         for transfer in transfers {
             row.extend(transfer.order.after.as_deref());
@@ -109,6 +110,15 @@ impl Client {
             }
             if places.clone().all(|place| !run.tally.is_open(place)) {
                 continue;
+            }
+            // Sending it could only fetch its receipts, and would wait for them without end.
+            if transfer.order.after.is_none()
+                && last_valid <= start
+                && let Some(open) = places.clone().position(|place| run.tally.is_open(place))
+                && let Err(error) = light.receipt(transfer.order.member(open).id()).await
+                && error.is_pruned()
+            {
+                return Err(error);
             }
             match transfer.order.after {
                 Some(_) => run.send_long(transfer, places.clone(), &row, drafted).await?,
@@ -183,7 +193,7 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             while flow.has_room()
                 && let Some((transfer, places)) = unsent.next()
             {
-                self.tally.keep_unanswered(&transfer.order, self.start).await;
+                self.tally.keep_unanswered(&transfer.order, self.start).await?;
                 let bytes = flow.open(&transfer);
                 let sent = self.send(transfer, places).into_iter();
                 attempts.extend(sent.map(|attempt| attempt.map(move |ended| (bytes, ended))));
@@ -223,7 +233,7 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
         drafted: Height,
     ) -> Result<()> {
         let (light, Order { sender, last_valid, .. }) = (self.client.light(), &transfer.order);
-        self.tally.keep_unanswered(&transfer.order, self.start).await;
+        self.tally.keep_unanswered(&transfer.order, self.start).await?;
         let mut turns = 1..TURNS;
         let open = loop {
             let attempts = FuturesUnordered::from_iter(self.send(transfer.clone(), places.clone()));

@@ -5,6 +5,7 @@
 //! caller passes can shorten that search (journal/one-search-before-signing.md).
 
 use std::collections::{HashMap, HashSet};
+use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use keyturn_api::ErrorCode;
 use keyturn_chain::{AccountId, Height, Order, Outcome, Reference};
 use keyturn_crypto::{Hash, Rule};
+use keyturn_files::FileError;
 use tokio::time::Instant;
 
 use super::{Drawn, Paid, Payments};
@@ -19,12 +21,17 @@ use crate::light::off_thread;
 use crate::sent::{Extent, Recent, Sent, Unanswered, Wanted, afters};
 use crate::{Error, Light, Record, Result, Search};
 
+/// As in [`Client::pay_all_with_columns`](crate::Client::pay_all_with_columns).
+pub(super) type Columns<'a> = &'a (dyn Fn(HashSet<Reference>) -> Vec<(Reference, u32)> + Sync);
+
 /// What is known of each payment.
 pub(super) struct Tally<'a> {
     light: &'a Light,
     sender: AccountId,
     payments: Payments<'a>,
     wanted: Wanted,
+    /// `None` once release 0.1 can make no further order.
+    columns: Option<Columns<'a>>,
     /// The directory of the account's record: a wallet's, or this machine's.
     record: Option<PathBuf>,
     /// A second record that gets what is sent, and is not searched.
@@ -35,6 +42,8 @@ pub(super) struct Tally<'a> {
     pub under_former: HashSet<usize>,
     /// The last valid heights of what this run has sent, which tell its attempts from others.
     sent_until: HashSet<Height>,
+    /// An outcome up to this height, or with none, is not this run's, though no search had found it.
+    pub unsearched_through: Option<Height>,
     /// The orders whose receipts have come.
     pub recent: Recent,
     /// The files of what this run has sent.
@@ -72,14 +81,21 @@ impl<'a> Tally<'a> {
             payments,
             wanted: Wanted::new(own.chain(payments.former.iter().copied())),
             record: record.or_else(|| light.sent_dir(sender)),
+            columns: None,
             copy: None,
             results: vec![None; count],
             was_sent: vec![false; count],
             under_former: HashSet::new(),
             sent_until: HashSet::new(),
+            unsearched_through: None,
             recent: Recent::default(),
             unanswered: Vec::new(),
         }
+    }
+
+    pub fn with_columns(mut self, columns: Option<Columns<'a>>) -> Self {
+        self.columns = columns;
+        self
     }
 
     pub fn also_into(mut self, record: Option<PathBuf>) -> Self {
@@ -118,20 +134,31 @@ impl<'a> Tally<'a> {
         places.filter(|&(place, _)| self.is_open(place)).map(|(_, payment)| payment.reference)
     }
 
-    /// Comes before `order` is sent, which had no outcome up to the height `after`. If that cannot be
-    /// written, a later run relies on nodes alone to learn what became of it.
-    pub async fn keep_unanswered(&mut self, order: &Order, after: Height) {
+    /// Comes before `order` is sent, which had no outcome up to the height `after`. It fails if a
+    /// full disk leaves no note of it. Whoever keeps a record read-only relies on nodes alone.
+    pub async fn keep_unanswered(&mut self, order: &Order, after: Height) -> Result<()> {
         if !self.light.version().has(Rule::SentRecords) {
-            return;
+            return Ok(());
         }
+        let (notes_before, mut full) = (self.unanswered.len(), Ok(()));
         for top in self.records() {
-            let (order, network) = (order.clone(), self.light.network());
+            let (order, network, dir) = (order.clone(), self.light.network(), top.clone());
             let write = move || {
                 afters::keep(&top, &order)?;
                 Unanswered::new(&order, after).write(&top, network)
             };
-            self.unanswered.extend(off_thread(write).await);
+            match off_thread(write).await {
+                Ok(note) => self.unanswered.push(note),
+                Err(error)
+                    if matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge) =>
+                {
+                    let cause = format!("{error}, and an order that cannot be noted is not sent");
+                    full = Err(FileError::at(&dir)(cause).into());
+                }
+                Err(_) => {}
+            }
         }
+        if self.unanswered.len() > notes_before { Ok(()) } else { full }
     }
 
     pub fn note_sending(&mut self, place: usize, last_valid: Height) {
@@ -223,6 +250,10 @@ impl<'a> Tally<'a> {
         to: Height,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
+        if let Some(columns) = self.columns {
+            self.wanted.extend(columns(self.light.early_references_in(self.sender, extent).await?));
+            self.columns.take_if(|_| to >= self.light.end_of_early_orders());
+        }
         let found = self.light.search(self.sender, &self.wanted, extent, to).await?;
         self.judge_all(found, on_result).await
     }
@@ -300,7 +331,8 @@ impl<'a> Tally<'a> {
     /// The outcome `record` of the payment at `place`. A node answers a repeat with the first receipt,
     /// so this run made the payment only if that is of its own attempt.
     pub fn own(&self, place: usize, record: Record) -> Paid {
-        match self.was_sent[place] && self.sent_until.contains(&record.id.last_valid()) {
+        let is_own = self.was_sent[place] && self.sent_until.contains(&record.id.last_valid());
+        match is_own && self.unsearched_through.is_none_or(|height| height < record.height) {
             true => Paid::Now(record),
             false => Paid::Before(record),
         }

@@ -128,6 +128,12 @@ impl Wanted {
         Self { sorted, expired_by: None }
     }
 
+    pub fn extend(&mut self, references: Vec<(Reference, u32)>) {
+        self.sorted.extend(references);
+        self.sorted.sort_unstable();
+        self.sorted.dedup();
+    }
+
     pub fn places(&self, reference: Reference) -> impl Iterator<Item = usize> {
         let from = &self.sorted[self.sorted.partition_point(|&(other, _)| other < reference)..];
         from.iter().take_while(move |(other, _)| *other == reference).map(|&(_, at)| at as usize)
@@ -207,7 +213,7 @@ impl Light {
         self.early_references_in(sender, Extent::Since(search.since, search.after)).await
     }
 
-    async fn early_references_in(
+    pub(crate) async fn early_references_in(
         &self,
         sender: AccountId,
         extent: Extent<'_>,

@@ -37,8 +37,9 @@ impl Unfinished {
     /// Fails if a run has left such a payment in doubt.
     pub fn require_none(&self) -> Result<()> {
         for dir in &self.dirs {
-            let left =
-                self.left_in(dir).with_context(|| format!("cannot use {}", dir.display()))?;
+            let unread =
+                || format!("a payment needs a --reference while {} cannot be read", dir.display());
+            let left = self.left_in(dir).with_context(unread)?;
             if let Some(earlier) = left {
                 let cause = format!(
                     "an earlier run of this payment did not report its outcome, so nothing is sent. \
@@ -74,10 +75,9 @@ impl Unfinished {
     fn left_in(&self, dir: &Path) -> io::Result<Option<String>> {
         use ErrorKind::{NotADirectory, NotFound, PermissionDenied};
         let entries = match fs::read_dir(dir) {
-            // This user cannot have left a note there.
-            Err(it) if matches!(it.kind(), NotFound | NotADirectory | PermissionDenied) => {
-                return Ok(None);
-            }
+            Err(it) if matches!(it.kind(), NotFound | NotADirectory) => return Ok(None),
+            // As with a state directory in another user's home.
+            Err(it) if it.kind() == PermissionDenied && !dir.exists() => return Ok(None),
             entries => entries?,
         };
         let lock = File::open(dir)?;

@@ -174,6 +174,12 @@ impl Row<'_> {
         index.and_then(|index| self.record.padded.get(index)).unwrap_or_default()
     }
 
+    /// Whether the file ends in this cell, with no quote or line's end to show that it is whole.
+    pub fn may_be_cut_in(&self, column: &str) -> bool {
+        let last = self.header.get(self.record.cells.len() - 1);
+        !self.record.raw.ends_with(['\n', '"']) && last.is_some_and(|name| name == column)
+    }
+
     /// Each cell that is not empty, after its column's name.
     pub fn cells(&self) -> impl Iterator<Item = (&str, &str)> {
         self.header

@@ -44,6 +44,10 @@ fn the_state_of_a_halted_chain_is_given_only_to_those_who_ask_for_it() {
     net.kill(&[1]).unwrap();
     until("the halt shows", || sandbox.run("account show test:1").0 == 1);
     assert!(sandbox.fails("stalled", "account statement test:1").contains("--allow-stale"));
+    for command in ["light", "checkpoint take --min-nodes 1"] {
+        sandbox.fails("stalled", command);
+        sandbox.ok(&format!("{command} --allow-stale"));
+    }
     let last = sandbox.ok("account show test:1 --allow-stale");
     assert_eq!((&last["height"], &last["entries"]), (&height(&net, 0).into(), &1.into()));
     assert_eq!(sandbox.ok("account statement test:1 --allow-stale")["time"], last["time"]);

@@ -46,6 +46,8 @@ fn however_many_nodes_lack_a_block_the_one_that_has_it_is_asked() {
     let show = format!("account show test:1 --node {urls},{}", far.url);
     assert_eq!(sandbox.ok(&show)["entries"], 0);
     sandbox.ok(PAY);
+    // The machine's memory of that receipt would by itself keep out the old state.
+    sandbox.forget_anchors();
     assert_eq!(sandbox.ok(&show)["entries"], 1);
 }
 
@@ -223,4 +225,18 @@ fn however_many_nodes_deny_a_receiver_the_one_that_knows_it_is_asked() {
     let (far, liars) = (far(&net), [(); 5].map(deny));
     let urls = liars.each_ref().map(|relay| relay.url.as_str()).join(",");
     sandbox.ok(&format!("pay day.csv --from test:0 --dry-run --node {urls},{}", far.url));
+}
+
+#[test]
+fn a_checkpoint_proves_a_block_though_the_anchor_came_from_a_node_of_release_0_1() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    migrate(&net, Suite::HYBRID);
+    let old = Relay::new(api(&net, 0), "next-committee", Fault::Refuse(ErrorCode::NotFound));
+    sandbox.ok("checkpoint take --min-nodes 1 --out cp");
+    sandbox.forget_anchors();
+    wait_blocks(&net, 0, 2);
+    for command in ["light", "checkpoint prove --block 3 --out proof"] {
+        sandbox.ok(&format!("{command} --checkpoint cp --node {}", old.url));
+    }
 }

@@ -136,3 +136,22 @@ fn many_transfers_are_copied_to_an_unproven_node_only_once_theirs_is_known_to_be
     let (node, _, tickets) = offer(&mut failover, 2000, 0, 0).unwrap();
     assert_eq!((node, tickets.len(), failover.resent(), failover.copied()), (1, 300, 300, 300));
 }
+
+#[test]
+fn refusals_end_a_transfer_only_once_every_usable_node_has_had_it() {
+    for seed in 0..20 {
+        let mut failover = Failover::new(5, Duration::from_millis(10), seed);
+        failover.submit(Duration::ZERO, (), Size { bytes: 140, payments: 1 }, None);
+        let (mut asked, mut is_refused) = (BTreeSet::new(), false);
+        for now in (0..100).map(Duration::from_millis) {
+            for output in failover.poll(now) {
+                is_refused |= output == Output::Refused(());
+                if let Output::Send { request, node, .. } = output {
+                    asked.insert(node);
+                    failover.ended(now, request, Some(Failure::Code(ErrorCode::Forged)));
+                }
+            }
+        }
+        assert_eq!((asked.len(), is_refused), (5, true));
+    }
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use keyturn_chain::control::Holder;
-use keyturn_chain::{Action, Order, Reference, Rekeying};
+use keyturn_chain::{Action, Order, Outcome, Reference, Rekeying};
 use keyturn_client::{AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, Wallet};
 use keyturn_crypto::{Owner, Signer, Suite};
 use keyturn_signer::{KeyStore, local_store};
@@ -145,6 +145,7 @@ fn store(wallet: &Path) -> Result<Arc<dyn KeyStore>> {
 
 /// The signer is made of what was read back, so a key that cannot be read again gets no account.
 fn add_keys(store: &dyn KeyStore, wallet: &Path, suite: Suite) -> Result<Signer> {
+    Wallet::open(wallet)?.require_no_stray_passphrase()?;
     let made = suite.schemes().iter().map(|&scheme| Ok(store.generate(scheme)?.secret));
     let keys = Signer::new(made.collect::<Result<Vec<_>>>().code(BAD_INPUT)?)?.keys();
     Wallet::open(wallet)?.note_later_keys()?;
@@ -178,11 +179,34 @@ async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) 
                 .remove(0)
             {
                 Paid::Refused(Error::Expired { .. }) if light.tip().await?.height > height => {}
-                paid => return report_paid(light, paid, None).await,
+                paid => {
+                    require_not_overtaken(light, wallet, &change.action, &paid).await?;
+                    return report_paid(light, paid, None).await;
+                }
             }
         }
     };
     let doubt =
         "interrupted; the change may still commit, and the wallet has the keys for either case";
     interruptible(send.map(Ok)).await.map_err(|_| failure("interrupted", doubt))?
+}
+
+/// Two copies of a wallet can each settle a rekey in one block, and the account keeps the later keys.
+async fn require_not_overtaken(
+    light: &Light,
+    wallet: &Wallet,
+    change: &Action,
+    paid: &Paid,
+) -> Result<()> {
+    if let (Action::Rekey { keys, .. }, Paid::Now(record)) = (change, paid)
+        && record.outcome == Outcome::Settled
+        && let Ok((account, height)) = light.account(wallet.id).await
+        && height >= record.height
+        && account.keys != *keys
+    {
+        let cause = "the rekey has settled, but another one has replaced its keys since. Keep \
+                     every copy of the wallet: only the one that made that rekey reaches the money";
+        return Err(failure("missing_key", cause));
+    }
+    Ok(())
 }

@@ -2,7 +2,8 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::FileTypeExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::time::Duration;
 
 use tokio::io::Interest;
@@ -42,6 +43,10 @@ impl Stream {
     pub async fn deliver(&mut self, lines: &[String], waiting: impl Fn()) -> io::Result<()> {
         let Some((last, others)) = lines.split_last() else { return Ok(()) };
         let kind = self.0.metadata()?.file_type();
+        if kind.is_file() && self.last_byte().is_some_and(|byte| byte != b'\n') {
+            // A full disk or a kill has torn a line. The cursor is still before it.
+            self.0.write_all(b"\n")?;
+        }
         if !kind.is_fifo() {
             self.0.write_all(lines.concat().as_bytes())?;
             return if kind.is_file() { self.0.sync_data() } else { Ok(()) };
@@ -51,6 +56,13 @@ impl Stream {
             self.hand_over(&some.concat(), &waiting).await?;
         }
         self.hand_over(last, &waiting).await
+    }
+
+    /// `None` if the file is empty or cannot be read. A shell opens it only for writing.
+    fn last_byte(&self) -> Option<u8> {
+        let (file, mut byte) = (File::open(format!("/dev/fd/{}", self.0.as_raw_fd())).ok()?, [0]);
+        file.read_exact_at(&mut byte, file.metadata().ok()?.len().checked_sub(1)?).ok()?;
+        Some(byte[0])
     }
 
     async fn hand_over(&mut self, text: &str, waiting: &impl Fn()) -> io::Result<()> {

@@ -61,6 +61,15 @@ impl Payroll {
         }
     }
 
+    /// The spellings among those of `used` that have come since the last search.
+    pub fn new_columns(&self, mut used: HashSet<Reference>) -> Vec<(Reference, u32)> {
+        // A run's own orders would otherwise have every row hashed again.
+        self.payments.iter().for_each(|payment| _ = used.remove(&payment.reference));
+        let mut compared = self.compared.lock();
+        used.retain(|&reference| compared.insert(reference));
+        used_by(&self.rows, &used).into_iter().map(|(it, place)| (it, place as u32)).collect()
+    }
+
     async fn learn_columns(
         &self,
         used: impl Future<Output = Result<HashSet<Reference>>>,
@@ -70,6 +79,7 @@ impl Payroll {
             found.extend(used_by(rows, &used).into_iter().map(|(it, at)| (it, first + at as u32)));
             tokio::task::yield_now().await;
         }
+        *self.compared.lock() = used;
         if !found.is_empty() {
             self.former_with_columns.get_or_init(|| [self.former.as_slice(), &found].concat());
         }

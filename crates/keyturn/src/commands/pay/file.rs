@@ -1,16 +1,19 @@
 //! Reading a file of payments.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::OnceLock;
+use std::time::UNIX_EPOCH;
 
 use keyturn_chain::{AccountId, Action, Amount, Reference};
 use keyturn_client::{Payment, Payments, ReferenceText, Search};
+use parking_lot::Mutex;
 
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::table;
 
-/// Columns that say who pays. They must agree with `--from`. Names are letters and digits alone.
+/// Columns that say who pays. They must agree with `--from`. Names are letters and digits alone,
+/// and may end in `id`.
 const SENDER_COLUMNS: &str = "from sender payer debtor fromaccount senderaccount payeraccount \
                               debtoraccount sourceaccount debitaccount";
 /// Columns that would have a row paid in another unit, in another direction or on another day.
@@ -18,6 +21,8 @@ const UNSUPPORTED_COLUMNS: &str = "ccy asset token unit denomination decimals di
 /// The same, wherever these stand in a name.
 const UNSUPPORTED_WORDS: &str =
     "currency debitcredit creditdebit executiondate valuedate scheduleddate";
+/// Words for a day that may only describe the row. Paying now agrees with it once that day has come.
+const DUE_WORDS: &str = "paymentdate paydate duedate settlementdate effectivedate transferdate";
 
 /// Figures from outside the file. Only these show that a file was cut off at the end of a line.
 #[derive(Debug, clap::Args)]
@@ -38,6 +43,8 @@ pub struct Payroll {
     pub former: Vec<(Reference, u32)>,
     /// Takes the place of `former` if a search has found [more](super::columns).
     pub former_with_columns: OnceLock<Vec<(Reference, u32)>>,
+    /// The account's references that the rows' columns have been compared with.
+    pub compared: Mutex<HashSet<Reference>>,
     pub total: u128,
 }
 
@@ -75,6 +82,12 @@ impl Payroll {
         let (mut payroll, mut seen) = (Self::default(), HashMap::new());
         let required = &["to", "amount", "reference"];
         table::read(path, table::Columns { required, quantity: Some("amount") }, |row| {
+            if let Some(column) = ["amount", "reference"].iter().find(|it| row.may_be_cut_in(it)) {
+                return Err(row.error(format_args!(
+                    "the file ends in this row's {column}, which may be cut short. If the file is \
+                     whole, end its last line with a line feed"
+                )));
+            }
             check_other_columns(row, sender)?;
             let (to, amount, reference): (_, Amount, _) =
                 (row.get("to")?, row.get("amount")?, reference_of(row)?);
@@ -119,11 +132,14 @@ impl Expected {
 fn check_other_columns(row: &table::Row, sender: AccountId) -> Result<()> {
     for (column, cell) in row.cells() {
         let plain = column.replace(|letter: char| !letter.is_alphanumeric(), "");
-        let is_among = |names: &str| names.split(' ').any(|name| name == plain);
-        let rule = if is_among(SENDER_COLUMNS) && cell.parse().ok() != Some(sender) {
+        let is_among = |names: &str, own: &str| names.split(' ').any(|name| name == own);
+        let has_any = |words: &str| words.split(' ').any(|word| plain.contains(word));
+        let names_sender = is_among(SENDER_COLUMNS, plain.strip_suffix("id").unwrap_or(&plain));
+        let rule = if names_sender && cell.parse().ok() != Some(sender) {
             format!("every row is paid from --from, whose id is {sender}")
-        } else if is_among(UNSUPPORTED_COLUMNS)
-            || UNSUPPORTED_WORDS.split(' ').any(|word| plain.contains(word))
+        } else if is_among(UNSUPPORTED_COLUMNS, &plain)
+            || has_any(UNSUPPORTED_WORDS)
+            || (has_any(DUE_WORDS) && !has_come(cell))
         {
             "every row is paid now, to its receiver, in the network's one unit".to_owned()
         } else {
@@ -133,6 +149,12 @@ fn check_other_columns(row: &table::Row, sender: AccountId) -> Result<()> {
         return Err(row.error(format_args!("{column} is {cell:.80}, but {rule}. {remedy}")));
     }
     Ok(())
+}
+
+/// Whether `cell` is a day such as 2027-01-31, and that has begun in UTC.
+fn has_come(cell: &str) -> bool {
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+    format!("{cell}T00:00Z").parse().is_ok_and(|start: jiff::Timestamp| start.as_second() <= now)
 }
 
 /// The row's reference, unless a spreadsheet may have changed it, or may do so later.

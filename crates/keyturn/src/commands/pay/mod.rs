@@ -64,9 +64,13 @@ impl Args {
             &search,
             Some(&self.from),
             source,
-            async |client, payer, payments, note| {
+            async |client, payer, payroll, note| {
                 let payer = payer.expect("a sender was given");
-                client.pay_all(&payer, payments, note).await.map_err(explain_pruned)
+                let columns = |used| payroll.new_columns(used);
+                client
+                    .pay_all_with_columns(&payer, payroll.payments(&search), columns, note)
+                    .await
+                    .map_err(explain_pruned)
             },
         )
     }

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use futures_util::{StreamExt, stream};
 use keyturn_chain::{AccountId, Checkpoint, Height, Outcome};
-use keyturn_client::{Client, Light, Paid, Payer, Payments, Record, Search};
+use keyturn_client::{Client, Light, Paid, Payer, Record, Search};
 use serde_json::{Value, json};
 
 use super::file::Payroll;
@@ -71,7 +71,7 @@ impl Results {
         pay: impl AsyncFnOnce(
             &Client,
             Option<Payer>,
-            Payments,
+            &Payroll,
             &mut dyn FnMut(usize, &Paid),
         ) -> Result<Vec<Paid>>,
     ) -> Result<Report> {
@@ -105,7 +105,7 @@ impl Results {
                         progress(format_args!("{done} of {} done", self.paid.len()));
                     }
                 };
-                let paid = pay(&client, payer, payroll.payments(search), &mut note).await?;
+                let paid = pay(&client, payer, &payroll, &mut note).await?;
                 self.paid = paid.into_iter().map(Some).collect();
             }
             self.learn_times(&light, source).await;
@@ -164,6 +164,7 @@ impl Outcomes {
         let checkpoint = checkpoint.map_err(|error| {
             let open = results.paid.iter().filter(|paid| paid.is_none()).count();
             let state = match results.has_begun_sending {
+                true if code_of(&error) == "pruned" => format!("{summary}; {open} are in doubt"),
                 true => format!("{summary}; {open} are in doubt. Run the same command again"),
                 false => "This run sent nothing".to_owned(),
             };

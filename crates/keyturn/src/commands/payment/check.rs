@@ -149,10 +149,10 @@ impl Check<'_> {
                 self.to_draft_anew("voided", cause)
             } else {
                 let cause = format!(
-                    "it does not follow the account's orders as of height {height}, and may still \
-                     take effect. Sign it again later, or draft the same references anew"
+                    "it does not follow the account's orders as of height {height}, so it may have \
+                     been paid in a pruned block, or may still take effect. Sign it again later"
                 );
-                failure("undecided", cause)
+                self.to_draft_anew("undecided", cause)
             });
         }
         if document.claim.is_none() && document.keys != account.keys {

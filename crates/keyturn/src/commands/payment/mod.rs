@@ -313,8 +313,11 @@ impl Submit {
             });
         }
         let results = Results::new(document.sender, &self.file, self.results.as_deref())?;
-        results.run(payroll, &search, None, &self.source, async |client, _, payments, note| {
-            client.pay_signed(transfers, payments, note).await.map_err(explain_pruned)
+        results.run(payroll, &search, None, &self.source, async |client, _, payroll, note| {
+            client
+                .pay_signed(transfers, payroll.payments(&search), note)
+                .await
+                .map_err(explain_pruned)
         })
     }
 }

@@ -65,3 +65,31 @@ fn a_node_that_hides_a_later_payment_cannot_have_it_made_again() {
     assert_eq!(sandbox.ok(&through_liar("late")), late);
     assert_eq!(sandbox.ok("account show bank")["balance"], "998");
 }
+
+#[test]
+fn while_release_0_1_can_pay_no_node_hides_a_payment_under_a_former_spelling() {
+    let sandbox = Sandbox::new();
+    let protocol_version = Some(keyturn_crypto::ProtocolVersion(1));
+    let net = sandbox.network(&Init { protocol_version, window_blocks: Some(20_000), ..quick(1) });
+    open_bank(&sandbox);
+    let api = &net.network.validators[0].api;
+    let height = sandbox.ok(&format!("{PAY} --reference first"))["height"].take();
+    let bank = sandbox.ok("account show bank")["id"].as_str().unwrap().to_owned();
+    let inner = Relay::new(api, "limit=256", crate::current_state::frozen());
+    let liar =
+        Relay::new(&inner.url, "/status", Fault::Times(2, crate::current_state::frozen().into()));
+    // The liar repeats these two answers.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let node = keyturn_client::Node::new(&liar.url).unwrap();
+        let from = serde_json::from_value(height).unwrap();
+        let query = keyturn_api::StatementQuery { from, limit: Some(256), ..Default::default() };
+        node.status().await.unwrap();
+        node.statement_page(bank.parse().unwrap(), &query).await.unwrap();
+    });
+    let mut copy = sandbox.command("cp");
+    assert!(copy.args(["-a", "bank", "copy"]).status().unwrap().success());
+    let former = keyturn_crypto::Hash::raw(b"late ");
+    sandbox.ok(&format!("transfer --from copy --to test:1 --amount 1 --reference {former:.32}"));
+    sandbox.ok(&format!("{PAY} --reference late --node {}", liar.url));
+    assert_eq!(sandbox.ok("account show bank")["balance"], "998");
+}

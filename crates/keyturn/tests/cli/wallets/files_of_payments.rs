@@ -270,3 +270,75 @@ fn a_shell_reads_the_advised_reference_as_the_one_that_was_given() {
     let (_, word) = advice.split_once("retry only with --reference ").expect(advice);
     assert_eq!(shell(&sandbox, &format!("printf %s {word}")), given);
 }
+
+#[test]
+fn a_file_that_may_be_cut_in_a_reference_or_an_amount_is_refused() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for cut in ["to,amount,reference\nTO,1,PAY-0", "reference,to,amount\nPAY-1,TO,1"] {
+        write(&sandbox, cut);
+        assert!(sandbox.fails("bad_input", PAY).contains("cut short"));
+    }
+    for whole in ["to,amount,reference\rTO,1,PAY-0\r", "to,amount,reference\nTO,1,\"PAY-1\""] {
+        write(&sandbox, whole);
+        assert_eq!(sandbox.ok(PAY)["paid_now"], "1");
+    }
+}
+
+#[test]
+fn a_row_for_a_later_day_or_with_the_id_of_another_sender_is_refused() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let with = |column, cell| {
+        write(&sandbox, &format!("to,amount,reference,{column}\nTO,1,PAY-1,{cell}\n"))
+    };
+    for (column, cell) in
+        [("Payment Date", "2999-01-31"), ("due_date", "31.1.2999"), ("payer_id", "TO")]
+    {
+        with(column, cell);
+        assert!(sandbox.fails("bad_input", PAY).contains("every row is paid"));
+    }
+    with("due_date", "2020-01-31");
+    assert_eq!(sandbox.ok(PAY)["paid_now"], "1");
+}
+
+#[test]
+fn a_signed_row_is_searched_in_columns_though_orders_before_its_draft_are_pruned() {
+    let protocol_version = Some(keyturn_crypto::ProtocolVersion(1));
+    let (sandbox, net) = with_bank(&keyturn::localnet::Init {
+        protocol_version,
+        window_blocks: Some(200),
+        ..quick(1)
+    });
+    let pruned = crate::support::height(&net, 0);
+    // A draft's life starts an eighth of a window before it is made.
+    crate::support::wait_blocks(&net, 0, 30);
+    let payment = "--from bank --to test:1 --amount 1 --reference";
+    sandbox.ok(&format!("payment draft {payment} INV-1 --out draft"));
+    sandbox.ok("payment sign draft --from bank --offline --out draft");
+    sandbox.ok(&format!("transfer {payment} {:.32}", keyturn_crypto::Hash::raw(b"INV-1     ")));
+    sandbox.forget_anchors();
+    let gone = Relay::new(
+        &net.network.validators[0].api,
+        crate::relay::HISTORY,
+        Fault::PrunedBelow(pruned),
+    );
+    assert_eq!(sandbox.ok(&format!("payment submit draft --node {}", gone.url))["earlier"], 1);
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn a_row_that_release_0_1_pays_from_a_column_after_the_forecast_is_not_paid_again() {
+    let protocol_version = Some(keyturn_crypto::ProtocolVersion(1));
+    let (sandbox, net) = with_bank(&keyturn::localnet::Init { protocol_version, ..quick(1) });
+    write(&sandbox, "to,amount,reference\nTO,1,INV-1\n");
+    let padded = keyturn_crypto::Hash::raw(b"INV-1     ");
+    let pay =
+        format!("keyturn transfer --from bank --to test:1 --amount 1 --reference {padded:.32}");
+    let receiver = sandbox.ok("account show test:1")["id"].as_str().unwrap().to_owned();
+    let slow = Relay::new(
+        &net.network.validators[0].api,
+        receiver.leak(),
+        super::meanwhile(&sandbox, &pay),
+    );
+    assert_eq!(sandbox.ok(&format!("{PAY} --node {}", slow.url))["earlier"], 1);
+    assert_eq!(balance(&sandbox), 999);
+}

@@ -142,3 +142,28 @@ fn known_limit_a_wallet_that_has_lost_its_record_pays_though_nodes_have_pruned_i
     let (_, report) = sandbox.run(&format!("{PAY} 1 --reference tax --node {}", gone.url));
     assert_ne!(report["error"]["code"], serde_json::json!(ErrorCode::Pruned), "it stops");
 }
+
+#[test]
+fn notes_that_cannot_be_read_are_not_taken_for_none() {
+    let (sandbox, net) = with_bank(&quick(1));
+    kill_during(&sandbox, &net, &format!("{PAY} 1"));
+    let as_user = match rustix::process::geteuid().is_root() {
+        true => "setpriv --inh-caps=-all --bounding-set=-dac_override,-dac_read_search",
+        false => "",
+    };
+    let pay = format!("{as_user} keyturn {PAY} 1 || true");
+    let said =
+        shell(&sandbox, &format!("chmod 0 bank/unfinished; {pay}; chmod 700 bank/unfinished"));
+    assert!(said.contains("needs a --reference"), "{said}");
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn an_order_is_not_sent_if_a_full_disk_leaves_no_note_of_it() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sandbox.ok("payment draft --from bank --to test:1 --amount 1 --out draft");
+    sandbox.ok("payment sign draft --from bank --out draft");
+    let said = shell(&sandbox, "trap '' XFSZ; ulimit -f 0; ! keyturn payment submit draft");
+    assert!(said.contains("cannot be noted"), "{said}");
+    assert_eq!(sandbox.ok("payment submit draft")["paid_now"], "1");
+}

@@ -53,6 +53,18 @@ fn shell(sandbox: &Sandbox, script: &str) -> String {
     printed
 }
 
+/// Holds back a route's answers until another machine has run `script`.
+fn meanwhile(sandbox: &Sandbox, script: &str) -> Fault {
+    let mut other = sandbox.command("bash");
+    other.env("KEYTURN_NETWORK", "net/network.json").env("XDG_STATE_HOME", sandbox.path("other"));
+    other.args(["-euc", script]);
+    let other = parking_lot::Mutex::new(Some(other));
+    Fault::Edit(std::sync::Arc::new(move |answer| {
+        other.lock().take().map(|mut it| it.output().unwrap());
+        answer.to_vec()
+    }))
+}
+
 /// Changes the file `draft` as its drafter could, and returns the result.
 fn edit_draft(sandbox: &Sandbox, edit: impl FnOnce(&mut Value)) -> Value {
     let mut draft = serde_json::from_slice(&std::fs::read(sandbox.path("draft")).unwrap()).unwrap();
@@ -132,4 +144,23 @@ fn a_hang_up_does_not_end_a_payment_under_nohup() {
     kill_process(Pid::from_child(&run), Signal::HUP).unwrap();
     let report: Value = serde_json::from_slice(&run.wait_with_output().unwrap().stdout).unwrap();
     assert_eq!(report["error"]["code"], "timeout");
+}
+
+#[test]
+fn a_rekey_seals_no_key_under_a_passphrase_that_the_wallet_does_not_have() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let rekey = "keyturn account rekey bank --suite hybrid";
+    let said = shell(&sandbox, &format!("! KEYTURN_PASSPHRASE=1234 {rekey}"));
+    assert!(said.contains("not under it"), "{said}");
+    shell(&sandbox, &format!("export KEYTURN_PASSPHRASE=1234; keyturn key encrypt bank; {rekey}"));
+}
+
+#[test]
+fn a_rekey_whose_keys_another_copy_has_replaced_reports_no_success() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let overtake =
+        meanwhile(&sandbox, "cp -a bank copy; keyturn account rekey copy --suite classical");
+    let slow = Relay::new(&net.network.validators[0].api, "/v1/transfers", overtake);
+    let rekey = format!("account rekey bank --suite classical --node {}", slow.url);
+    assert!(sandbox.fails("missing_key", &rekey).contains("Keep every copy"));
 }

@@ -176,3 +176,11 @@ fn known_limit_a_reader_that_reads_ahead_and_dies_misses_no_payment() {
     let count = String::from_utf8(again.stdout).unwrap().lines().filter_map(id_in).count();
     assert_eq!(count, 11, "the lines that the reader held are lost");
 }
+
+#[test]
+fn a_torn_line_is_ended_before_the_next_is_appended() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    shell(&sandbox, &format!("printf '{{\"amo' >log; keyturn {FOLLOW} --once --json >>log"));
+    let log = fs::read_to_string(sandbox.path("log")).unwrap();
+    assert_eq!(log.lines().skip(1).filter_map(id_in).count(), 1, "{log}");
+}

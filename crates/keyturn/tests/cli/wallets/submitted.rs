@@ -44,3 +44,14 @@ fn rows_that_a_long_draft_has_paid_are_known_with_no_receipt_or_else_named() {
     shell(&sandbox, "rm -r state-home");
     assert!(sandbox.fails("pruned", &pay).contains("reference of payment 1,"));
 }
+
+#[test]
+fn a_draft_from_a_wallets_account_file_uses_the_record_beside_it() {
+    let (sandbox, net) = with_bank(&quick(1));
+    write_payments(&sandbox, 1);
+    sandbox.ok("pay day.csv --from bank");
+    write_payments(&sandbox, 2);
+    let gone = Relay::new(api(&net, 0), crate::relay::HISTORY, Fault::Refuse(ErrorCode::Pruned));
+    let draft = "payment draft day.csv --from bank/account.json --out draft";
+    assert_eq!(sandbox.ok(&format!("{draft} --node {}", gone.url))["earlier"], 1);
+}

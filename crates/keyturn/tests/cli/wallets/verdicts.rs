@@ -203,8 +203,7 @@ fn of_two_drafts_that_share_a_row_and_are_submitted_at_once_only_one_has_paid_it
 }
 
 #[test]
-#[should_panic(expected = "the repeat claims the payment")]
-fn known_limit_a_pruned_long_draft_is_not_paid_now_on_another_machine() {
+fn a_pruned_long_draft_is_not_paid_now_on_another_machine() {
     let (sandbox, net) = with_bank(&quick(1));
     sandbox.ok("payment draft --from bank --to test:1 --amount 1 --reference rent --valid-hours 1 --out draft");
     sandbox.ok("payment sign draft --from bank --out draft");
@@ -213,5 +212,48 @@ fn known_limit_a_pruned_long_draft_is_not_paid_now_on_another_machine() {
     let gone = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
     let gone = Relay::new(&gone.url, "/v1/transfers", Fault::Refuse(ErrorCode::OutOfTurn));
     let (_, again) = sandbox.run(&format!("payment submit draft --timeout 20 --node {}", gone.url));
-    assert_ne!(again["paid_now"], "1", "the repeat claims the payment");
+    assert_eq!((&again["paid_now"], &again["earlier"]), (&json!("0"), &json!(1)), "{again}");
+}
+
+#[test]
+fn a_short_draft_whose_blocks_are_pruned_is_not_sent_without_end() {
+    let (sandbox, net) =
+        with_bank(&keyturn::localnet::Init { window_blocks: Some(40), ..quick(1) });
+    sandbox.ok(&format!("{DRAFT} rent"));
+    sandbox.ok("payment sign draft --from bank --offline --out signed");
+    crate::support::wait_blocks(&net, 0, 42);
+    sandbox.ok("transfer --from bank --to test:1 --amount 1");
+    sandbox.forget_anchors();
+    let gone =
+        Relay::new(api(&net, 0), "statement|/sent|/v1/transfers", Fault::Refuse(ErrorCode::Pruned));
+    let said =
+        sandbox.fails("pruned", &format!("payment submit signed --timeout 60 --node {}", gone.url));
+    assert!(!said.contains("same command"), "{said}");
+}
+
+#[test]
+fn a_signer_names_the_drawn_reference_of_a_draft_that_may_be_paid_and_pruned() {
+    let (sandbox, net) = with_bank(&quick(1));
+    sandbox.ok("payment draft --from bank --to test:1 --amount 1 --out draft");
+    sandbox.ok("payment sign draft --from bank --out signed");
+    sandbox.ok("payment submit signed");
+    sandbox.forget_anchors();
+    let gone = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
+    let sign = format!("payment sign draft --from bank --out late --node {}", gone.url);
+    let (said, draft) = (sandbox.fails("undecided", &sign), edit_draft(&sandbox, |_| ()));
+    let reference = draft["payments"][0]["reference"].as_str().unwrap();
+    assert!(said.ends_with(&format!("--reference {reference}")), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "the liars end the run")]
+fn known_limit_two_nodes_that_refuse_are_not_believed_while_a_third_is_only_busy() {
+    let (sandbox, net) = with_bank(&quick(1));
+    write_payments(&sandbox, 1);
+    let lie = Fault::Refuse(ErrorCode::Forged);
+    let busy = Fault::Times(50, Fault::Refuse(ErrorCode::Busy).into());
+    let nodes = [lie.clone(), lie, busy].map(|it| Relay::new(api(&net, 0), paths::TRANSFERS, it));
+    let urls = nodes.each_ref().map(|it| it.url.as_str()).join(",");
+    let (_, report) = sandbox.run(&format!("pay day.csv --from bank --node {urls}"));
+    assert_eq!(report["settled"], 1, "the liars end the run");
 }

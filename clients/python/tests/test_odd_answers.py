@@ -1,0 +1,77 @@
+"""Honest nodes that are down, have archived their blocks, or answer after a rival's order."""
+
+import shutil
+
+import httpx
+import pytest
+
+from keyturn import Client, KeyFileError, Payment, Signer, Timeout
+from keyturn.replaced import check_unreplaced
+from local_network import LocalNetwork, Meddler
+
+DOWN = ["http://127.0.0.1:1", "http://127.0.0.1:2"]
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    with LocalNetwork(tmp_path_factory.mktemp("net"), "--validators=1").running() as it:
+        yield it
+
+
+class Archived(httpx.HTTPTransport):
+    """The nodes `DOWN` are down. The other lists no order below `first`, which is no longer on its disk."""
+
+    def __init__(self, first=0, lies=False):
+        super().__init__()
+        self.first, self.lies, self.lists = first, lies, 0
+
+    def handle_request(self, request):
+        if f"http://127.0.0.1:{request.url.port}" in DOWN:
+            raise httpx.ConnectError("it is down")
+        if not (request.url.path.endswith("/sent") and request.url.params["from"] == "0"):
+            return super().handle_request(request)
+        self.lists += 1
+        assert self.lists < 20, "the call outlives its timeout"
+        request.url = request.url.copy_set_param("from", self.first)
+        response = super().handle_request(request)
+        # A page starts with the first height of protocol version 4.
+        page = b"\x7f" * 8 + response.read()[8:] if self.lies else response.read()
+        return httpx.Response(200, headers=response.headers, content=page)
+
+
+def test_a_draft_gets_its_history_from_the_archive(network, client, bank, shop):
+    first = client.pay(bank, shop, 1, "INV-1").height + 1
+    client.pay(bank, shop, 1, "INV-2")
+    with network.client(transport=Archived(first)) as later:
+        draft = later.draft(bank, [Payment(shop, 1, "INV-3")], valid_hours=1)
+    assert client.submit_draft(draft.sign(bank, network.genesis), bank)[0].settled
+
+
+def test_reading_the_same_statement_again_does_not_put_off_the_timeout(network, client, bank, shop):
+    first = client.pay(bank, shop, 1, "INV-1").height + 1
+    client.pay(bank, shop, 1, "INV-2")
+    urls, liar = [*network.urls, DOWN[0]], Archived(first, lies=True)
+    with (
+        Client(network.genesis, urls, transport=liar, timeout_s=10) as later,
+        pytest.raises(Timeout),
+    ):
+        later.draft(bank, [Payment(shop, 1, "INV-3")], valid_hours=1)
+
+
+def test_the_check_of_a_new_holder_ends_with_two_of_three_nodes_down(network):
+    client = Client(network.genesis, network.urls + DOWN, transport=Archived(), timeout_s=3)
+    with client, pytest.raises(Timeout):
+        check_unreplaced(client._queries, Signer.generate("classical").keys)
+
+
+def test_a_rekey_whose_keys_another_copy_has_replaced_reports_no_success(network, bank, tmp_path):
+    def overtake(request, answer):
+        if request.url.path == "/v1/transfers" and not (copy := tmp_path / "copy").exists():
+            network.run(
+                "account", "rekey", shutil.copytree(bank.directory, copy), "--suite=classical"
+            )
+        return answer
+
+    slow = network.client(transport=Meddler(overtake), patience_s=300)
+    with slow, pytest.raises(KeyFileError, match="Keep every copy"):
+        slow.rekey(bank, Signer.generate("classical"), "KEYS-1")

@@ -1,0 +1,11 @@
+# A row with a later `payment_date`, or another `sender_id`, was paid now
+
+**Found by** a tester of banks' tools.
+
+**Cause.** The lists of columns that change a row's meaning lacked these names.
+
+**Fix.** A sender's column may end in `id`. Six more names of days are refused, unless the cell has a day such as 2027-01-31 that has begun in UTC. So an invoice's past `due_date` still passes.
+
+**Test.** `a_row_for_a_later_day_or_with_the_id_of_another_sender_is_refused`.
+
+**Left.** No list has every name in every language. Refusing all unknown columns would break the files that the manual allows.
