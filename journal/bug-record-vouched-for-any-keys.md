@@ -8,17 +8,28 @@
 
 **Cause.** A record named its keys only while it was empty, and only if this release had made it. Otherwise it vouched for any.
 
-**Fix.** An earlier release's empty record counts as an unused copy, as its empty guard already did. And `signing.keys` lists the keys that were made beside a record or guard, or were there while it voted.
-If the seat has none of those, the record is lost. That spares a process which has followed the chain into the seat's first height, since nobody can have used the keys before.
+**Fix.** An earlier release's empty record counts as an unused copy, as its empty guard already did. And `signing.keys` lists the keys that were made beside a record or guard, or were there while it held the seat.
+If the seat has none of those, and none that has signed the record's last vote, the record is lost.
 
 **Wrong guesses.**
 - The chain alone shows that the keys have changed since the record's last vote. But it shows the same for an intact node that was down over its own rotation, and that one must not need an operator.
 - Reading the list once, at the start. A key that was made later, lost, and put back to end a halt would then have held its node back. So the node is told of each change.
 - Keeping the list in the record's label. A command cannot write that while the node runs.
 
-**What is left.** The list begins with this release's first vote. The same keys on two machines still leave no trace, and neither does a hybrid seat that keeps one key of the old machine.
+**A tester of the first fix** broke it in six ways.
 
-**Cost.** A key that was made elsewhere, and is put into a stopped node only after it has taken the seat alone, needs a moving chain or `resume`.
+| Find | Change |
+|---|---|
+| A fork: it spared a process that had followed the chain into the new seat, but one that was cut off only replays that handover | Nobody is spared. A node does not report such keys ready |
+| A fork: a node that was cut off still said that it voted, and so listed keys that it was given | It lists them only after a barrier. A signer lists only keys that vote |
+| Two forks: an earlier release's record and guard had no list, and vouched for all | With no list every key is strange |
+| Two halts: a key was put back after an upgrade, or made under an earlier release | A key that has signed the last vote always counts. The node verifies that, since a signer does not know the committee |
+| A halt: a newcomer of an earlier release was upgraded just before its seat began | Its empty record serves a seat that begins while the node runs |
+
+**What is left.** The same keys on two machines still leave no trace, and neither does a hybrid seat that keeps one key of the old machine.
+
+**Cost.** A key that was made elsewhere, and is not put into a voting node before it takes the seat alone, needs a moving chain or `resume`. So does a node that was down over both its rotation and its upgrade.
 
 **Tests.** `an_old_record_does_not_vouch_for_a_key_that_was_made_and_used_elsewhere`, `a_record_does_not_vouch_for_keys_that_took_the_seat_while_it_was_away`,
-`a_guard_does_not_vouch_for_keys_that_came_after_its_last_vote`, `the_empty_record_of_an_earlier_release_counts_only_at_the_first_block`.
+`a_guard_does_not_vouch_for_keys_that_came_after_its_first_vote`, `a_key_that_is_on_no_list_counts_only_if_it_has_signed_the_last_vote`,
+`an_earlier_releases_empty_record_serves_a_seat_that_begins_after_the_upgrade`, `the_empty_record_of_an_earlier_release_counts_only_at_the_first_block`.

@@ -256,6 +256,9 @@ impl Core {
 
     /// Whether it may report ready for the next committee, with the keys that have these fingerprints.
     pub fn can_pledge(&self, seat: NextSeat, keys: &[Hash]) -> bool {
+        if self.open.as_ref().is_some_and(|open| self.recovery.are_strange(keys, open, &self.own)) {
+            return false;
+        }
         let is_in_time =
             seat != NextSeat::NewAndNeeded || !self.recovery.is_lost_in_new_seat(&self.own, keys);
         match self.standing() {

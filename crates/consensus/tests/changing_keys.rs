@@ -6,7 +6,7 @@ mod common;
 use std::sync::Arc;
 
 use common::{ME, Process, key};
-use keyturn_chain::Height;
+use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
 use keyturn_consensus::{Input, NextSeat, Standing, Unused};
 use keyturn_crypto::Keyring;
 
@@ -105,17 +105,52 @@ fn new_keys_end_the_stop_for_a_thief_of_the_old_ones() {
 
 #[test]
 fn a_record_does_not_vouch_for_keys_that_took_the_seat_while_it_was_away() {
-    for (is_strange, was_away) in [(true, true), (true, false), (false, true)] {
-        let blocks = if was_away { 0 } else { 4 };
-        let mut process = Process::start(Process::before_handover(blocks), |_| {});
-        let strange = Vec::from_iter(is_strange.then(|| key(OTHER_KEY).public().fingerprint()));
-        process.core.step(Input::StrangeKeys(strange));
+    // A process that has run for long may only be replaying the handover.
+    for (is_strange, blocks) in [(true, 0), (true, 4), (false, 0)] {
+        let open = Process::before_handover(blocks);
+        let mut process = Process::start(open, |start| start.signed = vec![skip(open.back(1), ME)]);
+        let new = [key(OTHER_KEY).public().fingerprint()];
+        process.core.step(Input::StrangeKeys(if is_strange { new.to_vec() } else { Vec::new() }));
         process.give_keys([ME, OTHER_KEY]);
         process.pass(blocks, false);
+        assert!(!(is_strange && process.core.can_pledge(NextSeat::Kept, &new)));
         process.hand_over_to_key(OTHER_KEY);
         process.stall([(0, false), (1, false)]);
-        let expected = if is_strange && was_away { Standing::HeldBack } else { Standing::Voting };
-        assert_eq!(process.core.standing(), expected, "{is_strange} {was_away}");
+        let expected = if is_strange { Standing::HeldBack } else { Standing::Voting };
+        assert_eq!(process.core.standing(), expected, "{is_strange} {blocks}");
+    }
+}
+
+/// In this validator's name, as a guard's votes are given to any node.
+fn skip(height: Height, signer: u32) -> Vote {
+    let statement = Statement { height, round: Round(0), ballot: Ballot::Skip };
+    Vote { signer: ValidatorId(ME), ..common::vote(&common::schedule(4), signer, statement) }
+}
+
+#[test]
+fn a_key_that_is_on_no_list_counts_only_if_it_has_signed_the_last_vote() {
+    for (signer, standing) in [(ME, Standing::Voting), (0, Standing::HeldBack)] {
+        let mut process =
+            Process::start(OPEN, |start| start.signed = vec![skip(OPEN.back(1), signer)]);
+        process.core.step(Input::StrangeKeys(vec![key(ME).public().fingerprint()]));
+        process.give_keys([ME]);
+        process.stall([(0, false), (1, false)]);
+        assert_eq!(process.core.standing(), standing);
+    }
+}
+
+#[test]
+fn an_earlier_releases_empty_record_serves_a_seat_that_begins_after_the_upgrade() {
+    for (is_original, standing) in [(true, Standing::Voting), (false, Standing::HeldBack)] {
+        let mut process = Process::start(Process::before_handover(4), |start| {
+            start.record_lost = true;
+            start.unused = Unused { is_copy: true, is_original, ..Unused::default() };
+            start.signer = Arc::new(Keyring(vec![key(OTHER_KEY)]));
+        });
+        process.pass(4, false);
+        process.hand_over_to_key(OTHER_KEY);
+        process.stall([(0, false), (1, false)]);
+        assert_eq!(process.core.standing(), standing);
     }
 }
 

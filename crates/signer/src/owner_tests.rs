@@ -33,16 +33,16 @@ fn a_signer_that_has_voted_neither_serves_nor_believes_another_validators_node()
 }
 
 #[test]
-fn a_guard_does_not_vouch_for_keys_that_came_after_its_last_vote() {
+fn a_guard_does_not_vouch_for_keys_that_came_after_its_first_vote() {
     let signer = Running::new();
     let (operator, mut lease) = (signer.client(Role::Operator), signer.lease());
     let own = of_suite(&take(&mut lease).0, Suite::HYBRID);
     let import = || operator.import(SecretKey::generate(Scheme::ED25519)).unwrap().secret;
-    vote(&own, at(5, 0, Ballot::Skip)).unwrap();
     import();
+    vote(&own, at(5, 0, Ballot::Skip)).unwrap();
+    let late = import();
     (6..9).for_each(|height| drop(vote(&own, at(height, 0, Ballot::Skip)).unwrap()));
     operator.generate(Scheme::ED25519).unwrap();
-    let late = import();
     let Renewal::Kept(mut keyring) = lease.renew(VOTING).unwrap() else { panic!("it is served") };
     assert_eq!(lease.strange(), [late.public().fingerprint()]);
 

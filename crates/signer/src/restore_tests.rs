@@ -64,7 +64,7 @@ impl Node {
             nonce: [1; 16],
             signed: recovered.votes().cloned().collect(),
             record_lost: recovered.lost,
-            unused: Unused { fresh_keys: recovered.fresh_keys, is_copy: false },
+            unused: Unused { fresh_keys: recovered.fresh_keys, ..Unused::default() },
             guarding: tenure.guarding(),
         });
         core.step(Input::Open(OPEN, schedule.clone()));

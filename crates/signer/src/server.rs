@@ -96,7 +96,7 @@ impl Server {
         let arbiter = Arbiter::new(Duration::ZERO, Guard::open(dir)?, last_served(dir)?);
         fingerprints.write(dir)?;
         Ok(Self {
-            strange: StrangeKeys::open(dir, &keys, !arbiter.votes().is_empty())?.into(),
+            strange: StrangeKeys::open(dir)?.into(),
             dir: dir.to_owned(),
             credentials,
             keys: keys.into(),

@@ -24,7 +24,7 @@ pub enum Coverage {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Label {
-    /// A node's record uses only [`Coverage::UnusedCopy`], and otherwise its mark of being lost.
+    /// A node's record uses this only until its first vote, and otherwise its mark of being lost.
     pub coverage: Coverage,
     /// The signer that last served the node, and so may have served others. A guard names its own.
     pub signer: Option<Hash>,

@@ -180,7 +180,7 @@ impl SigningRecord {
                 path.display()
             )));
         }
-        let was_sound = !recovered.lost || label.coverage == Coverage::UnusedCopy;
+        let was_sound = !recovered.lost || label.coverage != Coverage::All;
         let doubt = match keeper {
             Keeper { validator: None, .. } => Some("is a follower's"),
             _ if is_foreign => Some("was kept for another network"),
@@ -197,9 +197,16 @@ impl SigningRecord {
         }
         recovered.lost |= is_unplaced;
         recovered.is_unused_copy = recovered.lost && is_unused && was_sound && doubt.is_none();
+        recovered.is_unused_original = recovered.is_unused_copy
+            && !is_copy
+            && (is_unplaced || label.coverage == Coverage::SinceMade);
         recovered.fresh_keys = if is_unused { label.fresh_keys } else { Vec::new() };
         let label = Label {
-            coverage: if recovered.is_unused_copy { Coverage::UnusedCopy } else { Coverage::All },
+            coverage: match recovered {
+                Recovered { is_unused_original: true, .. } => Coverage::SinceMade,
+                Recovered { is_unused_copy: true, .. } => Coverage::UnusedCopy,
+                _ => Coverage::All,
+            },
             signer: keeper.signer,
             fresh_keys: recovered.fresh_keys.clone(),
             network: Some(keeper.network),

@@ -1,7 +1,7 @@
 //! Rules R11 and R12: keys that come, go or are replaced while a process runs, and records that have
 //! never held a vote.
 
-use keyturn_chain::{Height, Member};
+use keyturn_chain::{Height, Member, Vote};
 use keyturn_crypto::{Hash, PublicKey};
 
 use super::Recovery;
@@ -40,18 +40,20 @@ impl Recovery {
             }
             _ => false,
         };
-        let is_in_time = has_new_seat && self.fresh_from.is_some_and(|from| open.height >= from);
         if let Some(Member { keys, .. }) = self.member(open).filter(|_| seating == Seated) {
             let keys = Vec::from_iter(keys.iter().map(PublicKey::fingerprint));
-            if self.came_from_elsewhere(&keys) || (self.are_strange(&keys) && !is_in_time) {
+            if self.came_from_elsewhere(&keys) || self.are_strange(&keys, open, own) {
                 self.began_lost = true;
                 self.doubt(own, actions);
             }
             self.unused.fresh_keys.clear();
-            self.strange_keys.retain(|key| !keys.contains(key));
+            self.strange_keys.retain(|key| open.height < own.newest() || !keys.contains(key));
         }
         // A copy keeps its mark, since the home that made the keys signs from this very height.
-        if is_in_time && !self.began_lost {
+        if has_new_seat
+            && !self.began_lost
+            && self.fresh_from.is_some_and(|from| open.height >= from)
+        {
             own.mark_lost(false, actions);
         }
         let goes_on = match (before, seating) {
@@ -72,9 +74,7 @@ impl Recovery {
     /// Whether its record would be lost when a committee seats the keys with these fingerprints.
     pub fn is_lost_in_new_seat(&self, own: &OwnVotes, keys: &[Hash]) -> bool {
         let keeps_mark = self.began_lost || self.fresh_from.is_none();
-        (own.is_lost() && keeps_mark)
-            || self.came_from_elsewhere(keys)
-            || (self.are_strange(keys) && self.fresh_from.is_none())
+        (own.is_lost() && keeps_mark) || self.came_from_elsewhere(keys)
     }
 
     /// Rule R12. Every vote takes all of the member's keys.
@@ -83,8 +83,19 @@ impl Recovery {
         !fresh.is_empty() && !keys.iter().any(|key| fresh.contains(key))
     }
 
-    fn are_strange(&self, keys: &[Hash]) -> bool {
-        keys.iter().all(|key| self.strange_keys.contains(key))
+    /// Whether a seat with these `keys` may have been on another machine. Below its last vote it
+    /// cannot tell yet, since it may not know that vote's committee.
+    pub fn are_strange(&self, keys: &[Hash], open: &OpenHeight, own: &OwnVotes) -> bool {
+        let (schedule, last) = (&open.schedule, own.newest());
+        let is_by_one = |vote: &Vote| {
+            let seat = schedule.committee_at(last).member(vote.signer);
+            seat.is_some_and(|it| it.keys.iter().any(|key| keys.contains(&key.fingerprint())))
+                && schedule.verify_votes(vec![vote.clone()]).iter().all(Result::is_ok)
+        };
+        !own.is_empty()
+            && open.height >= last
+            && keys.iter().all(|key| self.strange_keys.contains(key))
+            && !own.at(last).any(is_by_one)
     }
 
     /// Whether the committee of `open` has replaced every key that this validator had at `last`.

@@ -100,9 +100,9 @@ impl Recovery {
                 Height::GENESIS
             },
             has_signer: guarding != Guarding::None,
+            began_lost: began_lost && !(unused.is_original && guarding == Guarding::None),
             unused,
             strange_keys: Vec::new(),
-            began_lost,
             seating: None,
             stalled: false,
             resumed: false,
@@ -138,8 +138,10 @@ impl Recovery {
     }
 
     pub fn past_votes(&self, open: Height) -> PastVotes {
+        // A standby checks for itself that it has reached the height.
+        let is_free = self.is_settled(open) || (self.resumed && self.has_signer);
         PastVotes {
-            settled_from: self.fresh_from.filter(|_| self.standing(open) == Standing::Voting),
+            settled_from: self.fresh_from.filter(|_| is_free && !self.has_copy()),
             were_lacking: self.last_lacked.is_some(),
         }
     }

@@ -14,7 +14,7 @@ use keyturn_files::KeyFiles;
 use keyturn_protocol::{Input, Standing, wiring};
 use keyturn_signer::{Credential, Guarding, Lease, Restart};
 use keyturn_storage::{Log, Recovered};
-use keyturn_store::{ChainStore, KnownKeys, SigningRecord};
+use keyturn_store::{ChainStore, SigningRecord};
 use parking_lot::RwLock;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::sync::watch::Receiver;
@@ -23,6 +23,7 @@ use super::inbox::{Command, Inbox};
 use super::post::Post;
 use super::reload::Reload;
 use super::remote_keys::{LeaseTerm, RemoteKeys, restart};
+use super::vouching::Vouching;
 use crate::{Home, HomeError, View};
 
 /// Listing a small directory this often costs microseconds, and unlike change notifications it
@@ -34,7 +35,7 @@ pub struct Watch {
     signals: UnixStream,
     is_stopping: Arc<AtomicBool>,
     files: KeyFiles,
-    known: KnownKeys,
+    vouching: Vouching,
     /// Takes the place of the files, if the home names a signer.
     remote: Option<RemoteKeys>,
     /// The inode of the signing record that this process writes to.
@@ -63,7 +64,7 @@ impl Watch {
             signals,
             is_stopping,
             files: KeyFiles::new(home.keys()?),
-            known: KnownKeys::beside(&home.data_dir()),
+            vouching: Vouching::new(&home.data_dir()),
             remote: None,
             record: None,
             usable: Arc::default(),
@@ -140,20 +141,19 @@ impl Watch {
 
     /// The keys that have come from elsewhere since the record or the guard last voted.
     pub fn strange_keys(&self) -> Vec<Hash> {
-        let held = fingerprints(&self.keyring());
         match &self.remote {
             Some(remote) => remote.strange(),
-            None => self.known.strange(&held).unwrap_or(held),
+            None => self.vouching.strange(fingerprints(&self.keyring())),
         }
     }
 
     fn log_strange(&self, keys: &[Hash]) {
         let list = match self.remote {
             Some(_) => "its signer's signing.keys".to_owned(),
-            None => self.known.0.display().to_string(),
+            None => self.vouching.list.0.display().to_string(),
         };
         for key in keys {
-            tracing::info!("{list} lacks the key {key:.16}, so that may have signed elsewhere");
+            tracing::warn!("{list} lacks the key {key:.16}, so that may have signed elsewhere");
         }
     }
 
@@ -189,8 +189,7 @@ impl Watch {
         post: &Post,
     ) -> Result<()> {
         let (mut last_error, mut last_pledged) = (None, fingerprints(&self.keyring()));
-        let (mut is_vouched_for, mut strange) = (false, self.strange_keys());
-        self.log_strange(&strange);
+        let (mut was_held_back, mut strange) = (false, self.strange_keys());
         loop {
             self.stands_by.store(self.remote.as_ref().is_some_and(|it| it.stands_by), Relaxed);
             match self.signals.read(&mut [0]) {
@@ -224,16 +223,16 @@ impl Watch {
                     last_error = error;
                 }
             }
-            is_vouched_for &= !has_changed;
-            let votes = status.standing == Standing::Voting && !status.stalled;
-            if votes && !is_vouched_for && self.remote.is_none() {
-                // On a full disk it tries again.
-                is_vouched_for = self.known.vouch_for(&fingerprints(&self.keyring())).is_ok();
+            if self.remote.is_none() {
+                self.vouching.look(&strange, &status, inbox);
+            }
+            let is_held_back = status.standing == Standing::HeldBack;
+            if !std::mem::replace(&mut was_held_back, is_held_back) && is_held_back {
+                self.log_strange(&strange);
             }
             if has_changed || !strange.is_empty() {
                 let before = std::mem::replace(&mut strange, self.strange_keys());
                 if strange != before {
-                    self.log_strange(&strange);
                     inbox.push(Command::Input(Input::StrangeKeys(strange.clone())));
                 }
             }

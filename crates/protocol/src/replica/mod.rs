@@ -219,7 +219,11 @@ impl Replica {
             }
         }
         let (signer, record_lost) = (Arc::new(keyring), record.lost);
-        let unused = Unused { fresh_keys: record.fresh_keys, is_copy: record.is_unused_copy };
+        let unused = Unused {
+            fresh_keys: record.fresh_keys,
+            is_copy: record.is_unused_copy,
+            is_original: record.is_unused_original,
+        };
         let start = Start { validator: me, signer, nonce, signed, record_lost, unused, guarding };
         let mut core = Core::new(start);
         core.step(CoreInput::StrangeKeys(record.strange_keys));
