@@ -20,6 +20,6 @@ A guard with votes and no name, as an earlier release leaves it, is covered by [
 
 **What is left.** A signer or node of an earlier release names no validator. The finder's script for the third case still fails, since it wants the new node served. That node now gives the cause and the remedy, and raises `KeyturnNotVoting`.
 
-**Cost.** One more write of the guard, once. Using a signer again takes `signer reset-guard`.
+**Cost.** One more write of the guard, once. A tester of the fix found that on a full disk that write stopped the signer, so its failure now only warns. Using a signer again takes `signer reset-guard`.
 
 **Tests.** `crates/signer/src/owner_tests.rs`.

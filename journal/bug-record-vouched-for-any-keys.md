@@ -16,13 +16,13 @@ If the seat has none of those, and none that has signed the record's last vote, 
 - Reading the list once, at the start. A key that was made later, lost, and put back to end a halt would then have held its node back. So the node is told of each change.
 - Keeping the list in the record's label. A command cannot write that while the node runs.
 
-**A tester of the first fix** broke it in six ways.
+**A tester of the first fix** broke it in seven ways.
 
 | Find | Change |
 |---|---|
 | A fork: it spared a process that had followed the chain into the new seat, but one that was cut off only replays that handover | Nobody is spared. A node does not report such keys ready |
 | A fork: a node that was cut off still said that it voted, and so listed keys that it was given | It lists them only after a barrier. A signer lists only keys that vote |
-| Two forks: an earlier release's record and guard had no list, and vouched for all | With no list every key is strange |
+| Three forks: an earlier release's record, its guard, and a new signer beside an old record had no list, and vouched for all | With no list every key is strange |
 | Two halts: a key was put back after an upgrade, or made under an earlier release | A key that has signed the last vote always counts. The node verifies that, since a signer does not know the committee |
 | A halt: a newcomer of an earlier release was upgraded just before its seat began | Its empty record serves a seat that begins while the node runs |
 

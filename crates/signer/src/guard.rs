@@ -17,6 +17,11 @@ use crate::Mirrored;
 pub trait GuardLog: Log {
     /// Durably.
     fn set_label(&mut self, label: &Label) -> io::Result<()>;
+
+    /// The same, but a failure that has left the log as it was is no error.
+    fn try_label(&mut self, label: &Label) -> io::Result<()> {
+        self.set_label(label)
+    }
 }
 
 /// One validator's votes of the two newest heights, under any keys.
@@ -163,22 +168,19 @@ impl<L: GuardLog> Guard<L> {
     }
 
     fn relabel(&mut self, coverage: Coverage, fresh_keys: Vec<Hash>) -> io::Result<()> {
-        self.set_label(Label { coverage, fresh_keys, ..self.label() })
+        let label = Label { coverage, fresh_keys, ..self.label() };
+        if label != self.label() {
+            let was_broken = std::mem::replace(&mut self.is_broken, true);
+            self.record.set_label(&label)?;
+            (self.coverage, self.fresh_keys, self.is_broken) =
+                (coverage, label.fresh_keys, was_broken);
+        }
+        Ok(())
     }
 
     fn label(&self) -> Label {
         let Self { coverage, validator, .. } = *self;
         Label { coverage, validator, fresh_keys: self.fresh_keys.clone(), ..Label::default() }
-    }
-
-    fn set_label(&mut self, label: Label) -> io::Result<()> {
-        if label != self.label() {
-            let was_broken = std::mem::replace(&mut self.is_broken, true);
-            self.record.set_label(&label)?;
-            (self.coverage, self.fresh_keys, self.validator, self.is_broken) =
-                (label.coverage, label.fresh_keys, label.validator, was_broken);
-        }
-        Ok(())
     }
 
     pub fn require_working(&self) -> Result<()> {
@@ -213,12 +215,13 @@ impl<L: GuardLog> Guard<L> {
             // Rule R12: these keys came from elsewhere, and may have signed there.
             self.cover(Coverage::Unknown)?;
         }
-        if self.validator.is_none() {
-            self.set_label(Label { validator: self.serving, ..self.label() })?;
-        }
         let signatures = keys.sign_encoded(message)?;
         let vote = Vote { signer: ValidatorId(0), statement, signatures: signatures.clone() };
         self.is_broken = true;
+        if self.validator.is_none() && self.serving.is_some() {
+            self.validator = self.serving;
+            self.record.try_label(&self.label())?;
+        }
         self.record.append_and_sync(&[Record::Signed(vote.clone())])?;
         self.votes.push(vote);
         self.began_at.get_or_insert(height);

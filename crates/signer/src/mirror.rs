@@ -6,7 +6,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -102,6 +102,18 @@ impl GuardLog for Mirrored {
         self.record =
             Self::write(&self.dir, &self.held, &Label { signer: self.signer, ..label.clone() })?;
         Ok(())
+    }
+
+    fn try_label(&mut self, label: &Label) -> io::Result<()> {
+        let path = SigningRecord::path(&self.dir);
+        let before = path.metadata()?.ino();
+        match self.set_label(label) {
+            Err(error) if path.metadata()?.ino() == before => {
+                tracing::warn!(%error, "cannot note whose votes the guard holds");
+                Ok(())
+            }
+            done => done,
+        }
     }
 }
 

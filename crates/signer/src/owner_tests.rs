@@ -52,3 +52,12 @@ fn a_guard_does_not_vouch_for_keys_that_came_after_its_first_vote() {
     let (_, guarded) = take(&mut signer.lease());
     assert_eq!((guarded.coverage, guarded.is_whole), (Coverage::Unknown, false));
 }
+
+#[test]
+fn a_guard_that_can_make_no_new_file_signs_and_remembers_its_validator() {
+    let signer = Running::new();
+    let (keyring, _) = take(&mut signer.lease());
+    std::fs::create_dir(signer.0.path().join("signing.draft")).unwrap();
+    vote(&of_suite(&keyring, Suite::HYBRID), at(5, 0, Ballot::Skip)).unwrap();
+    assert!(stranger(&signer).renew(STARTING).is_err());
+}

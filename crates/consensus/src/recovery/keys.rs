@@ -40,9 +40,11 @@ impl Recovery {
             }
             _ => false,
         };
+        let mut is_strange = false;
         if let Some(Member { keys, .. }) = self.member(open).filter(|_| seating == Seated) {
             let keys = Vec::from_iter(keys.iter().map(PublicKey::fingerprint));
-            if self.came_from_elsewhere(&keys) || self.are_strange(&keys, open, own) {
+            is_strange = self.are_strange(&keys, open, own);
+            if self.came_from_elsewhere(&keys) || is_strange {
                 self.began_lost = true;
                 self.doubt(own, actions);
             }
@@ -58,6 +60,7 @@ impl Recovery {
         }
         let goes_on = match (before, seating) {
             (None, _) => true,
+            _ if is_strange => false,
             // What a thief or a copy signed with the old keys is over.
             _ if has_new_seat && self.has_copy() => false,
             // Its signer serves no other process meanwhile.
