@@ -16,7 +16,8 @@ With the judge put back, one seed in 2,500 still failed, as the first two had: a
 reached it. That node started after the signer did, so only this run of the signer can have signed there or above, and a standby knows its votes from that height on. A guard that is lost gains nothing by it.
 
 Seed 84003560 then missed the limit by 0.15 s. Its first node had found that height, resumed in a stall one block below it, and failed. It told the signer only of a height that it had reached, though the standby
-checks that for itself. It now tells it as soon as it is free to sign.
+checks that for itself. In seed 85023606 the first node failed 20 ms after it had reached the height.
+It now tells the signer as soon as it knows it. The answers that give that height also show the votes of a running copy, and then the guard counts as reset instead.
 A first form changed the status of nodes with no signer too, and so the simulator's draws. That showed three stories to hold only by their seeds: `a_lane_that_keeps_reaching_only_some_causes_few_pulls` passed 9 of 16.
 
 In seed 85006637 the first node lost power 0.2 s after its start, when it had voted but not yet renewed its lease. The signer kept it the 4 s that a start may take. A first signature now ends that time.

@@ -25,7 +25,7 @@ pub const SILENT_HEIGHTS: u64 = 3;
 /// What a process has found out about the votes of those before it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct PastVotes {
-    /// The height from which none of them can have signed, once this one may sign.
+    /// The height from which none of them can have signed.
     pub settled_from: Option<Height>,
     /// Whether a peer has shown one that its record lacked.
     pub were_lacking: bool,
@@ -138,10 +138,10 @@ impl Recovery {
     }
 
     pub fn past_votes(&self, open: Height) -> PastVotes {
-        // A standby checks for itself that it has reached the height.
-        let is_free = self.is_settled(open) || (self.resumed && self.has_signer);
+        // A signer is told at once, since its standby checks for itself that it has reached the height.
+        let is_due = self.is_settled(open) || self.has_signer;
         PastVotes {
-            settled_from: self.fresh_from.filter(|_| is_free && !self.has_copy()),
+            settled_from: self.fresh_from.filter(|_| is_due && !self.has_copy()),
             were_lacking: self.last_lacked.is_some(),
         }
     }

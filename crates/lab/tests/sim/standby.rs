@@ -211,6 +211,21 @@ fn a_standby_waits_for_no_new_heights_that_the_first_node_has_waited_for_already
 }
 
 #[test]
+fn a_standby_goes_on_with_the_wait_that_the_first_node_has_begun() {
+    let mut network = with_standby(15);
+    network.restart_signer(3, None);
+    network.wait_for(|network| matches!(network.status(3).standing, Standing::Waiting(_)));
+    // The time of one renewal.
+    network.run_while(Duration::from_millis(200), |network| !is_voting(network, 3));
+    network.cut_power(3);
+    network.wait_for(|network| {
+        assert!(!matches!(network.status(4).standing, Standing::Waiting(_)));
+        is_voting(network, 4)
+    });
+    network.run_until(network.height() + 5);
+}
+
+#[test]
 fn a_standby_waits_for_no_new_heights_after_a_first_node_that_resumed_in_a_stall() {
     let mut network = with_standby(14);
     network.restart_signer(3, None);
