@@ -86,6 +86,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One node's refusal ended `account follow` in an outage](bug-a-refusal-hid-an-outage.md)
 - [Two messages advised a step that paid twice](bug-advice-that-paid-twice.md)
 - [A burst's harm outlasted it](bug-after-a-burst.md)
+- [`checkpoint prove` failed through a node of release 0.1](bug-anchor-below-the-checkpoint.md)
 - [A node took another validator's signing record for its own](bug-anothers-signing-record.md)
 - [The API differed from its page in four ways](bug-api-differs-from-its-page.md)
 - [Operators approved what a lying node described](bug-approval-of-a-liars-description.md)
@@ -95,24 +96,38 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An audit passed data that it had not read, and left out approvers](bug-audit-passed-unread-data.md)
 - [A balance without the payment that had just been acknowledged](bug-balance-before-a-receipt.md)
 - [One burst all but stops the chain on slow links](bug-burst-halts-slow-links.md)
+- [Busy followers shut out a quiet one](bug-busy-guests-shut-out-another.md)
+- [The simulator waited for a change that was rightly postponed](bug-calm-waited-for-a-lost-applicant.md)
 - [A checkpoint hid a rollback](bug-checkpoint-hid-a-rollback.md)
 - [Two right clocks did not count, so one wrong clock dated payments](bug-clocks-went-untold.md)
+- [`pay` repeated a row that release 0.1 paid from a column during the run](bug-columns-searched-once-a-run.md)
+- [Operators' commands went by an old schedule](bug-commands-go-by-an-old-schedule.md)
 - [Operators' commands reported failure though they had worked](bug-commands-report-false-failure.md)
+- [A file that was cut inside a reference paid that row twice](bug-cut-reference-paid-twice.md)
 - [Damage was never mended, though a good copy existed](bug-damage-never-mended.md)
-- [A disk fault under accounts' lattice keys stops a node](bug-damaged-key-stops-a-node.md)
+- [A damaged frame head in `sealed/` cost the later epochs](bug-damaged-head-hid-later-epochs.md)
+- [A disk fault under accounts' lattice keys left a node with no remedy that works](bug-damaged-key-stops-a-node.md)
 - [A row of dead leaders halts a live quorum](bug-dead-leaders.md)
 - [A report into a dead pipe removed the note of a transfer](bug-dead-reader-forgot-a-transfer.md)
+- [`payment draft --from wallet/account.json` stopped with `pruned`](bug-draft-ignored-the-wallets-record.md)
 - [A drafter got a paid row signed](bug-drafter-gets-a-paid-row-signed.md)
 - [Two drafts with no reference were one payment](bug-drafts-share-a-fresh-reference.md)
 - [One node that dripped handovers stopped a command](bug-dripped-handovers.md)
 - [A dry run passed without the keys, and a signer was told a wrong life](bug-dry-run-without-keys.md)
+- [A row with a later `payment_date`, or another `sender_id`, was paid now](bug-due-dates-were-ignored.md)
+- [The `resume` of earlier releases refused a node that was held back](bug-earlier-resume-refuses.md)
+- [Lying lanes delayed twice as many payments as in release 0.2](bug-empty-cut-ahead.md)
 - [Any error turned a holder's check off](bug-error-turns-check-off.md)
 - [An export left out bodies without signatures](bug-export-left-out-unsigned-bodies.md)
 - [An export misjudged a stranded node, and a slow one](bug-export-misjudged-its-node.md)
+- [What an export of release 0.2 added was hidden by a later part](bug-export-of-0.2-hidden-by-a-part.md)
 - [An export stopped at a lost body](bug-export-stopped-at-a-lost-body.md)
+- [A settled long order got `out_of_turn` if its search failed](bug-failed-search-said-out-of-turn.md)
+- [One failed upload left a hole that broke audits, `restore` and look-ups](bug-failed-upload-left-a-hole.md)
 - [A flood got another client's transfer handed back, and its test had one client](bug-flood-test-had-one-client.md)
 - [`account follow` lost or repeated lines in a power cut](bug-follow-and-a-power-cut.md)
 - [Both clients' `follow` ended when their node came back by a snapshot](bug-follow-ended-when-its-node-refilled.md)
+- [After a full disk, `account follow >> log` left a payment on no valid line](bug-follow-glued-a-torn-line.md)
 - [`account follow` lost payments in a pipe, and a kill emptied its cursor](bug-follow-lost-lines.md)
 - [A crash at the first line of a file stopped `account follow` for good](bug-follow-wedged-at-a-first-line.md)
 - [A follower never caught up with very large blocks](bug-follower-behind-large-blocks.md)
@@ -120,12 +135,16 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A follower of an earlier release's validator denied a payment](bug-follower-of-an-old-validator.md)
 - [`account forget` let a payment be made again](bug-forget-pays-again.md)
 - [Three more ways to repeat what release 0.1 had paid](bug-former-spellings-paid-again.md)
+- [Full blocks gave one lane no room](bug-full-blocks-starved-a-lane.md)
+- [On a full disk an order was sent with no note](bug-full-disk-sent-an-unnoted-order.md)
 - [A signer with a full disk voted on, and then served nobody](bug-full-signer-disk-stopped-takeover.md)
+- [A guard did not know whose votes it held](bug-guard-of-another-validator.md)
 - [Guests cost a node more than their limits say](bug-guests-outgrow-their-limits.md)
 - [Seed 62043466: a halt for a block whose last holder has no keys](bug-halt-for-a-keyless-holder.md)
 - [A backup by hard links passed for an intact signing record](bug-hard-linked-record-passes-for-intact.md)
 - [Seed 508: a node with all its votes said that it was held back](bug-held-back-again.md)
 - [Nodes with lost records vouched for an old height](bug-held-back-nodes-vouch.md)
+- [Nodes gave up on the time, and dated payments early](bug-holds-gave-up.md)
 - [A hole in the last epoch's headers passed for the archive's end](bug-hole-in-the-last-headers.md)
 - [Three ways past the note of a transfer with no reference](bug-holes-in-the-note-of-a-transfer.md)
 - [`init` hid a lost signing record](bug-init-hides-a-lost-record.md)
@@ -134,6 +153,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [In JSON, a draft that gave the account away looked empty](bug-json-hides-new-keys.md)
 - [The JSON stream could not pass a very large block](bug-json-stream-cut-at-a-large-block.md)
 - [The simulator's judge excused too much, and its liars had grown weaker](bug-judge-excused-too-much.md)
+- [The judge skipped the date of a block that it read from a disk](bug-judge-missed-a-blocks-date.md)
 - [`key register` and `key claim` reported success, and the validator got no vote](bug-key-commands-report-false-success.md)
 - [A key file whose first read failed was never read again](bug-key-file-never-read-again.md)
 - [A flipped bit made a key file another key](bug-key-file-without-checksum.md)
@@ -153,17 +173,25 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Liars decided whether a receiver exists](bug-liars-decide-who-exists.md)
 - [Liars flooded each other, and a seed never ended](bug-liars-flooded-the-simulator.md)
 - [Light founders set the date](bug-light-founders-set-the-date.md)
+- [`light` and `checkpoint take` gave an old block as the tip](bug-light-passed-a-halted-chain.md)
 - [`light` passed a node that lacked the remembered block](bug-light-passed-a-node-that-is-behind.md)
 - [Verdicts that rested on one node, or on an old state](bug-live-draft-called-void.md)
+- [A node that met damage stayed in `catching up` for good](bug-load-waited-for-a-dropped-snapshot.md)
 - [A lone validator's record stayed lost for good](bug-lone-validator-stays-lost.md)
+- [A long order that could still settle was answered as rejected](bug-long-order-got-an-old-rejection.md)
+- [A look-up in a failing archive outlasted its client](bug-look-up-outlasted-its-client.md)
 - [One lost certificate kept out all older ones](bug-lost-certificate-kept-out-older.md)
 - [Lost history showed no gap](bug-lost-history-showed-no-gap.md)
 - [Keys that were lost long before the cut-off still counted as ready](bug-lost-keys-counted-as-ready.md)
+- [After a height of hundreds of rounds, a quorum was slow to go on](bug-many-rounds-slow-a-return.md)
 - [A merge of indexes stopped all uploads](bug-merge-stopped-uploads.md)
+- [A mistyped bucket became a directory, and a foreign directory was called too new](bug-mistyped-bucket-became-a-directory.md)
 - [A rehearsal with `--network` paid on the real network](bug-network-option-lost-to-variables.md)
 - [A validator never catches up under a load that it carried before](bug-never-catches-up.md)
 - [A new or reset guard counted as intact after one vote](bug-new-guard-counts-as-intact.md)
 - [A new key got the file name of a lost one](bug-new-key-takes-a-lost-name.md)
+- [A new node gave a shared archive another id](bug-new-node-renamed-the-archive.md)
+- [A new seat reported ready before it had its links](bug-new-seat-without-links.md)
 - [A new signer that had made a key vouched for older keys](bug-new-signer-vouches-for-old-keys.md)
 - [A running validator with no key was listed as having no link](bug-no-key-shown-as-no-link.md)
 - [A node refused a proposal on an old state](bug-objection-on-an-old-state.md)
@@ -187,10 +215,12 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node denied a payment that had a receipt](bug-paid-payment-denied.md)
 - [`pay` flooded a thin uplink with its own resends](bug-pay-floods-its-uplink.md)
 - [A payer ignored its timeout, and ended under `nohup`](bug-payer-hangs-or-hangs-up.md)
+- [A command gave up on a catch-up that was about to end](bug-payer-left-a-short-catch-up.md)
 - [A payment was refused just after the chain had restarted](bug-payment-refused-after-a-restart.md)
+- [A node whose passphrase came through a pipe exited when it restarted itself](bug-piped-passphrase-read-twice.md)
 - [`schedule propose` was refused for a height that it had chosen itself](bug-proposal-outrun-by-blocks.md)
 - [A restarted node answered `pruned` before it had tried a new copy](bug-pruned-before-a-new-copy-was-tried.md)
-- [`payment submit` calls an earlier payment `paid_now`](bug-pruned-draft-called-paid-now.md)
+- [Wrong words about a draft that was paid in a pruned block](bug-pruned-draft-called-paid-now.md)
 - [A node answered 410 for what it held or could get](bug-pruned-for-what-a-node-could-get.md)
 - [A node pruned into a place that was not its archive](bug-pruned-into-another-place.md)
 - [A list with a pruned receipt hid its unpaid rows](bug-pruned-list-hid-unpaid-rows.md)
@@ -200,8 +230,10 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Python's drafts lacked two guards of the command line](bug-python-drafts-lacked-two-guards.md)
 - [Python's `Wallet.keys` gave keys that a rekey had replaced](bug-python-gave-a-wallets-replaced-keys.md)
 - [Python gave an account keys that were in no file](bug-python-gave-an-account-unsaved-keys.md)
+- [Python's drafts lacked their history on nodes with an archive](bug-python-history-missed-the-archive.md)
 - [The Python client hung in the child of a `fork`](bug-python-hung-after-a-fork.md)
 - [The Python client deleted a wallet's record of orders](bug-python-lost-its-record.md)
+- [After a killed `payment submit`, Python stopped with `pruned`](bug-python-missed-the-machines-notes.md)
 - [A power cut lost or tore a Python wallet's record](bug-python-record-lost-in-a-power-cut.md)
 - [`pay_many` half paid a list with a row to the sender itself](bug-python-row-to-the-sender.md)
 - [The Python client signed references that it had not looked for everywhere](bug-python-signed-without-a-whole-search.md)
@@ -211,23 +243,30 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One lying node stopped or misled the Python client](bug-python-took-one-nodes-word.md)
 - [The Python client called a live draft void, and an earlier payment new](bug-python-verdicts-from-an-old-state.md)
 - [A lower limit let one bank use up another's quota](bug-quotas-overbooked.md)
+- [Of two exports at once, the longer could leave a hole](bug-racing-exports-left-a-hole.md)
+- [A node reported ready though its signer could not start again](bug-ready-beside-a-signer-that-cannot-restart.md)
 - [Nodes reported ready though they could not vote at the activation](bug-ready-but-unable-to-vote.md)
 - [A signer that was rebuilt from its backup trusted a record that a standby had outvoted](bug-rebuilt-signer-trusts-a-stale-record.md)
 - [A record that began above genesis paid twice](bug-record-above-genesis.md)
 - [The Rust client destroyed a wallet's only record](bug-record-deleted.md)
 - [A record that named no signer vouched beside a rebuilt one](bug-record-names-no-signer.md)
+- [A node took a rehearsal's signing record for its own](bug-record-of-another-network.md)
 - [`key replace` took the signing record from under a node of an earlier release](bug-record-replaced-under-an-old-node.md)
+- [A record vouched for keys that had signed elsewhere](bug-record-vouched-for-any-keys.md)
 - [A machine held all of an account's orders, and its wallet stopped with `pruned`](bug-records-that-did-not-join.md)
 - [A faulty validator got all of a node's votes with each new link](bug-redials-multiplied-votes.md)
 - [A reference changed on its way, and was paid again](bug-references-changed-on-their-way.md)
 - [A spreadsheet saved the reference R1001 as 1001](bug-references-read-as-money.md)
+- [A refused start tied the record to a signer](bug-refused-start-spoiled-the-record.md)
 - [A node refuses every start after a fault that it could get over](bug-refused-starts.md)
 - [`key register` erased its key on one node's word](bug-register-erases-on-a-refusal.md)
 - [`key register` gives the seat a key that was stolen](bug-register-takes-a-stolen-key.md)
+- [`account rekey` sealed the new key under a stray passphrase](bug-rekey-under-a-stray-passphrase.md)
 - [A lying relay kept a node from blaming any lane](bug-relay-shields-a-lane.md)
 - [A node went on dropping signatures after their other copy was gone](bug-released-signatures-never-expired.md)
 - [Repairs destroyed or hid intact bodies](bug-repairs-destroyed-bodies.md)
 - [Three more ways in which replaced keys got an account](bug-replaced-keys-again.md)
+- [A node whose lease had run out denied a payment](bug-replaced-node-confirmed-reads.md)
 - [After a key's replacement the new node never voted](bug-replaced-validator-never-votes.md)
 - [`key register` and `schedule check` overlooked a pending replacement of keys](bug-replacement-voids-a-registration.md)
 - [A restart hid an account's orders](bug-restart-hides-sent-orders.md)
@@ -237,12 +276,13 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`restore` left behind history that its archive had](bug-restore-left-history-behind.md)
 - [`restore` did not read back the bodies that wait for a keeper](bug-restore-skipped-bodies-that-await-a-keeper.md)
 - [`restore` reported success and left damage on the disk](bug-restore-skipped-damage-on-the-disk.md)
-- [`restore` stops at two kinds of damage](bug-restore-stops-at-damage.md)
+- [`restore` stopped at damage that need not have stopped it](bug-restore-stops-at-damage.md)
 - [`restore` took a forged history, and refused true ones](bug-restore-trusted-and-refused-wrongly.md)
 - [Backups that were restored in a stall forked the chain](bug-restored-backups-fork.md)
 - [Signatures that came back still counted as lacking, and were then pruned with no keeper](bug-restored-signatures-counted-as-lacking.md)
 - [A node that ran on never heard that its signer was restored, or that its standby had voted](bug-restored-signer-beside-a-running-node.md)
 - [A file of results paid a row again that release 0.1 had paid with a padded reference](bug-results-dropped-a-padding.md)
+- [Resumed nodes wrote over the certified history in their archive](bug-resumed-nodes-wrote-over-their-archive.md)
 - [A slip in the settings deleted history unasked](bug-retention-slips.md)
 - [`key retire` erased a key before the handover was safe](bug-retire-before-the-handover-is-safe.md)
 - [`key retire` erased keys that were needed](bug-retire-erases-a-needed-key.md)
@@ -260,6 +300,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A signer told its operator of keys in its memory, not of its files](bug-signer-answers-from-memory.md)
 - [Commands replaced files that a signer needs](bug-signers-files-replaced.md)
 - [A key whose file the signer had lost counted as ready](bug-signers-lost-key-counted-as-ready.md)
+- [The signer's unit gave up on a token that came up late](bug-signers-unit-gives-up.md)
 - [Two runs on one machine both reported `paid_now`](bug-slot-taken-after-the-search.md)
 - [A validator with a slow signer cast no votes, and said that it voted](bug-slow-signer-raised-no-alert.md)
 - [A snapshot never arrives on a thin link](bug-snapshot-on-a-thin-link.md)
@@ -267,13 +308,18 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [The Rust client's check of a list's balance could be stale](bug-stale-balance-rust.md)
 - [A standby that took over heard no clocks](bug-standby-heard-no-clocks.md)
 - [A standby resumed on a guard that its active node had found to lack votes](bug-standby-trusts-a-guard-found-lost.md)
+- [A node that started in a halt withheld its schedule and ended statements](bug-start-in-a-halt-withholds-the-schedule.md)
+- [A node that started in a halt withheld the schedule](bug-started-in-a-halt-withheld-state.md)
+- [`keyturn status` said nothing while payments waited](bug-status-hid-a-hold.md)
 - [A node that could not vote kept the signer](bug-stuck-node-kept-the-signer.md)
 - [Two seeds missed the limit for a takeover](bug-takeover-judged-too-early.md)
 - [A node and its standby restarted each other for ever](bug-takeover-lost-its-lease.md)
 - [Twelve tests failed on an overloaded machine](bug-tests-on-an-overloaded-machine.md)
 - [A thief could hold up the replacement of the keys it had stolen](bug-thief-keeps-the-report-out.md)
 - [Overlapping submits in Python shared a turn](bug-three-submits-shared-a-turn.md)
+- [A store that throttled some objects left lasting gaps](bug-throttled-objects-became-gaps.md)
 - [The catching up of time stopped payments, or was missed](bug-time-stopped-payments.md)
+- [`key import` of a key that a token had lost wrote nothing](bug-token-import-writes-nothing.md)
 - [Overlapping rekeys destroyed a token wallet's key](bug-token-rekey-destroys-the-new-key.md)
 - [Python could not pay from a token wallet that had another one's keys](bug-token-wallet-could-not-pay.md)
 - [A `transfer` with no reference paid again after a crash](bug-transfer-repeated-in-doubt.md)
@@ -281,10 +327,14 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [The signer's turns undid `keyturn resume`](bug-turn-undoes-resume.md)
 - [In a long halt, all validators move to standbys that do not know each other](bug-turns-strand-the-standbys.md)
 - [Two copies of a home could both sign](bug-two-copies-both-sign.md)
+- [One liar and one takeover halted the chain for good](bug-two-proposals-and-a-takeover-halt.md)
 - [A wallet that held all its orders could not pay through the other client](bug-two-records-in-one-wallet.md)
+- [Two lying nodes ended a payment that an honest one never got](bug-two-refusers-ended-a-payment.md)
+- [A rekey reported success though another copy's keys had replaced its own](bug-two-rekeys-in-one-block.md)
 - [One client freezes the API, or makes a node take gigabytes](bug-unbounded-requests.md)
 - [A node that nobody heard kept openings for 30 s](bug-unheard-node-keeps-openings.md)
 - [A key file that a node did not need stopped its start](bug-unneeded-key-stops-the-start.md)
+- [A `transfer` was repeated past a note that its user could not read](bug-unreadable-notes-counted-as-none.md)
 - [Nodes that could not write their home all ended at the next handover](bug-unwritable-home-halted-a-handover.md)
 - [A node vouched for history that it had lost](bug-vouched-for-a-lost-archive.md)
 - [The manual's waits ended long before an epoch of an hour](bug-waits-of-an-epoch.md)

@@ -165,6 +165,23 @@ impl Simulation {
             if needs_liars || is_slow {
                 self.find_lost_keys(machine);
             }
+            if is_slow {
+                self.join_anew(machine);
+            }
+        }
+    }
+
+    /// A change waits for good for an applicant that it needs and that has lost its record, so its
+    /// operator runs `join` again. Its keys have never signed, and stand in for the new ones here.
+    fn join_anew(&mut self, machine: usize) {
+        let (host, view) = (&self.machines[machine], self.governance());
+        let applies =
+            view.validator(host.validator).is_some_and(|it| it.weight.0 == 0 && !it.ready);
+        let is_postponed = view.pending.is_some_and(|it| it.postponements >= 2);
+        if applies && is_postponed && host.is_honest() && host.disk.log.held.lost {
+            trace!(self, Story, "m{machine} joins anew");
+            self.kill(machine);
+            self.machines[machine].disk.log.held.lost = false;
         }
     }
 
