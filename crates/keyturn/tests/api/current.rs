@@ -1,5 +1,7 @@
 //! A node gives its state as current, or says "not found", only while it knows that it may.
 
+use std::time::Duration;
+
 use keyturn::localnet::Init;
 use keyturn_api::paths;
 use keyturn_chain::control::{Author, Change, Membership, Proposal, ProposalId, Request};
@@ -59,11 +61,16 @@ async fn a_node_that_starts_in_a_plain_halt_gives_final_and_stale_answers_too() 
     until("the halt", async || (net.metric(0, "keyturn_halted").await == 1.0).then_some(())).await;
     net.localnet.kill(&[0]).unwrap();
     net.localnet.start(&[0]).unwrap();
-    until("it gives the schedule", async || net.node(0).schedule().await.ok()).await;
-
     let closed = format!("{}?from=1&to=1", paths::fill(paths::STATEMENT, net.accounts.id(0)));
-    for path in [paths::VALIDATORS, &closed] {
-        net.get(0, path).await.ok();
+    let page = async || net.node(0).get::<serde_json::Value>(&closed, &()).await.ok();
+    until("it gives a range that has ended", page).await;
+
+    // It cannot tell this halt from being cut off with an old disk.
+    let stream = tokio::time::timeout(Duration::from_secs(30), net.get(0, paths::COMMITS)).await;
+    stream.expect("it serves no stream").assert_error(503, "catching_up");
+    for path in [paths::SCHEDULE, paths::VALIDATORS] {
+        net.get(0, &format!("{path}?stale=true")).await.ok();
+        net.get(0, path).await.assert_error(503, "catching_up");
     }
     let [by_reference, _, of_the_present @ ..] = witnesses(&net, &paid);
     for path in of_the_present.iter().chain([&by_reference]) {

@@ -51,14 +51,6 @@ impl App {
         if self.is_caught_up() { Ok(()) } else { Err(self.lacks(self.known_height())) }
     }
 
-    /// Whether the chain has halted at this node's tip, by all that it hears. A node that starts in a
-    /// halt never learns more than that.
-    pub fn is_at_a_halt(&self) -> bool {
-        let Status { stalled, cut_off, stranded, .. } = self.handle.view.borrow().status;
-        let is_level = self.reader.tip().is_ok_and(|tip| tip >= self.known_height());
-        stalled && !cut_off && !stranded && is_level
-    }
-
     /// Passes once the ledger has every block that the node knew of at the call.
     pub async fn await_known_blocks(&self) -> Result<(), ApiError> {
         let known = self.known_height();

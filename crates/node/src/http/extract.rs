@@ -116,13 +116,13 @@ impl<S: Sync> FromRequestParts<S> for Form {
     }
 }
 
-/// A route that takes one answers 503 until the node has caught up, or has as far as it can in a halt.
+/// A route that takes one answers 503 until the node has caught up.
 impl FromRequestParts<Arc<App>> for Reader {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Answer<Self> {
         let Ok(blocks) = HeldBlocks::from_request_parts(parts, app).await;
-        blocks.if_held(|_| app.is_at_a_halt()).await
+        blocks.if_held(|_| false).await
     }
 }
 

@@ -45,7 +45,6 @@ pub async fn control(
     reader: Reader,
     payload: Payload,
 ) -> Answer<Json<ControlRecord>> {
-    app.require_caught_up()?;
     let ControlSubmission { control: Encoded(control) } = payload.json()?;
     let ruling = tokio::time::timeout(COMMIT_TIMEOUT, await_ruling(&app, &reader, control)).await;
     let undecided = "no commit came in time; the message may still commit";

@@ -210,8 +210,9 @@ pub async fn reference(
     Path((sender, reference)): Path<(AccountId, Reference)>,
     Query(query): Query<ReferenceQuery>,
     State(app): State<Arc<App>>,
-    reader: Reader,
+    blocks: HeldBlocks,
 ) -> Answer<Json<TransferRecord>> {
+    let reader = blocks.accepting(query.stale).await?;
     app.require_current(query.stale).await?;
     let from = query.from.unwrap_or_default();
     let (tip, held) = reader.ledger(|at| (at.height, at.state.find(&sender, &reference)))?;
