@@ -23,6 +23,7 @@ from faultcheck.judge.facts import Facts, Send, parse
 from faultcheck.judge.verdicts import RULES, Rule, apply
 from faultcheck.record import (
     COMMIT_LIMIT_S,
+    REJOIN_LIMIT_S,
     RESUME_LIMIT_S,
     STOP_LIMIT_S,
     TAKEOVER_LIMIT_S,
@@ -315,6 +316,13 @@ def a_crash_loses_a_vote(r: Record) -> Record:
     return answering(r, last(r, "metrics"), record_lost=1)
 
 
+@breaks(disks.record_is_whole, "its record is lost")
+def a_crash_beside_a_signer_loses_a_vote(r: Record) -> Record:
+    trial = last(r, "unstored")
+    leaving = min(f.start for f in r.faults if f.kind == "stop" and f.start > trial.done)
+    return answering(r, last(r, "metrics", lambda e: trial.sent < e.done < leaving), record_lost=1)
+
+
 @breaks(disks.held_back, "it said")
 def lost_records_vote_unasked(r: Record) -> Record:
     return with_fault(r, "held_back", [0, 1], *Facts(r).timeline.calm()[-1])
@@ -367,16 +375,49 @@ def a_node_does_not_prune(r: Record) -> Record:
     return changed(r, old, args=old.args | {"prunes": True})
 
 
+def pruning(r: Record, node: int, headers: int = 1) -> Record:
+    """The node is set to prune, and has done so by its last status."""
+    audit = last(r, "audit", lambda e: e.node == node)
+    status = last(r, "status", lambda e: e.node == node)
+    r = changed(r, audit, args=audit.args | {"prunes": True})
+    earliest = status.answer["earliest"] | {"bodies": 2, "headers": headers}
+    return answering(r, status, earliest=earliest)
+
+
+def header_gone_after(r: Record, kind: str, earliest_headers: list[int]) -> Record:
+    """After the run a pruning node has the fault, gives these statuses, and refuses header 1."""
+    node, end = last(r, "audit").node, max(e.done for e in r.exchanges) + REJOIN_LIMIT_S
+    r = with_fault(pruning(r, node), kind, [node], end + 1, end + 2)
+    status = last(r, "status", lambda e: e.node == node)
+    said = [status.answer["earliest"] | {"headers": first} for first in earliest_headers]
+    added = [replace(status, answer=status.answer | {"earliest": earliest}) for earliest in said]
+    added += [replace(last(r, "evidence"), node=node, status=410, args={"height": 1}), status]
+    timed = [replace(e, sent=end + at, done=end + at) for at, e in enumerate(added, 3)]
+    return replace(r, exchanges=r.exchanges + timed)
+
+
+def test_a_wiped_node_may_refuse_a_header_that_it_says_it_lacks(record: Record) -> None:
+    assert not apply(disks.prunes, Facts(header_gone_after(record, "wiped_data", [9]))).violations
+
+
 @breaks(disks.prunes, "pruned a header")
 def a_header_is_gone_that_a_wiped_node_had_got_back(r: Record) -> Record:
-    read = last(r, "evidence")
-    audit = last(r, "audit", lambda e: e.node == read.node)
-    status = last(r, "status", lambda e: e.node == read.node)
-    r = changed(r, audit, args=audit.args | {"prunes": True})
-    r = answering(r, status, earliest=status.answer["earliest"] | {"bodies": 2})
-    late = status.done + 1
-    r = changed(r, read, status=410, args={"height": 1}, sent=late, done=late)
-    return with_fault(r, "wiped_data", [read.node], status.sent - 2, status.sent - 1)
+    return header_gone_after(r, "wiped_data", [9, 1])
+
+
+@breaks(disks.prunes, "pruned a header")
+def a_wiped_node_never_says_that_it_lacks_a_header(r: Record) -> Record:
+    return header_gone_after(r, "wiped_data", [])
+
+
+@breaks(disks.prunes, "pruned a header")
+def a_torn_disk_loses_a_header(r: Record) -> Record:
+    return header_gone_after(r, "torn_disk", [9])
+
+
+@breaks(disks.prunes, "lacks headers at the end")
+def a_pruning_node_ends_without_its_first_header(r: Record) -> Record:
+    return pruning(r, last(r, "audit").node, headers=2)
 
 
 @breaks(progress.resumes_in_time, "three blocks took")

@@ -76,10 +76,12 @@ class Faults:
         @asynccontextmanager
         async def held() -> AsyncIterator[None]:
             await self._end(kind, nodes)
+            self.tap.down |= set(nodes)
             try:
                 yield
             finally:
                 await self._mend(kind, nodes, newest)
+                self.tap.down -= set(nodes)
                 self.net.start(nodes)
 
         return self.noted(kind, nodes, held())

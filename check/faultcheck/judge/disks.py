@@ -3,7 +3,7 @@
 from keyturn.encoding import from_hex
 from keyturn.errors import require
 
-from ..record import LOST_DISKS, REJOIN_LIMIT_S, Exchange
+from ..record import LOST_DISKS, REJOIN_LIMIT_S, Exchange, Fault
 from .facts import Facts
 from .money import check_acknowledgement
 from .tally import Tally
@@ -34,9 +34,8 @@ def record_is_whole(facts: Facts, tally: Tally) -> None:
     """A vote is on disk before it is sent: no crash makes a node find its record lost"""
     excused = 0
     for node in facts.nodes:
-        losses = [
-            f for f in facts.timeline.of_kind(*LOST_DISKS, "twin", "standby") if node in f.nodes
-        ]
+        faults = facts.timeline.of_kind(*LOST_DISKS, "twin", "standby")
+        losses = [_excusing_part(facts, fault, node) for fault in faults if node in fault.nodes]
         mended = -1
         for sample in (e for e in facts.answered("metrics") if e.node == node):
             begun = [fault for fault in losses if fault.start < sample.done]
@@ -48,6 +47,15 @@ def record_is_whole(facts: Facts, tally: Tally) -> None:
             else:
                 excused += sample.answer["record_lost"]
     tally.note = f"{excused} answers showed a lost disk's mark"
+
+
+def _excusing_part(facts: Facts, fault: Fault, node: int) -> Fault:
+    """A trial of unstored votes has no standby. Only the stop that leaves the signer excuses."""
+    has_trial = any(fault.start < trial.sent < fault.end for trial in facts.asked("unstored"))
+    if fault.kind != "standby" or not has_trial:
+        return fault
+    stops = (f for f in facts.timeline.of_kind("stop") if node in f.nodes)
+    return max((f for f in stops if fault.start < f.start < fault.end), key=lambda f: f.start)
 
 
 def _is_past(facts: Facts, sample: Exchange, time: float) -> bool:
@@ -115,15 +123,17 @@ def prunes(facts: Facts, tally: Tally) -> None:
 
 
 def _checks_its_past(facts: Facts, read: Exchange) -> bool:
-    """Whether the node lost its disk just before, and has not had the header since."""
-    losses = (f for f in facts.timeline.of_kind(*LOST_DISKS) if read.node in f.nodes)
-    recent = [f for f in losses if f.start < read.done and read.sent < f.end + REJOIN_LIMIT_S]
+    """Whether the node was just wiped, says that it lacks the header, and has not had it since."""
+    wipes = (f for f in facts.timeline.of_kind("wiped_data") if read.node in f.nodes)
+    recent = [f for f in wipes if f.start < read.done and read.sent < f.end + REJOIN_LIMIT_S]
     if not recent:
         return False
+    wipe, height = recent[-1], int(read.args["height"])
     own = (e for e in facts.answered("status") if e.node == read.node)
-    since = (e.answer for e in own if recent[-1].sure_from < e.sent and e.done < read.sent)
-    height = int(read.args["height"])
-    return not any(s["earliest"]["headers"] <= height <= s["height"] for s in since)
+    since = [e for e in own if wipe.sure_from < e.sent < wipe.end + REJOIN_LIMIT_S]
+    before = (e.answer for e in since if e.done < read.sent)
+    had_it = any(s["earliest"]["headers"] <= height <= s["height"] for s in before)
+    return not had_it and any(e.answer["earliest"]["headers"] > height for e in since)
 
 
 def mends_old_bodies(facts: Facts, tally: Tally) -> None:

@@ -153,7 +153,7 @@ class Payments:
 
     async def send_once(self, transfer: Transfer, is_late: bool = False) -> str | None:
         """One that `is_late` avoids dead hosts, where a few more timeouts would use up its life."""
-        live = [node for node in self._tap.nodes if is_late and self._tap.statuses[node]]
+        live = [node for node in self._tap.nodes if is_late and node not in self._tap.down]
         node = self._random.choice(live) if live else self._node()
         encoded, is_single = encode(transfer).hex(), len(transfer.order.members()) == 1
         body = {"transfer": encoded} if is_single else {"transfers": [encoded]}

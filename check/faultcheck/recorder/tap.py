@@ -54,6 +54,8 @@ class Tap:
         """The highest that any node has reported."""
         self.statuses: list[dict[str, Any]] = [{} for _ in urls]
         """Each node's latest, or nothing if it gave no answer."""
+        self.down: set[int] = set()
+        """The nodes whose processes the driver has ended."""
         self.links = [0 for _ in urls]
         """How many links each node had at its latest answer."""
         self.suite = str(genesis.suite)
