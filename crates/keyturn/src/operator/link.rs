@@ -51,10 +51,11 @@ impl NodeAccess {
     }
 
     /// A view with every block that was committed at the call. The schedule is given in any state,
-    /// and the supply only in the present one.
+    /// and the supply only in the present one. Release 0.2 gives it also when it has just been cut
+    /// off, so the node must then see a further block.
     pub(super) async fn present_view(&self) -> Result<GovernanceView> {
         let present = self.persist(|node| async move { node.supply().await }).await?.height;
-        self.watch(|view| Ok((view.height >= present).then(|| view.clone()))).await
+        self.watch(|view| Ok((view.height > present).then(|| view.clone()))).await
     }
 
     pub(super) async fn status(&self) -> Result<Status> {

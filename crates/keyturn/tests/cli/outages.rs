@@ -5,8 +5,11 @@ use std::{fs, thread};
 
 use keyturn::test_accounts::TestAccounts;
 
+use serde_json::Value;
+
 use crate::operators::{api, get, homes};
 use crate::relay::{Fault, Relay};
+use crate::signer::succeed;
 use crate::support::{Sandbox, quick, until, wait_blocks};
 
 #[test]
@@ -73,4 +76,27 @@ fn a_validator_that_starts_in_a_halt_gives_its_history_and_on_request_its_last_s
     }
     assert!(get(&net, 0, "/v1/schedule").is_null() && get(&net, 0, &account).is_null());
     until("it is shown", || sandbox.run(&format!("schedule show --node {}", api(&net, 0))).0 == 0);
+}
+
+#[test]
+fn a_cut_off_node_that_still_gives_its_supply_does_not_make_a_step_needless() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let register = "key register --home net/node0 --scheme ml-dsa-65";
+    sandbox.ok(register);
+    // So answers a follower of release 0.2 that has just been cut off.
+    let stuck = Fault::json(|answer: &mut Value| answer["height"] = 1.into());
+    let node = Relay::new(api(&net, 0), "/schedule|/supply", stuck);
+    sandbox.fails("timeout", &format!("{register} --timeout 2 --node {}", node.url));
+}
+
+#[test]
+fn show_warns_of_a_node_that_sees_no_commits() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(2));
+    let show = || succeed(sandbox.keyturn(&format!("schedule show --node {}", api(&net, 0))));
+    until("it does not warn", || !show().contains("may be old"));
+    net.kill(&[1]).unwrap();
+    until("it has noticed", || get(&net, 0, "/v1/status")["halted"] == true);
+    assert!(show().contains("may be old"));
 }

@@ -154,6 +154,9 @@ impl Trial {
                 true => state.plan(Some(slot)).into(),
                 false => state.committee.clone(),
             });
+            for key in slot.motion.replacement().iter().flat_map(|new| new.keys.iter()) {
+                state.used_keys.insert(key.fingerprint());
+            }
             state.agenda.edit().slot.iter_mut().for_each(|slot| slot.locked = true);
         }
         state.close_lapsed(Height(next_chance));

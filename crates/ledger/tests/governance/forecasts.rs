@@ -143,3 +143,15 @@ fn a_view_costs_in_proportion_to_the_approved_replacements() {
     let [one, nine] = [0, 1].map(|which| times.iter().map(|it| it[which]).min().unwrap());
     assert!(nine < 10 * one, "the work is quadratic: {one:?} for one, {nine:?} for nine");
 }
+
+#[test]
+fn keys_that_an_earlier_replacement_uses_up_get_no_height() {
+    let (mut chain, first) = with_a_replacement_at_80();
+    let second = new_keys(&mut chain);
+    let second = pass(&mut chain, 2, second, [80, u64::MAX], 10);
+    let again = pass(&mut chain, 3, first, [80, u64::MAX], 10);
+    assert_eq!(forecast(&chain, second), Ok(90));
+    let foretold = forecast(&chain, again);
+    chain.run_until(110);
+    assert!(foretold.is_err() && foretold == forecast(&chain, again), "{foretold:?}");
+}

@@ -57,6 +57,10 @@ async fn schedule(node: &Node) -> Result<ScheduleReport, keyturn_client::Error> 
             progress("warning: the node has heard no quorum since its start, so this may be old");
             Ok(report)
         }
+        Ok(report) if node.status().await.is_ok_and(|it| it.halted || !it.caught_up) => {
+            progress("warning: the node is behind or sees no commits, so this may be old");
+            Ok(report)
+        }
         answer => answer,
     }
 }
