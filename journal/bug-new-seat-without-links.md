@@ -9,7 +9,7 @@ validators that it has links to are a quorum there. Its log names those that it 
 
 **Weighed and dropped.** Letting the coming keys prove a link's identity. That state would have to outlast a cancelled or displaced proposal, or the seat would stay a guest after its activation. The request carries its own proof, and leaves nothing behind.
 
-**Cost.** Until its activation a new seat takes a guest's place at each validator. Earlier releases tell it no addresses, so if it knows only those and is needed, the change waits until its `peers` lists a quorum.
-Newcomers of one proposal cannot try the links between themselves, and count each other as reached.
+**Cost.** Until its activation a new seat is [a guest](bug-new-seat-had-no-place.md) of each validator. Earlier releases tell it no addresses, so if it knows only those and is needed, the change waits until its `peers` lists a quorum.
+Newcomers of one proposal cannot try the links between themselves, and [go by each other's reports](bug-absent-newcomer-counted.md).
 
 **Tests.** `a_needed_new_seat_that_reaches_only_one_validator_postpones_the_change_until_it_reaches_more`, `only_a_guest_with_the_keys_of_a_new_seat_is_told_the_addresses_and_dials_them`.

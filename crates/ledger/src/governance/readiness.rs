@@ -21,16 +21,27 @@ const LEAST_REPORTING_BLOCKS: u64 = 40;
 #[derive(Debug)]
 pub struct Colleagues {
     next: Committee,
-    /// These cannot prove to each other who they are until they are seated.
+    /// These cannot prove to each other who they are until they are seated, so a report stands in
+    /// for the link.
     new_seats: Vec<ValidatorId>,
+    /// Those that have reported ready, and the new seat that asks.
+    ready: Vec<ValidatorId>,
+    /// Whether the cut-off is so near that a member which has not reported is taken to be down.
+    is_late: bool,
 }
 
 impl Colleagues {
     /// The members that a new seat does not reach, unless it is in a quorum without them.
     pub fn lacking(&self, reaches: impl Fn(ValidatorId) -> bool) -> Vec<ValidatorId> {
+        let is_new = |id: &ValidatorId| self.new_seats.contains(id);
         let members = self.next.keyed().map(|member| member.id);
-        let (reached, lacking): (Vec<_>, _) =
-            members.partition(|id| self.new_seats.contains(id) || reaches(*id));
+        let (mut reached, lacking): (Vec<_>, Vec<_>) =
+            members.partition(|id| if is_new(id) { self.ready.contains(id) } else { reaches(*id) });
+        // Of newcomers that need each other, one must report first. It may if it reaches all that are
+        // ready, since those are a quorum if the proposal locks in.
+        if self.is_late && !lacking.iter().any(|id| self.ready.contains(id)) {
+            reached.extend(lacking.iter().copied().filter(is_new));
+        }
         if self.next.is_quorum(self.next.weight_of(reached)) { Vec::new() } else { lacking }
     }
 }
@@ -76,9 +87,22 @@ impl Governance {
         self.agenda.slot.iter().flat_map(Slot::new_seats)
     }
 
-    pub fn colleagues(&self) -> Colleagues {
-        let new_seats = self.new_seats().map(|(id, _)| id).collect();
-        Colleagues { next: self.plan(self.agenda.undecided()), new_seats }
+    pub fn colleagues(&self, new_seat: ValidatorId) -> Colleagues {
+        let slot = self.agenda.undecided();
+        let next = self.plan(slot);
+        let ready =
+            next.keyed().filter(|it| slot.is_some_and(|slot| self.is_ready(slot, it.id, &it.keys)));
+        Colleagues {
+            new_seats: self.new_seats().map(|(id, _)| id).collect(),
+            ready: ready.map(|it| it.id).chain([new_seat]).collect(),
+            is_late: slot.is_some_and(|slot| !self.has_time_to_report(slot.motion.activation)),
+            next,
+        }
+    }
+
+    /// Whether a report for `activation` could be lost now, and still be repeated.
+    fn has_time_to_report(&self, activation: Height) -> bool {
+        self.epochs.cut_off_for(activation).since(self.height) > 2 * TRANSIT_BLOCKS
     }
 
     /// Whether those that are ready for the pending proposal are no quorum without `validator`.
@@ -156,7 +180,7 @@ impl Reporter {
     ) -> Option<Control> {
         let Governance { network, epochs, height, committee, .. } = governance;
         let activation = epochs.next_open_start(height.next());
-        let has_time = epochs.cut_off_for(activation).since(*height) > 2 * TRANSIT_BLOCKS;
+        let has_time = governance.has_time_to_report(activation);
         let turn = (*height + u64::from(validator.0)).0.is_multiple_of(governance.report_spread());
         if height.next() < governance.reports_from(activation) || (has_time && !turn) {
             return None;

@@ -60,7 +60,8 @@ pub struct Credentials {
     /// The recent ones, newest first. They may be ahead of the ledger, so that a node which is
     /// still loading or fetching its state already knows its peers and is known by them.
     pub(super) committees: VecDeque<Committee>,
-    /// The keys that the pending proposal would seat. They earn a guest the members' addresses.
+    /// The keys that the pending proposal would seat. They earn a guest a place of its own, and the
+    /// members' addresses.
     pub(super) new_seats: BTreeMap<ValidatorId, Keys>,
 }
 
@@ -145,6 +146,8 @@ impl Prover {
 #[derive(Default)]
 pub struct Identity {
     proved: Option<(ValidatorId, Keys)>,
+    /// The keys of a pending proposal that it proved at its hello.
+    coming: Option<(ValidatorId, Keys)>,
     /// A proof by keys that this node's schedule does not hold yet.
     kept: Option<Proof>,
     /// The number of the newest committee when the kept proof was last tried.
@@ -163,6 +166,24 @@ impl Identity {
     /// The validator whose keys of any recent committee it proved.
     pub fn recent_validator(&self) -> Option<ValidatorId> {
         self.proved.as_ref().map(|(validator, _)| *validator)
+    }
+
+    /// The validator whose keys it proved, while the pending proposal would seat them.
+    pub fn new_seat(&self, credentials: &Credentials) -> Option<ValidatorId> {
+        let (validator, keys) = self.coming.as_ref()?;
+        (credentials.new_seats.get(validator) == Some(keys)).then_some(*validator)
+    }
+
+    pub fn try_as_new_seat(
+        &mut self,
+        proof: &Proof,
+        credentials: &Credentials,
+        end: End,
+    ) -> Result<(), Fault> {
+        if credentials.proves_new_seat(proof, end)? {
+            self.coming = Some((proof.validator, credentials.new_seats[&proof.validator].clone()));
+        }
+        Ok(())
     }
 
     #[cfg(test)]

@@ -155,7 +155,7 @@ impl Mesh {
     fn surplus(&self, configured: &HashSet<Instance>) -> Vec<(LinkId, Fault)> {
         let mut surplus = Vec::new();
         let (mut by_validator, mut by_instance) = (HashMap::new(), HashMap::new());
-        let (mut by_host, mut guests) = (HashMap::new(), 0);
+        let (mut by_new_seat, mut by_host, mut guests) = (HashMap::new(), HashMap::new(), 0);
         for (id, link, session, _) in self.greeted() {
             if let Some(validator) = session.identity.recent_validator() {
                 let is_current = session.identity.validator().is_some();
@@ -164,6 +164,9 @@ impl Mesh {
             } else if configured.contains(&session.instance) {
                 let rank = (0, Reverse(id));
                 by_instance.entry(session.instance).or_insert_with(Vec::new).push(rank);
+            } else if let Some(validator) = session.identity.new_seat(&self.credentials) {
+                let rank = (session.pulse.quiet_ticks(), Reverse(id));
+                by_new_seat.entry(validator).or_insert_with(Vec::new).push(rank);
             } else {
                 let of_host = by_host.entry(link.remote.ip()).or_insert(0);
                 if guests < self.descriptors.guests && *of_host < MAX_GUESTS_A_HOST {
@@ -173,7 +176,8 @@ impl Mesh {
                 }
             }
         }
-        for mut ranks in by_validator.into_values().chain(by_instance.into_values()) {
+        let by_seat = by_validator.into_values().chain(by_new_seat.into_values());
+        for mut ranks in by_seat.chain(by_instance.into_values()) {
             ranks.sort();
             // Each process may have two links for a moment: one dialled from each end.
             let beyond = ranks.into_iter().skip(2 * MAX_INSTANCES);

@@ -78,6 +78,8 @@ impl Mesh {
             done_sent: false,
             done_received: false,
         });
+        // `own_keys` does not name a new seat's keys, so it proves them again once it is seated.
+        let proof = proof.or_else(|| self.credentials.new_seat_prover()?.prove(own_end));
         let (network, port) = (self.credentials.network, self.address.port());
         let (process, is_loading) = (self.process_key.prove(&network, own_end), self.is_loading);
         link.signal(&Signal::Hello(Hello {
@@ -174,6 +176,7 @@ impl Mesh {
         let (instance, mut identity) =
             (Instance { lattice, ..session.instance }, Identity::default());
         if let Some(proof) = hello.proof {
+            identity.try_as_new_seat(&proof, &self.credentials, far_end)?;
             identity.keep(proof);
             identity.try_proof(&self.credentials, far_end)?;
             let sessions = self.links.values().flat_map(|link| &link.session);

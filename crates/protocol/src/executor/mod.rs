@@ -331,7 +331,7 @@ impl Executor {
                 false => NextSeat::Kept,
             };
             let colleagues =
-                (seat == NextSeat::NewAndNeeded).then(|| Arc::new(governance.colleagues()));
+                (seat == NextSeat::NewAndNeeded).then(|| Arc::new(governance.colleagues(id)));
             out(Output::Done(Done::Offer(control, seat, colleagues)));
         }
     }

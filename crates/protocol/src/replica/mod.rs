@@ -589,7 +589,8 @@ impl Replica {
                     return tracing::warn!(
                         lacking = ?Vec::from_iter(lacking.iter().map(|id| id.0)),
                         "this node does not report ready yet, since it has links to too few \
-                         validators that vote; if that lasts, add their addresses to `peers`"
+                         validators that vote; if that lasts, have them list this node, or add their \
+                         addresses to `peers`"
                     );
                 }
                 let bundle = Bundle { controls: vec![control], transfers: Vec::new() };

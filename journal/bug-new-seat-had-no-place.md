@@ -1,0 +1,13 @@
+# Followers kept a needed replacement out
+
+**Found by** a tester of new seats. One of three validators had 16 followers from the new node's address, and the replacement was postponed at every cut-off.
+
+**Cause.** A regression: a needed new seat had been made to wait for links to a quorum, and had to get them as an ordinary guest.
+
+**Fix.** A node with no other keys proves those of the pending proposal in its hello. While that proposal is pending, they earn it a place of its own, bounded like a validator's. It stays a guest in all else.
+
+**Cost.** One signature and one verification for each of its links.
+
+**Open.** Earlier releases give no such place, and a validator that takes no calls does not dial a new seat. Either must list the new node in `peers`, as the new node's log now says.
+
+**Tests.** `only_the_keys_of_a_new_seat_earn_a_guest_a_place_of_its_own`, `known_limit_a_new_seat_has_a_place_where_as_in_earlier_releases_no_proposal_is_known`.
