@@ -28,6 +28,11 @@ pub trait KeyStore: Send + Sync {
     /// Every key, by scheme and number.
     fn list(&self) -> Result<Vec<KeyFile>>;
 
+    /// Whether it still has a key that it has listed.
+    fn holds(&self, key: &KeyFile) -> Result<bool> {
+        Ok(self.list()?.iter().any(|it| it.secret.public() == key.secret.public()))
+    }
+
     /// Makes a key, which is durable when this returns.
     fn generate(&self, scheme: Scheme) -> Result<KeyFile> {
         self.generate_from(scheme, 0)

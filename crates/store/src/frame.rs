@@ -65,6 +65,13 @@ impl Preamble {
         with_checksum(encode(&self), 0)
     }
 
+    /// The bytes at the place of a file's preamble.
+    pub(crate) fn bytes_of(path: &Path) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        let mut start = io::Read::take(fs_err::File::open(path)?, Self::BYTES as u64);
+        io::Read::read_to_end(&mut start, &mut bytes).map(|_| bytes)
+    }
+
     fn intact(bytes: &[u8]) -> Option<Self> {
         decode_checksummed::<Self>(bytes.get(..Self::BYTES)?, 0).filter(|it| it.magic == MAGIC)
     }

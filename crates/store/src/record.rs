@@ -108,6 +108,13 @@ impl SigningRecord {
         data.join("signing.record")
     }
 
+    /// Whether the file starts as a record does. Later frames take the place of damaged ones, but
+    /// nothing writes the preamble again. It may be asked while the record is being written.
+    pub fn has_preamble(data: &Path) -> io::Result<bool> {
+        let path = Self::path(data);
+        Ok(Preamble::parse(&path, KIND, &Preamble::bytes_of(&path)?)?.is_some())
+    }
+
     /// Writes the first, empty record of a validator that has never signed.
     pub fn init(data: &Path) -> io::Result<()> {
         Self::init_as(data, &Label::default())

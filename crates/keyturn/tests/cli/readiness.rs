@@ -109,15 +109,27 @@ fn check_names_a_validator_whose_signer_could_not_start_again() {
     let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
     move_key(&sandbox);
     block_on(net.up()).unwrap();
-    let is_named = || get(&net, 0, "/v1/validators")["validators"][0]["unusable_key"].as_bool();
-    for name in ["node.json", "signing.record"] {
-        let (file, aside) = (sandbox.path("signer").join(name), sandbox.path("aside"));
-        until("all is well", || is_named() == Some(false));
-        fs::rename(&file, &aside).unwrap();
-        until(name, || is_named() == Some(true));
-        wait_blocks(&net, 0, 2);
-        fs::rename(aside, file).unwrap();
+    for name in ["signer/node.json", "signer/signing.record"] {
+        is_named_while_gone(&sandbox, &net, name);
     }
+    until("all is well", || !has_unusable_key(&net));
+    fs::write(sandbox.path("signer/signing.record"), "").unwrap();
+    wait_blocks(&net, 0, 5);
+    until("the emptied guard is noticed", || has_unusable_key(&net));
+}
+
+pub fn has_unusable_key(net: &Localnet) -> bool {
+    get(net, 0, "/v1/validators")["validators"][0]["unusable_key"].as_bool().unwrap()
+}
+
+/// Checks that validator 0 votes on without the file `name`, and says that it cannot rely on a key.
+pub fn is_named_while_gone(sandbox: &Sandbox, net: &Localnet, name: &str) {
+    let (file, aside) = (sandbox.path(name), sandbox.path("aside"));
+    until("all is well", || !has_unusable_key(net));
+    fs::rename(&file, &aside).unwrap();
+    until(name, || has_unusable_key(net));
+    wait_blocks(net, 0, 2);
+    fs::rename(aside, file).unwrap();
 }
 
 fn copy(sandbox: &Sandbox, from: &str, to: &str) {

@@ -8,6 +8,7 @@ use keyturn::commands::block_on;
 use keyturn::localnet::free_ports;
 use serde_json::{Value, json};
 
+use crate::readiness::{has_unusable_key, is_named_while_gone};
 use crate::signer::{PIN, Signer, move_key, new_token, operating, succeed, token_tool};
 use crate::support::{Sandbox, quick, reason, until, wait_blocks};
 
@@ -58,6 +59,17 @@ impl<'a> Token<'a> {
 
     fn start_signer(&self) -> Signer {
         Signer::start(self.sandbox, self.keyturn("signer --dir signer"), self.port)
+    }
+
+    /// Deletes the key that `key list` names `file`, with the token's own tool.
+    fn delete(&self, file: &Value) {
+        let pin = fs::read_to_string(self.sandbox.path("pin")).unwrap();
+        for half in ["privkey", "pubkey"] {
+            let mut tool = token_tool(self.sandbox, &self.real);
+            tool.args(["--login", "--pin", &pin, "--delete-object", "--type", half]);
+            tool.args(["--label", file.as_str().unwrap().rsplit_once(':').unwrap().1]);
+            succeed(tool);
+        }
     }
 
     fn set_fault(&self, fault: &str) {
@@ -299,17 +311,42 @@ fn a_key_that_the_token_has_lost_is_listed_as_missing_keeps_its_label_and_can_be
     move_key(&sandbox);
     block_on(net.up()).unwrap();
     let lost = files_of_node0(&sandbox);
-    let pin = fs::read_to_string(sandbox.path("pin")).unwrap();
-    for half in ["privkey", "pubkey"] {
-        let mut tool = token_tool(&sandbox, &token.real);
-        tool.args(["--login", "--pin", &pin, "--delete-object", "--type", half]);
-        tool.args(["--label", lost[0].as_str().unwrap().rsplit_once(':').unwrap().1]);
-        succeed(tool);
-    }
+    token.delete(&lost[0]);
     let listed = || serde_json::from_str::<Value>(&token.ok("key list --home net/node0")).unwrap();
     assert_eq!(listed()["missing"][0]["state"], "active");
     token.ok("key replace --home net/node0 --out request.json");
     assert_ne!(listed()["keys"][0]["file"], lost[0]);
     token.ok("key import --home net/node0 backup.key");
     wait_blocks(&net, 0, 5);
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn check_names_a_validator_whose_signer_has_lost_its_way_to_the_token() {
+    let sandbox = Sandbox::new();
+    let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
+    token.init_signer();
+    let _signer = token.start_signer();
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    for name in ["signer/token.json", "pin"] {
+        is_named_while_gone(&sandbox, &net, name);
+    }
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn check_names_a_validator_whose_token_has_lost_a_registered_key() {
+    let sandbox = Sandbox::new();
+    let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
+    token.init_signer();
+    let _signer = token.start_signer();
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    token.ok("key register --home net/node0 --scheme ml-dsa-65");
+    wait_blocks(&net, 0, 5);
+    until("all is well", || !has_unusable_key(&net));
+    token.delete(&files_of_node0(&sandbox)[1]);
+    until("it is named", || has_unusable_key(&net));
+    wait_blocks(&net, 0, 2);
 }

@@ -45,12 +45,17 @@ impl Login {
     /// A session in which the user is logged in now. A token that has logged the user out reports
     /// no error to a search: it only hides the private keys.
     pub fn session(&mut self) -> Result<&Session> {
-        let state = self.session.as_ref().and_then(|session| session.get_session_info().ok());
-        if state.is_none_or(|info| info.session_state() != SessionState::RwUser) {
+        if self.live_session().is_none() {
             self.close();
             self.session = Some(self.log_in()?);
         }
         Ok(self.session.as_ref().expect("it was opened above"))
+    }
+
+    /// The present session, if the user is still logged in there.
+    pub fn live_session(&self) -> Option<&Session> {
+        let state = self.session.as_ref()?.get_session_info().ok()?.session_state();
+        self.session.as_ref().filter(|_| state == SessionState::RwUser)
     }
 
     /// Signs with the private object `label`, in a new session if the present one fails.

@@ -164,6 +164,14 @@ impl KeyStore for Token {
         Ok(keys)
     }
 
+    /// It never logs in, so that asking again and again uses up no try of the PIN.
+    fn holds(&self, key: &KeyFile) -> Result<bool> {
+        let label = Attribute::Label(key.path.to_string_lossy().as_bytes().into());
+        let login = self.login.lock();
+        let halves = login.live_session().context("it is logged out")?.find_objects(&[label])?;
+        Ok(halves.len() >= 2)
+    }
+
     fn generate_from(&self, scheme: Scheme, least: u32) -> Result<KeyFile> {
         let (_, parameters) = kind(scheme)?;
         let mechanism = match scheme {

@@ -1,18 +1,20 @@
 //! The signer's process: a thread for each connection, around the keys, the guard and the lease.
 
+mod watch;
+
 use std::collections::VecDeque;
 use std::fs::File;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use keyturn_chain::{ValidatorId, encode};
 use keyturn_crypto::{Hash, SecretKey, Signatures, Signer, Unsigned};
-use keyturn_files::{KeyFile, KeyFiles, Purpose, files};
+use keyturn_files::{KeyFile, Purpose, files};
 use keyturn_store::KnownKeys;
 use parking_lot::{Mutex, RwLock};
 
@@ -31,7 +33,6 @@ use crate::{Coverage, Credential, Erased, KeyStore, Role, TokenSettings, policy}
 const IDLE: Duration = Duration::from_secs(600);
 /// A further stranger takes the place of the oldest, so strangers cannot keep a node out.
 const MAX_STRANGERS: usize = 64;
-const SCAN_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Server {
     dir: PathBuf,
@@ -133,13 +134,7 @@ impl Server {
     /// Serves until the process ends.
     pub fn serve(self, listener: &TcpListener) -> Result<std::convert::Infallible> {
         let (server, tls) = (Arc::new(self), link::tls()?);
-        let key_dir = server.store.lock().key_dir();
-        if let Some(dir) = key_dir {
-            let server = server.clone();
-            thread::Builder::new().spawn(move || server.watch_files(KeyFiles::new(dir)))?;
-        }
-        let watcher = server.clone();
-        thread::Builder::new().spawn(move || watcher.watch_other_files())?;
+        server.start_watching()?;
         tracing::info!(address = %listener.local_addr()?, keys = server.keys.read().len(), "signing");
         for id in 0.. {
             let accepted = listener.accept().and_then(|(socket, from)| {
@@ -162,62 +157,6 @@ impl Server {
             }
         }
         unreachable!("no signer takes 2^64 connections")
-    }
-
-    /// Keeps `keys` and `lost` current. A slow file delays no vote, since none waits for the store.
-    fn watch_files(&self, mut files: KeyFiles) {
-        let fingerprint = |key: &SecretKey| key.public().fingerprint();
-        loop {
-            // So that a key which is being made or erased does not look lost.
-            let store = self.store.lock();
-            let mut lost =
-                Vec::from_iter(self.keys.read().iter().map(|it| fingerprint(&it.secret)));
-            let (_, errors) = files.scan(Instant::now());
-            let lasting = Vec::from_iter(files.lasting().0.iter().map(fingerprint));
-            if files.are_sound()
-                && lasting.iter().any(|key| !lost.contains(key))
-                && let Err(error) = self.take_in(store.as_ref())
-            {
-                tracing::warn!("{error:#}");
-            }
-            drop(store);
-            // One bad file keeps a signer from starting, with any of its keys.
-            if files.are_sound() {
-                lost.retain(|key| !lasting.contains(key));
-            }
-            let before = std::mem::replace(&mut *self.lost.write(), lost.clone());
-            if lost != before && !lost.is_empty() {
-                tracing::warn!(
-                    keys = lost.len(),
-                    error = errors.first().map(ToString::to_string),
-                    "a restart would lose keys, since a key file is gone or cannot be read"
-                );
-            }
-            thread::sleep(SCAN_EVERY);
-        }
-    }
-
-    fn watch_other_files(&self) {
-        let [guard, _] = Mirrored::paths(&self.dir);
-        let check = || {
-            ensure!(guard.exists(), "the guard {} is gone", guard.display());
-            Fingerprints::of(&self.dir, &[])?.check(&self.dir)
-        };
-        loop {
-            let error = check().err().map(|error| format!("{error:#}"));
-            if !self.cannot_restart.swap(error.is_some(), Relaxed) && error.is_some() {
-                tracing::warn!(error, "this signer could not start again");
-            }
-            thread::sleep(SCAN_EVERY);
-        }
-    }
-
-    /// The fingerprints of the keys that would not sign after a restart.
-    fn lost_keys(&self) -> Vec<Hash> {
-        match self.cannot_restart.load(Relaxed) {
-            true => self.keys.read().iter().map(|it| it.secret.public().fingerprint()).collect(),
-            false => self.lost.read().clone(),
-        }
     }
 
     fn admit(&self, id: ConnectionId, socket: TcpStream) {
