@@ -17,7 +17,7 @@ use keyturn_node::{Config, Home};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::docs::run_page;
-use crate::operators::{Traffic, api};
+use crate::operators::{Traffic, api, get};
 use crate::support::{BINARY, DEADLINE, Sandbox, ask, quick, reason, until, wait_blocks};
 
 /// A running `keyturn signer`, which is killed when this is dropped.
@@ -407,4 +407,30 @@ fn a_start_that_is_refused_beside_key_files_does_not_tie_the_record_to_the_signe
     assert!(sandbox.fails("bad_input", "node --home net/node0").contains("also has key files"));
     let record = keyturn_store::SigningRecord::find(&sandbox.path("net/node0/data")).unwrap();
     assert_eq!((record.recovered.lost, record.label.unwrap().signer), (false, None));
+}
+
+#[test]
+fn a_node_that_restarts_itself_keeps_the_settings_that_are_in_force() {
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    let net = sandbox.stopped_network(&quick(1));
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    let start = || Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    let mut signer = start();
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    let mut later = net.home(0).config().unwrap();
+    later.retention.keep_certificates = true;
+    net.home(0).write_config(&later).unwrap();
+    sandbox.ok("node --accept-retention --home net/node0");
+    net.home(0).write_config(&Config { validator: None, ..later }).unwrap();
+    let restarts =
+        || fs::read_to_string(net.process(0).log).unwrap().matches("restarting:").count();
+    for _ in 0..2 {
+        let before = restarts();
+        drop(signer);
+        signer = start();
+        until("it restarts", || restarts() > before);
+        until("it votes again", || get(&net, 0, "/v1/status")["voting"] == true);
+        wait_blocks(&net, 0, 3);
+    }
 }

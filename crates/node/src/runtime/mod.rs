@@ -49,7 +49,10 @@ pub fn run(home: &Home) -> Result<()> {
 }
 
 fn start_and_run(home: &Home) -> Result<()> {
-    let (config, genesis) = (Arc::new(home.config()?), Arc::new(home.genesis()?));
+    let inherited = remote_keys::inherited_config();
+    let is_heir = inherited.is_some();
+    let config = Arc::new(inherited.map_or_else(|| home.config(), Ok)?);
+    let genesis = Arc::new(home.genesis()?);
     process::prepare(config.workers.get())?;
     let mut watch = Watch::new(home)?;
     // Other threads keep the node's files and ports until the process ends.
@@ -62,7 +65,11 @@ fn start_and_run(home: &Home) -> Result<()> {
     let store = store.context("cannot open the chain")?;
     store.check_home().context("the node must be able to write its home, as well as data/")?;
     damage::require_headers(&store, config.validator)?;
-    home.require_retention(&store, &config)?;
+    match is_heir {
+        // The record may hold what the operator has accepted for a later start.
+        true => store.resume_retention(config.store_retention()),
+        false => home.require_retention(&store, &config)?,
+    }
     // Before the record is tied to the signer, so that a start that is refused changes nothing.
     let lease = watch.lease(genesis.hash(), config.validator)?;
     let signer = Credential::signer_of(home.dir())?;

@@ -21,6 +21,16 @@ impl Reload {
         Self { home, board, config, stamp: None }
     }
 
+    pub fn in_force(&self) -> &Config {
+        &self.config
+    }
+
+    /// The same for the validator that `config.toml` names, whose record a command has just written.
+    pub fn for_new_record(&self) -> Config {
+        let validator = self.home.config().map_or(self.config.validator, |it| it.validator);
+        Config { validator, ..self.config.clone() }
+    }
+
     pub fn look(&mut self) {
         let stamp = stamp(&self.home.config_path());
         if std::mem::replace(&mut self.stamp, stamp) != stamp {

@@ -22,10 +22,12 @@ use keyturn_signer::{Claim, LEASE, Lease, ProcessId, Renewal, Restart, Tenure};
 use keyturn_storage::{Log, Recovered};
 use parking_lot::Mutex;
 
-use crate::{Home, signals};
+use crate::{Config, Home, signals};
 
 /// Holds the [`Legacy`] of the process that restarted to become this one.
 const RESTARTED_FROM: &str = "KEYTURN_RESTARTED_FROM";
+/// Holds the settings that were in force in that process.
+const RESTARTED_WITH: &str = "KEYTURN_RESTARTED_WITH";
 /// A node whose signatures have failed for this long, with no pause as long, does not vote.
 const FAILING: Duration = Duration::from_secs(5);
 
@@ -161,7 +163,12 @@ impl RemoteKeys {
 
     /// Renews the lease, and says whether the replica must be given the keys anew: since they have
     /// changed, or so that it tries again after a signature that failed.
-    pub fn look(&mut self, status: &Status, is_stopping: &AtomicBool) -> Result<bool> {
+    pub fn look(
+        &mut self,
+        status: &Status,
+        config: &Config,
+        is_stopping: &AtomicBool,
+    ) -> Result<bool> {
         if status.open_height != self.opened.0 {
             self.opened = (status.open_height, Instant::now());
         }
@@ -180,7 +187,7 @@ impl RemoteKeys {
             Ok(has_changed) => Ok(has_changed || has_failed),
             Err(cause) => {
                 let legacy = Legacy { process: self.lease.process(), waited };
-                restart(cause, Some(legacy), is_stopping).map(|()| false)
+                restart(cause, Some(legacy), config, is_stopping).map(|()| false)
             }
         }
     }
@@ -218,6 +225,7 @@ impl RemoteKeys {
 pub fn restart(
     Restart { why }: Restart,
     legacy: Option<Legacy>,
+    config: &Config,
     is_stopping: &AtomicBool,
 ) -> Result<()> {
     if !is_stopping.load(SeqCst) {
@@ -227,16 +235,23 @@ pub fn restart(
         return Ok(());
     }
     tracing::warn!("restarting: {why}");
-    let Err(error) = run_anew(legacy);
+    let Err(error) = run_anew(legacy, config);
     Err(error.context("cannot restart by itself; start the node again"))
+}
+
+/// The settings of the process that restarted to become this one. They come before `config.toml`,
+/// which may have been edited for a restart that the operator has yet to make.
+pub fn inherited_config() -> Option<Config> {
+    toml::from_str(&env::var(RESTARTED_WITH).ok()?).ok()
 }
 
 /// Not by `Command::exec`, which first makes SIGPIPE deadly again. Other threads are still writing
 /// then, perhaps to a peer that has gone.
-fn run_anew(legacy: Option<Legacy>) -> Result<Infallible> {
+fn run_anew(legacy: Option<Legacy>, config: &Config) -> Result<Infallible> {
     let words = c_strings(env::args_os())?;
     let mut variables = BTreeMap::from_iter(env::vars_os().filter(|it| it.0 != RESTARTED_FROM));
     variables.extend(legacy.map(|it| (RESTARTED_FROM.into(), it.to_text().into())));
+    variables.insert(RESTARTED_WITH.into(), toml::to_string(config)?.into());
     if let Some(passphrase) = piped_passphrase() {
         variables.insert(PASSPHRASE_FILE_VARIABLE.into(), pipe_to_heir(&passphrase)?.into());
     }

@@ -207,13 +207,16 @@ impl Watch {
                 restart(
                     Restart { why: "its signing record was replaced" },
                     None,
+                    &reload.for_new_record(),
                     &self.is_stopping,
                 )?;
             }
             reload.look();
             let status = view.borrow().status.clone();
             let (has_changed, errors) = match &mut self.remote {
-                Some(remote) => (remote.look(&status, &self.is_stopping)?, Vec::new()),
+                Some(remote) => {
+                    (remote.look(&status, reload.in_force(), &self.is_stopping)?, Vec::new())
+                }
                 None => self.files.scan(Instant::now()),
             };
             *self.signer_trouble.write() = self.remote.as_ref().and_then(|it| it.trouble.clone());

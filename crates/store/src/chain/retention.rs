@@ -12,6 +12,7 @@ use rangemap::RangeSet;
 use super::ChainStore;
 use crate::durable;
 use crate::frame::Preamble;
+use crate::layout::{Folder, HANDOVERS};
 use crate::small_files::ValueFile;
 
 /// Release 0.2 recorded no retention. A node of it that prunes certificates has two files of them,
@@ -48,8 +49,13 @@ pub enum Custodian {
 }
 
 impl Retention {
-    /// Makes this the retention of the data directory, whatever that has kept so far.
+    /// Makes this the retention of the data directory, whatever that has kept so far. Another
+    /// network's directory is refused.
     pub fn record(self, data: &Path, network: Hash) -> io::Result<()> {
+        let handovers = Folder::new(data, network, HANDOVERS);
+        for path in handovers.numbers()?.into_iter().map(|number| handovers.path(number)) {
+            handovers.preamble.require_owner(&path, &Preamble::bytes_of(&path)?)?;
+        }
         durable::create_dir(data)?;
         keeper_file(data, network).write(&self.keeper)?;
         file(data, network).write(&self)
@@ -94,8 +100,13 @@ impl ChainStore {
         likely_keeper: Custodian,
     ) -> io::Result<Result<(), &'static str>> {
         let adopted = self.record_unless_less(retention, likely_keeper)?;
+        Ok(adopted.inspect(|()| self.resume_retention(retention)))
+    }
+
+    /// Goes on with a `retention` that was adopted before, and leaves the record as it is.
+    pub fn resume_retention(&self, retention: Retention) {
         // The first upkeep waits for the start, and whoever releases need not wait for that.
-        Ok(adopted.inspect(|()| drop(self.plan_pruning(retention))))
+        self.plan_pruning(retention);
     }
 
     fn record_unless_less(

@@ -5,7 +5,9 @@ use std::fs;
 use keyturn::commands::block_on;
 use keyturn::localnet::Init;
 use keyturn_api::HistoryKind;
-use keyturn_chain::{Ballot, Certificate, Header, Height, Statement, ValidatorId, Vote, encode};
+use keyturn_chain::{
+    Ballot, Certificate, Genesis, Header, Height, Statement, ValidatorId, Vote, encode,
+};
 use keyturn_crypto::Hash;
 use keyturn_node::home::Retention;
 use keyturn_node::{Config, Home};
@@ -122,4 +124,18 @@ fn the_addresses_of_release_0_2_are_read_and_its_home_gets_the_fence_against_0_1
     drop(ChainStore::open(&home.data_dir(), &home.genesis().unwrap()).unwrap());
     let added = handovers().split_off(before.len());
     assert_eq!((added.len(), &added[..8]), (20, &u64::MAX.to_le_bytes()[..]));
+}
+
+#[test]
+fn a_retention_is_not_accepted_beside_a_wrong_genesis() {
+    let sandbox = Sandbox::new();
+    let home = only_validator(&sandbox, &quick(1));
+    Running::start(&sandbox, &home).until_height(Height(2));
+    let genesis = home.genesis().unwrap();
+    let epoch_blocks = 2 * genesis.epoch_blocks;
+    home.write_genesis(&Genesis { epoch_blocks, ..genesis.clone() }).unwrap();
+    let said = sandbox.fails("bad_input", "node --accept-retention --home net/node0");
+    assert!(said.contains("another network"), "{said}");
+    home.write_genesis(&genesis).unwrap();
+    Running::start(&sandbox, &home).until_height(Height(5));
 }
