@@ -26,6 +26,9 @@ pub(crate) const READ_BYTES: u64 = 16 << 20;
 const PARALLEL_READS: usize = 64;
 /// How the library starts to tell of a refusal. The status and the whole answer follow.
 const REFUSAL: &str = "Server returned non-2xx status code: ";
+/// Its words for a listing that was granted and did not arrive whole. It does not repeat that request.
+const BROKEN_LISTING: [&str; 2] = ["Error getting list response body", "Got invalid list response"];
+const LISTING_REPEATS: usize = 3;
 /// These come with the status 404, and say nothing of any object.
 const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
 
@@ -335,7 +338,17 @@ impl Bucket {
     /// The library follows the pages of a long listing.
     fn listing(&self, folder: &str) -> io::Result<ListResult> {
         let path = folder.into();
-        self.block_on(self.request(folder, self.shared.store.list_with_delimiter(Some(&path))))
+        let list = || self.shared.store.list_with_delimiter(Some(&path));
+        self.block_on(self.request(folder, async {
+            for _ in 0..LISTING_REPEATS {
+                match list().await {
+                    Err(error)
+                        if BROKEN_LISTING.iter().any(|it| error.to_string().contains(it)) => {}
+                    listed => return listed,
+                }
+            }
+            list().await
+        }))
     }
 
     /// The objects of a folder, with their sizes.

@@ -173,6 +173,25 @@ fn an_audit_finds_each_committee_of_the_epochs_that_are_uploaded_as_it_starts() 
 }
 
 #[test]
+fn a_listing_that_is_cut_short_is_asked_for_again_but_not_for_ever() {
+    for (scheme, cuts) in [("s3", 2), ("gs", 2), ("az", 2), ("s3", usize::MAX)] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        thread::spawn(move || {
+            for (count, client) in listener.incoming().flatten().enumerate() {
+                BufReader::new(&client).lines().map_while(Result::ok).find(String::is_empty);
+                let body = "<Empty><Blobs/></Empty>";
+                let fields = format!("connection: close\r\ncontent-length: {}", body.len());
+                let sent = if count < cuts { &body[..9] } else { body };
+                write!(&client, "HTTP/1.1 200 -\r\n{fields}\r\n\r\n{sent}").unwrap();
+            }
+        });
+        let listed = open(scheme, &settings(scheme, &url).concat()).unwrap().numbers(Kind::Bodies);
+        assert_eq!(listed.is_ok(), cuts == 2, "{scheme}: {listed:?}");
+    }
+}
+
+#[test]
 fn readers_together_hold_no_more_sockets_than_their_limit() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
