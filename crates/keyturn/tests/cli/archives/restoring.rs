@@ -274,6 +274,8 @@ fn rot_near_the_end_of_the_headers_costs_no_later_ones_and_a_real_loss_is_named(
     let whole = sandbox.ok(&restore("backup"));
 
     let good = fs::read(file("sealed")).unwrap();
+    fs::write(file("sealed"), &good[..good.len() - 1]).unwrap();
+    assert_eq!(sandbox.ok(&restore("backup")), whole);
     fs::write(file("sealed"), &good[..good.len() - 200]).unwrap();
     let error = sandbox.fails("bad_input", &restore("backup"));
     assert!(error.contains("000000000000.sealed") && error.contains("needs a peer"), "{error}");
@@ -436,4 +438,22 @@ fn an_export_from_a_later_height_extends_and_mends_a_node_that_has_the_blocks_be
     assert_eq!(sandbox.ok(&restore("early")), whole);
     let (_, new) = start_home(&sandbox, &net, "new");
     await_status(&new, "it has the state", |now| now.height == height_of(&whole));
+}
+
+#[test]
+fn a_restore_that_stops_among_the_bodies_leaves_nothing_that_looks_damaged() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 30);
+    export(&sandbox, &net, "backup");
+    net.down().unwrap();
+    make_unreadable(&sandbox.path("backup/bodies/000000000001.bodies"));
+    new_home(&sandbox, "new", &[net.network.validators[0].p2p.clone()], "");
+    let error = sandbox.run("restore --home new --archive backup").1.to_string();
+    assert!(error.contains("cannot take the bodies of epoch 1"), "{error}");
+    let (_, node) = start_home(&sandbox, &net, "new");
+    await_status(&node, "it has executed what was restored", |now| {
+        assert!(now.reason.as_ref().is_none_or(|it| !it.contains("damaged")), "{:?}", now.reason);
+        now.height == Height(9)
+    });
 }

@@ -70,12 +70,15 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
     }
     let (snapshot, no_accounts) = restore_state(&archive, &genesis, &mut store, progress)?;
 
-    // The newest come first, so that the node can start even if this is stopped.
     let first_kept = store.first_kept(config.retention.body_blocks, genesis.window_blocks, height);
     let first_wanted = epochs.of(first_kept.min(snapshot.next()));
     let (held, mut lack) = (store.epochs_of(&store.stock().bodies), None);
     let with_headers = || (0..=epochs.of(height)).rev().filter(|it| !unmended.contains_key(it));
-    for epoch in with_headers().filter(|it| *it >= first_wanted || held.contains(it)) {
+    // Those that a start executes come first and in order, so a stop leaves no hole that looks like damage.
+    let (executed, older): (Vec<_>, Vec<_>) =
+        with_headers().partition(|it| *it >= epochs.of(snapshot.next()));
+    let in_order = executed.into_iter().rev().chain(older);
+    for epoch in in_order.filter(|it| *it >= first_wanted || held.contains(it)) {
         progress(format!("the bodies from height {}", epochs.first_header(epoch)));
         // An earlier epoch that is still held waits for a keeper, so it may be the last copy.
         let restored = read_back_bodies(&store, epoch).and_then(|is_whole| {
@@ -85,7 +88,7 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
             }
         });
         let context = || format!("cannot take the bodies of epoch {epoch}");
-        lack = restored.with_context(context)?.map(|it| it.context(context())).or(lack);
+        lack = lack.or(restored.with_context(context)?.map(|it| it.context(context())));
     }
     for epoch in with_headers().filter(|_| config.retention.keep_certificates) {
         progress(format!("the certificates from height {}", epochs.first_header(epoch)));
