@@ -16,3 +16,4 @@ and a caller that dropped it would answer wrongly.
 **Cost.** After a read error that passes, a start goes by an earlier snapshot.
 
 **Tests.** `a_snapshot_whose_keys_cannot_be_read_is_set_aside`, `a_damaged_account_key_ends_the_process_with_a_remedy_and_no_word_of_a_bug`, `a_start_reads_no_key_and_a_damaged_one_is_found_later_and_never_used`.
+Expected to fail: `known_limit_a_damaged_key_is_reported_with_no_panic`.

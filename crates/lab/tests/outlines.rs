@@ -218,3 +218,16 @@ fn outlines_keep_their_format() {
     let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/outline-1");
     assert_eq!(outline, std::fs::read(golden).unwrap());
 }
+
+/// A node turns this panic into a plain stop. Any other user of the ledger has to catch it.
+#[test]
+#[should_panic(expected = "the fault of the disk is a panic")]
+fn known_limit_a_damaged_key_is_reported_with_no_panic() {
+    let (genesis, data, _) = stopped_node();
+    damage_key(data.path(), 7);
+    let node = Node::start(&genesis, data.path());
+    let panic = catch_unwind(AssertUnwindSafe(|| node.keys_of(7))).err();
+    let message = panic.as_ref().map(|it| it.downcast_ref::<String>().unwrap());
+    assert!(message.is_none_or(|it| <dyn Scratch>::is_disk_fault(it)), "{message:?}");
+    assert!(message.is_none(), "the fault of the disk is a panic");
+}
