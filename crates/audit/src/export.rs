@@ -84,11 +84,16 @@ pub fn export(
 }
 
 /// Whether the archive has each part of the snapshot at `height`, under true checksums.
-pub fn has_snapshot(archive: &Archive, height: Height) -> io::Result<bool> {
-    match archive.series(Kind::Snapshots, height.0).items().and_then(is_whole_snapshot) {
+fn has_snapshot(archive: &Archive, height: Height) -> io::Result<bool> {
+    match read_snapshot(archive, height) {
         Err(error) if is_loss(&error) => Ok(false),
         is_whole => is_whole,
     }
+}
+
+/// Reads the archive's snapshot at `height`, and says whether it is whole.
+pub fn read_snapshot(archive: &Archive, height: Height) -> io::Result<bool> {
+    archive.series(Kind::Snapshots, height.0).items().and_then(is_whole_snapshot)
 }
 
 /// Whether there are as many `parts` as the first of them says.

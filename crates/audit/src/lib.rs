@@ -19,7 +19,7 @@ mod source;
 pub use approvals::{ApprovedChange, Approver, Backing, Canceller};
 pub use audit::{Options, audit};
 pub use claims::{Claim, Claimant};
-pub use export::{Exported, Selection, export, has_snapshot, is_whole_snapshot};
+pub use export::{Exported, Selection, export, is_whole_snapshot, read_snapshot};
 pub use fault::{Fault, Problem};
 pub use meter::{BlockTally, Meter};
 pub use node::NodeSource;

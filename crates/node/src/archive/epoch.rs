@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use keyturn_archive::index::{EpochKeys, Root};
 use keyturn_archive::{Archive, Encoded, Kind, Place, is_loss, is_unreadable};
-use keyturn_audit::{has_snapshot, is_whole_snapshot};
+use keyturn_audit::{is_whole_snapshot, read_snapshot};
 use keyturn_chain::{
     Body, Genesis, Handover, HeaderRun, Height, Schedule, Witnesses, decode, encode,
 };
@@ -44,8 +44,15 @@ fn wrong(what: &str) -> io::Error {
 }
 
 impl Copier {
-    /// `epoch` has ended, and the node holds its headers.
-    pub fn copy_epoch(&self, epoch: u64, indexes: bool) -> io::Result<Copied> {
+    /// `epoch` has ended, and the node holds its headers. `require_no_rival` runs first, and again
+    /// before headers or a handover are replaced, since another writer may have been quicker.
+    pub fn copy_epoch(
+        &self,
+        epoch: u64,
+        indexes: bool,
+        require_no_rival: &dyn Fn() -> io::Result<()>,
+    ) -> io::Result<Copied> {
+        require_no_rival()?;
         let run = self.store.header_run(epoch)?.ok_or_else(|| damaged("an epoch is missing"))?;
         let (epochs, mut copied) = (self.store.epochs(), Copied::default());
         let heights = epochs.first_header(epoch).0..epochs.start(epoch + 1).0;
@@ -108,7 +115,7 @@ impl Copier {
         copied.lacks_certificates =
             self.keeps_certificates && !self.copy_certificates(epoch, &mirrors)?;
         // They go last, so an audit that finds an epoch's headers also finds the rest.
-        copied.damage = self.copy_headers(&run)?.or(copied.damage);
+        copied.damage = self.copy_headers(&run, require_no_rival)?.or(copied.damage);
         Ok(copied)
     }
 
@@ -151,7 +158,11 @@ impl Copier {
     }
 
     /// Another node's seal has other signers, and stays if it is valid. Returns any damage found.
-    fn copy_headers(&self, own: &HeaderRun) -> io::Result<Option<io::Error>> {
+    fn copy_headers(
+        &self,
+        own: &HeaderRun,
+        require_no_rival: &dyn Fn() -> io::Result<()>,
+    ) -> io::Result<Option<io::Error>> {
         let schedule = self.schedule_of(own.epoch)?;
         let committee = schedule.newest();
         if own.next_committee != committee.hash()
@@ -161,7 +172,7 @@ impl Copier {
                 let is_same = (&found.header, &found.committee) == (&own.header, &own.committee);
                 let is_right =
                     is_same && schedule.verify_commit(&found.header, &found.seal).is_ok();
-                if is_right { Ok(()) } else { Err(wrong("handover")) }
+                if is_right { Ok(()) } else { require_no_rival().and(Err(wrong("handover"))) }
             };
             self.archive.put_handover(&own, check)?;
         }
@@ -174,6 +185,7 @@ impl Copier {
         };
         match self.archive.put_run(own).and_then(|()| read_back()) {
             Err(error) if is_loss(&error) => {
+                require_no_rival()?;
                 self.archive.replace_run(own)?;
                 read_back().map(|()| Some(error))
             }
@@ -186,9 +198,11 @@ impl Copier {
         let (mirrors, mut damaged) = (Mirrors::new(&self.mirrors, &self.genesis), None);
         let heights = self.archive.numbers(Kind::Snapshots)?.into_iter().map(Height);
         for height in heights.filter(|&height| self.store.epochs().of(height) == epoch) {
-            if has_snapshot(&self.archive, height)? {
-                continue;
-            }
+            let unreadable = match read_snapshot(&self.archive, height) {
+                Ok(true) => continue,
+                Err(error) if !is_loss(&error) => return Err(error),
+                read => read.err().filter(is_unreadable),
+            };
             let mut copies = mirrors.sources().filter(|source| {
                 source.snapshots().is_ok_and(|held| held.contains(&height))
                     && is_whole_snapshot(source.snapshot(height)).unwrap_or(false)
@@ -198,6 +212,8 @@ impl Copier {
             } else if let Some(copy) = copies.next() {
                 let parts = copy.snapshot(height).map(|part| part.map_err(io::Error::other));
                 self.archive.put_snapshot(height, parts)?;
+            } else if let Some(cause) = unreadable {
+                return Err(io::Error::other(cause.to_string()));
             } else {
                 damaged.get_or_insert(height);
             }

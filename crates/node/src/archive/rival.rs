@@ -10,6 +10,9 @@ use keyturn_storage::Proofs;
 
 use super::epoch::Copier;
 
+/// The kind of the error for another history.
+pub const RIVAL: io::ErrorKind = io::ErrorKind::AlreadyExists;
+
 impl Copier {
     /// Fails if the archive's history has parted from the node's at `epoch` or before. Only the epoch
     /// in which two histories part is sure to have the same committee in both, so this looks for that.
@@ -26,11 +29,14 @@ impl Copier {
                 break;
             }
             if found.verify(&self.schedule_of(epoch)?).is_ok() {
-                return Err(io::Error::other(format!(
-                    "the archive holds another certified history of epoch {epoch} than this node, so \
+                return Err(io::Error::new(
+                    RIVAL,
+                    format!(
+                        "the archive holds another certified history of epoch {epoch} than this node, so \
                      the node writes nothing there. To go on with the archive's, move data/ aside \
                      and run `keyturn restore`. To go on with the node's, give it another archive"
-                )));
+                    ),
+                ));
             }
         }
         Ok(())

@@ -188,3 +188,34 @@ fn the_epochs_that_only_the_archive_has_do_not_wait_for_a_backlog_of_uploads() {
     let order = Vec::from_iter(starts.map(|epoch| epoch.parse::<u64>().unwrap()));
     assert!(order[..3].iter().any(|&epoch| Some(epoch) < first_held), "{order:?}");
 }
+
+#[test]
+fn a_snapshot_that_cannot_be_read_for_now_is_no_gap() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let node = net.node(0).unwrap();
+    await_status(&node, "it has begun", |now| now.archived > Some(Height(10)));
+    let object = sandbox.path("history/snapshots/000000000005.snapshots");
+    make_unreadable(&object);
+    let now = await_status(&node, "it shows the trouble", is_troubled("snapshot"));
+    assert_eq!(metric(&node, "archive_gaps"), 0.0);
+    assert!(is_troubled("000000000005.snapshots")(&now));
+    fs::remove_file(object).unwrap();
+    await_status(&node, "the trouble is over", |now| now.archive_trouble.is_none());
+}
+
+#[test]
+#[should_panic(expected = "its archive lacks what its peer holds")]
+fn known_limit_a_pruning_node_archives_the_bodies_that_it_skipped_by_a_snapshot() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { window_blocks: Some(40), ..quick(1) });
+    wait_blocks(&net, 0, 100);
+    load_until_a_snapshot(&sandbox, &net);
+    (0..4).for_each(|_| load(&sandbox));
+    let tip = status(&net.node(0).unwrap()).unwrap().height;
+    let new = follower(&sandbox, &net, "new", |config| {
+        (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
+    });
+    await_status(&new, "it has tried every epoch", |now| now.archived >= Some(tip + 50));
+    assert_eq!(metric(&new, "archive_gaps"), 0.0, "its archive lacks what its peer holds");
+}

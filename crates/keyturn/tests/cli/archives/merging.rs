@@ -27,3 +27,22 @@ fn epochs_are_uploaded_during_a_long_merge_of_indexes() {
     });
     await_status(&node, "all is well", |now| now.archive_trouble.is_none());
 }
+
+#[test]
+fn an_index_that_a_merge_cannot_read_for_now_is_no_gap() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let node = net.node(0).unwrap();
+    await_status(&node, "an epoch is archived", |now| now.archived > Some(Height(0)));
+    let folder = sandbox.path("history/index/0/000000000000");
+    restart_with(&sandbox, &net, |_| {
+        fs::remove_dir_all(&folder).unwrap();
+        make_unreadable(&folder);
+    });
+    await_status(&node, "uploads are far past the merge", |now| now.archived > Some(Height(220)));
+    assert!(!net.home(0).data_dir().join("archive.gaps").exists());
+
+    fs::remove_file(folder).unwrap();
+    until("the merge goes on", || sandbox.path("history/index/1/000000000000.root").exists());
+    await_status(&node, "all is well", |now| now.archive_trouble.is_none());
+}

@@ -94,6 +94,13 @@ fn spoil(path: &std::path::Path) {
     fs::write(path, bytes).unwrap();
 }
 
+/// Puts a socket there, which a listing shows and no read can open.
+fn make_unreadable(path: &std::path::Path) {
+    use rustix::fs::{CWD, FileType, Mode, mknodat};
+    let _ = fs::remove_file(path);
+    mknodat(CWD, path, FileType::Socket, Mode::RUSR, 0).unwrap();
+}
+
 fn await_status(node: &Node, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
     let mut last = None;
     until(what, || {

@@ -2,8 +2,11 @@
 
 use std::fs;
 
+use rustix::fs::{Mode, OFlags, open};
+
 use super::*;
 use crate::history::copy;
+use crate::support::start_until_voting;
 
 #[test]
 fn a_node_that_is_behind_its_archive_is_not_resumed_and_never_writes_over_that_history() {
@@ -64,4 +67,69 @@ fn a_new_node_leaves_a_lost_id_to_the_nodes_that_know_it() {
     await_status(&old, "the old node goes on", |now| now.archived >= Some(later + 10));
     let id = |home: &str| fs::read(sandbox.path(home).join("archive.id")).ok();
     until("the new node has the old id", || id("new") == id("old"));
+}
+
+/// One half of a fork uploads an epoch's headers just after the other has uploaded its own bodies.
+/// Returns the second half once its upload has ended, and the options that audit the first.
+fn race_of_two_halves(sandbox: &Sandbox) -> (Localnet, String) {
+    let net = sandbox.network(&Init { archive: Some(directory(sandbox)), ..quick(1) });
+    let node = net.node(0).unwrap();
+    await_status(&node, "it uploads", |now| now.archived >= Some(Height(9)));
+    net.down().unwrap();
+    sandbox.snapshot("net/node0", "old");
+    copy(sandbox, "history/headers", "common");
+    start_until_voting(&net);
+    let paid = height_of(&sandbox.ok(&format!("{PAY} rent")));
+    await_status(&node, "it is archived", |now| now.archived >= Some(paid));
+    net.down().unwrap();
+    let swap_headers = |out: &str, other: &str| {
+        fs::rename(sandbox.path("history/headers"), sandbox.path(out)).unwrap();
+        fs::rename(sandbox.path(other), sandbox.path("history/headers")).unwrap();
+    };
+    swap_headers("first", "common");
+
+    // A named pipe in place of the index holds the second half between its bodies and its headers.
+    let epoch = format!("{:012}", paid.0 / 10);
+    let pages = sandbox.path(&format!("history/index/0/{epoch}/000000.pages"));
+    fs::remove_file(&pages).unwrap();
+    assert!(sandbox.command("mkfifo").arg(&pages).status().unwrap().success());
+    fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
+    sandbox.snapshot("old", "net/node0");
+    net.start(&[0]).unwrap();
+    until("it has written its own bodies", || {
+        let beside_table = fs::read_dir(sandbox.path("history/bodies").join(&epoch)).unwrap();
+        beside_table.count() > 1 || sandbox.path("history/damaged/bodies").exists()
+    });
+    swap_headers("second", "first");
+    fs::rename(pages, sandbox.path("pipe")).unwrap();
+    until("its upload ends", || {
+        drop(open(sandbox.path("pipe"), OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty()));
+        status(&node).is_some_and(|now| {
+            now.archived >= Some(paid) || is_troubled("another certified history")(&now)
+        })
+    });
+    (net, format!("--archive history --to {paid}"))
+}
+
+#[test]
+fn the_half_of_a_fork_that_loses_the_race_for_an_epoch_leaves_the_others_headers() {
+    let sandbox = Sandbox::new();
+    let (net, first_half) = race_of_two_halves(&sandbox);
+    assert!(!sandbox.path("history/damaged/headers").exists());
+    sandbox.ok(&format!("audit --genesis net/genesis.json {first_half}"));
+
+    // From then on it writes nothing at all.
+    let table = sandbox.path("history/bodies/000000000000/table");
+    fs::remove_file(&table).unwrap();
+    wait_blocks(&net, 0, 150);
+    assert!(!table.exists());
+}
+
+#[test]
+#[should_panic(expected = "the bodies are mixed")]
+fn known_limit_the_halves_of_a_fork_mix_no_bodies_in_a_shared_archive() {
+    let sandbox = Sandbox::new();
+    let (_net, first_half) = race_of_two_halves(&sandbox);
+    let report = sandbox.run(&format!("{AUDIT} {first_half}")).1;
+    assert_ne!(report["problem"], "bad", "the bodies are mixed");
 }

@@ -20,6 +20,7 @@ use self::merger::Merger;
 use super::epoch::Copier;
 use super::identity::{Filled, Identity, TELLING_EPOCHS};
 use super::lacks::{self, LackFile};
+use super::rival::RIVAL;
 use super::roots::RootFile;
 use super::tasks::{Failed, Task};
 use super::{ArchiveState, Known};
@@ -218,6 +219,8 @@ impl<'a> Uploader<'a> {
             }
             (task, outcome)
         };
+        // Another history has come since the survey. The next one finds it, and stops all writing.
+        self.is_surveyed &= !outcome.as_ref().is_err_and(|error| error.kind() == RIVAL);
         let step = match outcome {
             Ok(_) => Step::Worked,
             Err(_) => self.claim().map(|()| Step::Failed)?,

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Instant;
 
 use keyturn_archive::index::{Root, Span, Trusted};
-use keyturn_archive::is_loss;
+use keyturn_archive::{is_loss, is_unreadable};
 use keyturn_storage::{ChainReader, Stock, without};
 use rangemap::RangeSet;
 
@@ -131,11 +131,11 @@ impl Uploader<'_> {
     fn secure_epoch(&self, task: Task, span: Span, earlier: &Lack) -> io::Result<Outcome> {
         let held = || Holdings::of(&self.node.store).held(span);
         let is_new = self.state.root(span).is_none();
-        if is_new {
-            self.copier.require_same_history(span.number)?;
-        }
+        let require_no_rival =
+            || if is_new { self.copier.require_same_history(span.number) } else { Ok(()) };
         let indexes = is_new || !matches!(task, Task::Release(_));
-        let (held_before, copied) = (held(), self.copier.copy_epoch(span.number, indexes)?);
+        let (held_before, copied) =
+            (held(), self.copier.copy_epoch(span.number, indexes, &require_no_rival)?);
         if let Some(error) = &copied.damage {
             let is_mended = copied.lacks.or(copied.unsigned).is_none();
             tracing::warn!(%error, is_mended, "the archive was damaged");
@@ -175,6 +175,13 @@ impl Uploader<'_> {
         let Merged { span, root, has_written } = merged;
         let outcome = match root {
             Ok(root) => Outcome { root: Some(root), ..Outcome::default() },
+            // That is rot, which a check of the children mends, or else it passes. So it is no gap.
+            Err(error) if is_unreadable(&error) => {
+                if !self.failed.has(Task::Secure(span)) {
+                    self.state.known.lock().suspects.extend(span.children());
+                }
+                return Err(error);
+            }
             Err(error) if is_loss(&error) => {
                 let mut known = self.state.known.lock();
                 if !known.lacking.contains_key(&span) {
