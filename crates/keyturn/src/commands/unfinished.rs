@@ -3,7 +3,7 @@
 //!
 //! Each is an empty file, which its run keeps locked. So runs side by side are no repeats.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
@@ -71,7 +71,7 @@ impl Unfinished {
         self.dirs.iter().for_each(|dir| _ = fs::remove_file(self.path(dir, reference)));
     }
 
-    /// The reference of a note whose run has ended.
+    /// The reference of a note whose run is not seen to go on.
     fn left_in(&self, dir: &Path) -> io::Result<Option<String>> {
         use ErrorKind::{NotADirectory, NotFound, PermissionDenied};
         let entries = match fs::read_dir(dir) {
@@ -82,11 +82,11 @@ impl Unfinished {
         };
         let lock = File::open(dir)?;
         lock.lock()?;
+        let is_running = |note: File| matches!(note.try_lock(), Err(TryLockError::WouldBlock));
         for entry in entries {
             let entry = entry?;
             if let Some(earlier) = entry.file_name().to_string_lossy().strip_prefix(&self.prefix)
-                && let Ok(note) = File::open(entry.path())
-                && note.try_lock().is_ok()
+                && !File::open(entry.path()).is_ok_and(is_running)
                 && entry.path().try_exists()?
             {
                 return Ok(Some(earlier.to_owned()));

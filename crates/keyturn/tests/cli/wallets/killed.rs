@@ -155,6 +155,8 @@ fn notes_that_cannot_be_read_are_not_taken_for_none() {
     let said =
         shell(&sandbox, &format!("chmod 0 bank/unfinished; {pay}; chmod 700 bank/unfinished"));
     assert!(said.contains("needs a --reference"), "{said}");
+    let said = shell(&sandbox, &format!("chmod 0 bank/unfinished/*; {pay}"));
+    assert!(said.contains("Finish that one"), "{said}");
     assert_eq!(balance(&sandbox), 999);
 }
 
