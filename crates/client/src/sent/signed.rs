@@ -44,7 +44,7 @@ pub struct Signed {
 }
 
 impl Signed {
-    pub(crate) fn new(dir: &Path, network: Hash) -> Self {
+    pub fn new(dir: &Path, network: Hash) -> Self {
         Self { dir: dir.join(network.to_string()) }
     }
 

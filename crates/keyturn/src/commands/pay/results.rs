@@ -1,11 +1,11 @@
 //! A run of a file of payments, and what became of each row.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
 use futures_util::{StreamExt, stream};
-use keyturn_chain::{AccountId, Checkpoint, Height, Outcome};
-use keyturn_client::{Client, Light, Paid, Payer, Record, Search};
+use keyturn_chain::{AccountId, Checkpoint, Height, Outcome, Reference};
+use keyturn_client::{Client, Light, Paid, Payer, Record, Search, Signed};
 use serde_json::{Value, json};
 
 use super::file::Payroll;
@@ -49,6 +49,8 @@ pub struct Results {
     has_begun_sending: bool,
     /// The forecast that kept the run from sending anything, and its cause.
     stop: Option<(Forecast, String)>,
+    /// After such a stop, the references that the wallet had signed before.
+    signed_before: HashSet<Reference>,
 }
 
 struct Outcomes(Payroll, Results);
@@ -56,8 +58,8 @@ struct Outcomes(Payroll, Results);
 impl Results {
     pub fn new(sender: AccountId, input: &Path, path: Option<&Path>) -> Result<Self> {
         let file = Destination::optional(path)?.map(|it| it.apart_from(input)).transpose()?;
-        let (paid, times) = Default::default();
-        Ok(Self { sender, file, paid, times, has_begun_sending: false, stop: None })
+        let (paid, times, signed_before) = Default::default();
+        Ok(Self { sender, file, paid, times, has_begun_sending: false, stop: None, signed_before })
     }
 
     /// Calls `pay` unless the forecast stops it. The file is written also if the run is cut short.
@@ -89,6 +91,11 @@ impl Results {
                         "pruned",
                         format!("{doubt}. Only if they were not: {cause}"),
                     ));
+                }
+                if let Some(dir) = &search.signed {
+                    let references = payroll.payments.iter().map(|it| it.reference);
+                    let attempts = Signed::new(dir, light.network()).attempts(references)?;
+                    self.signed_before = attempts.iter().map(|it| it.reference).collect();
                 }
                 self.stop = Some((forecast, cause));
             } else if self.paid.contains(&None) {
@@ -225,6 +232,12 @@ line {}: {outcome}: {reason}",
         let (row, paid) = (&self.0.rows[place], &self.1.paid[place]);
         let (outcome, reason) = match (paid, &self.1.stop) {
             (Some(paid), _) => judge(paid),
+            (None, Some((forecast, _)))
+                if self.1.signed_before.contains(&self.0.payments[place].reference) =>
+            {
+                let doubt = "an earlier run has signed it, so it may still commit";
+                ("unknown", Some(forecast.problem(place).unwrap_or(doubt).to_owned()))
+            }
             (None, Some((forecast, _))) => ("not_sent", forecast.problem(place).map(str::to_owned)),
             (None, None) => ("unknown", Some("run the same command again".to_owned())),
         };

@@ -169,3 +169,14 @@ fn an_order_is_not_sent_if_a_full_disk_leaves_no_note_of_it() {
     assert!(said.contains("cannot be noted"), "{said}");
     assert_eq!(sandbox.ok("payment submit draft")["paid_now"], "1");
 }
+
+#[test]
+fn a_stopped_run_leaves_in_doubt_what_an_earlier_one_has_sent() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let lossy = Relay::new(api(&net, 0), paths::TRANSFERS, Fault::Refuse(ErrorCode::Forged));
+    crate::paying::write_payments(&sandbox, 1);
+    sandbox.run(&format!("pay day.csv --from bank --node {}", lossy.url));
+    crate::paying::write_payments(&sandbox, 1001);
+    let (_, report) = sandbox.run("pay day.csv --from bank");
+    assert_eq!([0, 1].map(|row| &report["unpaid"][row]["outcome"]), ["unknown", "not_sent"]);
+}
