@@ -174,10 +174,19 @@ impl Row<'_> {
         index.and_then(|index| self.record.padded.get(index)).unwrap_or_default()
     }
 
-    /// Whether the file ends in this cell, with no quote or line's end to show that it is whole.
-    pub fn may_be_cut_in(&self, column: &str) -> bool {
-        let last = self.header.get(self.record.cells.len() - 1);
-        !self.record.raw.ends_with(['\n', '"']) && last.is_some_and(|name| name == column)
+    /// Fails if the file ends, with no line feed, in or before a column that `matters`. A quote does
+    /// not show that a cell is whole, since it may be the first of two.
+    pub fn require_uncut(&self, matters: impl Fn(&str) -> bool) -> Result<()> {
+        let mut doubtful = self.header.iter().skip(self.record.cells.len() - 1);
+        if !self.record.raw.ends_with('\n')
+            && let Some(column) = doubtful.find(|column| matters(column))
+        {
+            return Err(self.error(format_args!(
+                "the file ends here, so this row's {column} may be cut short. If the file is \
+                 whole, end its last line with a line feed"
+            )));
+        }
+        Ok(())
     }
 
     /// Each cell that is not empty, after its column's name.

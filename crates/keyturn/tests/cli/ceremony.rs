@@ -41,6 +41,9 @@ fn every_builder_gets_the_same_hash() {
     fs::write(sandbox.path("richer.csv"), "account,balance\nbank,501\n").unwrap();
     let richer = sandbox.fails("bad_input", &format!("{verify} one.json --accounts richer.csv"));
     assert!(richer.contains("not the list of accounts"));
+    fs::write(sandbox.path("cut.csv"), "account,balance\nbank,50").unwrap();
+    let cut = sandbox.fails("bad_input", &format!("{verify} one.json --accounts cut.csv"));
+    assert!(cut.contains("cut short"), "{cut}");
 }
 
 #[test]

@@ -15,14 +15,15 @@ use crate::table;
 /// Columns that say who pays. They must agree with `--from`. Names are letters and digits alone,
 /// and may end in `id`.
 const SENDER_COLUMNS: &str = "from sender payer debtor fromaccount senderaccount payeraccount \
-                              debtoraccount sourceaccount debitaccount";
+                              debtoraccount sourceaccount debitaccount fromwallet";
 /// Columns that would have a row paid in another unit, in another direction or on another day.
 const UNSUPPORTED_COLUMNS: &str = "ccy asset token unit denomination decimals direction";
 /// The same, wherever these stand in a name.
 const UNSUPPORTED_WORDS: &str =
     "currency debitcredit creditdebit executiondate valuedate scheduleddate";
 /// Words for a day that may only describe the row. Paying now agrees with it once that day has come.
-const DUE_WORDS: &str = "paymentdate paydate duedate settlementdate effectivedate transferdate";
+const DUE_WORDS: &str =
+    "paymentdate paydate duedate datedue settlementdate effectivedate transferdate";
 
 /// Figures from outside the file. Only these show that a file was cut off at the end of a line.
 #[derive(Debug, clap::Args)]
@@ -82,12 +83,12 @@ impl Payroll {
         let (mut payroll, mut seen) = (Self::default(), HashMap::new());
         let required = &["to", "amount", "reference"];
         table::read(path, table::Columns { required, quantity: Some("amount") }, |row| {
-            if let Some(column) = ["amount", "reference"].iter().find(|it| row.may_be_cut_in(it)) {
-                return Err(row.error(format_args!(
-                    "the file ends in this row's {column}, which may be cut short. If the file is \
-                     whole, end its last line with a line feed"
-                )));
-            }
+            // A cell of the other kinds that is cut in part is refused as it stands.
+            row.require_uncut(|column| match column {
+                "amount" | "reference" => true,
+                "reference_hex" | "former_hex" => row.text(column).is_empty(),
+                _ => row.text(column).is_empty() && broken_rule(column, "", sender).is_some(),
+            })?;
             check_other_columns(row, sender)?;
             let (to, amount, reference): (_, Amount, _) =
                 (row.get("to")?, row.get("amount")?, reference_of(row)?);
@@ -131,30 +132,43 @@ impl Expected {
 /// Other columns are passed over, unless the row would then be paid otherwise than it says.
 fn check_other_columns(row: &table::Row, sender: AccountId) -> Result<()> {
     for (column, cell) in row.cells() {
-        let plain = column.replace(|letter: char| !letter.is_alphanumeric(), "");
-        let is_among = |names: &str, own: &str| names.split(' ').any(|name| name == own);
-        let has_any = |words: &str| words.split(' ').any(|word| plain.contains(word));
-        let names_sender = is_among(SENDER_COLUMNS, plain.strip_suffix("id").unwrap_or(&plain));
-        let rule = if names_sender && cell.parse().ok() != Some(sender) {
-            format!("every row is paid from --from, whose id is {sender}")
-        } else if is_among(UNSUPPORTED_COLUMNS, &plain)
-            || has_any(UNSUPPORTED_WORDS)
-            || (has_any(DUE_WORDS) && !has_come(cell))
-        {
-            "every row is paid now, to its receiver, in the network's one unit".to_owned()
-        } else {
-            continue;
-        };
-        let remedy = "Check the rows, and then remove or rename that column";
-        return Err(row.error(format_args!("{column} is {cell:.80}, but {rule}. {remedy}")));
+        if let Some(rule) = broken_rule(column, cell, sender) {
+            let remedy = "Check the rows, and then remove or rename that column";
+            return Err(row.error(format_args!("{column} is {cell:.80}, but {rule}. {remedy}")));
+        }
     }
     Ok(())
 }
 
-/// Whether `cell` is a day such as 2027-01-31, and that has begun in UTC.
+/// How every row is paid, if `column` speaks of that and `cell` does not say the same.
+fn broken_rule(column: &str, cell: &str, sender: AccountId) -> Option<String> {
+    let plain = column.replace(|letter: char| !letter.is_alphanumeric(), "");
+    let is_among = |names: &str, own: &str| names.split(' ').any(|name| name == own);
+    let has_any = |words: &str| words.split(' ').any(|word| plain.contains(word));
+    let names_sender = is_among(SENDER_COLUMNS, plain.strip_suffix("id").unwrap_or(&plain));
+    if names_sender && cell.parse().ok() != Some(sender) {
+        return Some(format!("every row is paid from --from, whose id is {sender}"));
+    }
+    let differs = is_among(UNSUPPORTED_COLUMNS, &plain)
+        || has_any(UNSUPPORTED_WORDS)
+        || (has_any(DUE_WORDS) && !has_come(cell));
+    differs.then(|| "every row is paid now, to its receiver, in the network's one unit".to_owned())
+}
+
+/// Whether `cell` is a day or a time that has begun. One with no offset is in UTC.
 fn has_come(cell: &str) -> bool {
     let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
-    format!("{cell}T00:00Z").parse().is_ok_and(|start: jiff::Timestamp| start.as_second() <= now)
+    let time = |text: String| text.parse::<jiff::Timestamp>().ok();
+    let day =
+        |year: &str, month: &str, day: &str| time(format!("{year}-{month:0>2}-{day:0>2}T00:00Z"));
+    let start = match Vec::from_iter(cell.split(['-', '/', '.']))[..] {
+        [year, month, last] if year.len() == 4 => day(year, month, last),
+        // Countries differ on which is the month, so the later reading counts.
+        [one, other, year] => day(year, one, other).max(day(year, other, one)),
+        _ => None,
+    };
+    let start = start.or_else(|| time(cell.to_owned())).or_else(|| time(format!("{cell}Z")));
+    start.is_some_and(|start| start.as_second() <= now)
 }
 
 /// The row's reference, unless a spreadsheet may have changed it, or may do so later.

@@ -274,11 +274,17 @@ fn a_shell_reads_the_advised_reference_as_the_one_that_was_given() {
 #[test]
 fn a_file_that_may_be_cut_in_a_reference_or_an_amount_is_refused() {
     let (sandbox, _net) = with_bank(&quick(1));
-    for cut in ["to,amount,reference\nTO,1,PAY-0", "reference,to,amount\nPAY-1,TO,1"] {
+    for cut in [
+        "to,amount,reference\nTO,1,PAY-0",
+        "reference,to,amount\nPAY-1,TO,1",
+        "to,amount,reference\nTO,1,\"PIPE 5\"",
+        "to,amount,reference,memo,due_date\nTO,1,PAY-2,re",
+        "to,amount,reference,due_date\nTO,1,PAY-2,",
+    ] {
         write(&sandbox, cut);
         assert!(sandbox.fails("bad_input", PAY).contains("cut short"));
     }
-    for whole in ["to,amount,reference\rTO,1,PAY-0\r", "to,amount,reference\nTO,1,\"PAY-1\""] {
+    for whole in ["to,amount,reference\rTO,1,PAY-0\r", "to,amount,reference,memo\nTO,1,PAY-1,re"] {
         write(&sandbox, whole);
         assert_eq!(sandbox.ok(PAY)["paid_now"], "1");
     }
@@ -295,6 +301,10 @@ fn a_row_for_a_later_day_or_with_the_id_of_another_sender_is_refused() {
     {
         with(column, cell);
         assert!(sandbox.fails("bad_input", PAY).contains("every row is paid"));
+    }
+    for past in ["2020-12-31 00:00:00", "2020-12-31T10:00:00-05:00", "12/31/2020", "1.2.2020"] {
+        with("due_date", past);
+        sandbox.ok(&format!("{PAY} --dry-run"));
     }
     with("due_date", "2020-01-31");
     assert_eq!(sandbox.ok(PAY)["paid_now"], "1");
