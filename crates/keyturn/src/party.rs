@@ -1,7 +1,8 @@
 //! How users name accounts.
 
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use keyturn_chain::{AccountId, Height};
@@ -81,13 +82,19 @@ impl Party {
         match self {
             Self::Path(wallet) if self.is_wallet() => Ok(Wallet::open(wallet)?.search(since)),
             Self::Path(file)
-                if file.ends_with("account.json") && file.with_file_name("sent").is_dir() =>
+                if file.ends_with("account.json")
+                    && is_own_directory(&file.with_file_name("sent")) =>
             {
                 Ok(Wallet::open(directory_of(file))?.search(since))
             }
             _ => Ok(Search::since(since)),
         }
     }
+}
+
+/// Another user's record may be closed to this one, and what this one writes there to its owner.
+fn is_own_directory(path: &Path) -> bool {
+    path.metadata().is_ok_and(|it| it.is_dir() && it.uid() == rustix::process::geteuid().as_raw())
 }
 
 pub fn about_sender(error: keyturn_client::Error) -> anyhow::Error {

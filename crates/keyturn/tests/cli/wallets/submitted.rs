@@ -55,3 +55,17 @@ fn a_draft_from_a_wallets_account_file_uses_the_record_beside_it() {
     let draft = "payment draft day.csv --from bank/account.json --out draft";
     assert_eq!(sandbox.ok(&format!("{draft} --node {}", gone.url))["earlier"], 1);
 }
+
+#[test]
+fn a_draft_from_an_account_file_leaves_another_users_record_alone() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    write_payments(&sandbox, 1);
+    // Only root can give a directory away. Anyone else finds one of root's.
+    super::shell(
+        &sandbox,
+        "mkdir -p bank/sent; chown 65533 bank/sent || { rm -r bank/sent; ln -s /usr bank/sent; }",
+    );
+    let draft = "keyturn payment draft day.csv --from bank/account.json --out draft";
+    let said = super::shell(&sandbox, &format!("{draft}; test ! -e bank/sent/network"));
+    assert!(!said.contains("cannot use"), "{said}");
+}
