@@ -74,6 +74,11 @@ impl Roots {
         Ok(self.checkpoint()?.ok_or_else(|| failure(USAGE, "give --checkpoint"))?.0)
     }
 
+    /// The file that the checkpoint is read from, if it is one.
+    pub fn checkpoint_file(&self) -> Option<&Path> {
+        self.checkpoint.as_deref().map(Path::new).filter(|path| path.exists())
+    }
+
     pub fn test_accounts(&self) -> Result<TestAccounts> {
         let network = self.test_network()?;
         let network =

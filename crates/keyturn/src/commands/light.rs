@@ -8,6 +8,7 @@ use keyturn_chain::{Distrust, Header};
 use keyturn_client::{Light, Survey};
 use serde_json::{Value, json};
 
+use crate::destination::Destination;
 use crate::failure::Result;
 use crate::files;
 use crate::output::{Report, progress};
@@ -28,6 +29,10 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<Report> {
+        if let (Some(state), Some(checkpoint)) = (&self.state, self.source.roots.checkpoint_file())
+        {
+            Destination::new(state)?.apart_from(checkpoint)?;
+        }
         self.source.run("the nodes", async |light| {
             let started = Instant::now();
             let saved = self.state.as_ref().filter(|path| path.exists());

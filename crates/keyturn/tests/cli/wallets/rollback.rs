@@ -45,3 +45,12 @@ fn a_remembered_anchor_does_not_vouch_for_a_history_that_lacks_its_checkpoint() 
         assert!(sandbox.fails("bad_answer", command).contains("lacks the checkpoint"));
     }
 }
+
+#[test]
+fn the_state_of_light_does_not_replace_its_checkpoint() {
+    let (sandbox, _net) = super::with_bank(&crate::support::quick(1));
+    sandbox.ok("checkpoint take --min-nodes 1 --out today");
+    assert!(
+        sandbox.fails("bad_input", "light --state today --checkpoint today").contains("replace")
+    );
+}
