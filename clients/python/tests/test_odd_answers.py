@@ -1,12 +1,26 @@
 """Honest nodes that are down, have archived their blocks, or answer after a rival's order."""
 
 import shutil
+from itertools import count
 
 import httpx
 import pytest
 
-from keyturn import Client, KeyFileError, Payment, Signer, Timeout
+from keyturn import (
+    Client,
+    KeyFileError,
+    NodeError,
+    Order,
+    Payment,
+    Rekey,
+    Signer,
+    Timeout,
+    Wallet,
+    fetching,
+)
+from keyturn.encoding import encode
 from keyturn.replaced import check_unreplaced
+from keyturn.times import block_times
 from local_network import LocalNetwork, Meddler
 
 DOWN = ["http://127.0.0.1:1", "http://127.0.0.1:2"]
@@ -75,3 +89,48 @@ def test_a_rekey_whose_keys_another_copy_has_replaced_reports_no_success(network
     slow = network.client(transport=Meddler(overtake), patience_s=300)
     with slow, pytest.raises(KeyFileError, match="Keep every copy"):
         slow.rekey(bank, Signer.generate("classical"), "KEYS-1")
+
+
+def signed_rekey(network, client, wallet, directory):
+    new = Wallet.create(directory, "classical")
+    draft = client.draft_rekey(wallet, new.keys)
+    return draft.sign(new, network.genesis).sign(wallet, network.genesis)
+
+
+def test_a_draft_whose_keys_are_replaced_in_its_block_never_reports_success(
+    network, client, tmp_path
+):
+    # One request need not end up in one block.
+    for number in count():
+        bank, later = network.fund(tmp_path / f"bank{number}"), Signer.generate("classical")
+        draft = signed_rekey(network, client, bank, tmp_path / f"new{number}")
+        action = Rekey.to(later, network.genesis.hash, bank.account, bytes(16))
+        rival = Order(
+            bank.account,
+            bytes(16),
+            client.tip().height + network.genesis.window_blocks // 2,
+            action,
+        )
+        both = (*draft.transfers(), rival.sign(bank.signer(bank.keys), network.genesis.hash))
+        body = {"transfers": [encode(it).hex() for it in both]}
+        httpx.post(
+            f"{network.urls[0]}/v1/transfers", json=body, trust_env=False, timeout=300
+        ).raise_for_status()
+        if client.account(bank.account).keys == later.keys:
+            break
+        assert number < 20
+    draft.save(tmp_path / "draft")
+    with pytest.raises(AssertionError, match="Keep every copy"):
+        network.run("payment", "submit", tmp_path / "draft")
+    with pytest.raises(KeyFileError, match="Keep every copy"):
+        client.submit_draft(draft)
+
+
+def test_a_rekey_that_held_for_a_time_is_safe_to_repeat(network, client, bank, tmp_path):
+    draft = signed_rekey(network, client, bank, tmp_path / "new")
+    draft.save(tmp_path / "draft")
+    client.submit_draft(draft, bank)
+    bank.add((new := Wallet.load(tmp_path / "new")).signer(new.keys))
+    assert client.rekey(bank, Signer.generate("classical"), "KEYS-2").settled
+    assert client.submit_draft(draft)[0].earlier
+    assert network.run("payment", "submit", tmp_path / "draft")["outcome"] == "settled"

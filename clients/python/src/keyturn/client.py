@@ -321,7 +321,10 @@ class Client:
         then keeps the orders for its next draft.
         """
         _sender(draft.sender, wallet)
-        return Submission(self._queries, self._records, draft, wallet).run()
+        results = Submission(self._queries, self._records, draft, wallet).run()
+        if draft.rekey is not None and isinstance(results[0], VerifiedReceipt):
+            check_not_overtaken(self._queries, results[0], draft.rekey.keys)
+        return results
 
     def submit(self, transfer: Transfer, wallet: Wallet | None = None) -> VerifiedReceipt:
         """Sends the same bytes to one node after another, until one proves their outcome.

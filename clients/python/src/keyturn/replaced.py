@@ -29,17 +29,25 @@ def check_can_open(queries: Queries, owner: Owner) -> None:
 
 def check_not_overtaken(queries: Queries, rekey: VerifiedReceipt, keys: Owner) -> None:
     """Two copies of a wallet can each settle a rekey in one block, and the later keys stay."""
-    if rekey.earlier or not rekey.settled:
+    if not rekey.settled:
         return
     try:
         account = queries.account(rekey.order.sender, Deadline(RESTART_S), at_least=rekey.height)
     except NodeError:
         return
-    if account.keys != keys:
+    if account.keys != keys and not (rekey.earlier and _has_outlasted_its_block(queries, rekey)):
         raise KeyFileError(
             "the rekey has settled, but another one has replaced its keys since. Keep every copy "
             "of the wallet: only the one that made that rekey reaches the money"
         )
+
+
+def _has_outlasted_its_block(queries: Queries, rekey: VerifiedReceipt) -> bool:
+    """Whether the statement shows that no change of keys followed it in its block."""
+    pages = queries.pages(rekey.order.sender, rekey.height, rekey.height)
+    entries = (it for page in pages for it in page.entries)
+    may_be_rekeys = [it.transfer for it in entries if it.outcome.reason is None and not it.amount]
+    return may_be_rekeys[-1:] == [rekey.order.id]
 
 
 def _find(queries: Queries, owner: Owner) -> Account | None:

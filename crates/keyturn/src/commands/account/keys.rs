@@ -6,8 +6,10 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use keyturn_chain::control::Holder;
-use keyturn_chain::{Action, Order, Outcome, Reference, Rekeying};
-use keyturn_client::{AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, Wallet};
+use keyturn_chain::{AccountId, Action, Amount, Entry, Order, Outcome, Reference, Rekeying};
+use keyturn_client::{
+    AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, Record, Wallet,
+};
 use keyturn_crypto::{Owner, Signer, Suite};
 use keyturn_signer::{KeyStore, local_store};
 use serde_json::json;
@@ -179,10 +181,7 @@ async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) 
                 .remove(0)
             {
                 Paid::Refused(Error::Expired { .. }) if light.tip().await?.height > height => {}
-                paid => {
-                    require_not_overtaken(light, wallet, &change.action, &paid).await?;
-                    return report_paid(light, paid, None).await;
-                }
+                paid => return report_change_of_keys(light, wallet.id, &change.action, paid).await,
             }
         }
     };
@@ -191,22 +190,31 @@ async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) 
     interruptible(send.map(Ok)).await.map_err(|_| failure("interrupted", doubt))?
 }
 
-/// Two copies of a wallet can each settle a rekey in one block, and the account keeps the later keys.
-async fn require_not_overtaken(
+/// Two rekeys can settle in one block, and the account keeps the later keys. The first is no success.
+pub async fn report_change_of_keys(
     light: &Light,
-    wallet: &Wallet,
+    sender: AccountId,
     change: &Action,
-    paid: &Paid,
-) -> Result<()> {
-    if let (Action::Rekey { keys, .. }, Paid::Now(record)) = (change, paid)
+    paid: Paid,
+) -> Result<Report> {
+    if let (Action::Rekey { keys, .. }, Paid::Now(record) | Paid::Before(record)) = (change, &paid)
         && record.outcome == Outcome::Settled
-        && let Ok((account, height)) = light.account(wallet.id).await
+        && let Ok((account, height)) = light.account(sender).await
         && height >= record.height
         && account.keys != *keys
+        && (matches!(paid, Paid::Now(_)) || !has_outlasted_its_block(light, sender, record).await)
     {
         let cause = "the rekey has settled, but another one has replaced its keys since. Keep \
                      every copy of the wallet: only the one that made that rekey reaches the money";
         return Err(failure("missing_key", cause));
     }
-    Ok(())
+    report_paid(light, paid, None).await
+}
+
+/// Whether the statement shows that no change of keys followed `rekey` in its block.
+async fn has_outlasted_its_block(light: &Light, sender: AccountId, rekey: &Record) -> bool {
+    let may_be_rekey = |it: &&Entry| it.outcome == Outcome::Settled && it.amount == Amount(0);
+    light.statement(sender, rekey.height, rekey.height).await.is_ok_and(|block| {
+        block.entries.iter().rfind(may_be_rekey).is_some_and(|last| last.transfer == rekey.id)
+    })
 }

@@ -15,6 +15,7 @@ use keyturn_client::{AccountFile, Light, Wallet};
 use keyturn_crypto::Suite;
 use serde_json::json;
 
+pub(super) use self::keys::report_change_of_keys;
 use super::signer::Token;
 use super::transfer::Sending;
 use crate::failure::{BAD_INPUT, Result, WithCode};

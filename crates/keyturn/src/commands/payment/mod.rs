@@ -20,11 +20,11 @@ use serde_json::json;
 use self::document::{Claim, Document, Line, Rekey};
 use self::holders::Approvals;
 use self::summary::VOIDING;
-use super::account::{is_frozen, may_be_frozen};
+use super::account::{is_frozen, may_be_frozen, report_change_of_keys};
 use super::pay::file::{Expected, Payroll, Row};
 use super::pay::forecast::{Forecast, Purpose};
 use super::pay::results::Results;
-use super::transfer::{explain_pruned, report_paid};
+use super::transfer::explain_pruned;
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::operator::grants;
@@ -304,12 +304,17 @@ impl Submit {
             _ => Search::default(),
         };
         if let Some(change) = document.change_of_keys()? {
-            let payments = Payments { list: &[change], former: &[], search: Some(&search) };
+            let payments = Payments {
+                list: std::slice::from_ref(&change),
+                former: &[],
+                search: Some(&search),
+            };
             return self.source.run("a receipt", async |light| {
                 check_new_holders(&light, &document).await?;
                 let client = Client::start_briefly(light.clone());
                 let paid = client.pay_signed(transfers, payments, |_, _| ()).await;
-                report_paid(&light, paid.map_err(explain_pruned)?.remove(0), None).await
+                let paid = paid.map_err(explain_pruned)?.remove(0);
+                report_change_of_keys(&light, document.sender, &change.action, paid).await
             });
         }
         let results = Results::new(document.sender, &self.file, self.results.as_deref())?;
