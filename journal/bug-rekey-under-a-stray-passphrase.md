@@ -4,6 +4,6 @@
 
 **Cause.** A passphrase was compared only with sealed files.
 
-**Fix.** `account rekey`, `account replace` and `Wallet::add_keys` refuse a passphrase from the environment if all the wallet's key files are in the clear. Python takes a passphrase only as an argument.
+**Fix.** `account rekey`, `account replace` and `Wallet::add_keys` refuse a passphrase from the environment if all the wallet's key files are in the clear.
 
 **Test.** `a_rekey_seals_no_key_under_a_passphrase_that_the_wallet_does_not_have`.

@@ -134,3 +134,9 @@ def test_a_rekey_that_held_for_a_time_is_safe_to_repeat(network, client, bank, t
     assert client.rekey(bank, Signer.generate("classical"), "KEYS-2").settled
     assert client.submit_draft(draft)[0].earlier
     assert network.run("payment", "submit", tmp_path / "draft")["outcome"] == "settled"
+
+
+def test_no_key_is_sealed_under_a_passphrase_that_the_wallet_does_not_have(client, bank):
+    with pytest.raises(KeyFileError, match="not under it"):
+        client.rekey(Wallet.load(bank.directory, "a pin"), Signer.generate("lattice"), "KEYS-1")
+    assert client.pay(Wallet.load(bank.directory), bank.account, 1, "INV-1").settled

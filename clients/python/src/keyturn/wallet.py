@@ -150,6 +150,7 @@ class Wallet:
         new = [key for key in signer.private_keys if public_key(key) not in self._private_keys]
         if self.directory is not None and new:
             self._require_no_token()
+            self._require_no_stray_passphrase(self.directory)
             Signer(*new).save(self.directory / "keys", self._passphrase)
             _log.warning("back up %s now: no earlier backup has its new keys", self.directory)
         self._private_keys |= {public_key(key): key for key in new}
@@ -159,6 +160,7 @@ class Wallet:
         """Saves another account's keys as the wallet `opened/ID`, if they are in no file yet."""
         if self.directory is not None and isinstance(keys, Keys) and (private := unsaved(keys)):
             self._require_no_token()
+            self._require_no_stray_passphrase(self.directory)
             directory = self.directory / "opened" / keys.account_id.hex()
             _write_wallet(directory, keys, Signer(*private), self._passphrase)
             _log.warning("back up %s now: it holds the only keys of a new account", directory)
@@ -193,6 +195,15 @@ class Wallet:
         if self._token is not None:
             place = f"{self.directory} keeps its keys in a token"
             raise KeyFileError(f"{place}, so it takes no key file; use the command line for it")
+
+    def _require_no_stray_passphrase(self, directory: Path) -> None:
+        """One that has opened no key may be meant for something else, and be lost with the account."""
+        files = _key_files(directory)
+        if self._passphrase and files and all(map(_is_in_the_clear, files)):
+            raise KeyFileError(
+                f"{directory} was loaded with a passphrase, but its keys are not under it. Load it "
+                "with none, or first encrypt them with `keyturn key encrypt`"
+            )
 
     def _stored_in(self, directory: str | Path, passphrase: str | None) -> Self:
         self.directory, self._passphrase = Path(directory).absolute(), passphrase
@@ -235,6 +246,14 @@ def _has_later_keys(directory: Path, first: Owner) -> bool:
     names = {f"{find_scheme(scheme).name}.0.key" for scheme in first.schemes}
     is_marked = (directory / "rekeyed").exists()
     return is_marked or any(key.name not in names for key in _key_files(directory))
+
+
+def _is_in_the_clear(key: Path) -> bool:
+    try:
+        Signer.load(key)
+    except KeyFileError:
+        return False
+    return True
 
 
 def _key_files(directory: str | Path) -> list[Path]:
