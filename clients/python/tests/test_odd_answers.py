@@ -140,3 +140,22 @@ def test_no_key_is_sealed_under_a_passphrase_that_the_wallet_does_not_have(clien
     with pytest.raises(KeyFileError, match="not under it"):
         client.rekey(Wallet.load(bank.directory, "a pin"), Signer.generate("lattice"), "KEYS-1")
     assert client.pay(Wallet.load(bank.directory), bank.account, 1, "INV-1").settled
+
+
+def test_proving_the_same_header_again_does_not_put_off_the_timeout(
+    network, client, bank, monkeypatch
+):
+    def all_but_the_second(node, height, *rest):
+        if height == 2:
+            asked.append(height)
+            assert len(asked) < 20, "the call outlives its timeout"
+            raise NodeError("busy", "not now")
+        return ancestor(node, height, *rest)
+
+    while client.tip().height < 3:
+        pass
+    ancestor, asked = fetching.ancestor, []
+    monkeypatch.setattr("keyturn.times._RUN_HEADERS_A_PATH", 0)
+    monkeypatch.setattr(fetching, "ancestor", all_but_the_second)
+    with network.client(timeout_s=3) as brief, pytest.raises(Timeout):
+        block_times(brief._queries, [1, 2, 3])

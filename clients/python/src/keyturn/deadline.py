@@ -1,6 +1,7 @@
 """A time limit on lack of progress."""
 
 import time
+from collections.abc import Hashable
 
 
 class Deadline:
@@ -8,12 +9,18 @@ class Deadline:
         self.seconds = seconds
         self._ends = time.monotonic() + seconds
         self._is_cancelled = False
+        self._steps: set[Hashable] = set()
 
     def left(self) -> float:
         return 0 if self._is_cancelled else self._ends - time.monotonic()
 
     def restart(self) -> None:
         self._ends = max(self._ends, time.monotonic() + self.seconds)
+
+    def restart_once_for(self, step: Hashable) -> None:
+        if step not in self._steps:
+            self._steps.add(step)
+            self.restart()
 
     def extend(self, seconds: float) -> None:
         self._ends += seconds

@@ -2,7 +2,7 @@
 
 import json
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from typing import Any, Self, TypeVar
 
@@ -135,6 +135,11 @@ class Node:
     def note_progress(self) -> None:
         """Called when something new has been verified."""
         self.deadline.restart()
+        self.note_claim()
+
+    def note_step(self, *step: Hashable) -> None:
+        """As `note_progress`, for work that each attempt does anew. A repeat is no progress."""
+        self.deadline.restart_once_for(step)
         self.note_claim()
 
     def note_claim(self, worth_s: float = 0) -> None:

@@ -87,5 +87,5 @@ class ProofWriter:
             for handover in [held] if held else fetching.unverified_handovers(node, newest):
                 if schedule.newest.hash != goal:
                     schedule = schedule.add(handover)
-                    node.note_progress()
+                    node.note_step("handover of a proof", schedule.newest.number)
         return schedule

@@ -90,7 +90,7 @@ def _headers_in_epoch(heights: list[int], reader: Reader) -> dict[int, Header]:
         headers = {last: trusted}
         for height in earlier:
             headers[height], _ = fetching.ancestor(reader.node, height, trusted, epoch_blocks)
-            reader.node.note_progress()
+            reader.node.note_step("header", height)
         return headers
     epoch = last // epoch_blocks
     runs = decode_frames(

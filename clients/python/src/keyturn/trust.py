@@ -191,7 +191,7 @@ class Trust:
                 for handover in fetching.unverified_handovers(node, anchor.committee):
                     if anchor.committee.number < goal.number:
                         anchor = self._after(anchor, handover)
-                        node.note_progress()
+                        node.note_step("handover", anchor.committee.number)
             require(anchor.committee == goal, f"the handovers miss the anchor{self.hint}")
         return anchor
 
