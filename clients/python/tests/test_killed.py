@@ -3,16 +3,20 @@
 import errno
 import json
 import shutil
+from dataclasses import replace
 from itertools import permutations
 
 import httpx
 import pytest
 
 from keyturn import KeyFileError, Order, Pay, Payment, Wallet
+from keyturn.errors import OrdersPruned
+from keyturn.parts import FileParts
 from keyturn.sent import ZERO, SentOrder, hash_after
+from keyturn.sent_store import SentStore
 from keyturn.transfers import OUTCOMES
 from keyturn.unanswered import Unanswered
-from local_network import LocalNetwork
+from local_network import LocalNetwork, as_of_an_earlier_release
 from test_pruning import new_wallet, prune
 
 
@@ -188,3 +192,25 @@ def test_the_note_of_a_killed_submit_on_this_machine_is_used(network, client, sh
     machine = client._queries.trust.record_on_machine(bank.account)
     shutil.copytree(copy.directory / "sent/unanswered", machine / "unanswered")
     assert goes_on(network, bank, client.tip().height + 1)
+
+
+def test_the_command_line_pays_on_from_an_earlier_python_clients_record(network, client, tmp_path):
+    def transfer(name):
+        paying = ("--from", bank.directory, "--to", bank.directory, "--amount=1")
+        return network.run("transfer", *paying, "--reference", name)["outcome"] == "settled"
+
+    bank = new_wallet(network, client, tmp_path / "bank")
+    client.pay_many(bank, [Payment(bank.account, 1, f"PAY-{n}") for n in range(900)])
+    client.pay(bank, bank.account, 1, "A")
+    as_of_an_earlier_release(bank, network.genesis)
+    for names in ("BC", "D"):
+        prune(network, client)
+        assert all(map(transfer, names))
+    for name in "AB":
+        with pytest.raises(AssertionError, match="made before|has had an outcome"):
+            transfer(name)
+    with pytest.raises(AssertionError, match="has had an outcome"):
+        transfer("PAY-7")
+    assert goes_on(network, bank, client.tip().height + 1)
+    assert transfer("E")
+    assert client.account(bank.account).sent.count == 906
