@@ -9,3 +9,4 @@
 **Left.** Such an account's drafts are still signed with the other wallet, as the changelog says. Offline, a draft's keys are only its drafter's word, so they must not choose among the token's.
 
 **Test.** Python's `test_a_wallet_of_release_0_2_does_not_sign_for_another_holder_in_its_token`.
+`test_known_limit_a_wallet_of_release_0_2_signs_drafts_with_keys_that_it_was_given` shows what is left.

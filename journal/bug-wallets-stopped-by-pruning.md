@@ -21,3 +21,4 @@ It leaves out a row whose id is in the record as settled. `pay_many` then pays t
 
 **Records that were spoiled before the fix.** No released Python client writes `sent/`. But that of 194854a spoils its `sent.sqlite` in the same way: the tester's case stops with `pruned` under it too. By reading, the next payment that
 reads the account mends the file, while nodes have the blocks. After they are pruned there is no fix. The wrong hash cannot be undone, and the true one starts from amounts and others' payments, which the file never held.
+`test_known_limit_an_earlier_record_with_a_spoiled_hash_leads_on_after_pruning` shows it, with a planted hash.

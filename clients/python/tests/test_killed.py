@@ -214,3 +214,16 @@ def test_the_command_line_pays_on_from_an_earlier_python_clients_record(network,
     assert goes_on(network, bank, client.tip().height + 1)
     assert transfer("E")
     assert client.account(bank.account).sent.count == 906
+
+
+@pytest.mark.xfail(raises=OrdersPruned, strict=True)
+def test_known_limit_an_earlier_record_with_a_spoiled_hash_leads_on_after_pruning(
+    network, client, tmp_path
+):
+    bank = new_wallet(network, client, tmp_path / "bank")
+    for name in ("INV-1", "INV-2"):
+        client.pay(bank, bank.account, 1, name)
+        (bank.directory / "last-payment").unlink()
+    old = SentStore(FileParts(as_of_an_earlier_release(bank, network.genesis)))
+    old.extend(held := old.coverage(), replace(held, sent_hash=b"\1" * 32), [])
+    assert goes_on(network, bank, client.tip().height + 1)

@@ -259,6 +259,7 @@ def spoil_each(network, directory, work, cases_of, is_harsh):
 
     A liar that keeps silent on a new holder's account then looks just like an honest node that is
     away beside one that hides a rekey. So the client must refuse, and succeed with a further node.
+    Silence on its status is the same, since a denial counts only once that has named the network.
     """
 
     def play(liar, index):
@@ -381,6 +382,14 @@ def test_known_limit_a_silent_node_does_not_keep_a_new_holder_out(network, bank,
         draft = ("--from", bank.directory, "--new-keys", new.directory, "--out", tmp_path / "draft")
         nodes = f"{silent.url},{network.urls[0]}"
         network.run("payment", "draft", *draft, "--timeout=50", "--node", nodes)
+
+
+@pytest.mark.xfail(raises=NodeError, strict=True)
+def test_known_limit_a_node_with_no_status_does_not_keep_a_new_holder_out(network, bank, tmp_path):
+    with Spoiler(network.urls[0]) as silent:
+        silent.route, silent.fault = "GET /v1/status", "gateway"
+        with Client(network.genesis, [silent.url, network.urls[0]], timeout_s=60) as client:
+            assert client.draft_rekey(bank, Wallet.create(tmp_path / "new", "hybrid").keys).rekey
 
 
 def test_one_node_of_three_does_not_vouch_for_a_new_holder(network, bank, tmp_path):

@@ -66,7 +66,7 @@ def token_in(directory):
     return token, os.environ | token | {"LD_LIBRARY_PATH": str(Path(MODULE).parent / "env/lib")}
 
 
-def test_a_wallet_of_release_0_2_does_not_sign_for_another_holder_in_its_token(tmp_path):
+def run_with_old_wallets(tmp_path, more=""):
     golden = REPOSITORY / "golden/release-0.2/token"
     shutil.copyfile(golden / "kryoptic.sqlite", tmp_path / "token.sql")
     for name in ("ann", "bob"):
@@ -75,8 +75,17 @@ def test_a_wallet_of_release_0_2_does_not_sign_for_another_holder_in_its_token(t
             json.dumps({"module": MODULE, "label": "golden"})
         )
     shutil.copyfile(golden / "wallet/account.json", tmp_path / "bob/account.json")
-    command = (sys.executable, "-c", OLD_WALLETS)
-    subprocess.run(command, cwd=tmp_path, env=token_in(tmp_path)[1], check=True, timeout=600)
+    command = (sys.executable, "-c", OLD_WALLETS + more)
+    return subprocess.check_output(command, cwd=tmp_path, env=token_in(tmp_path)[1], timeout=600)
+
+
+def test_a_wallet_of_release_0_2_does_not_sign_for_another_holder_in_its_token(tmp_path):
+    run_with_old_wallets(tmp_path)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+def test_known_limit_a_wallet_of_release_0_2_signs_drafts_with_keys_that_it_was_given(tmp_path):
+    assert run_with_old_wallets(tmp_path, "print(ann.holders_among(bob.keys))") == b"[0]\n"
 
 
 def test_holders_who_share_a_token_each_sign_with_their_own_keys(network, client, tmp_path):

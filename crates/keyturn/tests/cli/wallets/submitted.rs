@@ -69,3 +69,16 @@ fn a_draft_from_an_account_file_leaves_another_users_record_alone() {
     let said = super::shell(&sandbox, &format!("{draft}; test ! -e bank/sent/network"));
     assert!(!said.contains("cannot use"), "{said}");
 }
+
+#[test]
+#[should_panic(expected = "it waits for the node that is down")]
+fn known_limit_a_draft_reads_archived_orders_at_once_though_a_node_is_down() {
+    let (sandbox, net) = with_bank(&quick(1));
+    write_payments(&sandbox, 1);
+    sandbox.ok("transfer --from bank --to test:1 --amount 1");
+    let archived = Relay::new(api(&net, 0), "/sent", Fault::Refuse(ErrorCode::Pruned));
+    let down = Relay::new(api(&net, 0), "/v1", Fault::Hang);
+    let draft = "payment draft day.csv --from bank --out draft --timeout 9";
+    let (_, report) = sandbox.run(&format!("{draft} --node {},{}", archived.url, down.url));
+    assert_ne!(report["error"]["code"], "timeout", "it waits for the node that is down");
+}
