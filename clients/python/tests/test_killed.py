@@ -207,7 +207,7 @@ def test_the_command_line_pays_on_from_an_earlier_python_clients_record(network,
         prune(network, client)
         assert all(map(transfer, names))
     for name in "AB":
-        with pytest.raises(AssertionError, match="made before|has had an outcome"):
+        with pytest.raises(AssertionError, match=r"made before|has had an outcome"):
             transfer(name)
     with pytest.raises(AssertionError, match="has had an outcome"):
         transfer("PAY-7")
