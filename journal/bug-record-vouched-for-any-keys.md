@@ -21,15 +21,26 @@ If the seat has none of those, and none that has signed the record's last vote, 
 | Find | Change |
 |---|---|
 | A fork: it spared a process that had followed the chain into the new seat, but one that was cut off only replays that handover | Nobody is spared. A node does not report such keys ready |
-| A fork: a node that was cut off still said that it voted, and so listed keys that it was given | It lists them only after a barrier. A signer lists only keys that vote |
+| A fork: a node that was cut off still said that it voted, and so listed keys that it was given | It lists them only after a barrier |
 | Three forks: an earlier release's record, its guard, and a new signer beside an old record had no list, and vouched for all | With no list every key is strange |
 | Two halts: a key was put back after an upgrade, or made under an earlier release | A key that has signed the last vote always counts. The node verifies that, since a signer does not know the committee |
 | A halt: a newcomer of an earlier release was upgraded just before its seat began | Its empty record serves a seat that begins while the node runs |
 
-**What is left.** The same keys on two machines still leave no trace, and neither does a hybrid seat that keeps one key of the old machine.
+**A tester of the second fix** found six more.
+
+| Find | Change |
+|---|---|
+| Two forks: replaying an earlier seat made a process forget which keys it was made for, or that one was strange | It forgets that only when it votes, or marks its record |
+| A fork: a node with an empty signer passed its wait, and voted as soon as keys were imported | It asks anew |
+| A halt: keys that were made before there was a list were strange | Making a key begins the list |
+| A key that was imported into a voting signer never took the seat | The node vouches to its signer as it does for files. The signer's own rule is deleted |
+| A halt: a node was upgraded three blocks before its rotation | It lists its keys while it still waits to vote. One that is down over the handover looks like the old machine, and stays held back |
+
+**What is left.** An earlier release's empty record can still be fooled by a handover that its node only replays. The same keys on two machines still leave no trace, and neither does a hybrid seat that keeps one key of the old machine.
 
 **Cost.** A key that was made elsewhere, and is not put into a voting node before it takes the seat alone, needs a moving chain or `resume`. So does a node that was down over both its rotation and its upgrade.
 
 **Tests.** `an_old_record_does_not_vouch_for_a_key_that_was_made_and_used_elsewhere`, `a_record_does_not_vouch_for_keys_that_took_the_seat_while_it_was_away`,
-`a_guard_does_not_vouch_for_keys_that_came_after_its_first_vote`, `a_key_that_is_on_no_list_counts_only_if_it_has_signed_the_last_vote`,
+`an_imported_key_is_strange_until_the_node_that_is_served_vouches_for_it`,
+`an_unused_record_that_has_only_replayed_its_seat_vouches_for_no_later_one`, `a_process_asks_anew_when_its_empty_signer_gets_the_keys`, `a_key_that_is_on_no_list_counts_only_if_it_has_signed_the_last_vote`,
 `an_earlier_releases_empty_record_serves_a_seat_that_begins_after_the_upgrade`, `the_empty_record_of_an_earlier_release_counts_only_at_the_first_block`.

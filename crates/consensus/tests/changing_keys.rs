@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use common::{ME, Process, key};
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
-use keyturn_consensus::{Input, NextSeat, Standing, Unused};
+use keyturn_consensus::{Guarding, Input, NextSeat, Standing, Unused};
 use keyturn_crypto::Keyring;
 
 const OPEN: Height = Height(5);
@@ -119,6 +119,44 @@ fn a_record_does_not_vouch_for_keys_that_took_the_seat_while_it_was_away() {
         let expected = if is_strange { Standing::HeldBack } else { Standing::Voting };
         assert_eq!(process.core.standing(), expected, "{is_strange} {blocks}");
     }
+}
+
+#[test]
+fn an_unused_record_that_has_only_replayed_its_seat_vouches_for_no_later_one() {
+    let mut process = Process::start(Process::before_handover(0), |start| {
+        start.unused.fresh_keys = vec![key(ME).public().fingerprint()];
+    });
+    process.give_keys([ME, OTHER_KEY]);
+    process.hand_over_to_key(OTHER_KEY);
+    process.stall([(0, false), (1, false)]);
+    assert_eq!(process.core.standing(), Standing::HeldBack);
+    assert!(process.core.past_votes().were_lacking, "a signer must hear of it");
+}
+
+#[test]
+fn a_process_asks_anew_when_its_empty_signer_gets_the_keys() {
+    let mut process = Process::start(OPEN, |start| {
+        (start.guarding, start.record_lost) = (Guarding::Partial, true);
+        start.signer = Arc::new(Keyring::default());
+    });
+    process.pass(4, false);
+    process.give_keys([ME]);
+    process.stall([(0, false), (1, false)]);
+    assert_eq!(process.core.standing(), Standing::HeldBack);
+}
+
+#[test]
+#[should_panic(expected = "it needs its operator")]
+fn known_limit_a_node_that_is_upgraded_just_as_its_key_rotates_resumes_a_stall() {
+    let open = Process::before_handover(0);
+    let mut process = Process::start(open, |start| start.signed = vec![skip(open, ME)]);
+    process
+        .core
+        .step(Input::StrangeKeys([ME, OTHER_KEY].map(|id| key(id).public().fingerprint()).into()));
+    process.give_keys([ME, OTHER_KEY]);
+    process.hand_over_to_key(OTHER_KEY);
+    process.stall([(0, false), (1, false)]);
+    assert!(process.core.is_voting(), "it needs its operator");
 }
 
 /// In this validator's name, as a guard's votes are given to any node.

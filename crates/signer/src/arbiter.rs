@@ -194,7 +194,7 @@ impl<L: GuardLog> Arbiter<L> {
         now - since >= self.patience
     }
 
-    pub fn newest_height(&self) -> Height {
+    fn newest_height(&self) -> Height {
         self.votes().iter().map(|vote| vote.statement.height).max().unwrap_or_default()
     }
 
@@ -207,6 +207,11 @@ impl<L: GuardLog> Arbiter<L> {
         was_holder
     }
 
+    pub fn require_holder(&self, id: ConnectionId) -> Result<()> {
+        ensure!(self.holder == Some(id), "this is not the node that is served");
+        Ok(())
+    }
+
     /// Signs `message` for the node on the connection `id`. `fields` are those behind a digest.
     pub fn sign(
         &mut self,
@@ -216,7 +221,7 @@ impl<L: GuardLog> Arbiter<L> {
         fields: &[u8],
     ) -> Result<Signatures> {
         let allowed = policy::check(Role::Node, keys.suite(), message, fields)?;
-        ensure!(self.holder == Some(id), "this is not the node that is served");
+        self.require_holder(id)?;
         let is_own_network = self.last_served.is_some_and(|last| last.network == allowed.network);
         ensure!(is_own_network, "the statement is for another network");
         self.has_signed = true;

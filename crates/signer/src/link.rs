@@ -63,6 +63,8 @@ pub enum Request {
     },
     /// As `Generate`, with the least number that the key's file may get.
     GenerateFrom(Scheme, u32),
+    /// The seat is here, so the keys with these fingerprints are not at work elsewhere.
+    VouchFor(Vec<Hash>),
 }
 
 impl Request {
@@ -85,7 +87,7 @@ impl Request {
 pub struct Doubts {
     /// The signer's restart would lose these.
     pub lost: Vec<Hash>,
-    /// These have come from elsewhere since its last vote.
+    /// These may have signed elsewhere.
     pub strange: Vec<Hash>,
 }
 
@@ -115,6 +117,7 @@ pub enum Reply {
     KeysWithLost(Vec<Listed>, Doubts),
     /// Takes the place of `Erased` if the key's file has another name.
     ErasedOneName,
+    Noted,
 }
 
 /// In the first protocol, the `signer` of the guard's votes says whether they are whole.

@@ -1,7 +1,7 @@
 //! A guard holds the votes of one validator, and vouches for no other.
 
 use keyturn_chain::{Ballot, ValidatorId};
-use keyturn_crypto::{Scheme, SecretKey, Signer, Suite};
+use keyturn_crypto::{Scheme, SecretKey, Suite};
 
 use crate::tests::{NETWORK, Running, STARTING, VOTING, at, of_suite, take, vote};
 use crate::{Claim, Coverage, KeyStore, Lease, Renewal, Role};
@@ -33,24 +33,20 @@ fn a_signer_that_has_voted_neither_serves_nor_believes_another_validators_node()
 }
 
 #[test]
-fn a_guard_does_not_vouch_for_keys_that_came_after_its_first_vote() {
+fn an_imported_key_is_strange_until_the_node_that_is_served_vouches_for_it() {
     let signer = Running::new();
     let (operator, mut lease) = (signer.client(Role::Operator), signer.lease());
     let own = of_suite(&take(&mut lease).0, Suite::HYBRID);
-    let import = || operator.import(SecretKey::generate(Scheme::ED25519)).unwrap().secret;
-    import();
+    let imported = operator.import(SecretKey::generate(Scheme::ED25519)).unwrap();
+    let imported = vec![imported.secret.public().fingerprint()];
     vote(&own, at(5, 0, Ballot::Skip)).unwrap();
-    let late = import();
-    (6..9).for_each(|height| drop(vote(&own, at(height, 0, Ballot::Skip)).unwrap()));
-    operator.generate(Scheme::ED25519).unwrap();
-    let Renewal::Kept(mut keyring) = lease.renew(VOTING).unwrap() else { panic!("it is served") };
-    assert_eq!(lease.strange(), [late.public().fingerprint()]);
+    assert!(signer.lease().vouch_for(imported.clone()).is_err());
+    lease.renew(VOTING).unwrap();
+    assert_eq!(lease.strange(), imported);
 
-    keyring.0.retain(|key| key.public() == late.public());
-    vote(&Signer::new(keyring.0).unwrap(), at(50, 0, Ballot::Skip)).unwrap();
-    drop((lease, own));
-    let (_, guarded) = take(&mut signer.lease());
-    assert_eq!((guarded.coverage, guarded.is_whole), (Coverage::Unknown, false));
+    lease.vouch_for(imported).unwrap();
+    lease.renew(VOTING).unwrap();
+    assert_eq!(lease.strange(), []);
 }
 
 #[test]

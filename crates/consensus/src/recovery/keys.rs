@@ -40,16 +40,19 @@ impl Recovery {
             }
             _ => false,
         };
-        let mut is_strange = false;
-        if let Some(Member { keys, .. }) = self.member(open).filter(|_| seating == Seated) {
-            let keys = Vec::from_iter(keys.iter().map(PublicKey::fingerprint));
-            is_strange = self.are_strange(&keys, open, own);
-            if self.came_from_elsewhere(&keys) || is_strange {
-                self.began_lost = true;
-                self.doubt(own, actions);
-            }
+        if !own.is_empty() {
             self.unused.fresh_keys.clear();
-            self.strange_keys.retain(|key| open.height < own.newest() || !keys.contains(key));
+        }
+        let seat = self.member(open).filter(|_| seating == Seated);
+        let keys = seat.map(|it| Vec::from_iter(it.keys.iter().map(PublicKey::fingerprint)));
+        let foreign =
+            keys.filter(|it| self.came_from_elsewhere(it) || self.are_strange(it, open, own));
+        if let Some(keys) = &foreign {
+            (self.began_lost, self.has_foreign_keys) = (true, true);
+            self.doubt(own, actions);
+            // The mark stands for these from now on.
+            self.unused.fresh_keys.clear();
+            self.strange_keys.retain(|key| !keys.contains(key));
         }
         // A copy keeps its mark, since the home that made the keys signs from this very height.
         if has_new_seat
@@ -60,15 +63,17 @@ impl Recovery {
         }
         let goes_on = match (before, seating) {
             (None, _) => true,
-            _ if is_strange => false,
+            _ if foreign.is_some() => false,
             // What a thief or a copy signed with the old keys is over.
             _ if has_new_seat && self.has_copy() => false,
-            // Its signer serves no other process meanwhile.
-            (Some(Seated), Keyless) | (Some(Keyless), Seated) if self.has_signer => true,
+            // Its signer serves no other process meanwhile. One that does not vouch may only now have the keys.
+            (Some(Seated), Keyless) if self.has_signer => true,
+            (Some(Keyless), Seated) if self.has_signer => !own.is_lost() || self.was_seated,
             // The home that made the keys goes first, and a copy of it waits for rule R4.
             (Some(Unseated), Seated) => has_new_seat && !self.began_lost,
             (Some(before), _) => before == seating,
         };
+        self.was_seated |= seating == Seated;
         if !goes_on {
             self.start_anew();
         }

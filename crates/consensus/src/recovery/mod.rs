@@ -27,7 +27,7 @@ pub const SILENT_HEIGHTS: u64 = 3;
 pub struct PastVotes {
     /// The height from which none of them can have signed.
     pub settled_from: Option<Height>,
-    /// Whether a peer has shown one that its record lacked.
+    /// Whether a peer has shown one that its record lacked, or its keys have come from elsewhere.
     pub were_lacking: bool,
 }
 
@@ -56,6 +56,9 @@ pub struct Recovery {
     pub strange_keys: Vec<Hash>,
     /// Whether its record was lost at the start, as that of a home's copy is.
     began_lost: bool,
+    /// Whether it has been seated with keys that may have signed elsewhere.
+    has_foreign_keys: bool,
+    was_seated: bool,
     /// `None` until a height is open.
     seating: Option<Seating>,
     /// Whether the chain has stalled since the inquiry's current attempt began.
@@ -103,6 +106,8 @@ impl Recovery {
             began_lost: began_lost && !(unused.is_original && guarding == Guarding::None),
             unused,
             strange_keys: Vec::new(),
+            has_foreign_keys: false,
+            was_seated: false,
             seating: None,
             stalled: false,
             resumed: false,
@@ -142,7 +147,7 @@ impl Recovery {
         let is_due = self.is_settled(open) || self.has_signer;
         PastVotes {
             settled_from: self.fresh_from.filter(|_| is_due && !self.has_copy()),
-            were_lacking: self.last_lacked.is_some(),
+            were_lacking: self.last_lacked.is_some() || self.has_foreign_keys,
         }
     }
 

@@ -130,8 +130,7 @@ impl OperatorClient {
         let height = u32::try_from(view.height.next().0).unwrap_or(u32::MAX);
         let file = self.keys.generate_from(scheme, if has_lost { height } else { 0 })?;
         // The operator may have no right to data/. A node that votes lists the key by itself.
-        let _ =
-            KnownKeys::beside(&self.home.data_dir()).add_new(file.secret.public().fingerprint());
+        let _ = KnownKeys::beside(&self.home.data_dir()).add(&[file.secret.public().fingerprint()]);
         Ok(file)
     }
 

@@ -1,4 +1,4 @@
-//! Adds a node's key files to those that its signing record speaks for.
+//! Finds when a signing record or guard may speak for keys that were not made beside it.
 
 use std::path::Path;
 
@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use super::inbox::{Command, Inbox};
 
 /// A node that was cut off still says that it votes, though its seat may have moved. So a key counts
-/// only if the node votes after a barrier that began once the key was here.
+/// only if the node still has the seat after a barrier that began once the key was here.
 pub struct Vouching {
     pub list: KnownKeys,
     attempt: Option<Attempt>,
@@ -30,15 +30,17 @@ impl Vouching {
 
     /// Those of the `held` keys that the list lacks. One that cannot be read lacks all.
     pub fn strange(&self, mut held: Vec<Hash>) -> Vec<Hash> {
-        let known = self.list.read().ok().flatten().unwrap_or_default();
+        let known = self.list.read().unwrap_or_default();
         held.retain(|key| !known.contains(key));
         held
     }
 
-    pub fn look(&mut self, strange: &[Hash], status: &Status, inbox: &Inbox) {
-        if strange.is_empty() || status.standing != Standing::Voting {
+    /// Gives those of the `strange` keys that may be listed now.
+    pub fn look(&mut self, strange: &[Hash], status: &Status, inbox: &Inbox) -> Option<Vec<Hash>> {
+        if strange.is_empty() || !matches!(status.standing, Standing::Voting | Standing::Waiting(_))
+        {
             self.attempt = None;
-            return;
+            return None;
         }
         let attempt = self.attempt.get_or_insert_with(|| {
             let (passed, barrier) = oneshot::channel();
@@ -47,10 +49,6 @@ impl Vouching {
         });
         attempt.tip = attempt.tip.or_else(|| attempt.barrier.try_recv().ok());
         let is_done = |it: &mut Attempt| it.tip.is_some_and(|tip| status.open_height > tip);
-        if let Some(Attempt { keys, .. }) = self.attempt.take_if(is_done)
-            && let Err(error) = self.list.add(&keys)
-        {
-            tracing::warn!(%error, "cannot note which keys are here");
-        }
+        self.attempt.take_if(is_done).map(|it| it.keys)
     }
 }

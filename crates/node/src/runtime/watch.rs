@@ -147,6 +147,13 @@ impl Watch {
         }
     }
 
+    fn vouch_for(&self, keys: Vec<Hash>) -> Result<()> {
+        match &self.remote {
+            Some(remote) => remote.vouch_for(keys),
+            None => Ok(self.vouching.list.add(&keys)?),
+        }
+    }
+
     fn log_strange(&self, keys: &[Hash]) {
         let list = match self.remote {
             Some(_) => "its signer's signing.keys".to_owned(),
@@ -226,8 +233,10 @@ impl Watch {
                     last_error = error;
                 }
             }
-            if self.remote.is_none() {
-                self.vouching.look(&strange, &status, inbox);
+            if let Some(keys) = self.vouching.look(&strange, &status, inbox)
+                && let Err(error) = self.vouch_for(keys)
+            {
+                tracing::warn!(%error, "cannot list the keys");
             }
             let is_held_back = status.standing == Standing::HeldBack;
             if !std::mem::replace(&mut was_held_back, is_held_back) && is_held_back {

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use keyturn_chain::{ValidatorId, encode};
-use keyturn_crypto::{Hash, SecretKey, Signatures, Signer, Unsigned};
+use keyturn_crypto::{Hash, SecretKey, Signer, Unsigned};
 use keyturn_files::{KeyFile, Purpose, files};
 use keyturn_store::KnownKeys;
 use parking_lot::{Mutex, RwLock};
@@ -45,7 +45,7 @@ pub struct Server {
     /// Whether another file that the next start needs is gone or damaged.
     cannot_restart: AtomicBool,
     faults: Mutex<Faults>,
-    strange: Mutex<StrangeKeys>,
+    strange: StrangeKeys,
     /// Locked while anything is signed for a node, so that no two are ever served at once.
     arbiter: Mutex<Arbiter<Mirrored>>,
     /// What the last node that was served has left for the next.
@@ -97,7 +97,7 @@ impl Server {
         let arbiter = Arbiter::new(Duration::ZERO, Guard::open(dir)?, last_served(dir)?);
         fingerprints.write(dir)?;
         Ok(Self {
-            strange: StrangeKeys::open(dir)?.into(),
+            strange: StrangeKeys::open(dir)?,
             dir: dir.to_owned(),
             credentials,
             keys: keys.into(),
@@ -212,13 +212,20 @@ impl Server {
             Request::SignDigest { keys, message, fields } => {
                 self.sign(id, role, &keys, (&message, &fields))
             }
+            Request::VouchFor(keys) => {
+                self.arbiter.lock().require_holder(id)?;
+                let mut strange = self.doubts().strange;
+                strange.retain(|key| keys.contains(key));
+                self.strange.on_vouched(strange)?;
+                Ok(Reply::Noted)
+            }
             Request::Generate(scheme) => self.reply(id, role, Request::GenerateFrom(scheme, 0)),
             Request::GenerateFrom(scheme, least) => {
                 scheme.entry().context("this signer's build does not know the scheme")?;
                 self.change_keys(role, |store| {
                     let (is_first, key) =
                         (store.list()?.is_empty(), store.generate_from(scheme, least)?);
-                    self.strange.lock().on_made(key.secret.public().fingerprint())?;
+                    self.strange.on_made(key.secret.public().fingerprint())?;
                     self.arbiter.lock().on_new_key(key.secret.public(), is_first)?;
                     Ok(Reply::Added(listed(&key)))
                 })
@@ -290,7 +297,7 @@ impl Server {
         let keys = Signer::new(secrets.collect::<Result<Vec<_>>>()?)?;
         let signatures = match role {
             Role::Node => {
-                let signed = self.sign_for_node(id, &keys, (message, fields));
+                let signed = self.arbiter.lock().sign(id, &keys, message, fields);
                 if signed.as_ref().is_err_and(anyhow::Error::is::<Unsigned>) {
                     self.faults.lock().suspect();
                 }
@@ -306,7 +313,7 @@ impl Server {
 
     fn doubts(&self) -> Doubts {
         let keys = self.keys.read().clone();
-        Doubts { lost: self.lost_keys(), strange: self.strange.lock().among(&keys) }
+        Doubts { lost: self.lost_keys(), strange: self.strange.among(&keys) }
     }
 
     /// A node is shown only the keys that sign, so that it knows when it cannot vote.
@@ -314,21 +321,6 @@ impl Server {
         let (faults, keys) = (self.faults.lock(), self.keys.read());
         let shown = keys.iter().filter(|key| role == Role::Operator || !faults.includes(key));
         shown.map(listed).collect()
-    }
-
-    fn sign_for_node(
-        &self,
-        id: ConnectionId,
-        keys: &Signer,
-        (message, fields): (&[u8], &[u8]),
-    ) -> Result<Signatures> {
-        let (held, mut arbiter) = (self.keys.read().clone(), self.arbiter.lock());
-        let before = arbiter.newest_height();
-        let signatures = arbiter.sign(id, keys, message, fields)?;
-        if arbiter.newest_height() > before {
-            self.strange.lock().on_vote(keys, &held, arbiter.guard())?;
-        }
-        Ok(signatures)
     }
 
     fn find(&self, fingerprint: Hash) -> Result<KeyFile> {
