@@ -88,7 +88,7 @@ impl Scenario {
             ],
             Size::Full => vec![
                 safety(3),
-                of(LiarAndCrashes, 1, 2, 2, 0),
+                Self { unrivalled_at: 1, ..of(LiarAndCrashes, 1, 2, 2, 0) },
                 split(3),
                 of(LiarAndLostDisks, 4, 1, 1, 1),
                 of(LiarAndLostDisks, 3, 1, 1, 2),

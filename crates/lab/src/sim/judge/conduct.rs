@@ -144,19 +144,35 @@ impl Judge {
 
     /// Going back from `round`, every round was skipped until one that prepared `block`, if any.
     fn may_be_proposed(&self, height: Height, round: Round, block: Hash) -> bool {
-        let is_prepared = |round| self.has_quorum(height, round, Ballot::Prepare(block));
+        let is_prepared = |round| {
+            self.has_quorum(height, round, Ballot::Prepare(block))
+                || self.is_unrivalled(height, round, block)
+        };
         let mut earlier = (0..round.0).rev().map(Round);
         let stop =
             earlier.find(|&at| is_prepared(at) || !self.has_quorum(height, at, Ballot::Skip));
         stop.is_none_or(is_prepared)
     }
 
+    /// Rule 9.
+    fn is_unrivalled(&self, height: Height, round: Round, block: Hash) -> bool {
+        let committee = self.committee_at(height);
+        let weight = |ballots: &[Ballot]| self.weight_on(height, round, ballots);
+        !is_under_a_third(weight(&[Ballot::Prepare(block)]), committee)
+            && is_quorum(weight(&[Ballot::Skip, Ballot::Commit(block)]), committee)
+    }
+
     fn has_quorum(&self, height: Height, round: Round, ballot: Ballot) -> bool {
-        let (committee, statement) =
-            (self.committee_at(height), Statement { height, round, ballot });
-        let votes = self.votes_at(height).iter().filter(|vote| vote.statement == statement);
-        let weight = votes.filter_map(|vote| Some(committee.member(vote.signer)?.weight.0)).sum();
-        is_quorum(weight, committee)
+        is_quorum(self.weight_on(height, round, &[ballot]), self.committee_at(height))
+    }
+
+    /// That of the members who have signed any of `ballots`.
+    fn weight_on(&self, height: Height, round: Round, ballots: &[Ballot]) -> u64 {
+        let counts =
+            |it: &&Vote| it.statement.round == round && ballots.contains(&it.statement.ballot);
+        let signers =
+            Vec::from_iter(self.votes_at(height).iter().filter(counts).map(|it| it.signer));
+        weight_where(self.committee_at(height), |member| signers.contains(&member.id))
     }
 
     /// An honest node sends `message`: its own vote must be on its disk, with what it rests on.
