@@ -21,6 +21,11 @@ fn invoice(wallet: &str, number: u64) -> String {
 
 #[test]
 fn an_upgrade_with_kills_at_the_activation_loses_and_doubles_nothing() {
+    assert!((0..5).any(|_| checked_upgrade()), "no kill came just before the activation");
+}
+
+/// Says whether the kills came in time. A busy machine can miss two blocks.
+fn checked_upgrade() -> bool {
     let sandbox = Sandbox::new();
     let old_build = env::var(OLD_BUILD).unwrap_or_else(|_| BINARY.to_owned());
     let old = |words: &str| {
@@ -45,7 +50,7 @@ fn an_upgrade_with_kills_at_the_activation_loses_and_doubles_nothing() {
     let mut load = Load::new(&net.network_file(), plan).unwrap();
     (load.patience, load.keep_rows, load.accounts.count) = (DEADLINE, true, 100);
     let (monitor, is_over) = (Monitor::default(), AtomicBool::new(false));
-    let (outcome, invoices) = thread::scope(|scope| {
+    let (was_in_time, outcome, invoices) = thread::scope(|scope| {
         let load = scope.spawn(|| block_on(load.run(&monitor)).unwrap());
         let bank = scope.spawn(|| {
             let numbers = (2..).take_while(|_| !is_over.load(Ordering::Relaxed));
@@ -55,8 +60,7 @@ fn an_upgrade_with_kills_at_the_activation_loses_and_doubles_nothing() {
         let upgrade = scope.spawn(|| upgrade(&sandbox, &net)).join();
         monitor.stop();
         is_over.store(true, Ordering::Relaxed);
-        upgrade.unwrap();
-        (load.join().unwrap(), bank.join().unwrap())
+        (upgrade.unwrap(), load.join().unwrap(), bank.join().unwrap())
     });
 
     wait_blocks(&net, 0, 105);
@@ -75,9 +79,10 @@ fn an_upgrade_with_kills_at_the_activation_loses_and_doubles_nothing() {
         );
     }
     eprintln!("{invoices} invoices, and {:?}", outcome.summary);
+    was_in_time
 }
 
-fn upgrade(sandbox: &Sandbox, net: &Localnet) {
+fn upgrade(sandbox: &Sandbox, net: &Localnet) -> bool {
     let come_back = |indexes: &[usize]| {
         net.start(indexes).unwrap();
         block_on(net.wait_until_voting(indexes)).unwrap();
@@ -92,9 +97,9 @@ fn upgrade(sandbox: &Sandbox, net: &Localnet) {
     until("the activation is two blocks away", || {
         let schedule = get(net, 0, "/v1/schedule");
         activation = schedule["pending"]["activation_height"].as_u64();
-        activation.is_some_and(|at| height(net, 0) + 2 >= at)
+        activation.is_some_and(|at| height(net, 0) + 2 >= at) || schedule["version"] == 4
     });
-    let activation = activation.unwrap();
+    let Some(activation) = activation else { return false };
     net.kill(&[2, 3]).unwrap();
     eprintln!("half are killed at {}, for the activation at {activation}", height(net, 0));
     come_back(&[2]);
@@ -103,6 +108,7 @@ fn upgrade(sandbox: &Sandbox, net: &Localnet) {
     come_back(&net.all());
     wait_blocks(net, 3, 30);
     assert_eq!(get(net, 3, "/v1/schedule")["version"], 4);
+    true
 }
 
 fn assert_each_row_settled_once(sandbox: &Sandbox, Outcome { summary, rows, .. }: &Outcome) {
