@@ -5,10 +5,10 @@ use keyturn_chain::{Height, Member, Vote};
 use keyturn_crypto::{Hash, PublicKey};
 
 use super::Recovery;
-use crate::Action;
 use crate::own_votes::OwnVotes;
 use crate::seating::Seating::{self, Keyless, Seated, Unseated};
 use crate::voting::OpenHeight;
+use crate::{Action, Standing};
 
 /// Why a process's seating is looked at again.
 #[derive(Clone, Copy)]
@@ -40,7 +40,8 @@ impl Recovery {
             }
             _ => false,
         };
-        if !own.is_empty() {
+        // A seat that it has only replayed says nothing of the next.
+        if self.was_seated && self.standing(open.height) == Standing::Voting {
             self.unused.fresh_keys.clear();
         }
         let seat = self.member(open).filter(|_| seating == Seated);
