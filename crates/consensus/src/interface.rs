@@ -94,7 +94,7 @@ pub enum Input {
     Resume,
     /// The private keys have changed.
     Keys(Arc<dyn Signer>),
-    /// The keys with these fingerprints have come from elsewhere since the record last voted (rule R12).
+    /// The keys with these fingerprints may have signed on another machine (rule R12).
     StrangeKeys(Vec<Hash>),
     /// Sign no further vote.
     Stop,

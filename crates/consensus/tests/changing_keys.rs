@@ -106,18 +106,19 @@ fn new_keys_end_the_stop_for_a_thief_of_the_old_ones() {
 #[test]
 fn a_record_does_not_vouch_for_keys_that_took_the_seat_while_it_was_away() {
     // A process that has run for long may only be replaying the handover.
-    for (is_strange, blocks) in [(true, 0), (true, 4), (false, 0)] {
+    for (is_strange, blocks) in [(true, 0), (true, 4), (false, 0), (false, 4)] {
         let open = Process::before_handover(blocks);
         let mut process = Process::start(open, |start| start.signed = vec![skip(open.back(1), ME)]);
         let new = [key(OTHER_KEY).public().fingerprint()];
         process.core.step(Input::StrangeKeys(if is_strange { new.to_vec() } else { Vec::new() }));
         process.give_keys([ME, OTHER_KEY]);
         process.pass(blocks, false);
-        assert!(!(is_strange && process.core.can_pledge(NextSeat::Kept, &new)));
+        assert_eq!(process.core.can_pledge(NextSeat::Kept, &new), blocks > 0 && !is_strange);
         process.hand_over_to_key(OTHER_KEY);
         process.stall([(0, false), (1, false)]);
         let expected = if is_strange { Standing::HeldBack } else { Standing::Voting };
         assert_eq!(process.core.standing(), expected, "{is_strange} {blocks}");
+        assert_eq!(process.core.past_votes().were_lacking, is_strange);
     }
 }
 
@@ -131,6 +132,17 @@ fn an_unused_record_that_has_only_replayed_its_seat_vouches_for_no_later_one() {
     process.stall([(0, false), (1, false)]);
     assert_eq!(process.core.standing(), Standing::HeldBack);
     assert!(process.core.past_votes().were_lacking, "a signer must hear of it");
+}
+
+#[test]
+fn a_record_that_has_voted_with_its_first_keys_goes_on_with_later_ones() {
+    let mut process = Process::start(Process::before_handover(4), |start| {
+        start.unused.fresh_keys = vec![key(ME).public().fingerprint()];
+    });
+    process.give_keys([ME, OTHER_KEY]);
+    process.pass(4, false);
+    process.hand_over_to_key(OTHER_KEY);
+    assert!(process.core.is_voting());
 }
 
 #[test]
@@ -177,19 +189,29 @@ fn a_key_that_is_on_no_list_counts_only_if_it_has_signed_the_last_vote() {
     }
 }
 
+/// A process with an unused record passes the handover that seats its key, and then meets a stall.
+fn in_its_first_seat(is_original: bool) -> Standing {
+    let mut process = Process::start(Process::before_handover(4), |start| {
+        start.record_lost = true;
+        start.unused = Unused { is_copy: true, is_original, ..Unused::default() };
+        start.signer = Arc::new(Keyring(vec![key(OTHER_KEY)]));
+    });
+    process.pass(4, false);
+    process.hand_over_to_key(OTHER_KEY);
+    process.stall([(0, false), (1, false)]);
+    process.core.standing()
+}
+
 #[test]
 fn an_earlier_releases_empty_record_serves_a_seat_that_begins_after_the_upgrade() {
-    for (is_original, standing) in [(true, Standing::Voting), (false, Standing::HeldBack)] {
-        let mut process = Process::start(Process::before_handover(4), |start| {
-            start.record_lost = true;
-            start.unused = Unused { is_copy: true, is_original, ..Unused::default() };
-            start.signer = Arc::new(Keyring(vec![key(OTHER_KEY)]));
-        });
-        process.pass(4, false);
-        process.hand_over_to_key(OTHER_KEY);
-        process.stall([(0, false), (1, false)]);
-        assert_eq!(process.core.standing(), standing);
-    }
+    assert_eq!([true, false].map(in_its_first_seat), [Standing::Voting, Standing::HeldBack]);
+}
+
+/// The core of one that was cut off, and replays the handover from a peer that lags, gets the same inputs.
+#[test]
+#[should_panic(expected = "it resumes by itself")]
+fn known_limit_an_earlier_releases_empty_record_serves_no_seat_that_it_only_replays() {
+    assert_eq!(in_its_first_seat(true), Standing::HeldBack, "it resumes by itself");
 }
 
 #[test]

@@ -39,7 +39,8 @@ fn an_imported_key_is_strange_until_the_node_that_is_served_vouches_for_it() {
     let own = of_suite(&take(&mut lease).0, Suite::HYBRID);
     let imported = operator.import(SecretKey::generate(Scheme::ED25519)).unwrap();
     let imported = vec![imported.secret.public().fingerprint()];
-    vote(&own, at(5, 0, Ballot::Skip)).unwrap();
+    (5..9).for_each(|height| drop(vote(&own, at(height, 0, Ballot::Skip)).unwrap()));
+    operator.generate(Scheme::ED25519).unwrap();
     assert!(signer.lease().vouch_for(imported.clone()).is_err());
     lease.renew(VOTING).unwrap();
     assert_eq!(lease.strange(), imported);

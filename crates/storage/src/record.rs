@@ -43,7 +43,7 @@ pub struct Recovered {
     pub is_unused_original: bool,
     /// While it holds no vote: the keys that were made with it, if it says nothing of others.
     pub fresh_keys: Vec<Hash>,
-    /// The keys that have come from elsewhere since it last voted.
+    /// The keys at hand that it is not known to speak for.
     pub strange_keys: Vec<Hash>,
 }
 

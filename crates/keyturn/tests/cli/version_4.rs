@@ -96,11 +96,14 @@ fn upgrade(sandbox: &Sandbox, net: &Localnet) -> bool {
     let mut activation = None;
     until("the activation is two blocks away", || {
         let schedule = get(net, 0, "/v1/schedule");
-        activation = schedule["pending"]["activation_height"].as_u64();
-        activation.is_some_and(|at| height(net, 0) + 2 >= at) || schedule["version"] == 4
+        activation = schedule["pending"]["activation_height"].as_u64().or(activation);
+        activation.is_some_and(|at| height(net, 0) + 2 >= at)
     });
-    let Some(activation) = activation else { return false };
+    let activation = activation.unwrap();
     net.kill(&[2, 3]).unwrap();
+    let is_in_force = get(net, 0, "/v1/schedule")["version"] == 4;
+    assert!(!is_in_force || height(net, 0) + 1 >= activation, "it came early");
+    let was_in_time = height(net, 0) < activation;
     eprintln!("half are killed at {}, for the activation at {activation}", height(net, 0));
     come_back(&[2]);
     until("version 4 is in force", || height(net, 0) >= activation);
@@ -108,7 +111,7 @@ fn upgrade(sandbox: &Sandbox, net: &Localnet) -> bool {
     come_back(&net.all());
     wait_blocks(net, 3, 30);
     assert_eq!(get(net, 3, "/v1/schedule")["version"], 4);
-    true
+    was_in_time
 }
 
 fn assert_each_row_settled_once(sandbox: &Sandbox, Outcome { summary, rows, .. }: &Outcome) {

@@ -177,8 +177,12 @@ impl Simulation {
         let (host, view) = (&self.machines[machine], self.governance());
         let applies =
             view.validator(host.validator).is_some_and(|it| it.weight.0 == 0 && !it.ready);
+        let mut others = (self.honest() & self.voters()).map(|it| self.machines[it].validator);
+        let others_are_ready = others.all(|id| view.validator(id).is_none_or(|it| it.ready));
         let is_postponed = view.pending.is_some_and(|it| it.postponements >= 2);
-        if applies && is_postponed && host.is_honest() && host.disk.log.held.lost {
+        let is_needed = self.judge.state.governance().needs(host.validator) && others_are_ready;
+        let was_harmed = host.damaged_at.is_some() && host.disk.log.held.lost;
+        if applies && is_postponed && is_needed && was_harmed && host.is_honest() {
             trace!(self, Story, "m{machine} joins anew");
             self.kill(machine);
             self.machines[machine].disk.log.held.lost = false;

@@ -139,7 +139,7 @@ impl Watch {
         }
     }
 
-    /// The keys that have come from elsewhere since the record or the guard last voted.
+    /// The keys that the record or the guard is not known to speak for.
     pub fn strange_keys(&self) -> Vec<Hash> {
         match &self.remote {
             Some(remote) => remote.strange(),

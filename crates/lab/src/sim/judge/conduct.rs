@@ -159,6 +159,7 @@ impl Judge {
         let committee = self.committee_at(height);
         let weight = |ballots: &[Ballot]| self.weight_on(height, round, ballots);
         !is_under_a_third(weight(&[Ballot::Prepare(block)]), committee)
+            && weight(&[Ballot::Commit(block)]) > 0
             && is_quorum(weight(&[Ballot::Skip, Ballot::Commit(block)]), committee)
     }
 
