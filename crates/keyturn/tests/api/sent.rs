@@ -55,3 +55,24 @@ async fn a_long_order_that_may_yet_come_into_turn_gets_no_earlier_attempts_rejec
     assert_eq!(net.submit(0, &overdraft(sender.sent().hash)).await.ok(), first);
     net.submit(0, &overdraft(Hash([1; 32]))).await.assert_error(400, "out_of_turn");
 }
+
+#[tokio::test]
+async fn a_long_order_that_may_settle_after_the_hold_gets_no_earlier_attempts_rejection() {
+    let net = Net::up(&Init { window_blocks: Some(5000), ..version_4() }).await;
+    let turn =
+        async || net.node(0).account(net.accounts.id(0)).await.unwrap().proof.0.account.sent().hash;
+    let overdraft = |after: Hash, last_valid| {
+        let (after, last_valid) = (Some(after.into()), Height(last_valid));
+        net.sign(0, Order { after, last_valid, ..net.order(0, 1, BALANCE + 1, 1) })
+    };
+    let before = turn().await;
+    let first = net.submit(0, &overdraft(before, 20_000)).await.ok();
+    assert_eq!(first["outcome"], "rejected");
+    for after in [turn().await, Hash([1; 32])] {
+        net.submit(0, &overdraft(after, 20_000)).await.assert_error(400, "out_of_turn");
+    }
+    // One is void, and the other expires within the hold.
+    for hopeless in [overdraft(before, 20_001), overdraft(turn().await, 5000)] {
+        assert_eq!(net.submit(0, &hopeless).await.ok(), first);
+    }
+}

@@ -356,12 +356,35 @@ impl Waiting {
 
     /// Takes the transfers that hold these payments' references in the ledger.
     pub fn repeat(&mut self, block: &Committed, mut repeats: Vec<(Member, u32)>) {
-        let height = block.header.height;
+        let (height, mut early) = (block.header.height, Vec::new());
         repeats.retain(|&(member, position)| {
-            self.is_decided_by(member, &block.body.transfers[position as usize])
-                || self.may_deny(member, Denial::Held(Place { height, position }))
+            let holder = &block.body.transfers[position as usize];
+            if self.is_decided_by(member, holder) {
+                return true;
+            }
+            if self.may_follow(member, &holder.0.order, height) {
+                let cause = format!(
+                    "an attempt that was rejected at height {height} holds the reference, and this \
+                    long order may take effect after that"
+                );
+                early.push((member, ErrorCode::OutOfTurn.because(cause)));
+                return false;
+            }
+            self.may_deny(member, Denial::Held(Place { height, position }))
         });
         self.answer(block, repeats);
+        self.deny(early);
+    }
+
+    /// Whether this is a long order for the payment that was `rejected` at `height`, which outlives
+    /// that hold, and which that attempt has not made void by taking its turn.
+    fn may_follow(&self, member: Member, rejected: &Order, height: Height) -> bool {
+        let Some(attempt) = self.attempts.get(&member.ticket.attempt) else { return false };
+        let own = &attempt.transfer.order;
+        own.after.is_some()
+            && own.after != rejected.after
+            && own.last_valid > height + self.window_blocks
+            && own.member(member.place as usize).is_same_payment(rejected)
     }
 
     /// Whether that is this very order, or has paid it. No other block can then have a better answer.
