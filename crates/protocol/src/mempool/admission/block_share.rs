@@ -3,7 +3,7 @@
 //! A full block drops transfers whoever sent them. So clients must be told "busy" here, where each
 //! gets an equal part, before their transfers crowd each other out there.
 
-use keyturn_chain::Body;
+use keyturn_chain::{Body, Order};
 
 use super::shares::Places;
 use super::{Census, is_opening};
@@ -24,8 +24,10 @@ impl BlockShare {
     /// one it may hold only a lane's part of that, which then grows by a quarter with each block.
     pub fn adapt(&mut self, block: &Body, Census { capacity, lanes, .. }: Census) -> bool {
         let openings = block.transfers.iter().filter(|(it, _)| is_opening(it)).count();
+        // A long bulk is dropped whole, so room that is too small for one counts as used.
+        let outcomes = block.transfers.len() + Order::MAX_MEMBERS - 1;
         let measures = [
-            (&mut self.most.transfers, block.transfers.len(), capacity.outcomes),
+            (&mut self.most.transfers, outcomes, capacity.outcomes),
             (&mut self.most.openings, openings, capacity.openings),
         ];
         let mut is_full = false;

@@ -490,6 +490,19 @@ fn a_node_whose_offers_reach_no_block_hands_them_back_and_takes_none_for_a_while
 }
 
 #[test]
+fn a_block_with_no_room_for_another_long_bulk_counts_as_full() {
+    for (room, is_kept) in [(Order::MAX_MEMBERS - 1, true), (Order::MAX_MEMBERS, false)] {
+        let mut entry = Entry::new();
+        let call = entry.send(&[&pay(1, 5)]);
+        entry.admit_all();
+        let other = pay(9, 5);
+        entry.census.capacity.outcomes = 1000 + room;
+        (0..6).for_each(|_| _ = entry.commit(&[&other; 1000]));
+        assert_eq!(entry.results(call).is_empty(), is_kept, "with room for {room}");
+    }
+}
+
+#[test]
 fn an_opening_that_reaches_no_block_is_handed_back_unless_blocks_are_full_of_openings() {
     let mut entry = Entry::new();
     entry.commit(&[]);
