@@ -32,8 +32,8 @@ enum Cause {
     /// The chain has stalled, or may have before this node started.
     #[default]
     Halt,
-    /// Clocks were set forward while blocks committed.
-    Clocks,
+    /// Clocks were set forward while blocks committed, which left `lag` at the last one.
+    Clocks { lag: Duration, has_stalled: bool },
     /// The clocks are years from the chain's, or were those of its founders.
     WrongYear,
 }
@@ -51,8 +51,10 @@ pub struct Step {
 
 impl TimeLag {
     pub fn note_stall(&mut self) {
-        if self.cause == Cause::None {
-            self.cause = Cause::Halt;
+        match &mut self.cause {
+            Cause::None => self.cause = Cause::Halt,
+            Cause::Clocks { has_stalled, .. } => *has_stalled = true,
+            Cause::Halt | Cause::WrongYear => {}
         }
     }
 
@@ -65,7 +67,9 @@ impl TimeLag {
         self.cause = match self.cause {
             _ if lag < self.least_lag(block_time) => Cause::None,
             _ if lag >= MAX_TIME_LAG => Cause::WrongYear,
-            Cause::None => Cause::Clocks,
+            // Most of the lag has come with this stall.
+            Cause::Clocks { lag: before, has_stalled: true } if lag > 2 * before => Cause::Halt,
+            Cause::None | Cause::Clocks { .. } => Cause::Clocks { lag, has_stalled: false },
             cause => cause,
         };
     }
@@ -169,9 +173,38 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "slow blocks hold payments")]
+    fn known_limit_blocks_that_turn_slow_hold_no_payment() {
+        let mut chain = Chain::launched_late(0);
+        chain.run(20, &[500]);
+        let held = chain.run(100, &[28_000]);
+        assert!(held <= PACED_BLOCKS);
+        assert_eq!(held, 0, "slow blocks hold payments");
+    }
+
+    #[test]
     fn a_lag_that_was_too_long_to_make_up_holds_no_payment_as_it_shrinks() {
         let late_ms = MAX_TIME_LAG.as_millis() as u64 + DAY_MS;
         assert_eq!(Chain::launched_late(late_ms).run(2000, &[500, 500, 5000]), 0);
+    }
+
+    #[test]
+    #[should_panic(expected = "the restart holds payments")]
+    fn known_limit_a_lag_that_was_too_long_to_make_up_holds_no_payment_after_a_restart() {
+        let mut chain = Chain::launched_late(MAX_TIME_LAG.as_millis() as u64 + DAY_MS);
+        assert_eq!(chain.run(2000, &[500]), 0);
+        chain.rule = TimeLag::default();
+        assert_eq!(chain.run(100, &[500]), 0, "the restart holds payments");
+    }
+
+    #[test]
+    fn a_halt_is_hurried_although_a_smaller_jump_of_the_clocks_was_still_being_made_up() {
+        let mut chain = Chain::launched_late(0);
+        chain.run(3, &[500]);
+        chain.wall_ms += 600_000;
+        assert_eq!((chain.run(5, &[500]), chain.hurried), (5, 0));
+        chain.run(1, &[DAY_MS]);
+        assert_eq!((chain.run(700, &[10]), chain.hurried), (700, 700));
     }
 
     #[test]
@@ -218,7 +251,9 @@ mod tests {
         chain.run(3, &[500]);
         chain.wall_ms += 30 * DAY_MS;
         assert_eq!(chain.run(100, &[500, 500, 5000]), 100);
-        chain.wall_ms -= 30 * DAY_MS;
+        chain.wall_ms += 90 * DAY_MS;
+        assert_eq!(chain.run(100, &[500, 500, 5000]), 100);
+        chain.wall_ms -= 120 * DAY_MS;
         assert_eq!((chain.run(100, &[500]), chain.hurried), (0, 0));
     }
 
