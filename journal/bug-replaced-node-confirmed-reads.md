@@ -9,7 +9,6 @@ Until it noticed a stall, an old node then answered 404 for that payment, and ga
 
 **Cost.** A node that cannot reach its signer confirms no reads, as it casts no votes.
 
-**Limit.** The signer ends a lease sooner if the connection closes, or if the node has called itself stuck for 10 s. Until its next renewal fails, and for 2 s at most, the node then counts as faulty, like any twin.
-An old answer takes a third of the weight in that state, and standbys that restart and commit a block in that time.
+A signer could at first [end a lease sooner](bug-lease-ended-early.md).
 
 **Test.** `a_node_whose_lease_has_run_out_unnoticed_confirms_no_read`.

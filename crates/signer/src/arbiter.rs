@@ -19,7 +19,7 @@ pub const LEASE: Duration = Duration::from_secs(2);
 /// How long a node may be silent while it restarts to take over, and again while it starts.
 const FIRST_START_TIME: Duration = Duration::from_secs(4);
 /// How long a node may be stuck while another asks that could take over.
-const FIRST_PATIENCE: Duration = Duration::from_secs(10);
+pub const FIRST_PATIENCE: Duration = Duration::from_secs(10);
 
 pub type ConnectionId = u64;
 
@@ -46,6 +46,8 @@ pub struct Arbiter<L> {
     patience: Duration,
     /// The newest height of a vote when the last process was taken on.
     taken_at: Height,
+    /// Only the home of that process has votes above this height in its record.
+    home_since: Height,
 }
 
 /// What a process says of itself when it asks to be served. Only the guard keeps votes from
@@ -88,6 +90,7 @@ impl<L: GuardLog> Arbiter<L> {
     /// guard and `last_served` may be from a backup.
     pub fn new(now: Duration, guard: Guard<L>, last_served: Option<Served>) -> Self {
         Self {
+            home_since: newest_height(guard.votes()),
             guard,
             last_served,
             has_guard: false,
@@ -142,7 +145,8 @@ impl<L: GuardLog> Arbiter<L> {
         if !is_last {
             let is_heir = |last: Served| matches!(claim, Claim::Starting { after, .. } if after == Some(last.process));
             let has_rival = self.last_served.is_some_and(|last| !is_heir(last));
-            let is_contest = has_rival && now < self.reserved_until;
+            let is_restart = self.is_restart(claim);
+            let is_contest = has_rival && !is_restart && now < self.reserved_until;
             if is_contest && !self.wins_contest(now, claim) {
                 return Ok(Verdict::Busy);
             }
@@ -154,6 +158,9 @@ impl<L: GuardLog> Arbiter<L> {
             }
             (self.last_served, self.contested) = (Some(asker), None);
             self.taken_at = self.newest_height();
+            if has_rival && !is_restart {
+                self.home_since = self.taken_at;
+            }
         }
         // The first protocol does not say whether a process is starting.
         self.has_guard = is_kept || matches!(claim, Claim::Starting { .. } | Claim::Unstated);
@@ -177,6 +184,13 @@ impl<L: GuardLog> Arbiter<L> {
         Ok(if is_kept { Verdict::Kept } else { Verdict::Taken(self.guard.guarded()) })
     }
 
+    /// Whether a process starts in the home of one whose connection has closed. A home is locked, so
+    /// that one has ended.
+    fn is_restart(&self, claim: Claim) -> bool {
+        let Claim::Starting { last_vote: Some(vote), .. } = claim else { return false };
+        self.has_guard && self.holder.is_none() && vote.height > self.home_since
+    }
+
     fn is_starting(&self) -> bool {
         matches!(self.claim, Claim::Starting { .. } | Claim::Waiting { .. })
     }
@@ -195,14 +209,18 @@ impl<L: GuardLog> Arbiter<L> {
     }
 
     fn newest_height(&self) -> Height {
-        self.votes().iter().map(|vote| vote.statement.height).max().unwrap_or_default()
+        newest_height(self.votes())
     }
 
-    /// Ends the lease at once if the connection held it, and says whether it did.
+    /// Says whether the connection held the lease. A node may not see it close, and confirms reads
+    /// until its last renewal runs out. So only a lease that promised no such time ends at once.
     pub fn on_closed(&mut self, now: Duration, id: ConnectionId) -> bool {
         let was_holder = self.holder.take_if(|holder| *holder == id).is_some();
         if was_holder {
-            (self.reserved_until, self.claim) = (now, Claim::Unstated);
+            if !matches!(self.claim, Claim::Serving { .. }) {
+                self.reserved_until = now;
+            }
+            self.claim = Claim::Unstated;
         }
         was_holder
     }
@@ -247,4 +265,8 @@ impl<L: GuardLog> Arbiter<L> {
     pub fn votes(&self) -> &[Vote] {
         self.guard.votes()
     }
+}
+
+fn newest_height(votes: &[Vote]) -> Height {
+    votes.iter().map(|vote| vote.statement.height).max().unwrap_or_default()
 }

@@ -14,8 +14,8 @@ use crate::fingerprints::{last_served, note_served, served_path};
 use crate::link::{Link, Reply, Request};
 use crate::tests::{NETWORK, Running, STARTING, VOTING, at, take};
 use crate::{
-    Arbiter, Claim, Coverage, Credential, Guard, Lease, Mirrored, Renewal, Role, Served, Server,
-    Verdict,
+    Arbiter, Claim, Coverage, Credential, Guard, LEASE, Lease, Mirrored, Renewal, Role, Served,
+    Server, Verdict,
 };
 
 const STUCK: Claim = Claim::Serving { is_stuck: true, settled_from: None };
@@ -58,6 +58,12 @@ impl Desk {
         self.arbiter.on_closed(self.now, process.into());
     }
 
+    /// `process` ends while it is served, and its last renewal runs out.
+    fn end(&mut self, process: u8) {
+        self.close(process);
+        self.now += LEASE;
+    }
+
     /// The seconds until `rival` is served, if that is within an hour. `holder` asks too, if given.
     fn wait(&mut self, holder: Option<(u8, Claim)>, rival: (u8, Claim)) -> Option<u64> {
         let began = self.now;
@@ -82,7 +88,7 @@ impl Desk {
 #[test]
 fn the_lease_outlasts_the_restart_that_it_causes() {
     let mut desk = Desk::new();
-    desk.close(1);
+    desk.end(1);
     assert!(desk.serves(2, ABLE));
     desk.close(2);
     desk.now += 10 * TICK;
@@ -127,7 +133,7 @@ impl Desk {
 fn a_node_that_is_served_again_after_its_standby_is_told_so_until_it_has_restarted() {
     for is_reopened in [false, true] {
         let mut desk = Desk::new();
-        desk.close(1);
+        desk.end(1);
         assert!(desk.serves(5, STARTING));
         desk.close(5);
         assert!(desk.serves(1, VOTING), "this answer is lost");
@@ -156,7 +162,7 @@ fn a_node_of_an_earlier_release_runs_on_through_the_restart_of_an_intact_signer(
 #[test]
 fn each_start_that_takes_too_long_doubles_the_time_for_the_next() {
     let mut desk = Desk::new();
-    desk.close(1);
+    desk.end(1);
     assert!(desk.serves(2, ABLE));
     assert_eq!([3, 4, 5].map(|rival| desk.wait(None, (rival, ABLE))), [4, 8, 16].map(Some));
 }
@@ -292,4 +298,25 @@ fn a_node_that_dies_just_after_its_first_signature_holds_the_signer_no_longer_th
     let heir = desk.restart(1);
     assert!(desk.signs_for(heir));
     assert_eq!(desk.wait(None, (9, ABLE)), Some(2));
+}
+
+#[test]
+fn a_closed_connection_frees_a_renewed_lease_only_for_a_start_in_the_same_home() {
+    let keys = Signer::from(SecretKey::generate(Scheme::ED25519));
+    let vote = |desk: &mut Desk, height| {
+        desk.arbiter.guard().sign(at(height, 0, Ballot::Skip), b"a vote", &keys).unwrap();
+    };
+    let start =
+        |height| Claim::Starting { after: None, last_vote: Some(at(height, 0, Ballot::Skip)) };
+    for (claim, seconds) in [(ABLE, 2), (STARTING, 2), (start(5), 2), (start(6), 0)] {
+        let mut desk = Desk::new();
+        vote(&mut desk, 5);
+        desk.end(1);
+        assert!(desk.serves(2, STARTING));
+        vote(&mut desk, 6);
+        let heir = desk.restart(2);
+        assert!(desk.is_kept(heir, VOTING));
+        desk.close(heir);
+        assert_eq!(desk.wait(None, (9, claim)), Some(seconds), "{claim:?}");
+    }
 }

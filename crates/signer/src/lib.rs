@@ -30,7 +30,7 @@ mod tenure;
 mod tests;
 mod token;
 
-pub use arbiter::{Arbiter, Claim, LEASE, Served, Verdict};
+pub use arbiter::{Arbiter, Claim, FIRST_PATIENCE, LEASE, Served, Verdict};
 pub use credential::{Credential, OPERATOR_CREDENTIAL_VARIABLE, Role};
 pub use guard::{Guard, GuardLog, Guarded};
 pub use keyturn_consensus::Guarding;

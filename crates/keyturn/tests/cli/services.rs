@@ -66,6 +66,7 @@ fn a_standby_that_is_stopped_just_after_its_active_node_stays_stopped() {
     let pid = standby.process.signal(Signal::STOP).unwrap().unwrap();
     let active_pid = active.process.signal(Signal::TERM).unwrap().unwrap();
     active.process.await_exit(active_pid, Instant::now() + DEADLINE).unwrap();
+    std::thread::sleep(keyturn_signer::LEASE);
     for signal in [Signal::TERM, Signal::CONT] {
         kill_process(pid, signal).unwrap();
     }

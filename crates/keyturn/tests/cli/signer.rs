@@ -157,9 +157,10 @@ fn a_node_whose_lease_has_run_out_unnoticed_confirms_no_read() {
     let (mut mkfifo, config) = (sandbox.command("mkfifo"), net.home(0).config_path());
     mkfifo.arg("pipe");
     succeed(mkfifo);
+    fs::copy(&config, sandbox.path("settings")).unwrap();
     fs::rename(sandbox.path("pipe"), &config).unwrap();
     let held = File::options().write(true).open(&config).unwrap();
-    fs::remove_file(config).unwrap();
+    fs::rename(sandbox.path("settings"), config).unwrap();
     thread::sleep(keyturn_signer::LEASE);
     assert!(!is_confirmed(), "a standby could have committed blocks by now");
     drop(held);

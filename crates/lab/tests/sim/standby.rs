@@ -111,7 +111,7 @@ fn a_stranded_standby_gives_the_signer_back_to_a_node_that_has_restarted() {
     network.kill(0);
     network.impose(Rule::partition(4));
     network.stop(3);
-    network.run_for(seconds(1));
+    network.run_for(keyturn_signer::LEASE + seconds(1));
     network.start(3);
     network.run_for(seconds(20));
     assert!(is_voting(&network, 3));
@@ -255,7 +255,7 @@ fn a_stranded_standby_that_finds_its_key_missing_gives_the_signer_back() {
     network.impose(Rule::partition(4));
     network.withhold_keys(4, Scheme::ED25519);
     network.stop(3);
-    network.run_for(seconds(1));
+    network.run_for(keyturn_signer::LEASE + seconds(1));
     network.start(3);
     network.run_for(seconds(20));
     // The two share their keys here, so these must be back to show which node is served.

@@ -18,7 +18,7 @@ use keyturn_crypto::{Hash, Keyring};
 use keyturn_files::{PASSPHRASE_FILE_VARIABLE, Stamp, piped_passphrase, stamp};
 use keyturn_protocol::Status;
 use keyturn_protocol::wiring::Waited;
-use keyturn_signer::{Claim, LEASE, Lease, ProcessId, Renewal, Restart, Tenure};
+use keyturn_signer::{Claim, FIRST_PATIENCE, LEASE, Lease, ProcessId, Renewal, Restart, Tenure};
 use keyturn_storage::{Log, Recovered};
 use parking_lot::Mutex;
 
@@ -49,14 +49,36 @@ pub struct RemoteKeys {
     pub waited: Waited,
 }
 
-/// When the node asked for the last renewal that it got. Other threads go by this, since the one
+/// For how long the signer is sure to serve no other node. Other threads go by this, since the one
 /// that renews may hang on the disk while a standby takes over.
 #[derive(Clone, Default)]
-pub struct LeaseTerm(Arc<Mutex<Option<Instant>>>);
+pub struct LeaseTerm(Arc<Mutex<Term>>);
+
+#[derive(Default)]
+struct Term {
+    ends: Option<Instant>,
+    /// Since when the signer may take the node for stuck.
+    stuck_since: Option<Instant>,
+}
 
 impl LeaseTerm {
     pub fn is_running(&self) -> bool {
-        self.0.lock().is_some_and(|asked| asked.elapsed() < LEASE)
+        self.covers(Instant::now())
+    }
+
+    fn covers(&self, time: Instant) -> bool {
+        self.0.lock().ends.is_some_and(|ends| time < ends)
+    }
+
+    fn note(&self, asked: Instant, claim: Claim, is_kept: bool) {
+        let term = &mut *self.0.lock();
+        if matches!(claim, Claim::Serving { is_stuck: true, .. }) {
+            term.stuck_since.get_or_insert(asked);
+        } else if is_kept {
+            term.stuck_since = None;
+        }
+        let displaced = term.stuck_since.map(|since| since + FIRST_PATIENCE);
+        term.ends = displaced.into_iter().chain([asked + LEASE]).min().filter(|_| is_kept);
     }
 }
 
@@ -201,7 +223,7 @@ impl RemoteKeys {
         let asked = Instant::now();
         let renewal = self.lease.renew(claim);
         // Any other answer, or a broken connection, may mean that another node has been served.
-        *self.term.0.lock() = matches!(renewal, Ok(Renewal::Kept(_))).then_some(asked);
+        self.term.note(asked, claim, matches!(renewal, Ok(Renewal::Kept(_))));
         let trouble = match &renewal {
             // Without the signer's address, since anyone can read a node's status.
             Err(error) => Some(format!("its signer: {}", error.root_cause())),
@@ -288,6 +310,19 @@ mod tests {
         let read = Legacy::parse(&Legacy { process: [3; 16], waited }.to_text()).unwrap();
         assert_eq!((read.process, read.waited.at(Height(7))), ([3; 16], waited.time));
         assert_eq!(read.waited.at(Height(8)), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_term_ends_once_a_stuck_node_can_have_been_displaced() {
+        let (term, origin) = (LeaseTerm::default(), Instant::now());
+        let at = |second| origin + Duration::from_secs(second);
+        let lapses = |second: &u64| {
+            // The signer never hears that it was well for a moment.
+            let is_stuck = (2..15).contains(second) && *second != 5;
+            term.note(at(*second), Claim::Serving { is_stuck, settled_from: None }, *second != 5);
+            !term.covers(at(second + 1))
+        };
+        assert_eq!(Vec::from_iter((0..20).filter(lapses)), [5, 11, 12, 13, 14]);
     }
 
     #[test]
