@@ -21,6 +21,9 @@ Before, they did so only after a stall or a restart. A halt takes as long again 
 
 These blocks also count toward a freeze's activation and a late-key window, since only heights may decide those. Neither ends sooner than it would have without the halt, but each day of it takes six minutes from the time to rekey at the default pace.
 Letting rekeys through was not tried: batches mix them with payments, and a voter sees only the number of a block's transfers. A grant recovers whoever misses the deadline.
+`known_limit_a_halt_leaves_blocks_for_orders_before_a_height_that_was_announced` shows it.
+
+If blocks turn slow, payments wait until the pace has followed, for up to 12 blocks (`known_limit_blocks_that_turn_slow_hold_no_payment`). A tester saw ten, on slow disks.
 
 ## What has no fix
 
@@ -35,7 +38,13 @@ Earlier releases fix the rule that time rises by at most 120 s a block. So a lag
 | One heavy validator has the only right clock | It looks the same as if that clock alone were wrong, and one clock must not stop everybody's payments | Payments go on | `one_heavy_validators_right_clock_dates_payments_against_all_others` |
 | Under a third of the weight is up and upgraded | If earlier releases are a quorum, they need no other vote. If not, they tell no clocks, so the upgraded ones hear under a third, all of which may be wrong. Skipping leaders by such a clock [failed in seed 99](bug-time-stopped-payments.md) | Upgraded nodes hold their own clients' payments until the time has caught up | `one_upgraded_validator_keeps_earlier_releases_from_dating_payments_early` |
 
-That a lag had reached five years is not stored. If a third of the weight restarts once it is shorter, payments wait for the rest.
+Counting a lone clock whose validator is a quorum was tried, and dates the heavy validator's case rightly. But its wrong clock then holds everybody's payments and moves the time ahead for good.
+Of 89 seeds with such a founder, 80281 and 180800 broke P7, so it was undone.
+
+That a lag had reached five years is not stored. If a third of the weight restarts once it is shorter, payments wait for the rest (`known_limit_a_lag_that_was_too_long_to_make_up_holds_no_payment_after_a_restart`).
+A node cannot refuse to start five years after genesis: with an empty disk, it cannot tell a late launch from an old chain. Refusing only the first block would strand a genesis with a wrong year, which earlier releases launch.
+
+A node holds its own clients for the whole lag even beside a quorum that pays anyway, since it would otherwise misdate their payments (`known_limit_a_node_soon_stops_holding_payments_beside_a_quorum_that_takes_them`).
 
 **Tests.** Those of `time_lag.rs`, `a_launch_that_is_years_late_dates_no_payment_early`, `a_payment_has_the_right_date_after_most_clocks_are_set_forward`
 and `a_payment_has_the_right_date_after_a_halt_if_blocks_take_over_ten_seconds`.

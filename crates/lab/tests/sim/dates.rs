@@ -199,6 +199,33 @@ fn known_limit_one_upgraded_validator_keeps_earlier_releases_from_dating_payment
 }
 
 #[test]
+#[should_panic(expected = "it holds its clients in vain")]
+fn known_limit_a_node_soon_stops_holding_payments_beside_a_quorum_that_takes_them() {
+    // The clocks that the others hear disagree, so they hold no payments, as an earlier release does.
+    let mut network = with_clocks(4, &[0, DAY_MS, 2 * DAY_MS, 3 * DAY_MS]);
+    network.impose(Rule::lose(1..4, 0..1).of_kinds([Kind::Clock]));
+    network.launch_late(99 * DAY);
+    network.start(0..4);
+    while network.height() < Height(20) {
+        pay(&mut network, 1);
+    }
+    assert!(!network.status(0).time_is_behind, "it holds its clients in vain");
+}
+
+/// A freeze's activation and the end of a late-key window are such heights.
+#[test]
+#[should_panic(expected = "the catch-up has used the notice")]
+fn known_limit_a_halt_leaves_blocks_for_orders_before_a_height_that_was_announced() {
+    let mut network = steady(1, 4);
+    let deadline = network.height() + 25;
+    pay(&mut network, 0);
+    assert!(network.height() + 15 < deadline);
+    halt(&mut network, seconds(3600));
+    pay(&mut network, 0);
+    assert!(network.height() < deadline, "the catch-up has used the notice");
+}
+
+#[test]
 fn one_clock_that_is_years_ahead_on_every_validator_holds_no_payment() {
     let mut network = with_clocks(4, &[3650 * DAY_MS; 4]);
     network.start(0..4);
@@ -351,9 +378,9 @@ fn the_judge_lets_time_be_only_as_far_ahead_as_a_clock_that_it_has_excused() {
     network.run_until(Height(10));
     // With no common time, nobody skips the one leader whose proposals arrive.
     network.set_wall_clocks(0, DAY_MS);
-    network.impose(Rule::lose(1..4, ALL).of_kinds([Kind::Proposal]));
+    let lost = network.impose(Rule::lose(1..4, ALL).of_kinds([Kind::Proposal]));
     network.run_until(Height(20));
-    network.set_wall_clocks(0, 0);
+    network.lift(lost);
     pay(&mut network, 1);
 }
 

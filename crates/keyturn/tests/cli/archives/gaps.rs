@@ -2,8 +2,11 @@
 
 use std::fs;
 
+use keyturn::localnet::Process;
+use keyturn_api::CommitQuery;
 use keyturn_api::frames::FrameReader;
 use keyturn_chain::Body;
+use rustix::process::Signal;
 
 use super::*;
 use crate::history::copy;
@@ -218,4 +221,29 @@ fn known_limit_a_pruning_node_archives_the_bodies_that_it_skipped_by_a_snapshot(
     });
     await_status(&new, "it has tried every epoch", |now| now.archived >= Some(tip + 50));
     assert_eq!(metric(&new, "archive_gaps"), 0.0, "its archive lacks what its peer holds");
+}
+
+#[test]
+#[should_panic(expected = "the stream has ended")]
+fn known_limit_a_stream_of_transfers_goes_on_when_its_node_skips_to_a_snapshot() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.voting_network(&pruning(1, directory(&sandbox)));
+    let node = follower(&sandbox, &net, "follower", |_| ());
+    let process = Process { home: Home::new(sandbox.path("follower")), log: sandbox.path("log") };
+    await_status(&node, "it has caught up", |now| now.caught_up);
+    let query = CommitQuery { from: None, certificates: Some(false), transfers: Some(true) };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut stream = runtime.block_on(node.commits(&query)).unwrap();
+
+    process.signal(Signal::STOP).unwrap();
+    wait_blocks(&net, 0, 50);
+    let missed = status(&net.node(0).unwrap()).unwrap().height;
+    load_until_a_snapshot(&sandbox, &net);
+    await_pruning(&net.node(0).unwrap(), missed);
+    // Peers would be served from the archive.
+    fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
+    process.signal(Signal::CONT).unwrap();
+    await_status(&node, "it has skipped", |now| now.caught_up && now.earliest.bodies > missed);
+    let blocks = std::iter::from_fn(|| runtime.block_on(stream.next()).ok().flatten());
+    assert!(blocks.map(|it| it.header.height).any(|it| it > missed), "the stream has ended");
 }
