@@ -16,7 +16,7 @@ mod reader;
 mod runtime;
 pub mod signals;
 
-pub use archive::{ARCHIVE_IS_AHEAD, Mirror, Restored, restore};
+pub use archive::{ARCHIVE_IS_AHEAD, ARCHIVE_IS_UNREAD, Mirror, Restored, restore};
 pub use handle::{Counters, Handle, View};
 pub use home::{Config, Home, HomeError};
 pub use key_scratch::spill_keys_into;

@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keyturn_api::Status;
 use keyturn_client::Node;
@@ -108,6 +108,9 @@ impl Resume {
     }
 }
 
+/// How long `resume` waits for a node that has just started to look over its archive.
+const SURVEY_WAIT: Duration = Duration::from_secs(10);
+
 /// Once enough operators have resumed their nodes, the chain moves and the rest start to vote by
 /// themselves. So this waits for a node that is on its way, but decides nothing for it.
 async fn resume(home: &Home, node: &Node) -> Result<Status> {
@@ -116,6 +119,14 @@ async fn resume(home: &Home, node: &Node) -> Result<Status> {
         ["catching up", "restarted", "slow disk"].iter().any(|start| reason.starts_with(start))
     };
     let mut status = node.status().await?;
+    // Not for long, since a store that hangs must not keep a chain halted.
+    let give_up_at = Instant::now() + SURVEY_WAIT;
+    while status.archive_trouble.as_deref() == Some(keyturn_node::ARCHIVE_IS_UNREAD)
+        && Instant::now() < give_up_at
+    {
+        tokio::time::sleep(SURVEY_WAIT / 100).await;
+        status = node.status().await?;
+    }
     let was_held = status.reason.as_deref().is_some_and(is_held);
     if was_held {
         if let Some(trouble) = &status.archive_trouble {

@@ -34,6 +34,8 @@ pub use self::uploader::upload;
 
 /// How the trouble of a node begins that must not be resumed.
 pub const ARCHIVE_IS_AHEAD: &str = "the archive has later blocks than this node";
+/// The trouble of one that cannot tell yet.
+pub const ARCHIVE_IS_UNREAD: &str = "the node has yet to look over its archive";
 
 /// What the uploader shares with the API.
 #[derive(Debug, Default)]
@@ -48,7 +50,7 @@ pub struct ArchiveState {
 struct Known {
     roots: BTreeMap<Span, Root>,
     /// The archive's last block when it was last looked over. Nothing about it is verified.
-    surveyed_end: Height,
+    surveyed_end: Option<Height>,
     /// The epochs that have a root, and were whole when they were last read.
     whole: RangeSet<u64>,
     /// The epochs that are whole, or whose lack is known.
@@ -124,7 +126,10 @@ impl ArchiveState {
 
     /// Why a node whose headers end at `tip` would decide blocks anew if it were resumed.
     pub fn lead_over(&self, tip: Height) -> Option<String> {
-        let end = self.known.lock().surveyed_end;
+        let known = self.known.lock();
+        let Some(end) = known.surveyed_end else {
+            return known.failure.is_none().then(|| ARCHIVE_IS_UNREAD.to_owned());
+        };
         (end > tip).then(|| {
             format!(
                 "{ARCHIVE_IS_AHEAD}, up to {end}. If no peer has them, stop the node and run \

@@ -58,7 +58,8 @@ impl App {
         let (extent, room) = (store.extent(), store.disk_room());
         let (archive, local_bodies) = (self.handle.archive.as_ref(), extent.earliest_body(height));
         let health = archive.map(|archive| archive.health(store.epochs()));
-        let may_be_resumed = replica.stalled && replica.record_lost;
+        let is_held = reason.as_ref().is_some_and(|it| it.starts_with("held back"));
+        let may_be_resumed = is_held || (replica.stalled && replica.record_lost);
         let lead = archive.filter(|_| may_be_resumed).and_then(|it| it.lead_over(extent.headers));
         Status {
             network: self.network,

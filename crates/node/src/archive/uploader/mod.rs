@@ -255,7 +255,7 @@ impl<'a> Uploader<'a> {
     /// A node that is behind its archive may go another way, and must then write nothing at all.
     fn compare_histories(&mut self) -> io::Result<()> {
         let tip = self.node.store.extent().headers;
-        let shared = tip.min(self.state.known.lock().surveyed_end);
+        let shared = tip.min(self.state.known.lock().surveyed_end.unwrap_or_default());
         if shared > self.compared {
             self.copier.require_same_history(self.node.store.epochs().of(shared))?;
             self.compared = shared;
@@ -287,7 +287,7 @@ impl<'a> Uploader<'a> {
             known.lacking.entry(Span::epoch(epoch)).or_default().certificates = true;
         }
         self.tell_store(known);
-        (known.surveyed_end, self.compared, self.is_surveyed) = (end, Height::GENESIS, true);
+        (known.surveyed_end, self.compared, self.is_surveyed) = (Some(end), Height::GENESIS, true);
         Ok(())
     }
 
