@@ -457,3 +457,13 @@ fn a_restore_that_stops_among_the_bodies_leaves_nothing_that_looks_damaged() {
         now.height == Height(9)
     });
 }
+
+#[test]
+#[should_panic(expected = "before this node's anchor")]
+fn known_limit_damaged_heads_of_both_an_epoch_and_a_handover_are_mended_with_an_early_archive() {
+    let sandbox = Sandbox::new();
+    let (net, whole) = with_two_exports(&sandbox);
+    zero_frame(&first_file(&net, "sealed"), 3, 20);
+    zero_frame(&first_file(&net, "handovers"), 1, 20);
+    assert_eq!(sandbox.run(&restore("early")).1, whole);
+}
