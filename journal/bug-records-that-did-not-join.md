@@ -15,5 +15,5 @@ Reporting an unknown long order as a row's own outcome was the first idea. But a
 
 **Cost.** An empty file for each long order. Python returns receipts, so it still fails for a paid row whose receipt is pruned.
 
-The command line [reads `sent.sqlite`](bug-two-records-in-one-wallet.md) too.
+**Left.** The command line does not read `sent.sqlite`, which lacks the outcomes that it reports. Such a wallet pays through Python.
 `test_known_limit_the_command_line_pays_from_an_earlier_python_clients_record` shows it.

@@ -15,17 +15,7 @@ Copying only receipts between the two was the smaller change. But `sent/recent` 
 
 **Cost.** `sent/` does not count entries, so a new process fetches one more certificate for its first payment if the account has over 256.
 
-## The command line and `sent.sqlite`
-
-If a search ends in `pruned`, the command line reads that file, and goes on from its hash with the receipts in it and in `sent/recent`. It never writes the file, and `sent/` gets no new format.
-A reference that is not in the file needs no outcome. For one that is, it fetches the receipt, and stops with `pruned` if that is gone, as Python does.
-
-`sqlite.rs` walks the one table itself, which spares the client a C library. It takes no lock. Every bucket is under the summary's checksums, so a torn or damaged file counts as none.
-
-**Tests.** `test_the_command_line_pays_on_from_an_earlier_python_clients_record`, and `damage_hides_no_order_of_a_file_that_a_release_wrote`.
-
-**Cost.** Each such search first fails at the nodes, and then reads the whole file. Only Python moves that record on. So after 65,536 payments by the command line, Python must pay once.
-It must also if a killed payment has been pruned, and before nodes prune another copy's order.
+**Left.** The command line cannot read a `sent.sqlite`. If only that file has some pruned orders, the wallet pays only through Python.
 
 Three ways to move that file into `sent/` were thought through, and none was built.
 
@@ -33,3 +23,6 @@ Three ways to move that file into `sent/` were thought through, and none was bui
 - **Guess them against a proved hash.** Before version 4 that hash covers amounts and others' payments, which the file lacks. From version 4 it covers the order within a block, which the file's buckets have lost.
 - **Mark them as unknown.** Earlier command lines read `sent/` too. They would rebuild a record with an unknown byte, and would call a rejected row settled if the mark were in the height.
   It would be safe in `sent/GENESIS_HASH/`, which they do not read. That takes a move of a live record, and a third outcome in both clients. Python would still have to run once.
+
+**A failed attempt.** The command line was made to read that file when a search ended in `pruned`, without writing it. A tester of wallets showed that it then threw away what it had read above the file's end.
+Once nodes pruned that, both clients stopped for good, where before the command line stopped at once and Python could go on. So it was undone. A fix must keep those orders in `sent/`.

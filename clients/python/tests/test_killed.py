@@ -194,7 +194,10 @@ def test_the_note_of_a_killed_submit_on_this_machine_is_used(network, client, sh
     assert goes_on(network, bank, client.tip().height + 1)
 
 
-def test_the_command_line_pays_on_from_an_earlier_python_clients_record(network, client, tmp_path):
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+def test_known_limit_the_command_line_pays_on_from_an_earlier_python_clients_record(
+    network, client, tmp_path
+):
     def transfer(name):
         paying = ("--from", bank.directory, "--to", bank.directory, "--amount=1")
         return network.run("transfer", *paying, "--reference", name)["outcome"] == "settled"

@@ -75,25 +75,6 @@ impl Light {
         }
     }
 
-    /// As [`Self::scan`], for the orders above `point`. It writes no record.
-    pub(super) async fn scan_after(
-        &self,
-        sender: AccountId,
-        wanted: &Wanted,
-        point: Point,
-        recent: Recent,
-        to: Height,
-    ) -> Result<Vec<Sent>> {
-        let mut scan = Scan { light: self, sender, wanted, cache: None, read_orders: None };
-        let (since, after, to) = (point.height.next(), Some(point), to.max(point.height));
-        match self.proof_for(sender, to, false).await? {
-            Some((account, height)) => {
-                Matching { scan, account, height, recent, since, after }.search().await
-            }
-            None => scan.statement(since, to).await,
-        }
-    }
-
     /// The account, proved at `least` or later. `None` before version 4, or if the statement `is_cheap`.
     async fn proof_for(
         &self,

@@ -9,11 +9,9 @@ mod history;
 mod lacking;
 mod matching;
 mod place;
-mod python;
 mod recent;
 mod run;
 mod signed;
-mod sqlite;
 mod statement;
 mod unanswered;
 
@@ -240,16 +238,11 @@ impl Light {
             let adopted = self.adopt_machines_record(top, sender);
             adopted.inspect_err(|error| self.warn_of_record(top, error)).unwrap_or(false)
         };
-        let mut found = self.scan(sender, wanted, extent, to).await;
-        let Extent::Whole(Some(top)) = extent else { return found };
-        if found.as_ref().is_err_and(Error::is_pruned) && adopts(top) {
-            found = self.scan(sender, wanted, extent, to).await;
-        }
-        match found {
-            Err(error) if error.is_pruned() => {
-                self.scan_with_pythons_record(sender, wanted, top, to, error).await
+        match (self.scan(sender, wanted, extent, to).await, extent) {
+            (Err(error), Extent::Whole(Some(top))) if error.is_pruned() && adopts(top) => {
+                self.scan(sender, wanted, extent, to).await
             }
-            found => found,
+            (found, _) => found,
         }
     }
 

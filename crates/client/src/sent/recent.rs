@@ -40,12 +40,6 @@ impl Default for Recent {
     }
 }
 
-impl FromIterator<(Sent, u32)> for Recent {
-    fn from_iter<T: IntoIterator<Item = (Sent, u32)>>(orders: T) -> Self {
-        Self::default().joined(Self { orders: Vec::from_iter(orders), ..Self::default() })
-    }
-}
-
 impl Recent {
     /// A file that is missing or damaged counts as one from genesis with no orders.
     pub(super) fn read(dir: &Path) -> io::Result<Self> {
@@ -57,11 +51,6 @@ impl Recent {
     pub(super) fn ends_at(&self, height: Height) -> bool {
         let last = self.orders.last().map(|(sent, _)| sent.record.height);
         self.point.height > Height::GENESIS && last == Some(height)
-    }
-
-    /// Whether its orders above `height` all stay when the next are added.
-    pub(super) fn keeps_all_above(&self, height: Height) -> bool {
-        self.orders().filter(|sent| sent.record.height > height).count() <= MAX_ORDERS
     }
 
     pub(super) fn orders(&self) -> impl Iterator<Item = Sent> + Clone {
