@@ -9,3 +9,5 @@
 **Test.** `a_row_for_a_later_day_or_with_the_id_of_another_sender_is_refused`.
 
 **Left.** No list has every name in every language. Refusing all unknown columns would break the files that the manual allows.
+
+A tester of wallets then showed that a due date which lost its last digit was read as an earlier day. A file that ends in such a cell now needs its line feed too.

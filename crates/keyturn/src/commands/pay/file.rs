@@ -83,11 +83,14 @@ impl Payroll {
         let (mut payroll, mut seen) = (Self::default(), HashMap::new());
         let required = &["to", "amount", "reference"];
         table::read(path, table::Columns { required, quantity: Some("amount") }, |row| {
-            // A cell of the other kinds that is cut in part is refused as it stands.
+            // Hex or an id that is cut in part is refused as it stands.
             row.require_uncut(|column| match column {
                 "amount" | "reference" => true,
                 "reference_hex" | "former_hex" => row.text(column).is_empty(),
-                _ => row.text(column).is_empty() && broken_rule(column, "", sender).is_some(),
+                _ => {
+                    row.text(column).parse::<AccountId>().is_err()
+                        && broken_rule(column, "", sender).is_some()
+                }
             })?;
             check_other_columns(row, sender)?;
             let (to, amount, reference): (_, Amount, _) =

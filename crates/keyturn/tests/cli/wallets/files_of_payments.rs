@@ -280,6 +280,7 @@ fn a_file_that_may_be_cut_in_a_reference_or_an_amount_is_refused() {
         "to,amount,reference\nTO,1,\"PIPE 5\"",
         "to,amount,reference,memo,due_date\nTO,1,PAY-2,re",
         "to,amount,reference,due_date\nTO,1,PAY-2,",
+        "to,amount,reference,due_date\nTO,1,PAY-2,2020-01-2",
     ] {
         write(&sandbox, cut);
         assert!(sandbox.fails("bad_input", PAY).contains("cut short"));
