@@ -84,6 +84,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 Each says who found the bug, how it showed, its cause, the fix and the test. The README lists [those that are open](../README.md#known-issues).
 
 - [One node's refusal ended `account follow` in an outage](bug-a-refusal-hid-an-outage.md)
+- [A newcomer counted one that never started as reached](bug-absent-newcomer-counted.md)
 - [Two messages advised a step that paid twice](bug-advice-that-paid-twice.md)
 - [A burst's harm outlasted it](bug-after-a-burst.md)
 - [`checkpoint prove` failed through a node of release 0.1](bug-anchor-below-the-checkpoint.md)
@@ -98,11 +99,13 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One burst all but stops the chain on slow links](bug-burst-halts-slow-links.md)
 - [Busy followers shut out a quiet one](bug-busy-guests-shut-out-another.md)
 - [The simulator waited for a change that was rightly postponed](bug-calm-waited-for-a-lost-applicant.md)
+- [The fault check blamed a sound network](bug-check-blamed-a-sound-network.md)
 - [A checkpoint hid a rollback](bug-checkpoint-hid-a-rollback.md)
 - [Two right clocks did not count, so one wrong clock dated payments](bug-clocks-went-untold.md)
 - [`pay` repeated a row that release 0.1 paid from a column during the run](bug-columns-searched-once-a-run.md)
 - [Operators' commands went by an old schedule](bug-commands-go-by-an-old-schedule.md)
 - [Operators' commands reported failure though they had worked](bug-commands-report-false-failure.md)
+- [One cut listing ended an audit](bug-cut-listing-ended-an-audit.md)
 - [A file that was cut inside a reference paid that row twice](bug-cut-reference-paid-twice.md)
 - [Damage was never mended, though a good copy existed](bug-damage-never-mended.md)
 - [A damaged frame head in `sealed/` cost the later epochs](bug-damaged-head-hid-later-epochs.md)
@@ -110,6 +113,8 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A row of dead leaders halts a live quorum](bug-dead-leaders.md)
 - [A report into a dead pipe removed the note of a transfer](bug-dead-reader-forgot-a-transfer.md)
 - [`payment draft --from wallet/account.json` stopped with `pruned`](bug-draft-ignored-the-wallets-record.md)
+- [A draft from `wallet/account.json` used another user's record](bug-draft-used-another-users-record.md)
+- [A draft waits for a node that is down, if the other has archived the account's orders](bug-draft-waits-for-a-dead-node.md)
 - [A drafter got a paid row signed](bug-drafter-gets-a-paid-row-signed.md)
 - [Two drafts with no reference were one payment](bug-drafts-share-a-fresh-reference.md)
 - [One node that dripped handovers stopped a command](bug-dripped-handovers.md)
@@ -134,12 +139,14 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A follower falls behind under its own clients' load](bug-follower-chokes.md)
 - [A follower of an earlier release's validator denied a payment](bug-follower-of-an-old-validator.md)
 - [`account forget` let a payment be made again](bug-forget-pays-again.md)
+- [The halves of a fork raced for an epoch in their shared archive](bug-fork-halves-share-an-archive.md)
 - [Three more ways to repeat what release 0.1 had paid](bug-former-spellings-paid-again.md)
 - [Full blocks gave one lane no room](bug-full-blocks-starved-a-lane.md)
 - [On a full disk an order was sent with no note](bug-full-disk-sent-an-unnoted-order.md)
 - [A signer with a full disk voted on, and then served nobody](bug-full-signer-disk-stopped-takeover.md)
 - [A guard did not know whose votes it held](bug-guard-of-another-validator.md)
 - [Guests cost a node more than their limits say](bug-guests-outgrow-their-limits.md)
+- [A halt just after a correction of the clocks was made up slowly](bug-halt-after-a-clock-step.md)
 - [Seed 62043466: a halt for a block whose last holder has no keys](bug-halt-for-a-keyless-holder.md)
 - [A backup by hard links passed for an intact signing record](bug-hard-linked-record-passes-for-intact.md)
 - [Seed 508: a node with all its votes said that it was held back](bug-held-back-again.md)
@@ -167,6 +174,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Every node could prune the last copy](bug-last-copy-pruned.md)
 - [An equivocation was not reported if its second vote came late](bug-late-equivocation.md)
 - [A late `since` paid twice](bug-late-since.md)
+- [A signer ended a lease while its node still counted on it](bug-lease-ended-early.md)
 - [One liar and one lost disk forked the chain](bug-liar-and-lost-disk-fork.md)
 - [One node chose a payment's block and time, and a checkpoint's age](bug-liar-chooses-heights.md)
 - [In a halt, one liar chooses the balance that a client shows](bug-liar-chooses-the-balance-in-a-halt.md)
@@ -175,10 +183,13 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Light founders set the date](bug-light-founders-set-the-date.md)
 - [`light` and `checkpoint take` gave an old block as the tip](bug-light-passed-a-halted-chain.md)
 - [`light` passed a node that lacked the remembered block](bug-light-passed-a-node-that-is-behind.md)
+- [`light --state` replaced its checkpoint's file](bug-light-replaced-its-checkpoint.md)
 - [Verdicts that rested on one node, or on an old state](bug-live-draft-called-void.md)
 - [A node that met damage stayed in `catching up` for good](bug-load-waited-for-a-dropped-snapshot.md)
 - [A lone validator's record stayed lost for good](bug-lone-validator-stays-lost.md)
+- [Blocks that were full of long bulks did not count as full](bug-long-bulks-never-filled-a-block.md)
 - [A long order that could still settle was answered as rejected](bug-long-order-got-an-old-rejection.md)
+- [Within the hold, a long order that later settled was answered as rejected](bug-long-order-rejected-within-the-hold.md)
 - [A look-up in a failing archive outlasted its client](bug-look-up-outlasted-its-client.md)
 - [One lost certificate kept out all older ones](bug-lost-certificate-kept-out-older.md)
 - [Lost history showed no gap](bug-lost-history-showed-no-gap.md)
@@ -186,19 +197,23 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [After a height of hundreds of rounds, a quorum was slow to go on](bug-many-rounds-slow-a-return.md)
 - [A merge of indexes stopped all uploads](bug-merge-stopped-uploads.md)
 - [A mistyped bucket became a directory, and a foreign directory was called too new](bug-mistyped-bucket-became-a-directory.md)
+- [Three more cuts passed, and past dates were refused](bug-more-cut-files.md)
 - [A rehearsal with `--network` paid on the real network](bug-network-option-lost-to-variables.md)
 - [A validator never catches up under a load that it carried before](bug-never-catches-up.md)
 - [A new or reset guard counted as intact after one vote](bug-new-guard-counts-as-intact.md)
 - [A new key got the file name of a lost one](bug-new-key-takes-a-lost-name.md)
 - [A new node gave a shared archive another id](bug-new-node-renamed-the-archive.md)
+- [Followers kept a needed replacement out](bug-new-seat-had-no-place.md)
 - [A new seat reported ready before it had its links](bug-new-seat-without-links.md)
 - [A new signer that had made a key vouched for older keys](bug-new-signer-vouches-for-old-keys.md)
 - [A running validator with no key was listed as having no link](bug-no-key-shown-as-no-link.md)
+- [A stopped `pay` called rows `not_sent` that could still commit](bug-not-sent-replaced-unknown.md)
 - [A node refused a proposal on an old state](bug-objection-on-an-old-state.md)
 - [An offline copy of a wallet signed a row that another copy had paid](bug-offline-copy-signs-a-paid-row.md)
 - [An offline owner signed a long draft, and then a short one of the same reference](bug-offline-long-then-short.md)
 - [An old outcome was given as a reference's newest](bug-old-outcome-below-a-gap.md)
 - [Old peers behind relays confirmed a stale node](bug-old-peers-behind-relays.md)
+- [Three wrong answers about the schedule](bug-old-schedule-and-used-keys.md)
 - [An older copy passed for the archive](bug-older-copy-passed-by-an-upload.md)
 - [An older cursor repeated lines in a rotated file](bug-older-cursor-repeats-lines.md)
 - [One kind of the uploader's work starved the others](bug-one-backlog-starved-the-uploader.md)
@@ -212,6 +227,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An output replaced a node's files if they lay behind a link](bug-output-behind-a-link.md)
 - [An output lost its access control list](bug-output-drops-an-acl.md)
 - [An output option replaced an archive's objects](bug-output-replaces-an-archive.md)
+- [A rekey that lost its block still reported success, as a draft or when repeated](bug-overtaken-rekey-still-succeeded.md)
 - [A node denied a payment that had a receipt](bug-paid-payment-denied.md)
 - [`pay` flooded a thin uplink with its own resends](bug-pay-floods-its-uplink.md)
 - [A payer ignored its timeout, and ended under `nohup`](bug-payer-hangs-or-hangs-up.md)
@@ -235,7 +251,9 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [The Python client deleted a wallet's record of orders](bug-python-lost-its-record.md)
 - [After a killed `payment submit`, Python stopped with `pruned`](bug-python-missed-the-machines-notes.md)
 - [A power cut lost or tore a Python wallet's record](bug-python-record-lost-in-a-power-cut.md)
+- [Three more loops in Python could outlive their timeout](bug-python-repeats-counted-as-progress.md)
 - [`pay_many` half paid a list with a row to the sender itself](bug-python-row-to-the-sender.md)
+- [Python sealed new keys under a passphrase that the wallet did not have](bug-python-sealed-under-a-stray-passphrase.md)
 - [The Python client signed references that it had not looked for everywhere](bug-python-signed-without-a-whole-search.md)
 - [With no fault, a Python wallet stopped with `pruned`, and a draft was called altered](bug-python-stopped-with-no-fault.md)
 - [`pay_many` never got anywhere on a thin uplink](bug-python-thin-uplink.md)
@@ -271,6 +289,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`key register` and `schedule check` overlooked a pending replacement of keys](bug-replacement-voids-a-registration.md)
 - [A restart hid an account's orders](bug-restart-hides-sent-orders.md)
 - [A node that restarted itself seemed to have exited](bug-restart-looks-like-an-exit.md)
+- [A node's own restart read settings that were meant for later](bug-restart-read-later-settings.md)
 - [`restore` mended a sealed epoch, and dropped the intact ones after it](bug-restore-dropped-intact-headers.md)
 - [`restore` checked one reading of the headers, and kept another](bug-restore-kept-a-second-reading.md)
 - [`restore` left behind history that its archive had](bug-restore-left-history-behind.md)
@@ -283,6 +302,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node that ran on never heard that its signer was restored, or that its standby had voted](bug-restored-signer-beside-a-running-node.md)
 - [A file of results paid a row again that release 0.1 had paid with a padded reference](bug-results-dropped-a-padding.md)
 - [Resumed nodes wrote over the certified history in their archive](bug-resumed-nodes-wrote-over-their-archive.md)
+- [A retention was recorded for the wrong network](bug-retention-of-another-network.md)
 - [A slip in the settings deleted history unasked](bug-retention-slips.md)
 - [`key retire` erased a key before the handover was safe](bug-retire-before-the-handover-is-safe.md)
 - [`key retire` erased keys that were needed](bug-retire-erases-a-needed-key.md)
@@ -298,9 +318,11 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Short halts used up the hold of a long one](bug-short-halts-used-up-the-hold.md)
 - [Signatures were dropped before their upload](bug-signatures-dropped-before-upload.md)
 - [A signer told its operator of keys in its memory, not of its files](bug-signer-answers-from-memory.md)
+- [A signer overlooked the loss of its token's files and keys](bug-signer-overlooked-its-token.md)
 - [Commands replaced files that a signer needs](bug-signers-files-replaced.md)
 - [A key whose file the signer had lost counted as ready](bug-signers-lost-key-counted-as-ready.md)
 - [The signer's unit gave up on a token that came up late](bug-signers-unit-gives-up.md)
+- [A pruning node leaves the blocks that it skips out of its archive](bug-skipped-bodies-miss-the-archive.md)
 - [Two runs on one machine both reported `paid_now`](bug-slot-taken-after-the-search.md)
 - [A validator with a slow signer cast no votes, and said that it voted](bug-slow-signer-raised-no-alert.md)
 - [A snapshot never arrives on a thin link](bug-snapshot-on-a-thin-link.md)
@@ -309,8 +331,9 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A standby that took over heard no clocks](bug-standby-heard-no-clocks.md)
 - [A standby resumed on a guard that its active node had found to lack votes](bug-standby-trusts-a-guard-found-lost.md)
 - [A node that started in a halt withheld its schedule and ended statements](bug-start-in-a-halt-withholds-the-schedule.md)
-- [A node that started in a halt withheld the schedule](bug-started-in-a-halt-withheld-state.md)
 - [`keyturn status` said nothing while payments waited](bug-status-hid-a-hold.md)
+- [A restore that was stopped looked like damage](bug-stopped-restore-looked-damaged.md)
+- [A stream of transfers ends when its node skips to a snapshot](bug-stream-ends-at-a-snapshot.md)
 - [A node that could not vote kept the signer](bug-stuck-node-kept-the-signer.md)
 - [Two seeds missed the limit for a takeover](bug-takeover-judged-too-early.md)
 - [A node and its standby restarted each other for ever](bug-takeover-lost-its-lease.md)
@@ -327,13 +350,16 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [The signer's turns undid `keyturn resume`](bug-turn-undoes-resume.md)
 - [In a long halt, all validators move to standbys that do not know each other](bug-turns-strand-the-standbys.md)
 - [Two copies of a home could both sign](bug-two-copies-both-sign.md)
+- [Damage to both an epoch and a handover defeats a restore from an early archive](bug-two-damaged-heads-defeat-restore.md)
 - [One liar and one takeover halted the chain for good](bug-two-proposals-and-a-takeover-halt.md)
 - [A wallet that held all its orders could not pay through the other client](bug-two-records-in-one-wallet.md)
 - [Two lying nodes ended a payment that an honest one never got](bug-two-refusers-ended-a-payment.md)
 - [A rekey reported success though another copy's keys had replaced its own](bug-two-rekeys-in-one-block.md)
+- [Two rules said what a node serves after a start in a halt](bug-two-rules-for-a-start-in-a-halt.md)
 - [One client freezes the API, or makes a node take gigabytes](bug-unbounded-requests.md)
 - [A node that nobody heard kept openings for 30 s](bug-unheard-node-keeps-openings.md)
 - [A key file that a node did not need stopped its start](bug-unneeded-key-stops-the-start.md)
+- [A `transfer` was paid twice past one note that its user could not open](bug-unreadable-note-paid-twice.md)
 - [A `transfer` was repeated past a note that its user could not read](bug-unreadable-notes-counted-as-none.md)
 - [Nodes that could not write their home all ended at the next handover](bug-unwritable-home-halted-a-handover.md)
 - [A node vouched for history that it had lost](bug-vouched-for-a-lost-archive.md)

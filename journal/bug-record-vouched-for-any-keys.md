@@ -36,7 +36,10 @@ If the seat has none of those, and none that has signed the record's last vote, 
 | A key that was imported into a voting signer never took the seat | The node vouches to its signer as it does for files. The signer's own rule is deleted |
 | A halt: a node was upgraded three blocks before its rotation | It lists its keys while it still waits to vote. One that is down over the handover looks like the old machine, and stays held back |
 
-**What is left.** An earlier release's empty record can still be fooled by a handover that its node only replays. The same keys on two machines still leave no trace, and neither does a hybrid seat that keeps one key of the old machine.
+A script of an older bug then showed that a wiped node, resumed at its own rotation, was held back again one block later. Its operator's word now outlasts that handover.
+
+**What is left.** A third tester found that a pending key is listed on the old machine too if it is put there while that still votes, and that keys which an earlier release made stay strange beside a keyless node or an old active one.
+Listing a key only when the node itself reports it ready would mend the first two, and is untried. An earlier release's empty record can still be fooled by a handover that its node only replays. The same keys on two machines still leave no trace, and neither does a hybrid seat that keeps one key of the old machine.
 
 **Cost.** A key that was made elsewhere, and is not put into a voting node before it takes the seat alone, needs a moving chain or `resume`. So does a node that was down over both its rotation and its upgrade.
 

@@ -146,6 +146,20 @@ fn a_record_that_has_voted_with_its_first_keys_goes_on_with_later_ones() {
 }
 
 #[test]
+fn a_wiped_node_that_is_resumed_at_its_rotation_needs_no_second_resume() {
+    let open = Process::before_handover(0);
+    let mut process = Process::start(open, |start| {
+        (start.record_lost, start.signed) = (true, vec![skip(open, ME)])
+    });
+    process.core.step(Input::StrangeKeys(vec![key(OTHER_KEY).public().fingerprint()]));
+    process.give_keys([ME, OTHER_KEY]);
+    process.stall([(0, false), (1, false)]);
+    process.core.step(Input::Resume);
+    process.hand_over_to_key(OTHER_KEY);
+    assert!(process.core.is_voting());
+}
+
+#[test]
 fn a_process_asks_anew_when_its_empty_signer_gets_the_keys() {
     let mut process = Process::start(OPEN, |start| {
         (start.guarding, start.record_lost) = (Guarding::Partial, true);

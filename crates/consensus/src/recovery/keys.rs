@@ -48,6 +48,7 @@ impl Recovery {
         let keys = seat.map(|it| Vec::from_iter(it.keys.iter().map(PublicKey::fingerprint)));
         let foreign =
             keys.filter(|it| self.came_from_elsewhere(it) || self.are_strange(it, open, own));
+        let is_on_its_operators_word = own.is_lost() && self.resumed && self.is_overruled;
         if let Some(keys) = &foreign {
             (self.began_lost, self.has_foreign_keys) = (true, true);
             self.doubt(own, actions);
@@ -64,7 +65,7 @@ impl Recovery {
         }
         let goes_on = match (before, seating) {
             (None, _) => true,
-            _ if foreign.is_some() => false,
+            _ if foreign.is_some() && !is_on_its_operators_word => false,
             // What a thief or a copy signed with the old keys is over.
             _ if has_new_seat && self.has_copy() => false,
             // Its signer serves no other process meanwhile. One that does not vouch may only now have the keys.

@@ -168,3 +168,10 @@ fn known_limit_newcomers_that_need_each_other_try_the_link_between_them() {
     chain.nodes[8].up = true;
     assert!(!would_report(&mut chain, 5), "it has no link to the other newcomer");
 }
+
+/// It cannot know that the other newcomer runs, and is only waiting for the same reason.
+#[test]
+#[should_panic(expected = "both wait")]
+fn known_limit_two_newcomers_need_no_link_to_a_member_that_they_could_do_without() {
+    assert!(would_report(&mut with_two_newcomers(6), 5), "both wait");
+}
