@@ -16,4 +16,4 @@ The second reader also found rule 26 looser than its description. It excused a l
 
 **Cost.** A payment older than 5 s is no longer sent to a dead host.
 
-**Test.** check/tests/test_payments.py, and in test_doctored.py the cases of `disks.prunes` and `a_crash_beside_a_signer_loses_a_vote`.
+**Test.** check/tests/test_resending.py, and in test_doctored.py the cases of `disks.prunes` and `a_crash_beside_a_signer_loses_a_vote`.

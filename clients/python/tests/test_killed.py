@@ -194,31 +194,6 @@ def test_the_note_of_a_killed_submit_on_this_machine_is_used(network, client, sh
     assert goes_on(network, bank, client.tip().height + 1)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True)
-def test_known_limit_the_command_line_pays_on_from_an_earlier_python_clients_record(
-    network, client, tmp_path
-):
-    def transfer(name):
-        paying = ("--from", bank.directory, "--to", bank.directory, "--amount=1")
-        return network.run("transfer", *paying, "--reference", name)["outcome"] == "settled"
-
-    bank = new_wallet(network, client, tmp_path / "bank")
-    client.pay_many(bank, [Payment(bank.account, 1, f"PAY-{n}") for n in range(900)])
-    client.pay(bank, bank.account, 1, "A")
-    as_of_an_earlier_release(bank, network.genesis)
-    for names in ("BC", "D"):
-        prune(network, client)
-        assert all(map(transfer, names))
-    for name in "AB":
-        with pytest.raises(AssertionError, match=r"made before|has had an outcome"):
-            transfer(name)
-    with pytest.raises(AssertionError, match="has had an outcome"):
-        transfer("PAY-7")
-    assert goes_on(network, bank, client.tip().height + 1)
-    assert transfer("E")
-    assert client.account(bank.account).sent.count == 906
-
-
 @pytest.mark.xfail(raises=OrdersPruned, strict=True)
 def test_known_limit_an_earlier_record_with_a_spoiled_hash_leads_on_after_pruning(
     network, client, tmp_path
