@@ -36,7 +36,7 @@ and connections that idle while a request for headers waits behind bodies. Three
 
 **An uplink of 1 Mbit/s** has no such floor, since one transfer's copies take under 0.1 s. Its pause is the first window, which goes before the node knows its links and expires on the way.
 First windows of 2, 1 and 0.5 MB gave pauses of 22, 9.5 and 23 s, so the one that passed did so by chance. Sending no batch while every link has a queue gave 23 s.
-Taking expired batches back out of the links' queues was not tried.
+Taking expired batches back out of the links' queues was not tried. `known_limit_a_validator_on_a_very_thin_uplink_keeps_settling_after_a_burst` shows the pause.
 
 **Cost.** Sync wastes more than batches that all arrive in order. In the simulator, if the lost validator had no clients, the gap after a burst of 6 s rose from 14 s to 22 or more, and after one of 9 s from 20 s to over 30.
 If it had clients, bursts of 4 to 9 s now give 20 to 28 s, where five of six gave over 30. Real processes gave 15 s after a burst of 7 s, before and after.

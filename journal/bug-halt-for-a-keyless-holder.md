@@ -13,3 +13,5 @@ Taking blocks and certificates from guests would end it sooner, since both can b
 **Test.** `a_halt_for_a_block_whose_last_holder_has_no_keys_ends_when_they_are_back`. The seed itself takes another course since the rules for restarts changed.
 
 **The judge** had been given an excuse for any round with a preparer that has lost its keys. That was wider than this halt, and did not even cover this seed. It is removed.
+
+**Expected to fail:** `known_limit_a_quorum_goes_on_without_the_last_holder_of_a_prepared_block`.

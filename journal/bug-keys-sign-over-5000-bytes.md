@@ -11,3 +11,7 @@ The node now shows the report beside its digest, and the signer checks that the 
 `a_node_gets_a_digest_signed_only_if_it_shows_the_report_behind_it`. The tester's token with a limit of 5,000 bytes went through all three migrations.
 
 **Cost.** A signer of an earlier release refuses a digest and logs that. It is then asked to sign the message whole, as before. At first only nodes did that, and a tester found that commands could no longer register through a signer of 0.2.
+
+**No fix before version 4.** There the chain takes only a signature on the whole proposal, and released nodes would reject a block that took any other. The short form is itself the fix, and needs that version.
+
+**Expected to fail:** `known_limit_before_version_4_a_token_can_propose_several_applicants`.

@@ -47,3 +47,6 @@ Listing a key only when the node itself reports it ready would mend the first tw
 `an_imported_key_is_strange_until_the_node_that_is_served_vouches_for_it`,
 `an_unused_record_that_has_only_replayed_its_seat_vouches_for_no_later_one`, `a_process_asks_anew_when_its_empty_signer_gets_the_keys`, `a_key_that_is_on_no_list_counts_only_if_it_has_signed_the_last_vote`,
 `an_earlier_releases_empty_record_serves_a_seat_that_begins_after_the_upgrade`, `the_empty_record_of_an_earlier_release_counts_only_at_the_first_block`.
+
+**Expected to fail:** `known_limit_a_node_that_is_upgraded_just_as_its_key_rotates_resumes_a_stall`, `known_limit_an_earlier_releases_empty_record_serves_no_seat_that_it_only_replays`.
+In each, the core gets the very inputs of another run in which it must do the opposite: those of the old machine, and those of a newcomer that was upgraded before its seat began.

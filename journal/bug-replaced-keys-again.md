@@ -21,3 +21,5 @@ Also `test_one_node_of_two_does_not_hide_a_rekey_while_the_other_is_away`, `one_
 
 A node whose `/v1/status` is silent counts as down, since a denial is heard only once that has named the network. `test_known_limit_a_node_with_no_status_does_not_keep_a_new_holder_out` shows it.
 Counting such a denial anyway has not been tried.
+
+**Expected to fail:** `test_known_limit_a_new_holder_is_taken_though_one_of_two_nodes_is_down`, `test_known_limit_a_silent_node_does_not_keep_a_new_holder_out`.

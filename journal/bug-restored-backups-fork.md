@@ -21,3 +21,5 @@ back. That quorum finds the same bytes in the same files, and must resume in the
 so would a container's `chown` at each mount. A file whose name counts the writes would show it too, but would vanish under every running backup.
 
 **Cost.** A home that is moved to another disk during a halt needs `resume`.
+
+**Expected to fail:** `known_limit_a_quorum_that_is_rolled_back_with_no_trace_does_not_fork`.

@@ -11,3 +11,5 @@ used to resume the next stall after a restart. The tests are `a_backup_that_is_c
 process is dead. Until a message arrives, the copy sees the same whether that one is dead or unheard, and the first sees the same whether the copy
 exists or not. Peers cannot arbitrate, since they would have to agree on a process for each validator, in a chain that needs its vote. A signer is that arbiter.
 Without one, the validator counts as faulty until a shown vote stops a process.
+
+**Expected to fail:** `known_limit_of_two_copies_that_start_together_with_no_link_only_one_signs`.

@@ -11,3 +11,5 @@
 **Test.** `refusals_end_a_transfer_only_once_every_usable_node_has_had_it`.
 
 **Left.** Liars still end the run if there are 16 of them, or two while every honest node is busy or resting. The row is then `unknown`, and is safe to repeat.
+
+**Expected to fail:** `known_limit_two_nodes_that_refuse_are_not_believed_while_a_third_is_only_busy`. The case of 16 has no test. Neither is shown to have no fix, and no further one was tried.

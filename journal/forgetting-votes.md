@@ -32,6 +32,8 @@ In each, two runs look alike to the node that would have to act, and acting fork
 | A standby takes over, and no peer holds the blocks that its signer voted on | The failed node may or may not have given receipts for them, and the standby cannot make them again from their hashes. Copying each block to the standby first would make the failure of either machine a halt |
 | A third of the weight loses its new keys after a lock-in, or liars reported them ready | Lost keys look like a partition whose other side commits under the new suite. Falling back to the old one would fork that run, and is the downgrade that the brief forbids. Only a `min_ready` of 1 tolerates a full third of liars, and that gives every validator a veto |
 
+**Expected to fail:** `known_limit_a_quorum_with_one_lost_record_goes_on_by_itself`, `known_limit_a_restart_just_after_a_resume_needs_no_second_one`, `known_limit_a_standby_that_lacks_the_blocks_of_a_lone_validator_takes_over`.
+
 ### A second reader's verdict
 
 | Case | Verdict |
