@@ -9,7 +9,7 @@ use keyturn_chain::{Epochs, Genesis, Handover, HeaderRun, Height};
 use keyturn_crypto::Hash;
 use keyturn_store::Preamble;
 
-use crate::bucket::{cut_short, damaged, is_loss};
+use crate::bucket::{cut_short, damaged, is_loss, is_unreadable};
 use crate::fill::PART_BYTES;
 use crate::index::EPOCH_INDEXES;
 use crate::{Bucket, Items, Kind, Location, Series};
@@ -82,9 +82,8 @@ impl Archive {
         Ok(!self.bucket.list(EPOCH_INDEXES)?.is_empty())
     }
 
-    pub fn inventory(&self) -> io::Result<Inventory> {
-        let last = |kind| io::Result::Ok(self.numbers(kind)?.pop());
-        // These come first, since a node that uploads meanwhile writes them last.
+    /// The last epoch of which any headers are listed.
+    fn last_listed(&self) -> io::Result<Option<u64>> {
         let names = self.bucket.names(Kind::Headers.name())?;
         let mut listed = names.iter().filter_map(|name| Kind::Headers.number_in(name)).max();
         // An epoch that has lost its first part may still have later ones.
@@ -94,6 +93,31 @@ impl Archive {
         {
             listed = Some(epoch);
         }
+        Ok(listed)
+    }
+
+    /// The last block that it has or has had headers of. Damaged headers count as a whole epoch's.
+    /// It fails if the store does not give an object that may have headers above `tip`.
+    pub fn last_block(&self, tip: Height) -> io::Result<Height> {
+        let listed = self.last_listed()?;
+        // As for the inventory, a listing may leave the last one out.
+        let unlisted = listed.map_or(0, |last| last.saturating_add(1));
+        for epoch in [unlisted].into_iter().chain(listed) {
+            let (first, last) = (self.epochs.first_header(epoch), self.epochs.last(epoch));
+            return match self.run(epoch) {
+                Ok(run) => Ok((first + run.headers.len() as u64).back(1)),
+                Err(it) if it.kind() == io::ErrorKind::NotFound && epoch == unlisted => continue,
+                Err(it) if !is_loss(&it) || (is_unreadable(&it) && last > tip) => Err(it),
+                Err(_) => Ok(last),
+            };
+        }
+        Ok(Height::GENESIS)
+    }
+
+    pub fn inventory(&self) -> io::Result<Inventory> {
+        let last = |kind| io::Result::Ok(self.numbers(kind)?.pop());
+        // These come first, since a node that uploads meanwhile writes them last.
+        let listed = self.last_listed()?;
         // The listing of a directory leaves out a file that it cannot look at.
         let next = self.series(Kind::Headers, listed.map_or(0, |last| last.saturating_add(1)));
         let is_unlisted = self.bucket.size(&next.name(next.first_key())).is_err();
@@ -185,14 +209,15 @@ impl Archive {
     /// The first height of `epoch` whose header the archive lacks, or the next epoch's first.
     pub fn next_header(&self, epoch: u64) -> io::Result<Height> {
         match self.run_so_far(epoch) {
-            (_, Err(error)) if !is_loss(&error) => Err(error),
+            (_, Err(error)) if !is_loss(&error) || is_unreadable(&error) => Err(error),
             (run, _) => {
                 Ok(self.epochs.first_header(epoch) + run.map_or(0, |run| run.headers.len() as u64))
             }
         }
     }
 
-    /// Adds the headers of `run` that the archive lacks, with the run's certificate.
+    /// Adds the headers of `run` that the archive lacks, with the run's certificate. It writes over
+    /// none that it cannot read.
     pub fn put_run(&self, run: &HeaderRun) -> io::Result<()> {
         let held = match self.run_so_far(run.epoch) {
             (_, Err(error)) if !is_loss(&error) || error.kind() == io::ErrorKind::InvalidInput => {

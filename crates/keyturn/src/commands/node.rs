@@ -119,11 +119,9 @@ async fn resume(home: &Home, node: &Node) -> Result<Status> {
         ["catching up", "restarted", "slow disk"].iter().any(|start| reason.starts_with(start))
     };
     let mut status = node.status().await?;
-    // Not for long, since a store that hangs must not keep a chain halted.
     let give_up_at = Instant::now() + SURVEY_WAIT;
-    while status.archive_trouble.as_deref() == Some(keyturn_node::ARCHIVE_IS_UNREAD)
-        && Instant::now() < give_up_at
-    {
+    let is_unread = |trouble: &str| trouble.starts_with(keyturn_node::ARCHIVE_IS_UNREAD);
+    while status.archive_trouble.as_deref().is_some_and(is_unread) && Instant::now() < give_up_at {
         tokio::time::sleep(SURVEY_WAIT / 100).await;
         status = node.status().await?;
     }
@@ -132,6 +130,11 @@ async fn resume(home: &Home, node: &Node) -> Result<Status> {
         if let Some(trouble) = &status.archive_trouble {
             if trouble.starts_with(keyturn_node::ARCHIVE_IS_AHEAD) {
                 return Err(failure("refused", trouble.clone()));
+            } else if is_unread(trouble) {
+                return Err(failure(
+                    "refused",
+                    format!("{trouble}. Run this again once it has looked"),
+                ));
             }
             progress(format_args!("warning: its archive is in trouble: {trouble}"));
         }

@@ -8,7 +8,8 @@ use keyturn_archive::index::{EpochKeys, Root};
 use keyturn_archive::{Archive, Encoded, Kind, Place, is_loss, is_unreadable};
 use keyturn_audit::{is_whole_snapshot, read_snapshot};
 use keyturn_chain::{
-    Body, Genesis, Handover, HeaderRun, Height, Schedule, Witnesses, decode, encode,
+    Ballot, Body, Certificate, Genesis, Handover, HeaderRun, Height, Schedule, Witnesses, decode,
+    encode,
 };
 use keyturn_ledger::Manifest;
 use keyturn_storage::{ChainReader, Proofs, damaged};
@@ -113,7 +114,7 @@ impl Copier {
             }
         }
         copied.lacks_certificates =
-            self.keeps_certificates && !self.copy_certificates(epoch, &mirrors)?;
+            self.keeps_certificates && !self.copy_certificates(&run, &mirrors)?;
         // They go last, so an audit that finds an epoch's headers also finds the rest.
         copied.damage = self.copy_headers(&run, require_no_rival)?.or(copied.damage);
         Ok(copied)
@@ -129,9 +130,10 @@ impl Copier {
         Ok(bytes.filter(fits).map(|bytes| Encoded(bytes.into())))
     }
 
-    /// The node never prunes these, so it checks the archive's only by their checksums. Says whether
-    /// the archive has them all.
-    fn copy_certificates(&self, epoch: u64, mirrors: &Mirrors<'_>) -> io::Result<bool> {
+    /// The node never prunes these, so it checks only that the archive's are of its blocks, and no
+    /// signature. Says whether the archive has them all.
+    fn copy_certificates(&self, run: &HeaderRun, mirrors: &Mirrors<'_>) -> io::Result<bool> {
+        let epoch = run.epoch;
         let (epochs, series) =
             (self.store.epochs(), self.archive.series(Kind::Certificates, epoch));
         let heights = epochs.first_header(epoch).0..epochs.last(epoch).0;
@@ -145,7 +147,13 @@ impl Copier {
         );
         let supply =
             |at| Ok(self.store.certificate(Height(at))?.or_else(|| from_mirrors(Height(at))));
-        let filled = series.fill(heights, supply, |_, _| Ok(()))?;
+        let mut commits = Vec::new();
+        run.expand(epochs, schedule.newest().hash(), |_, hash| commits.push(Ballot::Commit(hash)));
+        let check = |at: u64, bytes: &[u8]| match decode::<Certificate>(bytes) {
+            Ok(found) if found.statement.ballot == commits[(at - heights.start) as usize] => Ok(()),
+            _ => Err(wrong("block's certificate")),
+        };
+        let filled = series.fill(heights.clone(), supply, check)?;
         series.note_places(&filled.places).map(|()| !filled.places.contains(&None))
     }
 

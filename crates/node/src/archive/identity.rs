@@ -16,6 +16,10 @@ use crate::Home;
 /// It is in the home, so that a wiped node still knows its archive.
 const FILE: &str = "archive.id";
 
+/// The way on for a node that cannot use its archive, which leaves that as it is.
+pub const ANOTHER_ARCHIVE: &str = "give the node another archive: name an empty place in config.toml, \
+     remove archive.id and data/archive.roots, and restart it";
+
 /// Uploads that are under way go on into whatever takes the archive's place, so an older copy may
 /// have one of the newest epochs.
 pub const TELLING_EPOCHS: usize = 3;

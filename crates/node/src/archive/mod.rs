@@ -26,6 +26,7 @@ use keyturn_store::ChainStore;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
+use self::identity::ANOTHER_ARCHIVE;
 use self::lacks::Lack;
 pub use self::mirrors::Mirror;
 pub use self::restore::{Restored, restore};
@@ -34,7 +35,7 @@ pub use self::uploader::upload;
 
 /// How the trouble of a node begins that must not be resumed.
 pub const ARCHIVE_IS_AHEAD: &str = "the archive has later blocks than this node";
-/// The trouble of one that cannot tell yet.
+/// The same for one that cannot tell yet.
 pub const ARCHIVE_IS_UNREAD: &str = "the node has yet to look over its archive";
 
 /// What the uploader shares with the API.
@@ -124,18 +125,22 @@ impl ArchiveState {
         spans.iter().all(|&span| known.is_beyond_mending(span))
     }
 
-    /// Why a node whose headers end at `tip` would decide blocks anew if it were resumed.
+    /// Why a node whose headers end at `tip` might decide blocks anew if it were resumed.
     pub fn lead_over(&self, tip: Height) -> Option<String> {
         let known = self.known.lock();
-        let Some(end) = known.surveyed_end else {
-            return known.failure.is_none().then(|| ARCHIVE_IS_UNREAD.to_owned());
-        };
-        (end > tip).then(|| {
-            format!(
+        match (known.surveyed_end, &known.failure) {
+            (None, None) => Some(ARCHIVE_IS_UNREAD.to_owned()),
+            (None, Some(failure)) => Some(format!(
+                "{ARCHIVE_IS_UNREAD}, which may have later blocks: {failure}. If the archive is lost \
+                 for good, restore from any copy of it, and then {ANOTHER_ARCHIVE}"
+            )),
+            (Some(end), _) if end > tip => Some(format!(
                 "{ARCHIVE_IS_AHEAD}, up to {end}. If no peer has them, stop the node and run \
-                 `keyturn restore`"
-            )
-        })
+                 `keyturn restore`. If that cannot take them from any copy, they are lost. To go on \
+                 without them, {ANOTHER_ARCHIVE}"
+            )),
+            (Some(_), _) => None,
+        }
     }
 
     pub fn health(&self, epochs: Epochs) -> ArchiveHealth {

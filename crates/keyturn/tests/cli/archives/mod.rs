@@ -1,5 +1,7 @@
 //! Real nodes that keep their history in an archive.
 
+#[cfg(feature = "protocol-2")]
+mod behind;
 mod bucket;
 mod damage;
 #[cfg(feature = "protocol-2")]

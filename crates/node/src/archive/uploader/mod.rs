@@ -10,7 +10,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use keyturn_archive::index::{Finder, Span};
+use keyturn_archive::index::{Finder, Span, Trusted};
 use keyturn_archive::{Archive, Bucket, Kind, Location, Tables};
 use keyturn_chain::{Genesis, Height, Schedule};
 use keyturn_storage::{ChainReader, Stock, without};
@@ -20,7 +20,7 @@ use self::merger::Merger;
 use super::epoch::Copier;
 use super::identity::{Filled, Identity, TELLING_EPOCHS};
 use super::lacks::{self, LackFile};
-use super::rival::RIVAL;
+use super::rival::{Prior, RIVAL};
 use super::roots::RootFile;
 use super::tasks::{Failed, Task};
 use super::{ArchiveState, Known};
@@ -28,6 +28,8 @@ use crate::Handle;
 
 const IDLE: Duration = Duration::from_millis(250);
 const LONGEST_RETRY: Duration = Duration::from_secs(30);
+/// Until the first survey, for which `resume` waits.
+const LONGEST_FIRST_RETRY: Duration = Duration::from_secs(4);
 /// Look-ups may read this far ahead of their rate, so that a single one does not wait.
 const LOOKUP_BURST: Duration = Duration::from_secs(2);
 /// Each node waits a random part of this share of an epoch, so that one uploads and the rest read.
@@ -95,7 +97,8 @@ pub fn upload(node: &Handle, state: &ArchiveState, location: &Location) -> anyho
         Step::Idle => sleep(IDLE),
         Step::Failed => {
             sleep(pause);
-            pause = LONGEST_RETRY.min(2 * pause);
+            let has_looked = state.known.lock().surveyed_end.is_some();
+            pause = (2 * pause).min(if has_looked { LONGEST_RETRY } else { LONGEST_FIRST_RETRY });
         }
     };
     let (copier, identity) = loop {
@@ -256,8 +259,9 @@ impl<'a> Uploader<'a> {
     fn compare_histories(&mut self) -> io::Result<()> {
         let tip = self.node.store.extent().headers;
         let shared = tip.min(self.state.known.lock().surveyed_end.unwrap_or_default());
-        if shared > self.compared {
-            self.copier.require_same_history(self.node.store.epochs().of(shared))?;
+        let epoch = self.node.store.epochs().of(shared);
+        let prior = self.state.root(Span::epoch(epoch)).map_or(Prior::Filled, |_| Prior::Own);
+        if shared > self.compared && self.copier.require_same_history(epoch, prior)? {
             self.compared = shared;
         }
         Ok(())
@@ -269,10 +273,8 @@ impl<'a> Uploader<'a> {
             let epochs = self.copier.archive.numbers(kind)?.into_iter();
             io::Result::Ok(RangeSet::from_iter(epochs.map(|it| it..it.saturating_add(1))))
         };
-        let headers = listed(Kind::Headers)?;
-        let next = headers.last().map(|run| self.copier.archive.next_header(run.end - 1));
-        let end = next.transpose()?.unwrap_or_default().back(1);
-        let named = &headers & &listed(Kind::Bodies)?;
+        let end = self.copier.archive.last_block(self.node.store.extent().headers)?;
+        let named = &listed(Kind::Headers)? & &listed(Kind::Bodies)?;
         let certified = self.copier.keeps_certificates.then(|| listed(Kind::Certificates));
         let (certified, known) = (certified.transpose()?, &mut *self.state.known.lock());
         for epoch in without(known.whole.clone(), named.iter()).into_iter().flatten() {

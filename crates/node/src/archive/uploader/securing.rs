@@ -12,6 +12,7 @@ use super::Uploader;
 use super::merger::Merged;
 use crate::archive::Known;
 use crate::archive::lacks::{Holdings, Lack};
+use crate::archive::rival::Prior;
 use crate::archive::tasks::Task;
 
 #[derive(Default)]
@@ -131,8 +132,12 @@ impl Uploader<'_> {
     fn secure_epoch(&self, task: Task, span: Span, earlier: &Lack) -> io::Result<Outcome> {
         let held = || Holdings::of(&self.node.store).held(span);
         let is_new = self.state.root(span).is_none();
-        let require_no_rival =
-            || if is_new { self.copier.require_same_history(span.number) } else { Ok(()) };
+        let is_compared = self.node.store.epochs().last(span.number) <= self.compared;
+        let prior = if is_compared { Prior::Own } else { Prior::New };
+        let require_no_rival = || match is_new {
+            true => self.copier.require_same_history(span.number, prior).map(drop),
+            false => Ok(()),
+        };
         let indexes = is_new || !matches!(task, Task::Release(_));
         let (held_before, copied) =
             (held(), self.copier.copy_epoch(span.number, indexes, &require_no_rival)?);

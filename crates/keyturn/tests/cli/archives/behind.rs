@@ -1,0 +1,169 @@
+//! A node that has gone back to a backup, beside an archive that shows its later blocks only in part.
+
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use super::*;
+use crate::history::copy;
+use crate::support::start_until_voting;
+
+const RESUME: &str = "resume --home net/node0";
+
+fn headers(sandbox: &Sandbox, epoch: u64) -> PathBuf {
+    sandbox.path(&format!("history/headers/{epoch:012}.headers"))
+}
+
+fn start_held_back(net: &Localnet) -> Status {
+    net.start(&[0]).unwrap();
+    await_status(&net.node(0).unwrap(), "it is held back", |now| {
+        now.reason.as_ref().is_some_and(|it| it.starts_with("held back"))
+    })
+}
+
+/// Leaves a stopped lone validator with a copy of its home from before `meanwhile`. The same without
+/// a trace is in `old`. Returns the epochs of the archive that it does not have whole.
+fn gone_back(sandbox: &Sandbox, meanwhile: impl FnOnce()) -> (Localnet, RangeInclusive<u64>) {
+    let init = Init { archive: Some(directory(sandbox)), keep_certificates: true, ..quick(1) };
+    let net = sandbox.network(&init);
+    let node = net.node(0).unwrap();
+    await_status(&node, "it uploads", |now| now.archived >= Some(Height(9)));
+    net.down().unwrap();
+    sandbox.snapshot("net/node0", "old");
+    start_until_voting(&net);
+    meanwhile();
+    let later = height_of(&sandbox.ok(&format!("{PAY} rent"))) + 60;
+    await_status(&node, "it is archived", |now| now.archived >= Some(later));
+    net.down().unwrap();
+    fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
+    copy(sandbox, "old", "net/node0");
+    let first = start_held_back(&net).headers.next().0 / 10;
+    net.down().unwrap();
+    let last = (first..).take_while(|&it| headers(sandbox, it).exists()).last().unwrap();
+    (net, first..=last)
+}
+
+fn remove_headers(sandbox: &Sandbox, epochs: impl Iterator<Item = u64>) {
+    epochs.for_each(|epoch| fs::remove_file(headers(sandbox, epoch)).unwrap());
+}
+
+#[test]
+fn resume_is_refused_if_the_newest_headers_are_rotten_or_cannot_be_read() {
+    let sandbox = Sandbox::new();
+    let (net, lost) = gone_back(&sandbox, || ());
+    remove_headers(&sandbox, lost.clone().skip(1));
+    for fault in [spoil, make_unreadable] {
+        fault(&headers(&sandbox, *lost.start()));
+        start_held_back(&net);
+        await_status(&net.node(0).unwrap(), "it has looked", |now| {
+            now.archive_trouble.as_deref() != Some(keyturn_node::ARCHIVE_IS_UNREAD)
+        });
+        assert!(sandbox.fails("refused", RESUME).contains("later blocks"));
+        net.down().unwrap();
+    }
+}
+
+#[test]
+fn resume_is_refused_while_the_archive_is_away_and_its_way_on_works() {
+    let sandbox = Sandbox::new();
+    let (net, lost) = gone_back(&sandbox, || ());
+    let node = net.node(0).unwrap();
+    fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
+    start_held_back(&net);
+    let refusal = sandbox.fails("refused", RESUME);
+    net.down().unwrap();
+
+    for file in ["archive.id", "data/archive.roots"] {
+        assert!(refusal.contains(file), "{refusal}");
+        fs::remove_file(sandbox.path("net/node0").join(file)).unwrap();
+    }
+    let archive = Some(Location::Directory(sandbox.path("new")));
+    net.home(0).write_config(&Config { archive, ..net.home(0).config().unwrap() }).unwrap();
+    start_held_back(&net);
+    await_status(&node, "it has looked", |now| now.archive_trouble.is_none());
+    sandbox.ok(RESUME);
+    await_status(&node, "it uploads", |now| now.archived > Some(Height(lost.start() * 10)));
+    net.down().unwrap();
+    sandbox.ok(&format!("{AUDIT} --archive new"));
+}
+
+/// Lets the node decide other blocks, past the archive's end, while the headers of `epochs` have a
+/// fault. The archive must be as it was once those are put back.
+fn assert_writes_nothing(
+    sandbox: &Sandbox,
+    net: &Localnet,
+    epochs: RangeInclusive<u64>,
+    fault: impl Fn(&Path),
+) {
+    let audit = || sandbox.ok(&format!("{AUDIT} --archive history"));
+    let before = audit();
+    let paths = Vec::from_iter(epochs.map(|epoch| headers(sandbox, epoch)));
+    let saved = Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
+    paths.iter().for_each(|path| fault(path));
+    fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
+    sandbox.snapshot("old", "net/node0");
+    net.start(&[0]).unwrap();
+    let beyond = Height(before["blocks"].as_u64().unwrap() + 30);
+    await_status(&net.node(0).unwrap(), "it has tried to upload", |now| {
+        now.archived > Some(beyond) || (now.height > beyond && is_troubled("writes nothing")(now))
+    });
+    net.down().unwrap();
+    for (path, bytes) in paths.iter().zip(saved) {
+        let _ = fs::remove_file(path);
+        fs::write(path, bytes).unwrap();
+    }
+    assert_eq!(audit()["head_hash"], before["head_hash"]);
+}
+
+#[test]
+fn a_second_history_is_not_written_over_headers_that_are_rotten_or_cannot_be_read() {
+    let sandbox = Sandbox::new();
+    let (net, lost) = gone_back(&sandbox, || ());
+    // The node may decide its next block as it did before, and that may end an epoch.
+    let newest = *lost.start()..=lost.start() + 1;
+    remove_headers(&sandbox, lost.skip(2));
+    assert_writes_nothing(&sandbox, &net, newest.clone(), make_unreadable);
+    assert_writes_nothing(&sandbox, &net, newest, spoil);
+}
+
+#[test]
+fn a_second_history_is_not_written_into_a_hole_that_hides_a_change_of_committee() {
+    let sandbox = Sandbox::new();
+    let migrate = || drop(sandbox.ok("localnet migrate --dir net --suite hybrid"));
+    let (net, lost) = gone_back(&sandbox, migrate);
+    let hole = *lost.start()..=lost.end() - 1;
+    assert_writes_nothing(&sandbox, &net, hole, |path| fs::remove_file(path).unwrap());
+}
+
+#[test]
+fn a_node_with_no_roots_mends_the_unreadable_headers_of_its_own_history() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
+    let node = net.node(0).unwrap();
+    await_status(&node, "it uploads", |now| now.archived >= Some(Height(39)));
+    net.down().unwrap();
+    let last = (0..).take_while(|&it| headers(&sandbox, it).exists()).last().unwrap();
+    make_unreadable(&headers(&sandbox, last));
+    make_unreadable(&headers(&sandbox, 1));
+    fs::remove_file(sandbox.path("history/bodies/000000000001.bodies")).unwrap();
+    fs::remove_file(net.home(0).data_dir().join("archive.roots")).unwrap();
+    net.start(&[0]).unwrap();
+    await_status(&node, "it has mended them", |now| now.archived > Some(Height(last * 10)));
+    net.down().unwrap();
+    sandbox.ok(&format!("{AUDIT} --archive history"));
+}
+
+#[test]
+fn the_certificates_of_an_unfinished_upload_give_way_to_the_true_ones() {
+    let sandbox = Sandbox::new();
+    let (net, lost) = gone_back(&sandbox, || ());
+    let (node, end) = (net.node(0).unwrap(), Height(lost.start() * 10 + 19));
+    remove_headers(&sandbox, lost);
+    start_held_back(&net);
+    await_status(&node, "it has looked", |now| now.archive_trouble.is_none());
+    sandbox.ok(RESUME);
+    await_status(&node, "it is archived", |now| now.archived >= Some(end));
+    net.down().unwrap();
+    sandbox
+        .ok(&format!("audit --genesis net/genesis.json --archive history --depth all --to {end}"));
+}
