@@ -13,3 +13,6 @@
 **Open.** The links between newcomers are not tried. A member that first reports in those six blocks may have been taken to be down.
 
 **Tests.** `a_newcomer_that_has_not_reported_does_not_stand_in_for_a_ready_member_out_of_reach`, `known_limit_newcomers_that_need_each_other_try_the_link_between_them`.
+
+`known_limit_a_member_that_reports_after_a_newcomer_counts_only_if_they_have_a_link` shows the late member. No message takes the newcomer's report back, and one would need a new protocol version.
+For the links between newcomers no fix was tried, and none is shown to be impossible.

@@ -12,3 +12,5 @@ Counting a short page as a bad answer was the first idea. But a node can drip fu
 **Tests.** `a_node_that_gives_true_handovers_slowly_is_overtaken`, in Rust and in Python, and those of `downloads.rs`.
 
 **Cost.** A long download fetches one page twice for each other node. In Python, with several nodes named, a long read whose parts cannot be kept starts again a few times, and takes up to about three times as long.
+
+At first the slow node could take the next turn itself. A node now gets no second turn while its first gets on.

@@ -11,3 +11,7 @@
 **Left.** No list has every name in every language. Refusing all unknown columns would break the files that the manual allows.
 
 A tester of wallets then showed that a due date which lost its last digit was read as an earlier day. A file that ends in such a cell now needs its line feed too.
+
+Refusing a later day in any column would also refuse an invoice's expiry, so it was not tried.
+
+**Expected to fail:** `known_limit_a_row_for_a_later_day_is_refused_whatever_its_column_is_called`.

@@ -9,3 +9,5 @@
 **Cost.** The smaller part that came from the clocks is then hurried too. A halt that is shorter than that part is still made up at the ordinary pace.
 
 **Test.** `a_halt_is_hurried_although_a_smaller_jump_of_the_clocks_was_still_being_made_up`.
+
+**Expected to fail:** `known_limit_a_halt_is_hurried_although_a_larger_jump_of_the_clocks_is_still_being_made_up`. Keeping the halt's part of the lag apart would mend that, and was not tried.

@@ -9,3 +9,5 @@ because its own clock may be wrong.
 Refusing whenever any node says `stalled` would let one node that is cut off stop a client whose clock is fast.
 
 **Test.** `beside_a_stalled_node_with_later_blocks_no_node_passes_an_old_state_off_as_the_present_one`.
+
+The Python client had the same fault, and has the same rule: `test_in_a_halt_no_liar_gives_a_block_below_the_stalled_nodes`.

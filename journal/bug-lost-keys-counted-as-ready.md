@@ -24,3 +24,7 @@ another key, which nobody has shown. But a node must not make keys, and the file
 
 **Expected to fail:** `known_limit_keys_that_are_lost_between_their_report_and_the_cut_off_postpone_the_switch`, `known_limit_keys_that_are_lost_after_the_lock_in_do_not_halt_the_chain`, `known_limit_a_switch_at_the_least_min_ready_outlasts_the_failure_of_one_in_ten`.
 [Why there is no fallback](forgetting-votes.md#halts-that-have-no-fix) is argued with the other halts.
+
+**A lost passphrase or PIN** counts as ready too. A node, or a signer with key files, does not look at the passphrase's file again once its keys are open. No fix for that was tried.
+A signer with a token sees that the PIN's file is gone, but [cannot try the PIN in it](bug-signer-overlooked-its-token.md).
+`known_limit_a_key_whose_passphrase_is_lost_does_not_count_as_ready` shows it for a node. The two cases of a signer have no test.

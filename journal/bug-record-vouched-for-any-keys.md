@@ -50,3 +50,6 @@ Listing a key only when the node itself reports it ready would mend the first tw
 
 **Expected to fail:** `known_limit_a_node_that_is_upgraded_just_as_its_key_rotates_resumes_a_stall`, `known_limit_an_earlier_releases_empty_record_serves_no_seat_that_it_only_replays`.
 In each, the core gets the very inputs of another run in which it must do the opposite: those of the old machine, and those of a newcomer that was upgraded before its seat began.
+
+`known_limit_an_old_record_does_not_vouch_for_a_hybrid_seat_that_kept_one_of_its_keys` shows the hybrid seat on real processes: the old machine votes in a halt.
+A seat counts as strange only if all its keys are. Counting it so if any one is would close this, and hold back more intact nodes. That was not tried.

@@ -11,3 +11,5 @@
 | `a_node_that_once_skipped_mends_a_damaged_epoch_that_its_start_needs`, `two_nodes_share_a_bucket_that_is_read_only_full_throttled_away_and_slow` | [A hang with the same log](bug-load-waited-for-a-dropped-snapshot.md), not shown to be the one that the first met, and [a look-up with no limit](bug-look-up-outlasted-its-client.md) | The product is fixed |
 
 **What failed.** The three of the fourth row were given more time and a wider window. A second reader found each looser than before, so that was undone.
+
+Three tests were changed later. That of kills at an activation is repeated if its kills miss it. One signs anew if its order expired before it was sent. That of a lost proposal loses every answer, since its first request could be refused as too early.

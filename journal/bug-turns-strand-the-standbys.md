@@ -15,3 +15,7 @@ In the tester's run on real processes all four standbys still took over, and blo
 
 **What lost.** To give way only to a standby that has links which the active node lacks. A standby has few links before it takes over, so a node that is partly cut off could keep the signer for ever.
 And leases that run out in a halt move validators to their standbys too.
+
+**A later halt was a fault of the set-up.** Another tester killed all nodes and signers of three validators, some of them of release 194854a. The standbys took over, and never linked: a signer's restart forgets the addresses, and they named only the first nodes.
+With this release alone, in one run each, the chain stayed halted for the 35 s of the run if the first nodes stayed down. It went on if those came back, or if the standbys named each other.
+No rule can link nodes that know no running address, so the manual now says to list the other standbys.

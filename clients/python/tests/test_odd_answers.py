@@ -78,17 +78,37 @@ def test_the_check_of_a_new_holder_ends_with_two_of_three_nodes_down(network):
         check_unreplaced(client._queries, Signer.generate("classical").keys)
 
 
-def test_a_rekey_whose_keys_another_copy_has_replaced_reports_no_success(network, bank, tmp_path):
+def overtaken_rekey(network, bank, copy, gives_accounts):
     def overtake(request, answer):
-        if request.url.path == "/v1/transfers" and not (copy := tmp_path / "copy").exists():
+        if request.url.path == "/v1/transfers" and not copy.exists():
             network.run(
                 "account", "rekey", shutil.copytree(bank.directory, copy), "--suite=classical"
             )
         return answer
 
-    slow = network.client(transport=Meddler(overtake), patience_s=300)
-    with slow, pytest.raises(KeyFileError, match="Keep every copy"):
+    class Node(Meddler):
+        def handle_request(self, request):
+            if copy.exists() and not gives_accounts and "/accounts/" in request.url.path:
+                return httpx.Response(410, json={"error": {"code": "pruned", "message": "no"}})
+            return super().handle_request(request)
+
+    with network.client(transport=Node(overtake), patience_s=300) as slow:
         slow.rekey(bank, Signer.generate("classical"), "KEYS-1")
+
+
+def test_a_rekey_whose_keys_another_copy_has_replaced_reports_no_success(network, bank, tmp_path):
+    with pytest.raises(KeyFileError, match="Keep every copy"):
+        overtaken_rekey(network, bank, tmp_path / "copy", gives_accounts=True)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
+def test_known_limit_an_overtaken_rekey_reports_no_success_unchecked(
+    network, bank, tmp_path, monkeypatch
+):
+    # So that the refusal, and no timeout, ends the check.
+    monkeypatch.setattr("keyturn.replaced.RESTART_S", 300)
+    with pytest.raises((KeyFileError, NodeError, Timeout)):
+        overtaken_rekey(network, bank, tmp_path / "copy", gives_accounts=False)
 
 
 def signed_rekey(network, client, wallet, directory):

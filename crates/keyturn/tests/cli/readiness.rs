@@ -118,6 +118,26 @@ fn check_names_a_validator_whose_signer_could_not_start_again() {
     until("the emptied guard is noticed", || has_unusable_key(&net));
 }
 
+#[test]
+#[should_panic(expected = "it counts on keys that no restart would open")]
+fn known_limit_a_key_whose_passphrase_is_lost_does_not_count_as_ready() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&quick(1));
+    let with_passphrase = |words: &str| {
+        let mut command = sandbox.keyturn(words);
+        command.env("KEYTURN_PASSPHRASE_FILE", sandbox.path("passphrase"));
+        command
+    };
+    fs::write(sandbox.path("passphrase"), "sesame").unwrap();
+    succeed(with_passphrase("key encrypt net/node0"));
+    let log = fs::File::create(sandbox.path("log")).unwrap();
+    let _node = Signer(with_passphrase("node --home net/node0").stderr(log).spawn().unwrap());
+    until("it votes", || fs::read_to_string(sandbox.path("log")).unwrap().contains("INFO voting"));
+    fs::write(sandbox.path("passphrase"), "another").unwrap();
+    wait_blocks(&net, 0, 20);
+    assert!(has_unusable_key(&net), "it counts on keys that no restart would open");
+}
+
 pub fn has_unusable_key(net: &Localnet) -> bool {
     get(net, 0, "/v1/validators")["validators"][0]["unusable_key"].as_bool().unwrap()
 }

@@ -233,22 +233,41 @@ fn resume_while_catching_up(
     || serde_json::from_slice(&child.wait_with_output().unwrap().stdout).unwrap()
 }
 
-#[test]
-fn an_old_record_does_not_vouch_for_a_key_that_was_made_and_used_elsewhere() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(4));
+/// Validator 3 moves, and rotates its Ed25519 key. Its first machine then starts with that key in a halt.
+fn return_to_first_machine(sandbox: &Sandbox, net: &Localnet) {
     let data = net.home(3).data_dir();
-    wait_blocks(&net, 3, 20);
+    wait_blocks(net, 3, 20);
     net.kill(&[3]).unwrap();
     fs::rename(&data, sandbox.path("first-machine")).unwrap();
-    start_until_voting(&net);
+    start_until_voting(net);
     sandbox.ok("key rotate --home net/node3 --scheme ed25519 --wait");
     net.kill(&[3]).unwrap();
     // Until no peer could show one of its votes.
-    wait_blocks(&net, 0, 8);
+    wait_blocks(net, 0, 8);
     net.kill(&[2]).unwrap();
     fs::remove_dir_all(&data).unwrap();
     fs::rename(sandbox.path("first-machine"), &data).unwrap();
     net.start(&[3]).unwrap();
+}
+
+#[test]
+fn an_old_record_does_not_vouch_for_a_key_that_was_made_and_used_elsewhere() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    return_to_first_machine(&sandbox, &net);
     until("it is held back", || reason(&net, 3).is_some_and(|why| why.starts_with("held back")));
+}
+
+#[test]
+#[should_panic(expected = "the old machine votes")]
+fn known_limit_an_old_record_does_not_vouch_for_a_hybrid_seat_that_kept_one_of_its_keys() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    return_to_first_machine(&sandbox, &net);
+    let halted = height(&net, 0);
+    let is_held_back = || reason(&net, 3).is_some_and(|why| why.starts_with("held back"));
+    until("it decides", || is_held_back() || height(&net, 0) > halted + 3);
+    assert!(is_held_back(), "the old machine votes");
 }

@@ -28,12 +28,16 @@ fn pay_at_each(network: &mut Simulation, entries: impl Iterator<Item = usize>) -
     payments.iter().filter(|&&payment| network.outcome_of(payment).is_none()).count()
 }
 
-#[test]
-fn validators_whose_messages_come_late_cost_no_timeout_and_delay_only_their_own_payments() {
+fn with_ten_late_validators() -> Simulation {
     let mut network = in_one_room(2, Tuning::default());
     network.impose(Rule::new(0..10, ALL, Effect::Delay(Duration::from_millis(250))));
     network.run_until(network.height() + 7);
+    network
+}
 
+#[test]
+fn validators_whose_messages_come_late_cost_no_timeout_and_delay_only_their_own_payments() {
+    let mut network = with_ten_late_validators();
     let (timeouts, mut of_the_late) = (network.counts().timeouts, Vec::new());
     for _ in 0..20 {
         let open = network.height().next();
@@ -47,6 +51,14 @@ fn validators_whose_messages_come_late_cost_no_timeout_and_delay_only_their_own_
     };
     let slow = of_the_late.iter().filter(|it| is_slow(it)).count();
     assert_eq!(slow, 0, "of 200, these lost more than one block");
+}
+
+#[test]
+#[should_panic(expected = "these missed their block")]
+fn known_limit_the_payments_of_a_late_validator_miss_no_block() {
+    let mut network = with_ten_late_validators();
+    let missed: usize = (0..20).map(|_| pay_at_each(&mut network, 0..10)).sum();
+    assert_eq!(missed, 0, "of 200, these missed their block");
 }
 
 #[test]

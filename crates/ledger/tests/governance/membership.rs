@@ -169,6 +169,19 @@ fn known_limit_newcomers_that_need_each_other_try_the_link_between_them() {
     assert!(!would_report(&mut chain, 5), "it has no link to the other newcomer");
 }
 
+#[test]
+#[should_panic(expected = "its quorum needs a link that nobody has tried")]
+fn known_limit_a_member_that_reports_after_a_newcomer_counts_only_if_they_have_a_link() {
+    let mut chain = with_two_newcomers(5);
+    while !chain.governance.colleagues(ValidatorId(7)).lacking(|id| id.0 < 5).is_empty() {
+        chain.run_for(1);
+    }
+    // Newcomer 7 reports with no link to member 5, which now starts. Newcomer 8 never does.
+    (chain.nodes[7].up, chain.nodes[5].up) = (true, true);
+    chain.run_for(30);
+    assert!(!chain.keyed().contains(&7), "its quorum needs a link that nobody has tried");
+}
+
 /// It cannot know that the other newcomer runs, and is only waiting for the same reason.
 #[test]
 #[should_panic(expected = "both wait")]

@@ -208,6 +208,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the halt is made up at the usual pace")]
+    fn known_limit_a_halt_is_hurried_although_a_larger_jump_of_the_clocks_is_still_being_made_up() {
+        let mut chain = Chain::launched_late(0);
+        chain.run(3, &[500]);
+        chain.wall_ms += 2 * DAY_MS;
+        chain.run(5, &[500]);
+        chain.run(1, &[DAY_MS]);
+        assert_eq!(chain.run(700, &[10]), 700);
+        assert!(chain.hurried > 0, "the halt is made up at the usual pace");
+    }
+
+    #[test]
     fn a_launch_or_a_halt_of_years_is_made_up() {
         for days in [101, 365, 4 * 365] {
             assert!(Chain::launched_late(days * DAY_MS).pay(10) < PACE, "{days}");

@@ -63,6 +63,17 @@ fn a_reference_that_changes_on_its_way_is_not_paid_again() {
 }
 
 #[test]
+#[should_panic(expected = "it is paid again")]
+fn known_limit_a_reference_that_a_german_spreadsheet_changes_is_not_paid_again() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for reference in ["wahr", "WAHR"] {
+        write(&sandbox, &format!("to,amount,reference\nTO,1,{reference}\n"));
+        sandbox.run(PAY);
+    }
+    assert!(balance(&sandbox) >= 999, "it is paid again");
+}
+
+#[test]
 fn what_a_dry_run_foresees_stops_every_real_run_before_its_first_payment() {
     let (sandbox, _net) = with_bank(&quick(1));
     sandbox.ok("transfer --from bank --to test:2 --amount 100 --reference used");
@@ -309,6 +320,15 @@ fn a_row_for_a_later_day_or_with_the_id_of_another_sender_is_refused() {
     }
     with("due_date", "2020-01-31");
     assert_eq!(sandbox.ok(PAY)["paid_now"], "1");
+}
+
+#[test]
+#[should_panic(expected = "it is paid now")]
+fn known_limit_a_row_for_a_later_day_is_refused_whatever_its_column_is_called() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    write(&sandbox, "to,amount,reference,due\nTO,1,PAY-1,2999-01-31\n");
+    sandbox.run(PAY);
+    assert_eq!(balance(&sandbox), 1000, "it is paid now");
 }
 
 #[test]
