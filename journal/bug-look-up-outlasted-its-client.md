@@ -7,8 +7,11 @@ A bucket that hangs does this on an idle machine too.
 
 **Fix.** A look-up says `busy` once nothing at all has been read from the store for 30 s.
 
+**The first fix was wrong,** and CI refused it. It looked at the count of bytes only every 30 s, so one answer that was still on its way made it wait for 60 s. CI kept no message of that failure,
+so that this was its cause is an inference. The node now looks four times a second.
+
 **What was not chosen.** A plain deadline would fail a long read on a thin link each time.
 
 **Cost.** None. The read keeps its thread until its requests fail, as before.
 
-**Test.** `a_look_up_in_a_bucket_that_hangs_says_busy_before_its_client_gives_up`.
+**Tests.** `a_look_up_in_a_bucket_that_hangs_says_busy_before_its_client_gives_up` and `a_stores_silence_counts_from_its_last_byte`.

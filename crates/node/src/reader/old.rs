@@ -4,12 +4,13 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_archive::{Traffic, is_loss};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use super::Reader;
 use super::past::Past;
@@ -27,6 +28,7 @@ const MENDING_POLL: Duration = Duration::from_millis(50);
 /// A read is given up once the store has given nothing for this long. Its requests and their repeats
 /// could take minutes, and clients wait for 40 s.
 const SILENCE: Duration = Duration::from_secs(30);
+const SILENCE_POLL: Duration = Duration::from_millis(250);
 
 pub struct OldReads {
     /// Only its blocking pool is used, and only `drop` takes it.
@@ -55,11 +57,11 @@ impl Drop for OldReads {
 
 /// Returns once nothing was read from the store for [`SILENCE`].
 async fn silence(traffic: &Traffic) {
-    loop {
-        let before = traffic.read_bytes.load(Relaxed);
-        tokio::time::sleep(SILENCE).await;
-        if traffic.read_bytes.load(Relaxed) == before {
-            return;
+    let (mut read, mut since) = (traffic.read_bytes.load(Relaxed), Instant::now());
+    while since.elapsed() < SILENCE {
+        tokio::time::sleep(SILENCE_POLL).await;
+        if std::mem::replace(&mut read, traffic.read_bytes.load(Relaxed)) != read {
+            since = Instant::now();
         }
     }
 }
@@ -115,5 +117,23 @@ impl Reader {
             true => lacks.code.because(format!("{}: its archive cannot say", lacks.message)),
             false => busy("this node is mending its archive"),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stores_silence_counts_from_its_last_byte() {
+        for last_byte in [0, 1, 29].map(Duration::from_secs) {
+            let (traffic, began) = (Traffic::default(), Instant::now());
+            tokio::join!(biased; silence(&traffic), async {
+                tokio::time::sleep(last_byte).await;
+                traffic.read_bytes.fetch_add(1, Relaxed);
+            });
+            let silent = began.elapsed() - last_byte;
+            assert!((SILENCE..=SILENCE + SILENCE_POLL).contains(&silent), "{silent:?}");
+        }
     }
 }
