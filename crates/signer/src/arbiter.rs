@@ -48,6 +48,8 @@ pub struct Arbiter<L> {
     taken_at: Height,
     /// Only the home of that process has votes above this height in its record.
     home_since: Height,
+    /// Until when a node that could take over counts as asking.
+    wanted_until: Duration,
 }
 
 /// What a process says of itself when it asks to be served. Only the guard keeps votes from
@@ -102,6 +104,7 @@ impl<L: GuardLog> Arbiter<L> {
             start_time: FIRST_START_TIME,
             patience: FIRST_PATIENCE,
             taken_at: Height::GENESIS,
+            wanted_until: Duration::ZERO,
         }
     }
 
@@ -146,8 +149,13 @@ impl<L: GuardLog> Arbiter<L> {
             let is_heir = |last: Served| matches!(claim, Claim::Starting { after, .. } if after == Some(last.process));
             let has_rival = self.last_served.is_some_and(|last| !is_heir(last));
             let is_restart = self.is_restart(claim);
-            let is_contest = has_rival && !is_restart && now < self.reserved_until;
+            // A node that keeps crashing would otherwise keep its standby out.
+            let may_go_on = is_restart && now >= self.wanted_until;
+            let is_contest = has_rival && !may_go_on && now < self.reserved_until;
             if is_contest && !self.wins_contest(now, claim) {
+                if claim == (Claim::Waiting { could_take_over: true }) {
+                    self.wanted_until = now + LEASE;
+                }
                 return Ok(Verdict::Busy);
             }
             store()?;
