@@ -38,12 +38,23 @@ If the seat has none of those, and none that has signed the record's last vote, 
 
 A script of an older bug then showed that a wiped node, resumed at its own rotation, was held back again one block later. Its operator's word now outlasts that handover.
 
-**What is left.** A third tester found that a pending key is listed on the old machine too if it is put there while that still votes, and that keys which an earlier release made stay strange beside a keyless node or an old active one.
-Listing a key only when the node itself reports it ready would mend the first two, and is untried. An earlier release's empty record can still be fooled by a handover that its node only replays. The same keys on two machines still leave no trace, and neither does a hybrid seat that keeps one key of the old machine.
+**A tester of the third fix** found three more.
 
-**Cost.** A key that was made elsewhere, and is not put into a voting node before it takes the seat alone, needs a moving chain or `resume`. So does a node that was down over both its rotation and its upgrade.
+| Find | Change |
+|---|---|
+| A fork: a pending key was listed on the old machine too, if it was put there while that still voted | A key outside the seat is listed only when this node is due to report it ready, or together with the seat's keys after an upgrade or a move |
+| A replacement that an earlier release had made beside a keyless node was never reported ready | The same rule lists it, with no need for the seat |
+| A halt: an upgraded signer that serves an old node lists nothing, so a standby that takes over just at a rotation is held back | None. An old node passes no barrier, so the signer cannot tell it from one that is cut off, and listing on its votes had forked before |
 
-**Tests.** `an_old_record_does_not_vouch_for_a_key_that_was_made_and_used_elsewhere`, `a_record_does_not_vouch_for_keys_that_took_the_seat_while_it_was_away`,
+I expected that a key takes the seat only after some node has reported it. A replacement does not need that, if the others are enough.
+
+**What is left.** If two machines have the key, and the old one runs while the report is due, its disk is just that of the only holder after a power cut, which must resume by itself. So that has no fix.
+An earlier release's empty record can still be fooled by a handover that its node only replays. The same keys on two machines still leave no trace, and neither does a hybrid seat that keeps one key of the old machine.
+
+**Cost.** A key that was made elsewhere, and is not in a running node while its report is due, needs a moving chain or `resume`. So does a node that was down over both its rotation and its upgrade.
+
+**Tests.** `a_record_does_not_vouch_for_an_imported_key_that_another_machine_reported_ready`, `a_node_that_has_lost_its_keys_takes_the_seat_with_imported_ones`, `a_key_is_listed_only_if_it_is_claimed_from_before_a_barrier_until_after_it`,
+`an_old_record_does_not_vouch_for_a_key_that_was_made_and_used_elsewhere`, `a_record_does_not_vouch_for_keys_that_took_the_seat_while_it_was_away`,
 `an_imported_key_is_strange_until_the_node_that_is_served_vouches_for_it`,
 `an_unused_record_that_has_only_replayed_its_seat_vouches_for_no_later_one`, `a_process_asks_anew_when_its_empty_signer_gets_the_keys`, `a_key_that_is_on_no_list_counts_only_if_it_has_signed_the_last_vote`,
 `an_earlier_releases_empty_record_serves_a_seat_that_begins_after_the_upgrade`, `the_empty_record_of_an_earlier_release_counts_only_at_the_first_block`.

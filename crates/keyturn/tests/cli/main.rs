@@ -19,6 +19,7 @@ mod full_disk;
 mod golden;
 mod history;
 mod hostile;
+mod imported_keys;
 mod keys;
 mod load;
 mod localnet;

@@ -131,6 +131,19 @@ impl Governance {
         self.agenda.undecided().filter(|slot| slot.motion.activation == activation)
     }
 
+    /// The keys of `keyring` that `validator` is due to report ready now.
+    pub fn keys_to_show(&self, validator: ValidatorId, keyring: &Keyring) -> Option<Keys> {
+        let (activation, newest) = (self.reporting_for()?, ProtocolVersion::newest());
+        let (_, coming) = self.owed_report(validator, keyring, newest, activation)?;
+        Some(coming.keys().clone())
+    }
+
+    /// The activation for which nodes report in the next block.
+    fn reporting_for(&self) -> Option<Height> {
+        let activation = self.epochs.next_open_start(self.height.next());
+        (self.height.next() >= self.reports_from(activation)).then_some(activation)
+    }
+
     /// What `validator` should report next, with the keys that it would use, which `keyring` holds.
     fn owed_report(
         &self,
@@ -178,11 +191,11 @@ impl Reporter {
         keyring: &Keyring,
         newest: ProtocolVersion,
     ) -> Option<Control> {
-        let Governance { network, epochs, height, committee, .. } = governance;
-        let activation = epochs.next_open_start(height.next());
+        let Governance { network, height, committee, .. } = governance;
+        let activation = governance.reporting_for()?;
         let has_time = governance.has_time_to_report(activation);
         let turn = (*height + u64::from(validator.0)).0.is_multiple_of(governance.report_spread());
-        if height.next() < governance.reports_from(activation) || (has_time && !turn) {
+        if has_time && !turn {
             return None;
         }
         let (proposal, coming) = governance.owed_report(validator, keyring, newest, activation)?;

@@ -165,10 +165,10 @@ fn start_and_run(home: &Home) -> Result<()> {
     let watched = store.clone();
     process::spawn("home", Priority::Normal, &inbox, move |_| disk::watch_home(&watched))?;
     let reload = Reload::new(home.clone(), Config::clone(&config), mesh.board());
-    let (own, node) = (post.clone(), (store.clone(), view.subscribe()));
+    let (own, node) = (post.clone(), (store.clone(), view.subscribe(), executor.ledger()));
     let lease = watch.lease_term();
     process::spawn("watch", Priority::Normal, &inbox, move |inbox| {
-        watch.run(reload, (&node.0, &node.1), inbox, &own)
+        watch.run(reload, (&node.0, &node.1, &node.2), inbox, &own)
     })?;
     let parts =
         Parts { executor, committee, store, record, probe, counters: counters.clone(), origin };

@@ -11,7 +11,8 @@ use anyhow::Result;
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Hash, Keyring};
 use keyturn_files::KeyFiles;
-use keyturn_protocol::{Input, Standing, wiring};
+use keyturn_protocol::executor::Shared;
+use keyturn_protocol::{Input, Standing, Status, wiring};
 use keyturn_signer::{Credential, Guarding, Lease, Restart};
 use keyturn_storage::{Log, Recovered};
 use keyturn_store::{ChainStore, SigningRecord};
@@ -23,7 +24,7 @@ use super::inbox::{Command, Inbox};
 use super::post::Post;
 use super::reload::Reload;
 use super::remote_keys::{LeaseTerm, RemoteKeys, restart};
-use super::vouching::Vouching;
+use super::vouching::{self, Vouching};
 use crate::{Home, HomeError, View};
 
 /// Listing a small directory this often costs microseconds, and unlike change notifications it
@@ -147,7 +148,23 @@ impl Watch {
         }
     }
 
-    fn vouch_for(&self, keys: Vec<Hash>) -> Result<()> {
+    /// Lists those of the `strange` keys that are found to be at work nowhere else.
+    fn vouch(
+        &mut self,
+        strange: &[Hash],
+        (validator, status, ledger): (ValidatorId, &Status, &Shared),
+        inbox: &Inbox,
+    ) -> Result<()> {
+        // This thread renews the lease, so it waits for no block.
+        let Some(applied) = ledger.try_read() else { return Ok(()) };
+        let Some(governance) = applied.as_ref().map(|it| it.state.governance()) else {
+            return Ok(());
+        };
+        let node = (validator, &status.standing, &self.keyring());
+        let claimed = vouching::claimed(strange, node, governance);
+        let height = governance.height().min(status.open_height.back(1));
+        drop(applied);
+        let Some(keys) = self.vouching.look(&claimed, height, inbox) else { return Ok(()) };
         match &self.remote {
             Some(remote) => remote.vouch_for(keys),
             None => Ok(self.vouching.list.add(&keys)?),
@@ -191,7 +208,7 @@ impl Watch {
     pub fn run(
         mut self,
         mut reload: Reload,
-        (store, view): (&ChainStore, &Receiver<View>),
+        (store, view, ledger): (&ChainStore, &Receiver<View>, &Shared),
         inbox: &Inbox,
         post: &Post,
     ) -> Result<()> {
@@ -233,8 +250,8 @@ impl Watch {
                     last_error = error;
                 }
             }
-            if let Some(keys) = self.vouching.look(&strange, &status, inbox)
-                && let Err(error) = self.vouch_for(keys)
+            if let Some(validator) = reload.in_force().validator
+                && let Err(error) = self.vouch(&strange, (validator, &status, ledger), inbox)
             {
                 tracing::warn!(%error, "cannot list the keys");
             }
