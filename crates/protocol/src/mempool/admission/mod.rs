@@ -116,7 +116,7 @@ impl Admission {
     /// The cheap test that comes before a request is read or decoded.
     pub fn require_room(&self, client: Client) -> Result<(), ApiError> {
         self.require_fit()?;
-        if self.waiting.window.has_room(client) { Ok(()) } else { Err(waiting::busy()) }
+        if self.waiting.window.has_room_for(client, 1) { Ok(()) } else { Err(waiting::busy()) }
     }
 
     /// Takes as many of `transfers` as fit. Each comes with the index of its first payment's result.

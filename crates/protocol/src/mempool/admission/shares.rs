@@ -98,6 +98,14 @@ impl Shares {
         self.total.are_under(window, 1, 1) || (has_spare && is_owed())
     }
 
+    /// Bulks are taken whole, so a few can hold twice the window. A client that holds nothing still
+    /// gets one payment in, while an equal share comes to that much.
+    pub fn has_room_for_one(&self, client: Client, window: Places) -> bool {
+        let one_each = Places { transfers: 2 * self.each.len(), ..self.total };
+        let is_owed = !self.each.contains_key(&client) && one_each.are_under(window, 2, 1);
+        is_owed || self.has_room(client, window)
+    }
+
     pub fn of(&self, client: Client) -> Places {
         self.each.get(&client).copied().unwrap_or_default()
     }
@@ -158,6 +166,18 @@ mod tests {
     fn many_clients_hold_no_more_than_twice_the_window() {
         let mut shares = Shares::default();
         assert_eq!((0..50).map(|number| fill(&mut shares, client(number), 1)).sum::<usize>(), 200);
+    }
+
+    #[test]
+    fn bulks_keep_out_no_single_payment_until_there_are_as_many_clients_as_places() {
+        let mut shares = Shares::default();
+        (0..6).for_each(|it| shares.take(client(it), Places { transfers: 256, ..Places::one(1) }));
+        for number in 6..=100 {
+            assert!(!shares.has_room(client(number), WINDOW));
+            assert_eq!(shares.has_room_for_one(client(number), WINDOW), number < 100);
+            shares.take(client(number), Places::one(1));
+            assert!(!shares.has_room_for_one(client(number), WINDOW));
+        }
     }
 
     #[test]

@@ -125,10 +125,10 @@ impl Waiting {
     ) -> RequestId {
         self.last_number += 1;
         let request = RequestId(self.last_number);
-        let (mut transfers, mut open) = (transfers.into_iter(), 0);
+        let (mut transfers, mut open) = (transfers.into_iter().peekable(), 0);
         while refusal.is_none()
-            && self.window.has_room(client)
-            && let Some((first_index, transfer)) = transfers.next()
+            && let Some((first_index, transfer)) = transfers
+                .next_if(|(_, it)| self.window.has_room_for(client, it.order.member_count()))
         {
             let count = transfer.order.member_count();
             if count > Order::MAX_MEMBERS {

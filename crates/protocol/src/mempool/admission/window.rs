@@ -62,8 +62,15 @@ impl Window {
         self.shares.of(client)
     }
 
-    pub fn has_room(&self, client: Client) -> bool {
+    fn has_room(&self, client: Client) -> bool {
         self.shares.has_room(client, self.limit())
+    }
+
+    pub fn has_room_for(&self, client: Client, payments: usize) -> bool {
+        match payments {
+            1 => self.shares.has_room_for_one(client, self.limit()),
+            _ => self.has_room(client),
+        }
     }
 
     pub fn take(&mut self, client: Client, places: Places) {
