@@ -20,6 +20,8 @@ use crate::{Depth, Fault, Source, Stream};
 /// The certificates or bodies that one request asks for. An answer is read whole, since a stream
 /// that is left waiting would hold up the others on its connection.
 const SPAN_BLOCKS: u64 = 8;
+/// How long a follower must have known of no later block, for its height to count as its last.
+const REST: Duration = Duration::from_secs(3);
 /// Requests in flight. The node may be voting on the same core that answers them.
 const MAX_REQUESTS: usize = 4;
 /// An answer that has brought this much more gets its whole timeout again.
@@ -151,7 +153,8 @@ impl NodeSource {
         let client = Client { node, timeout, requests, runtime, given_up: OnceLock::new() };
         let mut status = client.once(client.node.status())?;
         if !status.caught_up {
-            client.ask(async || require_final_height(&client.node).await)?;
+            let seen = Cell::new((status.height, Instant::now()));
+            client.ask(async || require_final_height(&client.node, &seen).await)?;
             status = client.ask(async || client.node.status().await)?;
         }
         let ready = client.once(client.node.get::<Health>(paths::READY, &()));
@@ -211,14 +214,22 @@ impl NodeSource {
 
 /// Fails while the node is on its way to the chain's tip, when its height says little. A node that
 /// was started in a halt cannot learn that it has caught up, but it gets no further either.
-async fn require_final_height(node: &Node) -> Result<(), Error> {
+/// `seen` has its height, and since when.
+async fn require_final_height(node: &Node, seen: &Cell<(Height, Instant)>) -> Result<(), Error> {
     // Only a node that has caught up says that there are no more.
     let Err(behind) = node.handovers(u32::MAX).await else { return Ok(()) };
     let status = node.status().await?;
     // Earlier releases tell of a halt only there, and with `admin` only to operators.
     let network = async || node.get::<NetworkStatus>(paths::NETWORK, &()).await;
     let is_halted = status.halted || network().await.is_ok_and(|network| network.halted);
-    if is_halted && status.height > Height::GENESIS { Ok(()) } else { Err(behind) }
+    if seen.get().0 != status.height {
+        seen.set((status.height, Instant::now()));
+    }
+    // A follower sees too few validators to know of a halt.
+    let is_at_rest = (status.validator.is_none() || status.standby)
+        && status.headers == status.height
+        && seen.get().1.elapsed() >= REST;
+    if (is_halted || is_at_rest) && status.height > Height::GENESIS { Ok(()) } else { Err(behind) }
 }
 
 impl Source for NodeSource {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
-use keyturn_chain::Genesis;
+use keyturn_chain::{Genesis, Height};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Bundle;
 use keyturn_protocol::executor::{Committed, Reached, Shared};
@@ -59,6 +59,8 @@ pub struct Handle {
     pub(crate) disk: DiskWatch,
     /// The fingerprints of the keys that the node can sign with.
     pub usable_keys: Arc<RwLock<Vec<Hash>>>,
+    /// The height of the last vote that its record or its signer's guard had at the start.
+    pub(crate) voted_at: Height,
     /// Whether it is a standby: its signer serves another node.
     pub stands_by: Arc<AtomicBool>,
     /// Why its signer gives it no keys, or no signatures.

@@ -73,6 +73,9 @@ impl Seen {
             }
             (true, _) => writeln!(out, "Halted at height {height}: no block for {quiet}")?,
             (false, true) => writeln!(out, "Committing blocks, at height {height}")?,
+            (false, false) if self.network.follower && self.node.headers == height => {
+                writeln!(out, "Behind or halted at height {height}: no block for {quiet}")?
+            }
             (false, false) => writeln!(out, "This node is behind, at height {height}")?,
         }
         if self.network.time_is_behind {

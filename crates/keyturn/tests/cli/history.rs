@@ -84,6 +84,12 @@ pub fn start_home(sandbox: &Sandbox, net: &Localnet, name: &str) -> (Home, Node)
     (home, node)
 }
 
+pub fn stop_home(home: Home) {
+    let process = keyturn::localnet::Process { log: home.dir().join("log"), home };
+    process.signal(rustix::process::Signal::TERM).unwrap();
+    until("it has stopped", || !process.is_running().unwrap());
+}
+
 #[test]
 fn a_forger_with_every_classical_key_gains_nothing_from_a_wiped_or_a_new_node() {
     let sandbox = Sandbox::new();

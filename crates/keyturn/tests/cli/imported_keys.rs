@@ -2,11 +2,10 @@
 
 use std::fs;
 
-use keyturn::localnet::{Localnet, Process};
+use keyturn::localnet::Localnet;
 use keyturn_store::KnownKeys;
-use rustix::process::Signal;
 
-use crate::history::{new_home, start_home, status};
+use crate::history::{new_home, start_home, status, stop_home};
 use crate::support::{Sandbox, quick, reason, until, wait_blocks};
 
 /// The home `new` has made keys for validator 3, whose node still votes with its old ones.
@@ -51,7 +50,7 @@ fn a_record_does_not_vouch_for_an_imported_key_that_another_machine_reported_rea
     let (home, new) = start_home(&sandbox, &net, "new");
     replace_keys(&sandbox, &net);
     until("it votes", || status(&new).is_some_and(|status| status.voting));
-    Process { log: home.dir().join("log"), home }.signal(Signal::KILL).unwrap();
+    stop_home(home);
     // Until no peer could show one of its votes.
     wait_blocks(&net, 0, 8);
     net.kill(&[2]).unwrap();

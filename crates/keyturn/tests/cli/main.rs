@@ -17,6 +17,7 @@ mod foresight;
 mod forgery;
 mod full_disk;
 mod golden;
+mod halted;
 mod history;
 mod hostile;
 mod imported_keys;

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use keyturn_api::{Absence, Earliest, Status};
-use keyturn_chain::Weight;
+use keyturn_chain::{Height, Weight};
 use keyturn_protocol::Standing;
 use keyturn_protocol::admission::STRANDED;
 use keyturn_protocol::executor::Reached;
@@ -37,6 +37,10 @@ impl App {
         let replica = self.handle.view.borrow().status.clone();
         let standing = Some(&replica.standing).filter(|it| **it != Standing::Voting);
         let never_signs = self.stands_by() || replica.standing == Standing::NotAMember;
+        let voted_at = self.handle.voted_at;
+        let lacks_voted_blocks = replica.stalled
+            && replica.open_height > Height::GENESIS
+            && store.extent().headers.next() < voted_at.back(1);
         let reason = match self.disk_trouble() {
             Some(disk) => Some(disk.to_string()),
             None if never_signs && replica.stranded => Some(STRANDED.to_owned()),
@@ -47,6 +51,10 @@ impl App {
                 (Some(Standing::HeldBack), None) if self.is_a_third_held_back() => {
                     Some(A_THIRD_IS_HELD_BACK.to_owned())
                 }
+                (Some(Standing::CatchingUp), None) if lacks_voted_blocks => Some(format!(
+                    "catching up: it has voted at height {voted_at}, and waits for a node that \
+                     has the blocks before that"
+                )),
                 (standing, None) => standing.map(Standing::to_string),
             },
         };

@@ -96,6 +96,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     let executor = Executor::new(&genesis, settings, store.clone())?;
     let (nonce, guarding) = (rand::random(), watch.guarding());
     let settings = Settings { validator, keyring: keyring.clone(), nonce, guarding };
+    let voted_at = recovered.votes().map(|vote| vote.statement.height).max().unwrap_or_default();
     recovered.strange_keys = watch.strange_keys();
     let replica = Replica::new(&genesis, settings, recovered).after(watch.waited());
 
@@ -131,6 +132,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         board: mesh.board(),
         disk: disk.clone(),
         usable_keys: watch.usable_keys(),
+        voted_at,
         stands_by: watch.stands_by(),
         signer_trouble: watch.signer_trouble(),
         commits: post.commits.clone(),

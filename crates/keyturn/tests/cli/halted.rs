@@ -1,0 +1,57 @@
+//! Nodes that are started while the chain is halted.
+
+use std::fs;
+
+use crate::history::{new_home, start_home, status, stop_home};
+use crate::support::{Sandbox, height, quick, reason, until, wait_blocks};
+
+#[test]
+fn a_follower_that_was_started_in_a_halt_can_be_exported_and_audited() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    new_home(&sandbox, "keeper", &[net.network.validators[0].p2p.clone()], "");
+    let (home, node) = start_home(&sandbox, &net, "keeper");
+    until("it has blocks", || status(&node).is_some_and(|it| it.caught_up && it.height.0 > 25));
+    net.down().unwrap();
+    until("it has them all", || {
+        status(&node).is_some_and(|it| it.reason.unwrap().contains("link"))
+    });
+    stop_home(home);
+    let url = start_home(&sandbox, &net, "keeper").1.url().to_owned();
+    let audit = sandbox.ok(&format!("audit --genesis net/genesis.json --node {url}"));
+    assert_eq!(audit["may_be_behind"], true);
+    sandbox.ok(&format!("export --archive saved --node {url}"));
+    sandbox.ok("audit --genesis net/genesis.json --archive saved --to 19");
+}
+
+#[test]
+fn a_node_that_has_voted_on_blocks_that_nobody_has_says_so() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 10);
+    let (reached, data) = (height(&net, 0), net.home(0).data_dir());
+    net.down().unwrap();
+    fs::rename(&data, sandbox.path("lost")).unwrap();
+    fs::create_dir(&data).unwrap();
+    for kept in ["signing.record", "snapshots"] {
+        fs::rename(sandbox.path("lost").join(kept), data.join(kept)).unwrap();
+    }
+    net.start(&[0]).unwrap();
+    let mut named = None;
+    until("it names its vote", || {
+        named = reason(&net, 0).and_then(|why| {
+            let rest = why.strip_prefix("catching up: it has voted at height ")?;
+            rest.split_once(',')?.0.parse::<u64>().ok()
+        });
+        named.is_some()
+    });
+    assert!(named >= Some(reached));
+
+    // The runbook's last resort.
+    net.down().unwrap();
+    fs::remove_file(data.join("signing.record")).unwrap();
+    net.start(&[0]).unwrap();
+    until("it is held back", || reason(&net, 0).is_some_and(|why| why.starts_with("held back")));
+    sandbox.ok("resume --home net/node0");
+    wait_blocks(&net, 0, 3);
+}
