@@ -48,12 +48,20 @@ A script of an older bug then showed that a wiped node, resumed at its own rotat
 
 I expected that a key takes the seat only after some node has reported it. A replacement does not need that, if the others are enough.
 
+**A reader of the manual, and a tester of the core,** found one each.
+
+| Find | Change |
+|---|---|
+| An old machine voted in a halt if only one key of a hybrid pair had been rotated elsewhere | One strange key is enough. It had taken all |
+| A halt: an upgraded node's own old key was strange, if it had stored any handover since its last vote | A start loads the committees back to that vote, which can be verified only under its own |
+
 **What is left.** If two machines have the key, and the old one runs while the report is due, its disk is just that of the only holder after a power cut, which must resume by itself. So that has no fix.
-An earlier release's empty record can still be fooled by a handover that its node only replays. The same keys on two machines still leave no trace, and neither does a hybrid seat that keeps one key of the old machine.
+An earlier release's empty record can still be fooled by a handover that its node only replays.
 
-**Cost.** A key that was made elsewhere, and is not in a running node while its report is due, needs a moving chain or `resume`. So does a node that was down over both its rotation and its upgrade.
+**Cost.** A key that was made elsewhere, and is not in a running node while its report is due, needs a moving chain or `resume`. So does a node that was down over both its upgrade and the start of a new key.
 
-**Tests.** `a_record_does_not_vouch_for_an_imported_key_that_another_machine_reported_ready`, `a_node_that_has_lost_its_keys_takes_the_seat_with_imported_ones`, `a_key_is_listed_only_if_it_is_claimed_from_before_a_barrier_until_after_it`,
+**Tests.** `an_old_record_does_not_vouch_for_a_hybrid_seat_that_kept_one_of_its_keys`, `an_upgraded_node_resumes_though_it_has_stored_a_handover_since_its_last_vote`,
+`a_record_does_not_vouch_for_an_imported_key_that_another_machine_reported_ready`, `a_node_that_has_lost_its_keys_takes_the_seat_with_imported_ones`, `a_key_is_listed_only_if_it_is_claimed_from_before_a_barrier_until_after_it`,
 `an_old_record_does_not_vouch_for_a_key_that_was_made_and_used_elsewhere`, `a_record_does_not_vouch_for_keys_that_took_the_seat_while_it_was_away`,
 `an_imported_key_is_strange_until_the_node_that_is_served_vouches_for_it`,
 `an_unused_record_that_has_only_replayed_its_seat_vouches_for_no_later_one`, `a_process_asks_anew_when_its_empty_signer_gets_the_keys`, `a_key_that_is_on_no_list_counts_only_if_it_has_signed_the_last_vote`,
@@ -62,5 +70,4 @@ An earlier release's empty record can still be fooled by a handover that its nod
 **Expected to fail:** `known_limit_a_node_that_is_upgraded_just_as_its_key_rotates_resumes_a_stall`, `known_limit_an_earlier_releases_empty_record_serves_no_seat_that_it_only_replays`.
 In each, the core gets the very inputs of another run in which it must do the opposite: those of the old machine, and those of a newcomer that was upgraded before its seat began.
 
-`known_limit_an_old_record_does_not_vouch_for_a_hybrid_seat_that_kept_one_of_its_keys` shows the hybrid seat on real processes: the old machine votes in a halt.
-A seat counts as strange only if all its keys are. Counting it so if any one is would close this, and hold back more intact nodes. That was not tried.
+The same keys on two machines are a rollback with no trace, which `known_limit_a_quorum_that_is_rolled_back_with_no_trace_does_not_fork` shows.

@@ -97,15 +97,15 @@ impl Recovery {
     /// cannot tell yet, since it may not know that vote's committee.
     pub fn are_strange(&self, keys: &[Hash], open: &OpenHeight, own: &OwnVotes) -> bool {
         let (schedule, last) = (&open.schedule, own.newest());
-        let is_by_one = |vote: &Vote| {
+        let is_by = |vote: &Vote, key: &Hash| {
             let seat = schedule.committee_at(last).member(vote.signer);
-            seat.is_some_and(|it| it.keys.iter().any(|key| keys.contains(&key.fingerprint())))
+            seat.is_some_and(|it| it.keys.iter().any(|it| it.fingerprint() == *key))
                 && schedule.verify_votes(vec![vote.clone()]).iter().all(Result::is_ok)
         };
-        !own.is_empty()
-            && open.height >= last
-            && keys.iter().all(|key| self.strange_keys.contains(key))
-            && !own.at(last).any(is_by_one)
+        let is_strange = |key: &Hash| {
+            self.strange_keys.contains(key) && !own.at(last).any(|vote| is_by(vote, key))
+        };
+        !own.is_empty() && open.height >= last && keys.iter().any(is_strange)
     }
 
     /// Whether the committee of `open` has replaced every key that this validator had at `last`.

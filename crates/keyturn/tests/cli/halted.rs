@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use keyturn_store::KnownKeys;
+
 use crate::history::{new_home, start_home, status, stop_home};
 use crate::support::{Sandbox, height, quick, reason, until, wait_blocks};
 
@@ -54,4 +56,28 @@ fn a_node_that_has_voted_on_blocks_that_nobody_has_says_so() {
     until("it is held back", || reason(&net, 0).is_some_and(|why| why.starts_with("held back")));
     sandbox.ok("resume --home net/node0");
     wait_blocks(&net, 0, 3);
+}
+
+#[test]
+fn an_upgraded_node_resumes_though_it_has_stored_a_handover_since_its_last_vote() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    wait_blocks(&net, 3, 10);
+    // With no keys it follows, and its last vote stays before the handover.
+    let (keys, aside) = (sandbox.path("net/node3/keys"), sandbox.path("aside"));
+    net.stop(&[3]).unwrap();
+    fs::rename(&keys, &aside).unwrap();
+    net.start(&[3]).unwrap();
+    sandbox.ok("key rotate --home net/node0 --scheme ed25519 --wait");
+    let rotated = height(&net, 0);
+    until("it is past the handover", || height(&net, 3) > rotated + 2);
+    net.stop(&[2, 3]).unwrap();
+    fs::rename(&aside, &keys).unwrap();
+    // Earlier releases kept no list.
+    fs::write(KnownKeys::beside(&net.home(3).data_dir()).0, "").unwrap();
+    let halted = height(&net, 0);
+    net.start(&[3]).unwrap();
+    let is_held_back = || reason(&net, 3).is_some_and(|why| why.starts_with("held back"));
+    until("it decides", || is_held_back() || height(&net, 0) > halted + 3);
+    assert!(!is_held_back());
 }

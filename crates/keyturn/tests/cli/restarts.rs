@@ -259,8 +259,7 @@ fn an_old_record_does_not_vouch_for_a_key_that_was_made_and_used_elsewhere() {
 }
 
 #[test]
-#[should_panic(expected = "the old machine votes")]
-fn known_limit_an_old_record_does_not_vouch_for_a_hybrid_seat_that_kept_one_of_its_keys() {
+fn an_old_record_does_not_vouch_for_a_hybrid_seat_that_kept_one_of_its_keys() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(4));
 

@@ -83,6 +83,8 @@ fn start_and_run(home: &Home) -> Result<()> {
         watch.connect_signer(lease, &mut record, &mut recovered)?;
     }
     let (validator, keyring) = (config.validator, watch.keyring());
+    let voted_at = recovered.votes().map(|vote| vote.statement.height).max();
+    recovered.strange_keys = watch.strange_keys();
     let settings = ExecutorSettings {
         validator,
         keyring: keyring.clone(),
@@ -90,14 +92,13 @@ fn start_and_run(home: &Home) -> Result<()> {
         body_blocks: config.retention.body_blocks,
         signature_blocks: config.retention.signature_blocks,
         checkpoint: config.checkpoint,
+        old_vote: voted_at.filter(|_| !recovered.strange_keys.is_empty()),
         workers: config.workers,
         ..ExecutorSettings::default()
     };
     let executor = Executor::new(&genesis, settings, store.clone())?;
     let (nonce, guarding) = (rand::random(), watch.guarding());
     let settings = Settings { validator, keyring: keyring.clone(), nonce, guarding };
-    let voted_at = recovered.votes().map(|vote| vote.statement.height).max().unwrap_or_default();
-    recovered.strange_keys = watch.strange_keys();
     let replica = Replica::new(&genesis, settings, recovered).after(watch.waited());
 
     let (counters, origin) = (Arc::<Counters>::default(), Instant::now());
@@ -132,7 +133,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         board: mesh.board(),
         disk: disk.clone(),
         usable_keys: watch.usable_keys(),
-        voted_at,
+        voted_at: voted_at.unwrap_or_default(),
         stands_by: watch.stands_by(),
         signer_trouble: watch.signer_trouble(),
         commits: post.commits.clone(),

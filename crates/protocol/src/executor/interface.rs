@@ -32,6 +32,8 @@ pub struct Settings {
     pub snapshot_work: u64,
     /// A block that the node's history must include.
     pub checkpoint: Option<Checkpoint>,
+    /// A height whose committee it loads at its start, so that a vote there can be verified.
+    pub old_vote: Option<Height>,
     /// A node that is this far behind skips to the tip, and checks the blocks before it afterwards.
     /// The default is about what it checks in the time of the two round trips that a skip costs.
     pub skip_blocks: u64,
@@ -50,6 +52,7 @@ impl Default for Settings {
             signature_blocks: None,
             snapshot_work: 200_000,
             checkpoint: None,
+            old_vote: None,
             skip_blocks: 200_000,
             workers: NonZeroUsize::MIN,
         }

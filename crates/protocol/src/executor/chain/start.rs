@@ -43,6 +43,9 @@ impl Chain {
             trusted,
         };
         chain.load_schedule()?;
+        if let Some(Err(error)) = settings.old_vote.map(|height| chain.cover(height)) {
+            tracing::warn!(%error, "cannot load the committee of this node's last vote");
+        }
         chain.check_trusted_blocks()?;
         // A checkpoint above the chain is met on the way, and one in a gap only afterwards.
         let is_met = |block: &Checkpoint| block.height >= chain.storage.headers_from();
