@@ -13,7 +13,7 @@ After a bad sector in a snapshot it advised a restart, which would stop at the s
 Inside the process the stop is a panic that the node's hook reports, and no other command keeps keys on the disk. An error in its place would run through execution, hashing, snapshots and the API to the same end,
 and a caller that dropped it would answer wrongly.
 
-**Cost.** After a read error that passes, a start goes by an earlier snapshot.
+**Cost.** At first, [a read error that passed cost the snapshot too](bug-passing-read-error-cost-a-snapshot.md).
 
-**Tests.** `a_snapshot_whose_keys_cannot_be_read_is_set_aside`, `a_damaged_account_key_ends_the_process_with_a_remedy_and_no_word_of_a_bug`, `a_start_reads_no_key_and_a_damaged_one_is_found_later_and_never_used`.
+**Tests.** `a_snapshot_whose_keys_cannot_be_read_is_set_aside_until_a_start_can_read_it`, `a_damaged_account_key_ends_the_process_with_a_remedy_and_no_word_of_a_bug`, `a_start_reads_no_key_and_a_damaged_one_is_found_later_and_never_used`.
 Expected to fail: `known_limit_a_damaged_key_is_reported_with_no_panic`.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -223,10 +224,9 @@ impl FileSet {
         file.as_mut().map_or(Ok(()), FrameFile::sync).map(|()| *file = None)
     }
 
-    /// Gives a damaged file a name under which it is neither read nor deleted.
-    pub fn set_aside(&self, number: u64) -> io::Result<()> {
-        let path = self.folder.path(number);
-        let rename = || durable::publish(&path, &durable::damaged_name(&path));
+    /// Gives a damaged file the `name`, under which it is neither used nor deleted.
+    pub fn set_aside(&self, number: u64, name: &Path) -> io::Result<()> {
+        let rename = || durable::publish(&self.folder.path(number), name);
         self.replace(number, || durable::if_present(rename()).map(drop))
     }
 

@@ -62,10 +62,10 @@ impl PartFile for LoadedPart {
     fn check(&self) {
         let Some(error) = self.place.bytes().err() else { return };
         tracing::error!(%error, "cannot read accounts' keys");
+        let Some(snapshots) = self.snapshots.upgrade() else { return };
         // Also for a bad sector, or each start would stop at the same key.
-        if let Some(snapshots) = self.snapshots.upgrade()
-            && let Err(error) = snapshots.set_aside(self.height)
-        {
+        let name = if is_damage(&error) { durable::damaged_name } else { unread_name };
+        if let Err(error) = snapshots.set_aside_as(self.height, name) {
             tracing::error!(%error, "cannot set a snapshot aside");
         }
     }
@@ -75,10 +75,29 @@ impl PartFile for LoadedPart {
     }
 }
 
+/// The name of a snapshot that was set aside for a failed read, which may have been a passing fault.
+fn unread_name(path: &Path) -> PathBuf {
+    path.with_added_extension("unread").with_added_extension(durable::DAMAGED)
+}
+
+/// Gives those their names back that the disk now reads to the end. A load checks them like any other.
+fn take_back_readable(folder: &Folder) -> io::Result<()> {
+    for path in folder.damaged_numbers()?.into_iter().map(|number| folder.path(number)) {
+        let aside = unread_name(&path);
+        let read = || io::copy(&mut File::open(&aside)?, &mut io::sink());
+        if !path.exists() && read().is_ok() {
+            tracing::info!(path = %path.display(), "a snapshot that was set aside can be read again");
+            durable::publish(&aside, &path)?;
+        }
+    }
+    Ok(())
+}
+
 impl Snapshots {
     /// One above `tip` is ignored, since nothing proves it.
     pub fn open(folder: Folder, tip: Height) -> io::Result<Self> {
         let files = FileSet::open(folder, Frames::Dependent)?;
+        take_back_readable(&files.folder)?;
         let damaged = Mutex::new(files.folder.damaged_numbers()?.into_iter().collect());
         let heights = files.folder.numbers()?.into_iter().map(Height);
         let finished = heights.filter(|&height| height <= tip).map(|height| (height, None));
@@ -187,13 +206,17 @@ impl Snapshots {
 
     /// Stops using one that is unusable. Its file stays, since no peer may have the same.
     pub fn set_aside(&self, height: Height) -> io::Result<()> {
+        self.set_aside_as(height, durable::damaged_name)
+    }
+
+    fn set_aside_as(&self, height: Height, name: fn(&Path) -> PathBuf) -> io::Result<()> {
         if self.finished.lock().remove(&height).is_none() {
             return Ok(());
         }
         let path = self.files.folder.path(height.0);
         tracing::warn!(path = %path.display(), "setting an unusable snapshot aside");
         self.damaged.lock().insert(height.0);
-        self.files.set_aside(height.0)
+        self.files.set_aside(height.0, &name(&path))
     }
 
     /// The former name of the newest one that was set aside, if it is of `height` or later.
@@ -321,7 +344,7 @@ mod tests {
     }
 
     #[test]
-    fn a_snapshot_whose_keys_cannot_be_read_is_set_aside() {
+    fn a_snapshot_whose_keys_cannot_be_read_is_set_aside_until_a_start_can_read_it() {
         let (data, height) = (tempfile::tempdir().unwrap(), Height(1));
         let folder = || Folder::new(data.path(), Hash([7; 32]), SNAPSHOTS);
         let open = || Arc::new(Snapshots::open(folder(), height).unwrap());
@@ -331,7 +354,18 @@ mod tests {
         let place = snapshots.files.require(height.0, 0).unwrap();
         for (place, kept) in [(place.clone(), 1), (place.unreadable(), 0)] {
             snapshots.loaded(height, place, Vec::new()).file.unwrap().check();
-            assert_eq!(open().heights().len(), kept);
+            assert_eq!(snapshots.heights().len(), kept);
         }
+
+        // A directory stands in for a file with a bad sector: it opens, and fails each read.
+        let (aside, good) =
+            (&folder().damaged_paths(height.0).unwrap()[0], data.path().join("good"));
+        fs_err::rename(aside, &good).and_then(|()| fs_err::create_dir(aside)).unwrap();
+        assert_eq!(open().heights(), []);
+        assert_eq!(open().set_aside_from(height), Some(folder().path(height.0)));
+
+        fs_err::remove_dir(aside).and_then(|()| fs_err::rename(&good, aside)).unwrap();
+        assert_eq!(open().part(height, 0).unwrap(), Some(b"keys".to_vec()));
+        assert_eq!(open().set_aside_from(height), None);
     }
 }
