@@ -256,7 +256,7 @@ fn list(home: &Home, via: &Via) -> Result<Report> {
         let view = link.node().schedule().await?.governance;
         link.require_network(&view, home.genesis()?.hash()).map(|()| view)
     };
-    let view = block_on(via.timeout.wait_for("the node", view))
+    let view = block_on(link.warning_if_old(via.timeout, view))
         .inspect_err(|error| progress(format_args!("the keys' states are unknown: {error:#}")))
         .ok();
     let standing = view.as_ref().zip(config.validator).and_then(|(view, id)| view.validator(id));

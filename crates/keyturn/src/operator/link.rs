@@ -2,21 +2,25 @@
 
 use std::time::Duration;
 
-use keyturn_api::{ErrorCode, Status, Validators};
+use keyturn_api::{ErrorCode, Status, Validators, paths};
 use keyturn_chain::Height;
 use keyturn_chain::control::view::{Ending, GovernanceView, Stage};
 use keyturn_chain::control::{Control, ProposalId, Ruling};
 use keyturn_client::{Error, Node};
 use keyturn_crypto::Hash;
-use tokio::time::{Instant, sleep};
+use serde_json::Value;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{REFUSED, proposals};
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::output::progress;
+use crate::timeout::Timeout;
 
 pub(super) const PAUSE: Duration = Duration::from_millis(100);
 /// Enough for a node that has just been started to open its port.
 const UNREACHABLE_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a command that also answers in a halt waits for its node to show that it is current.
+const CURRENT_PATIENCE: Duration = Duration::from_secs(3);
 /// How far one node may be behind the one that told the operator of a proposal.
 const LAG_BLOCKS: u64 = 3;
 const LAG: Duration = Duration::from_secs(3);
@@ -53,9 +57,39 @@ impl NodeAccess {
     /// A view with every block that was committed at the call. The schedule is given in any state,
     /// and the supply only in the present one. Release 0.2 gives it also when it has just been cut
     /// off, so the node must then see a further block.
-    pub(super) async fn present_view(&self) -> Result<GovernanceView> {
+    pub async fn present_view(&self) -> Result<GovernanceView> {
         let present = self.persist(|node| async move { node.supply().await }).await?.height;
         self.watch(|view| Ok((view.height > present).then(|| view.clone()))).await
+    }
+
+    /// Gives what `read` does, for a command that has to answer in a halt too. It warns unless the
+    /// node has first shown that it is current.
+    pub async fn warning_if_old<T>(
+        &self,
+        limit: Timeout,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let patience = CURRENT_PATIENCE.min(limit.timeout / 2);
+        let both = async { Ok((timeout(patience, self.is_current()).await, read.await?)) };
+        let (is_current, answer) = limit.wait_for("the node", both).await?;
+        if !matches!(is_current, Ok(Ok(true))) {
+            progress("warning: the node has not shown that it is current, so this may be old");
+        }
+        Ok(answer)
+    }
+
+    async fn is_current(&self) -> Result<bool> {
+        let (node, is_stalled) =
+            (self.node(), |it: Error| it.api_code() == Some(ErrorCode::Stalled));
+        let status: Value = node.get(paths::STATUS, &()).await?;
+        Ok(status["caught_up"] == true
+            && match status["halted"].as_bool() {
+                Some(halted) => !halted && node.supply().await.is_ok(),
+                // An earlier release does not have a quorum confirm its answers.
+                None => {
+                    !node.ready().await.is_err_and(is_stalled) && self.present_view().await.is_ok()
+                }
+            })
     }
 
     pub(super) async fn status(&self) -> Result<Status> {

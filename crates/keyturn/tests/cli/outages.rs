@@ -99,4 +99,30 @@ fn show_warns_of_a_node_that_sees_no_commits() {
     net.kill(&[1]).unwrap();
     until("it has noticed", || get(&net, 0, "/v1/status")["halted"] == true);
     assert!(show().contains("may be old"));
+    assert!(succeed(sandbox.keyturn("key list --home net/node0")).contains("may be old"));
+}
+
+#[test]
+fn no_command_gives_a_schedule_as_the_present_one_unless_its_node_shows_that() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    // Just after a cut, a node of this release confirms nothing, and an earlier one only stands still.
+    let stuck = Fault::json(|answer: &mut Value| {
+        answer["height"] = 1.into();
+        answer.as_object_mut().unwrap().remove("halted");
+    });
+    let cut_off = |is_earlier| match is_earlier {
+        true => Relay::new(api(&net, 0), "/schedule|/supply|/status", stuck.clone()),
+        false => Relay::new(api(&net, 0), "/supply", Fault::Times(1, Fault::Hang.into())),
+    };
+    for is_earlier in [true, false] {
+        let node = cut_off(is_earlier);
+        let check = format!("schedule check --suite hybrid --timeout 1 --node {}", node.url);
+        sandbox.fails("timeout", &check);
+        for command in ["schedule show", "key list --home net/node0"] {
+            let node = cut_off(is_earlier);
+            let said = succeed(sandbox.keyturn(&format!("{command} --node {}", node.url)));
+            assert!(said.contains("may be old"), "{command}: {said}");
+        }
+    }
 }

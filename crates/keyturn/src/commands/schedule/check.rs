@@ -7,13 +7,12 @@ use keyturn_api::ValidatorSummary;
 use keyturn_chain::control::view::{GovernanceView, KeyState, NotReady};
 use keyturn_chain::control::{Refusal, Share};
 use keyturn_chain::{Weight, check_ratchet};
-use keyturn_client::Node;
 use keyturn_crypto::Suite;
 use serde_json::json;
 
 use super::show::{share, write_not_ready};
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
-use crate::operator::{REFUSED, proposals};
+use crate::operator::{NodeAccess, REFUSED, proposals};
 use crate::output::Report;
 
 /// How long a node may take to find a new key file, and to tell its peers.
@@ -21,8 +20,10 @@ const KEY_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Readiness is reported only for an approved proposal. So a node is taken to be ready if it votes,
 /// and does not say that it cannot use a registered key.
-pub async fn report(node: &Node, suite: Suite, min_ready: Share) -> Result<Report> {
-    let started = Instant::now();
+pub async fn report(link: &NodeAccess, suite: Suite, min_ready: Share) -> Result<Report> {
+    // A node that is cut off has an old schedule, and sees nobody vote.
+    link.present_view().await?;
+    let (node, started) = (link.node(), Instant::now());
     let (schedule, committee) = loop {
         let (schedule, committee) = tokio::try_join!(node.schedule(), node.validators())?;
         if started.elapsed() > KEY_PATIENCE

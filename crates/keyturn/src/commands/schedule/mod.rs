@@ -8,7 +8,6 @@ use std::path::PathBuf;
 
 use keyturn_chain::control::view::{Ending, GovernanceView};
 use keyturn_chain::control::{ProposalId, Share};
-use keyturn_client::Node;
 use keyturn_crypto::{Hash, Suite};
 use serde_json::json;
 
@@ -123,13 +122,14 @@ impl Command {
                 ballot.approve(&Expected { keys, grants })
             }
             Self::Cancel(ballot) => ballot.cancel(),
-            Self::Show(Source { node, timeout }) => block_on(timeout.wait_for("the node", async {
-                let node = Node::new(&node)?;
-                show::report(&node).await
-            })),
+            Self::Show(Source { node, timeout }) => {
+                let link = NodeAccess::new(&node)?;
+                block_on(link.warning_if_old(timeout, show::report(link.node())))
+            }
             Self::Check { source: Source { node, timeout }, suite, min_ready } => {
-                let node = Node::new(&node)?;
-                block_on(timeout.wait_for("the node", check::report(&node, suite, min_ready)))
+                let link = NodeAccess::new(&node)?;
+                let report = check::report(&link, suite, min_ready);
+                block_on(timeout.wait_for("the node to see a new block", report))
             }
             Self::Wait { source: Source { node, timeout }, proposal } => {
                 let link = NodeAccess::new(&node)?;

@@ -15,7 +15,7 @@ use serde_json::Value;
 
 use crate::failure::{Result, failure};
 use crate::operator::proposals;
-use crate::output::{Report, progress};
+use crate::output::Report;
 
 /// The accounts with no post-quantum key, which are those that a freeze catches.
 #[derive(Clone, Copy, Serialize)]
@@ -53,13 +53,7 @@ async fn schedule(node: &Node) -> Result<ScheduleReport, keyturn_client::Error> 
     match node.schedule().await {
         Err(error) if error.api_code() == Some(ErrorCode::CatchingUp) => {
             let own = node.get(paths::SCHEDULE, &StateQuery { stale: Some(true) }).await;
-            let report = own.map_err(|_| error)?;
-            progress("warning: the node has heard no quorum since its start, so this may be old");
-            Ok(report)
-        }
-        Ok(report) if node.status().await.is_ok_and(|it| it.halted || !it.caught_up) => {
-            progress("warning: the node is behind or sees no commits, so this may be old");
-            Ok(report)
+            own.map_err(|_| error)
         }
         answer => answer,
     }
