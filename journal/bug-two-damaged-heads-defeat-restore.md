@@ -1,12 +1,15 @@
-# Damage to both an epoch and a handover defeats a restore from an early archive
+# Damage to both an epoch and a handover defeated a restore from an early archive
 
 **Found by** a script of a tester of salvage.
 
-**How it shows.** A lone validator has a damaged frame head in `sealed/`, and another in `handovers/`. Its archive ends before that handover. `restore` mends either fault alone.
-With both it refuses, since the archive ends before the node's anchor, and the node does not start.
+**How it showed.** A lone validator had a damaged frame head in `sealed/`, and another in `handovers/`. Its archive ended before that handover. `restore` mended either fault alone.
+With both it refused, since the archive ended before the node's anchor, and the node did not start.
 
-**Cause,** by reading. `restore` mends a handover from the epoch before it, and verifies hidden epochs by their committees. It does each once, in that order, so it reaches neither.
+**Cause.** `restore` mended a handover only from an epoch that the store still held, and verified the hidden epochs only by the committees of intact handovers.
 
-**Open.** No fix was tried. One would repeat both steps until neither gains anything, and check the anchor before it keeps any of that.
+**Fix.** Above the last epoch that is held, it puts each damaged handover together from a copy of its committee and a copy of the epoch before it, from the disk or the archive, and verifies that.
+Both are written only after the walk has reached the anchor.
 
-**Test,** expected to fail: `known_limit_damaged_heads_of_both_an_epoch_and_a_handover_are_mended_with_an_early_archive`.
+**Cost.** None.
+
+**Test.** `damaged_heads_of_both_an_epoch_and_a_handover_are_mended_with_an_early_archive`.

@@ -30,7 +30,7 @@ type Reading = (Option<HeaderRun>, io::Result<()>);
 pub struct Inventory {
     /// The highest epoch that any object shows to have blocks, unless a node is still uploading it.
     pub last_epoch: Option<u64>,
-    /// The epochs that start a committee, rising.
+    /// The epochs that have a handover, rising, up to the one after `last_epoch`.
     pub handover_epochs: Vec<u64>,
     pub has_certificates: bool,
     pub has_bodies: bool,
@@ -123,13 +123,15 @@ impl Archive {
         let is_unlisted = self.bucket.size(&next.name(next.first_key())).is_err();
         let headers = if is_unlisted { Some(next.number) } else { listed };
         let (certificates, bodies) = (last(Kind::Certificates)?, last(Kind::Bodies)?);
-        let handover_epochs = self.numbers(Kind::Handovers)?;
+        let mut handover_epochs = self.numbers(Kind::Handovers)?;
         let handed_over = handover_epochs.last().map(|epoch| epoch.saturating_sub(1));
         // Nodes upload an epoch's headers last, and an export does so first.
         let is_of_nodes = self.is_of_nodes()?;
         let shown = certificates.max(bodies).max(handed_over).filter(|_| !is_of_nodes);
+        let last_epoch = headers.max(shown);
+        handover_epochs.retain(|epoch| epoch.checked_sub(1) <= last_epoch);
         Ok(Inventory {
-            last_epoch: headers.max(shown),
+            last_epoch,
             handover_epochs,
             has_certificates: certificates.is_some(),
             has_bodies: bodies.is_some(),
@@ -140,6 +142,18 @@ impl Archive {
     pub fn handover(&self, epoch: u64) -> io::Result<Handover> {
         let series = self.series(Kind::Handovers, epoch);
         series.items()?.last().ok_or_else(|| cut_short(&series.name(series.first_key())))?
+    }
+
+    /// The committee of `epoch` as the header before it names it, if the archive has that header.
+    /// A handover is written before its headers, so one may be left of blocks that all nodes then lost.
+    pub fn named_committee(&self, epoch: u64) -> io::Result<Option<Hash>> {
+        let Some(before) = epoch.checked_sub(1) else { return Ok(None) };
+        let run = match self.run(before) {
+            Err(error) if is_loss(&error) => return Ok(None),
+            run => run?,
+        };
+        let end = self.epochs.first_header(before) + run.headers.len() as u64;
+        Ok((end > self.epochs.last(before)).then_some(run.next_committee))
     }
 
     /// Adds a handover, unless the archive has one that passes `check`. Seals differ between nodes.

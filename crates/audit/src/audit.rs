@@ -14,7 +14,7 @@ use keyturn_ledger::{Redo, State};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::epoch::Epoch;
-use crate::lead_in::{LeadIn, last_unexecuted, lead_in, load_snapshot};
+use crate::lead_in::{LeadIn, is_of_lost_block, last_unexecuted, lead_in, load_snapshot};
 use crate::replay::Replay;
 use crate::{
     BlockTally, DatedEra, Depth, EpochRoots, Failure, Fault, Meter, Report, Seam, Source, Stretch,
@@ -205,7 +205,9 @@ impl Audit<'_> {
         if options.depth.includes(Depth::Transfers) {
             let snapshots = source.snapshots().map_err(|fault| fault.at(from))?;
             let latest = last_unexecuted(epochs, from);
-            self.base = snapshots.into_iter().rfind(|&it| it <= latest).unwrap_or_default();
+            let is_lost = |it| is_of_lost_block(source, self.genesis, it);
+            let base = snapshots.into_iter().rfind(|&it| it <= latest && !is_lost(it));
+            self.base = base.unwrap_or_default();
             if self.base == Height::GENESIS {
                 self.load_state(None)?;
             }
@@ -357,10 +359,16 @@ impl Audit<'_> {
     }
 }
 
+/// Passes over one where the headers keep the committee. If they lie, their epoch fails its check.
 fn follow_handovers(source: &dyn Source, schedule: &mut Schedule) -> Option<BadHandover> {
     source.handovers().find_map(|(first_height, handover)| {
         let number = schedule.newest().number + 1;
-        let fault = handover.and_then(|handover| {
+        let named = first_height.map_or(Ok(None), |first| source.named_committee(first));
+        let fault = named.and_then(|named| {
+            if named == Some(schedule.newest().hash()) {
+                return Ok(());
+            }
+            let handover = handover?;
             if handover.committee.number > number {
                 return Err(Fault::missing("the source lacks it"));
             }

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use borsh::BorshSerialize;
 use keyturn_archive::{Archive, Kind, Place, Series, is_loss};
-use keyturn_chain::{Body, Handover, Height, Witnesses, decode};
+use keyturn_chain::{Body, Committee, Height, Witnesses, decode};
 use keyturn_ledger::Manifest;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::Serialize;
@@ -113,8 +113,9 @@ fn export_handovers(
     wanted: RangeInclusive<u64>,
 ) -> io::Result<()> {
     let epochs = archive.epochs();
-    let before = node.committee_number_at(epochs.start(*wanted.start()).back(1)).unwrap_or(0);
-    for handover in node.handovers_after(committee_reached(archive, before, *wanted.start())?) {
+    let before = node.committee_at(epochs.start(*wanted.start()).back(1)).map_or(0, |it| it.number);
+    let reached = committee_reached(node, archive, before, *wanted.start())?;
+    for handover in node.handovers_after(reached) {
         let handover = handover.map_err(io::Error::other)?;
         let epoch = epochs.of(handover.committee.first_height);
         if epoch > *wanted.end() {
@@ -128,11 +129,18 @@ fn export_handovers(
 
 /// The last committee to which the archive's handovers lead with no gap, from the committee numbered
 /// `before` that ends before `epoch` or runs into it. If there is a gap, that is `before`.
-fn committee_reached(archive: &Archive, before: u32, epoch: u64) -> io::Result<u32> {
+fn committee_reached(
+    node: &NodeSource,
+    archive: &Archive,
+    before: u32,
+    epoch: u64,
+) -> io::Result<u32> {
     let mut held = archive.numbers(Kind::Handovers)?;
     held.retain(|&start| start >= epoch);
     let last = held.last().and_then(|&start| archive.handover(start).ok());
-    let reached = last.map(|Handover { committee, .. }| committee.number);
+    // It may be left of blocks that all nodes then lost.
+    let is_true = |it: &Committee| node.committee_at(it.first_height).is_none_or(|own| own == *it);
+    let reached = last.map(|it| it.committee).filter(is_true).map(|it| it.number);
     Ok(reached.filter(|&number| number == before + held.len() as u32).unwrap_or(before))
 }
 

@@ -4,7 +4,7 @@
 //! taken in, which is many times quicker, and the state root in a header proves the result.
 
 use keyturn_chain::{Epochs, Genesis, Header, Height, decode};
-use keyturn_ledger::{Redo, Restore, State};
+use keyturn_ledger::{Manifest, Redo, Restore, State};
 
 use crate::epoch::{Epoch, blocks};
 use crate::{Failure, Fault, Source};
@@ -13,6 +13,22 @@ use crate::{Failure, Fault, Source};
 /// activates with an epoch are told by the state before the last block of the epoch before.
 pub(crate) fn last_unexecuted(epochs: Epochs, from: Height) -> Height {
     from.back(1 + u64::from(epochs.is_start(from)))
+}
+
+/// Whether the snapshot at `height` is of another block of that height. A node uploads one before its
+/// headers, so all nodes may have lost that block since. This verifies nothing, as any start proves the same.
+pub(crate) fn is_of_lost_block(source: &dyn Source, genesis: &Genesis, height: Height) -> bool {
+    let is_other = || {
+        let (epochs, mut last) = (genesis.epochs(), None);
+        let mut run = source.run(epochs.of(height)).ok()?;
+        run.headers.truncate(height.next().since(epochs.first_header(run.epoch)) as usize);
+        // Only its state root is needed, so any committee will do.
+        run.expand(epochs, run.next_committee, |header, _| last = Some(header));
+        let header = last.filter(|it| it.height == height)?;
+        let manifest: Manifest = decode(&source.snapshot(height).next()?.ok()?).ok()?;
+        Some(manifest.height() == height && manifest.check(genesis, Some(&header)).is_err())
+    };
+    height > Height::GENESIS && is_other() == Some(true)
 }
 
 /// The state whose root `base` has, or with none that of genesis.

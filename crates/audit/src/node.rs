@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use keyturn_api::{ErrorCode, Health, NetworkStatus, Span, Status, paths};
-use keyturn_chain::{Body, Certificate, Genesis, Handover, HeaderRun, Height};
+use keyturn_chain::{Body, Certificate, Committee, Genesis, Handover, HeaderRun, Height};
 use keyturn_client::{Error, Node};
 use keyturn_crypto::Hash;
 use tokio::runtime::{Builder, Runtime};
@@ -167,10 +167,10 @@ impl NodeSource {
         self.client.ask(async || self.client.node.genesis().await)
     }
 
-    /// The number of the committee of the block at `height`, if the node says. Release 0.1 does not.
-    pub(crate) fn committee_number_at(&self, height: Height) -> Option<u32> {
+    /// The committee of the block at `height`, if the node says. Release 0.1 does not.
+    pub(crate) fn committee_at(&self, height: Height) -> Option<Committee> {
         let named = self.client.once(self.client.node.next_committee(height.back(1)));
-        Some(named.ok()?.committee.0.number)
+        Some(named.ok()?.committee.0)
     }
 
     pub(crate) fn handovers_after(

@@ -31,6 +31,12 @@ pub trait Source: Sync {
     fn handovers(&self)
     -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_>;
 
+    /// The committee that its headers name for the epoch that starts at this height. Only a source
+    /// that may hold handovers of lost blocks need tell.
+    fn named_committee(&self, _first_height: Height) -> Result<Option<Hash>, Fault> {
+        Ok(None)
+    }
+
     fn run(&self, epoch: u64) -> Result<HeaderRun, Fault>;
 
     /// Each block's own certificate. `heights` are of one epoch.
@@ -104,6 +110,11 @@ impl Source for ArchiveSource {
             let first_height = self.archive.epochs().first_header(epoch);
             (Some(first_height), self.archive.handover(epoch).map_err(|error| self.fault(error)))
         }))
+    }
+
+    fn named_committee(&self, first_height: Height) -> Result<Option<Hash>, Fault> {
+        let named = self.archive.named_committee(self.archive.epochs().of(first_height));
+        named.map_err(|error| self.fault(error))
     }
 
     /// In a directory, damage to any file of the epoch is a fault, whether or not this depth reads

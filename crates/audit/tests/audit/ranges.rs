@@ -191,3 +191,11 @@ fn parts_of_a_source_with_tables_and_of_one_without_join() {
     let halves = vec![parts(&with, options, 2).remove(0), parts(&without, options, 2).remove(1)];
     assert_eq!(joined(&with, halves).failure, None);
 }
+
+#[test]
+fn a_range_passes_over_the_snapshot_of_a_block_that_all_nodes_lost() {
+    let (mut network, mut lost) = (Network::new(LAST.0), Network::paying(LAST.0, 2, |_, _| ()));
+    network.snapshots[3] = lost.snapshots.remove(3);
+    let report = between(&network.export(), Transfers, 24, 39);
+    assert_eq!((verdict(&report), report.transfers_checked), (None, 16));
+}

@@ -38,6 +38,10 @@ impl Network {
 
     /// `change` may alter each body after its execution, as a quorum that cheats could.
     pub fn with(blocks: u64, change: impl Fn(Height, &mut Body)) -> Self {
+        Self::paying(blocks, 1, change)
+    }
+
+    pub fn paying(blocks: u64, amount: u8, change: impl Fn(Height, &mut Body)) -> Self {
         let (validator, payer) = (signer(0), signer(1));
         let accounts = [1, 2].map(|seed| (signer(seed).keys(), Amount(1000)));
         let founder = Founder::sign("test", "one".to_owned(), Weight(1), &validator);
@@ -50,7 +54,7 @@ impl Network {
         let mut history = History::new(genesis.epochs(), network);
         let block = |height: Height| {
             let reference = Reference(u128::from(height.0).to_le_bytes());
-            let action = Action::Pay { receiver, amount: Amount(1) };
+            let action = Action::Pay { receiver, amount: Amount(amount.into()) };
             let order = Order { sender, reference, last_valid: height, after: None, action };
             let bundle =
                 Bundle { transfers: vec![order.sign(&network, &payer)], controls: Vec::new() };

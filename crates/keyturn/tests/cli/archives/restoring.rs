@@ -42,18 +42,22 @@ fn a_history_against_the_anchor_is_refused_before_anything_is_kept() {
             sandbox.fails("bad_input", &format!("restore --home wiped --archive {archive}"));
         assert!(error.contains(words) && !error.contains("remove"), "{error}");
     }
-    refuses_a_history_that_changes_after_its_check(&sandbox);
+    refuses_a_history_that_changes_after_its_check(&sandbox, moved);
     // This export ends before a handover, so its last epoch is left to peers.
     let restored = sandbox.ok("restore --home wiped --archive true");
     assert_eq!([&restored["height"], &restored["left_out"]], [moved - 11, 10]);
 }
 
-/// The store gives the true headers of each epoch once, and the forged ones from then on.
-fn refuses_a_history_that_changes_after_its_check(sandbox: &Sandbox) {
+/// The store gives the true headers of each epoch for its check, and the forged ones from then on.
+fn refuses_a_history_that_changes_after_its_check(sandbox: &Sandbox, moved: u64) {
     let (fickle, forged) = (sandbox.path("fickle"), sandbox.path("forged"));
     let mut asked = std::collections::BTreeSet::new();
+    // These are also read before the check, to see that they call for the handover.
+    let mut read_ahead = Some(format!("headers/{:012}.headers", moved / 10 - 1));
     let url = super::shelf::serve(fickle.clone(), move |name| {
-        let is_forged = name.starts_with("headers/") && !asked.insert(name.to_owned());
+        let is_forged = name.starts_with("headers/")
+            && read_ahead.take_if(|it| it == name).is_none()
+            && !asked.insert(name.to_owned());
         if is_forged && fickle.join(name).exists() && forged.join(name).exists() {
             forged.join(name)
         } else {
@@ -459,11 +463,90 @@ fn a_restore_that_stops_among_the_bodies_leaves_nothing_that_looks_damaged() {
 }
 
 #[test]
-#[should_panic(expected = "before this node's anchor")]
-fn known_limit_damaged_heads_of_both_an_epoch_and_a_handover_are_mended_with_an_early_archive() {
+fn damaged_heads_of_both_an_epoch_and_a_handover_are_mended_with_an_early_archive() {
     let sandbox = Sandbox::new();
     let (net, whole) = with_two_exports(&sandbox);
-    zero_frame(&first_file(&net, "sealed"), 3, 20);
-    zero_frame(&first_file(&net, "handovers"), 1, 20);
-    assert_eq!(sandbox.run(&restore("early")).1, whole);
+    let files = ["sealed", "handovers"].map(|kind| first_file(&net, kind));
+    let good = files.each_ref().map(|file| fs::read(file).unwrap());
+    for keys in [[3, 1], [3, 2], [6, 1], [0, 2]] {
+        for ((file, good), key) in files.iter().zip(&good).zip(keys) {
+            fs::write(file, good).unwrap();
+            zero_frame(file, key, 20);
+        }
+        assert_eq!(sandbox.ok(&restore("early")), whole, "{keys:?}");
+        files.iter().for_each(|it| drop(fs::remove_file(it.with_added_extension("damaged"))));
+    }
+    starts_and_passes_an_audit(&sandbox, &net, &whole);
+}
+
+/// A lone validator that has gone back to before its migration, and has passed that height with none.
+/// The export `lost` has the migration. Returns the epoch that it starts there.
+fn with_a_lost_migration(sandbox: &Sandbox) -> (Localnet, u64) {
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 10);
+    net.down().unwrap();
+    sandbox.snapshot("net/node0", "old");
+    start_until_voting(&net);
+    let moved = sandbox.ok("localnet migrate --dir net --suite hybrid")["activation_height"].take();
+    let moved = moved.as_u64().unwrap();
+    wait_blocks(&net, 0, 2);
+    export(sandbox, &net, "lost");
+    net.down().unwrap();
+    fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
+    fs::rename(sandbox.path("old"), sandbox.path("net/node0")).unwrap();
+    net.start(&[0]).unwrap();
+    sandbox.forget_anchors();
+    until("it has passed the migration", || height(&net, 0) > moved + 10);
+    (net, moved / 10)
+}
+
+#[test]
+fn a_handover_that_no_header_calls_for_is_passed_over() {
+    let sandbox = Sandbox::new();
+    let (net, _) = with_a_lost_migration(&sandbox);
+    let is_audited_and_restored = |home| {
+        let blocks = &sandbox.ok(&format!("{AUDIT} --archive backup"))["blocks"];
+        sandbox.ok(&format!("{AUDIT} --archive backup --from {blocks}"));
+        new_home(&sandbox, home, &[net.network.validators[0].p2p.clone()], "");
+        let restored = sandbox.ok(&format!("restore --home {home} --archive backup"));
+        assert_eq!(&restored["height"], blocks);
+    };
+    export(&sandbox, &net, "backup");
+    copy(&sandbox, "lost/handovers", "backup");
+    is_audited_and_restored("a");
+
+    // The true committee of the same number starts later.
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    wait_blocks(&net, 0, 2);
+    export(&sandbox, &net, "backup");
+    net.down().unwrap();
+    is_audited_and_restored("b");
+    let whole = sandbox.ok(&restore("backup"));
+    fs::remove_file(first_file(&net, "handovers")).unwrap();
+    assert_eq!(sandbox.ok(&restore("backup")), whole);
+    starts_and_passes_an_audit(&sandbox, &net, &whole);
+}
+
+#[test]
+fn all_below_an_epoch_of_another_history_is_restored_unless_a_checkpoint_is_above_that() {
+    let sandbox = Sandbox::new();
+    let (net, epoch) = with_a_lost_migration(&sandbox);
+    let now = status(&net.node(0).unwrap()).unwrap();
+    export(&sandbox, &net, "backup");
+    net.down().unwrap();
+    copy(&sandbox, &format!("backup/headers/{epoch:012}.headers"), "lost/headers");
+    for name in ["plain", "wary"] {
+        new_home(&sandbox, name, &[net.network.validators[0].p2p.clone()], "");
+    }
+    let error = sandbox.fails("bad_input", "restore --home plain --archive lost");
+    assert!(error.contains("is restored") && error.contains(&format!("epoch {epoch}")), "{error}");
+    let (_, node) = start_home(&sandbox, &net, "plain");
+    await_status(&node, "it has the blocks below", |now| now.height == Height(10 * epoch - 1));
+
+    let home = Home::new(sandbox.path("wary"));
+    let mut config = home.config().unwrap();
+    config.checkpoint = Some(keyturn_chain::Checkpoint { height: now.height, hash: now.hash });
+    home.write_config(&config).unwrap();
+    sandbox.fails("bad_input", "restore --home wary --archive lost");
+    sandbox.ok("restore --home wary --archive backup");
 }

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keyturn_archive::{Archive, Kind, is_loss};
 use keyturn_chain::{
-    Checkpoint, Genesis, Handover, Header, HeaderRun, Height, History, Schedule, TrustAnchor,
+    Checkpoint, Genesis, Handover, Header, HeaderRun, Height, History, Rejection, Schedule,
+    TrustAnchor,
 };
 use keyturn_crypto::Hash;
 use keyturn_storage::{Append, ChainReader, ChainWriter, EpochStart, Proofs, damaged};
@@ -74,17 +75,18 @@ impl Walk<'_> {
                 anyhow::Ok((run.verify(self.schedule)?, run))
             };
             let window = (first..end.min(first + WINDOW_EPOCHS)).into_par_iter();
-            let verify = |it| verify(it).with_context(|| format!("cannot take epoch {it}"));
             for (epoch, verified) in (first..).zip(window.map(verify).collect::<Vec<_>>()) {
-                let (checked, run) = match verified {
-                    Err(error) if error.downcast_ref().is_some_and(is_loss) => {
+                let joined = verified
+                    .and_then(|(checked, run)| Ok((history.extend(&checked)?, checked, run)));
+                let joined = joined.with_context(|| format!("cannot take epoch {epoch}"));
+                let (root, checked, run) = match joined {
+                    Err(error) if is_lack(&error) => {
                         (self.end, self.hole) = (epoch, Some(error));
                         return Ok(seen);
                     }
-                    verified => verified?,
+                    joined => joined?,
                 };
-                let (root, last) =
-                    (history.extend(&checked)?, seen.insert(Header::clone(checked.last())));
+                let last = seen.insert(Header::clone(checked.last()));
                 ensure!(
                     *self.walked.entry(run.epoch).or_insert(last.hash()) == last.hash(),
                     "the archive's headers of epoch {} changed while they were read",
@@ -128,6 +130,10 @@ impl Walk<'_> {
                 .map_or(Ok(()), |it| self.trusted.check(Checkpoint::of(&it)))?;
         }
         let seen = self.run(history, self.archive.epochs().of(highest), |_, _, _| Ok(()))?;
+        // The archive may hold two histories, and nothing shows that the lower is the trusted one.
+        if let Some(rejected) = self.hole.take_if(|it| it.is::<Rejection>()) {
+            return Err(rejected);
+        }
         let last = seen.or(store.header(store.extent().headers)?);
         // The keys of any earlier committee may be in a forger's hands.
         if let Some((anchor, last)) = self.trusted.anchor.as_ref().zip(last) {
@@ -198,6 +204,9 @@ pub fn restore_headers(
     let later = store.epochs().of(schedule.newest().first_height) + 1..=end;
     for epoch in archive.numbers(Kind::Handovers)?.into_iter().filter(|epoch| later.contains(epoch))
     {
+        if archive.named_committee(epoch)? == Some(schedule.newest().hash()) {
+            continue;
+        }
         let handed_over =
             archive.handover(epoch).and_then(|it| schedule.hand_over(&it).map_err(damaged));
         match handed_over.with_context(|| format!("cannot take the handover to epoch {epoch}")) {

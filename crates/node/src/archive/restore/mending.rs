@@ -5,7 +5,7 @@ use std::io;
 
 use anyhow::{Context, Result, ensure};
 use keyturn_archive::{Archive, Kind, is_loss};
-use keyturn_chain::{Committee, Genesis, Handover, HeaderRun, Height, Schedule};
+use keyturn_chain::{Committee, Genesis, Handover, Header, HeaderRun, Height, Schedule};
 use keyturn_crypto::Hash;
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
 use keyturn_store::{ChainStore, Salvage};
@@ -30,22 +30,51 @@ pub type Unmended = BTreeMap<u64, anyhow::Error>;
 /// The other copies of what damage has taken: the archive's, and those that it only hides on the disk.
 pub struct Spares<'a> {
     pub archive: &'a Archive,
-    pub salvage: Salvage,
+    salvage: Salvage,
+    /// The committees' numbers in the archive's handovers that were read, by epoch.
+    numbers: BTreeMap<u64, u32>,
 }
 
-impl Spares<'_> {
-    /// Nothing about it is verified.
+impl<'a> Spares<'a> {
+    pub fn new(archive: &'a Archive, salvage: Salvage) -> Self {
+        Self { archive, salvage, numbers: BTreeMap::new() }
+    }
+
+    /// Nothing about it is verified. The archive may have several of one number, of which its headers
+    /// call for one at most.
     pub fn committee(&mut self, number: u32) -> io::Result<Option<Committee>> {
-        // An archive may lack some handovers, so this one's is in its own place or before that.
-        let epochs = self.archive.numbers(Kind::Handovers)?;
-        for &epoch in epochs.iter().take(number as usize).rev() {
-            match unless_damaged(self.archive.handover(epoch))?.map(|it| it.committee) {
-                Some(found) if found.number == number => return Ok(Some(found)),
-                Some(found) if found.number < number => break,
-                _ => {}
+        let mut unnamed = None;
+        for epoch in self.archive.numbers(Kind::Handovers)?.into_iter().rev() {
+            if self.numbers.get(&epoch).is_none_or(|&known| known == number)
+                && let Some(Handover { committee, .. }) =
+                    unless_damaged(self.archive.handover(epoch))?
+                && *self.numbers.entry(epoch).or_insert(committee.number) == number
+            {
+                match self.archive.named_committee(epoch)? {
+                    Some(named) if named == committee.hash() => return Ok(Some(committee)),
+                    Some(_) => {}
+                    None => unnamed = Some(committee),
+                }
             }
         }
-        self.salvage.committee(number)
+        Ok(self.salvage.committee(number)?.or(unnamed))
+    }
+
+    /// Puts the handover after the newest of `schedule` together, from a copy of its committee and
+    /// one of the epoch before it.
+    fn next_handover(&mut self, schedule: &Schedule) -> io::Result<Option<Handover>> {
+        let Some(committee) = self.committee(schedule.newest().number + 1)? else {
+            return Ok(None);
+        };
+        let epoch = schedule.epochs().of(committee.first_height.back(1));
+        let mut runs = self.salvage.runs(epoch, committee.hash())?;
+        runs.extend(unless_damaged(self.archive.run(epoch))?);
+        runs.retain(|run| run.next_committee == committee.hash());
+        let sealed = |run: HeaderRun| {
+            Some((Header::clone(run.verify(schedule).ok()?.last()), run.certificate))
+        };
+        let found = runs.into_iter().find_map(sealed);
+        Ok(found.map(|(header, seal)| Handover { header, seal, committee }))
     }
 
     /// The node's own copy of `epoch`, if a search finds one that its committee has sealed.
@@ -84,7 +113,12 @@ pub fn mend_headers(
         }
     }
     // These follow headers that the node has lost.
-    while let Some(Some(later)) = unless_damaged(store.handover(schedule.newest().number + 1))? {
+    for number in schedule.newest().number + 1..=store.newest_committee() {
+        let later = match unless_damaged(store.handover(number))?.flatten() {
+            None => spares.next_handover(&schedule)?,
+            own => own,
+        };
+        let Some(later) = later else { break };
         schedule.hand_over(&later)?;
     }
     Ok((schedule, unmended))

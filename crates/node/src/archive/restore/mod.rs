@@ -43,7 +43,7 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
         "{location} is no archive of this network"
     );
     let data = home.data_dir();
-    let mut spares = Spares { archive: &archive, salvage: Salvage::new(&data, &genesis) };
+    let mut spares = Spares::new(&archive, Salvage::new(&data, &genesis));
     let mut store =
         ChainStore::open_to_mend(home.dir(), &data, &genesis, &mut |it| spares.committee(it))?;
     let epochs = genesis.epochs();
