@@ -122,6 +122,24 @@ fn two_nodes_share_a_bucket_that_is_read_only_full_throttled_away_and_slow() {
     assert_eq!(server.ok(&sandbox, &format!("{AUDIT} {copy}"))["transfers_checked"], 1);
 }
 
+#[test]
+#[ignore = "needs MinIO"]
+fn a_failed_upload_is_tried_again_though_each_scrub_takes_longer_than_an_epoch() {
+    let sandbox = Sandbox::new();
+    let server = Server::start(&sandbox);
+    let net = sandbox.stopped_network(&pruning(1, server.archive.clone()));
+    server.ok(&sandbox, "localnet up --dir net");
+    let node = net.node(0).unwrap();
+    await_status(&node, "it uploads", |now| now.archived >= Some(Height(9)));
+    server.gate.set(Mode::Refusing(403, "AccessDenied"));
+    await_status(&node, "an upload fails", is_troubled("AccessDenied"));
+    // After the survey that follows this, a scrub is due.
+    server.gate.set(Mode::Away);
+    let before = await_status(&node, "it is away", is_troubled("genesis.json")).archived;
+    server.gate.set(Mode::Slow(Duration::from_millis(200)));
+    await_status(&node, "it uploads again", |now| now.archived > before);
+}
+
 /// A node whose one payment is only in the bucket.
 fn with_a_pruned_payment(sandbox: &Sandbox) -> (Server, Node, Value) {
     let server = Server::start(sandbox);

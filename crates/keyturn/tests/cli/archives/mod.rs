@@ -21,6 +21,7 @@ mod seeded;
 mod sharing;
 #[cfg(feature = "protocol-2")]
 mod shelf;
+mod wiped;
 
 use std::fs;
 

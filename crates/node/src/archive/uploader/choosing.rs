@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use keyturn_archive::index::Span;
 use keyturn_chain::Height;
-use keyturn_storage::{ChainReader, Proofs, within, without};
+use keyturn_storage::{ChainReader, Proofs, within};
 use rangemap::RangeSet;
 
 use super::Uploader;
@@ -37,8 +37,17 @@ impl Uploader<'_> {
         self.failed
             .due(|task| self.can_begin(task))
             .or_else(|| self.pressing(&ended))
-            .or_else(|| self.next_to_scrub(&ended).map(Task::Scrub))
-            .or_else(|| self.failed.oldest(|task| self.can_begin(task)))
+            .or_else(|| self.spare_time(&ended))
+    }
+
+    /// A scrub, or another try of what has failed. On a slow store a scrub is always due, so no two
+    /// come in a row while a failed task waits.
+    fn spare_time(&mut self, ended: &Range<u64>) -> Option<Task> {
+        let retry = self.failed.oldest(|task| self.can_begin(task));
+        let may_scrub = !self.has_just_scrubbed || retry.is_none();
+        let scrub = may_scrub.then(|| self.next_to_scrub(ended)).flatten();
+        self.has_just_scrubbed = scrub.is_some();
+        scrub.map(Task::Scrub).or(retry)
     }
 
     pub(super) fn can_begin(&self, task: Task) -> bool {
@@ -55,6 +64,7 @@ impl Uploader<'_> {
         let (holdings, due) = (Holdings::of(store), within(&store.due().epochs(), ended.clone()));
         let held = store.epochs_of(&store.stock().bodies);
         let asked = store.to_read_from_archive().into_iter().filter(|it| ended.contains(it));
+        let past = within(&self.unread_past(), ended.clone());
         let known = self.state.known.lock();
         // The node goes on serving what it holds of an epoch that the archive cannot serve.
         let due = due.into_iter().flatten().filter(|&it| !known.lacks_bodies(Span::epoch(it)));
@@ -76,8 +86,7 @@ impl Uploader<'_> {
         let mendable = known.suspects.iter().chain(come.map(|(span, _)| span));
         let mendable = mendable.copied().filter(|span| ended.contains(&span.epochs().start));
         let spans = uploads.chain(mendable).chain(self.unmerged.iter().rev().copied());
-        let unheld = without(untried.clone(), held.iter());
-        let past = unheld.iter().cloned().flatten().rev().map(Span::epoch);
+        let past = past.iter().cloned().flatten().rev().map(Span::epoch);
         let (mut spans, mut past) = (spans.map(Task::Secure), past.map(Task::Secure));
         let (mut due, mut asked) = (due.map(Task::Release), asked.map(Task::Release));
         let is_open = |&task: &Task| !self.failed.has(task) && self.can_begin(task);

@@ -3,6 +3,7 @@
 
 mod choosing;
 mod merger;
+mod past;
 mod securing;
 
 use std::io;
@@ -50,6 +51,8 @@ struct Uploader<'a> {
     failed: Failed,
     /// Whose turn is next among the kinds of work.
     turn: usize,
+    /// Whether the epochs of the past that it read last were small, and needed no mending.
+    is_past_light: bool,
     /// The tiers whose children all have roots, and that have none or are to be scrubbed.
     unmerged: Vec<Span>,
     stagger_blocks: u64,
@@ -57,6 +60,8 @@ struct Uploader<'a> {
     snapshot_epoch: Option<u64>,
     has_genesis_accounts: bool,
     scrub_at: Instant,
+    /// Whether its last spare time went to a scrub.
+    has_just_scrubbed: bool,
     scrubbed: Option<Span>,
     retried: Option<Span>,
 }
@@ -187,11 +192,13 @@ impl<'a> Uploader<'a> {
             compared: Height::GENESIS,
             failed: Failed::default(),
             turn: 0,
+            is_past_light: false,
             unmerged,
             stagger_blocks: rand::random_range(0..=epochs.0 / STAGGER_SHARE),
             snapshot_epoch: None,
             has_genesis_accounts: false,
             scrub_at: Instant::now(),
+            has_just_scrubbed: false,
             scrubbed: None,
             retried: None,
         }
@@ -240,6 +247,7 @@ impl<'a> Uploader<'a> {
         match task {
             Task::Snapshot(height) => self.upload_snapshot(height),
             Task::Secure(span) if span.tier > 0 => self.begin_merge(span),
+            Task::Secure(span) if self.unread_past().contains(&span.number) => self.read_past(span),
             Task::Secure(_) | Task::Scrub(_) => self.secure(task).map(drop),
             Task::Release(epoch) => self.release(epoch),
         }

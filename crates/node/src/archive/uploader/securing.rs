@@ -16,7 +16,7 @@ use crate::archive::rival::Prior;
 use crate::archive::tasks::Task;
 
 #[derive(Default)]
-struct Outcome {
+pub(super) struct Outcome {
     /// If it was worked out.
     root: Option<Root>,
     lack: Lack,
@@ -57,7 +57,7 @@ impl Uploader<'_> {
     /// Checks and mends an epoch.
     pub(super) fn secure(&mut self, task: Task) -> io::Result<Pass> {
         let (span, before) = (task.span().expect("it is no snapshot"), self.written_bytes());
-        let outcome = self.secure_epoch(task, span, &self.known_lack(span))?;
+        let outcome = self.secure_epoch(task, span)?;
         self.note_outcome(span, outcome, self.written_bytes() > before)
     }
 
@@ -72,12 +72,21 @@ impl Uploader<'_> {
         outcome: Outcome,
         has_written: bool,
     ) -> io::Result<Pass> {
-        let Outcome { root, lack, has_seen_damage } = outcome;
-        let (known_root, earlier) = (self.state.root(span), self.known_lack(span));
-        if span.tier == 0 && (has_written || lack.bodies.is_some()) {
+        if span.tier == 0 && (has_written || outcome.lack.bodies.is_some()) {
             self.node.store.withdraw_releases(span.epochs());
         }
         self.claim()?;
+        self.believe(span, outcome, has_written)
+    }
+
+    pub(super) fn believe(
+        &mut self,
+        span: Span,
+        outcome: Outcome,
+        has_written: bool,
+    ) -> io::Result<Pass> {
+        let Outcome { root, lack, has_seen_damage } = outcome;
+        let (known_root, earlier) = (self.state.root(span), self.known_lack(span));
         if lack != earlier {
             let mut lacking = self.state.known.lock().lacking.clone();
             lacking.insert(span, lack.clone());
@@ -129,7 +138,8 @@ impl Uploader<'_> {
         self.node.store.note_archived(Stock { bodies: heights(&known.whole), signed });
     }
 
-    fn secure_epoch(&self, task: Task, span: Span, earlier: &Lack) -> io::Result<Outcome> {
+    pub(super) fn secure_epoch(&self, task: Task, span: Span) -> io::Result<Outcome> {
+        let earlier = self.known_lack(span);
         let held = || Holdings::of(&self.node.store).held(span);
         let is_new = self.state.root(span).is_none();
         let is_compared = self.node.store.epochs().last(span.number) <= self.compared;
