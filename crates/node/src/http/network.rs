@@ -93,8 +93,10 @@ impl App {
         let may_vote = Weight(total_weight.0 - missing.iter().map(|it| it.weight.0).sum::<u64>());
         // A node that loads a snapshot, or waits for its disk, commits nothing while others do.
         let has_own_cause = !self.is_caught_up() || self.disk_trouble().is_some();
+        // In a field, the guard would last while `quiet` locks again, behind a commit that waits for it.
+        let height = self.handle.reached.read().height;
         NetworkStatus {
-            height: self.handle.reached.read().height,
+            height,
             halted: status.stalled && !(has_own_cause && committee.is_quorum(may_vote)),
             quiet_ms: self.quiet().as_millis() as u64,
             cut_off: status.cut_off,

@@ -41,11 +41,12 @@ impl App {
         let lacks_voted_blocks = replica.stalled
             && replica.open_height > Height::GENESIS
             && store.extent().headers.next() < voted_at.back(1);
+        let signer_trouble = self.handle.signer_trouble.read().clone();
         let reason = match self.disk_trouble() {
             Some(disk) => Some(disk.to_string()),
             None if never_signs && replica.stranded => Some(STRANDED.to_owned()),
             None if self.stands_by() => Some("standing by: its signer serves another node".into()),
-            None => match (standing, &*self.handle.signer_trouble.read()) {
+            None => match (standing, signer_trouble) {
                 (Some(standing), Some(trouble)) => Some(format!("{standing}: {trouble}")),
                 (None, Some(trouble)) => Some(format!("missing key: {trouble}")),
                 (Some(Standing::HeldBack), None) if self.is_a_third_held_back() => {

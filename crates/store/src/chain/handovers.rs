@@ -137,7 +137,8 @@ impl Handovers {
     }
 
     pub fn get(&self, number: u32) -> io::Result<Option<Handover>> {
-        if !(self.held.read().lowest.number + 1..=self.newest()).contains(&number) {
+        let lowest = self.held.read().lowest.number;
+        if !(lowest + 1..=self.newest()).contains(&number) {
             return Ok(None);
         }
         let read = self.files.require(ONLY_FILE, number.into()).and_then(|place| place.value());

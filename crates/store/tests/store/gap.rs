@@ -1,7 +1,9 @@
 //! A store that skips ahead, and fills its past in afterwards.
 
-use std::fs;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{fs, thread};
 
 use keyturn_chain::{Height, merkle};
 use keyturn_storage::{ChainReader, ChainWriter, Gap, MemoryChain, PastEpochs, Proofs};
@@ -99,4 +101,29 @@ fn a_damaged_record_of_the_gap_is_an_error_and_never_a_whole_past() {
     flip(&record, fs::read(&record).unwrap().len() - 1);
     let error = ChainStore::open(data.path(), &chain.genesis).unwrap_err();
     assert!(error.to_string().contains("unchecked.past"), "{error}");
+}
+
+#[test]
+fn readers_of_handovers_never_lock_out_the_writer_of_one() {
+    let (done, finished) = mpsc::channel();
+    thread::spawn(move || {
+        let chain = Chain::new(35);
+        for _ in 0..30 {
+            let (data, is_over) = (tempdir().unwrap(), AtomicBool::new(false));
+            let mut store = chain.open(data.path());
+            chain.commit(&mut store, 25);
+            let reader = store.clone();
+            thread::scope(|scope| {
+                scope.spawn(|| {
+                    while !is_over.load(Ordering::Relaxed) {
+                        assert_eq!(reader.handover(2).unwrap(), None);
+                    }
+                });
+                chain.commit(&mut store, 35);
+                is_over.store(true, Ordering::Relaxed);
+            });
+        }
+        done.send(())
+    });
+    finished.recv_timeout(Duration::from_secs(600)).expect("there is no deadlock");
 }
