@@ -35,7 +35,7 @@ fn a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_ar
     new_home(&sandbox, "keeper", &[net.network.validators[0].p2p.clone()], "");
     let (_, keeper) = start_home(&sandbox, &net, "keeper");
     await_status(&keeper, "it has all", |now| {
-        now.height > height + 10 && now.earliest.bodies == Height(1)
+        now.height > height + 10 && now.earliest.bodies == Height(1) && now.history_gaps.is_empty()
     });
     for copy in ["copy", "forged"] {
         sandbox.ok(&format!("export --node {} --archive {copy} --to {height}", keeper.url()));
