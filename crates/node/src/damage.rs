@@ -13,7 +13,7 @@ use keyturn_store::ChainStore;
 use crate::{Handle, HomeError};
 
 const REMEDY: &str = "Put back a good copy of the file. Or, if other nodes hold the chain, move \
-    data/ aside, move only its signing.record into a new one, and start the node again";
+    data/ aside, move only its signing.* files into a new one, and start the node again";
 
 /// How long a validator that is a quorum by itself waits for its record or a peer to mend damage.
 const PATIENCE: Duration = Duration::from_secs(5);

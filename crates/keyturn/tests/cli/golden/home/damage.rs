@@ -212,6 +212,7 @@ fn a_node_names_the_damaged_file_in_its_status_until_a_peer_has_mended_it() {
     let reason = node.status().unwrap().reason.unwrap();
     assert!(reason.starts_with("damaged file") && reason.contains(file), "{reason}");
     assert!(reason.contains("Put back a good copy"), "{reason}");
+    assert!(reason.contains("its signing.* files"), "the record needs its mark: {reason}");
 
     let _peer = Running::start(sandbox, &peer);
     node.until_height(*tip + 1);
