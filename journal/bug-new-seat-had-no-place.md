@@ -6,6 +6,9 @@
 
 **Fix.** A node with no other keys proves those of the pending proposal in its hello. While that proposal is pending, they earn it a place of its own, bounded like a validator's. It stays a guest in all else.
 
+**A tester of the core** then found that a node with an empty disk knows no proposal, and so proved nothing and never got its first link. It now proves all the keys that it holds, which in a new home are its seat's.
+If it holds others too, it is still an ordinary guest until it has the chain.
+
 **Cost.** One signature and one verification for each of its links.
 
 **Open.** Earlier releases give no such place, and a validator that takes no calls does not dial a new seat. Either must list the new node in `peers`, as the new node's log now says.

@@ -98,6 +98,12 @@ impl Credentials {
         self.prover_among(self.new_seats.get(&self.validator?).into_iter())
     }
 
+    /// The same, or else with all its keys: a node with an empty disk knows of its seat only once it has a link.
+    pub(super) fn unseated_prover(&self) -> Option<Prover> {
+        let held = Keys::new(self.keyring.0.iter().map(|key| key.public().clone()));
+        self.new_seat_prover().or_else(|| self.prover_among(held.iter()))
+    }
+
     /// Whether `end` has the keys of a new seat. Other keys are no fault: either node may be behind.
     pub(super) fn proves_new_seat(&self, proof: &Proof, end: End) -> Result<bool, Fault> {
         let keys = self.new_seats.get(&proof.validator);

@@ -79,7 +79,7 @@ impl Mesh {
             done_received: false,
         });
         // `own_keys` does not name a new seat's keys, so it proves them again once it is seated.
-        let proof = proof.or_else(|| self.credentials.new_seat_prover()?.prove(own_end));
+        let proof = proof.or_else(|| self.credentials.unseated_prover()?.prove(own_end));
         let (network, port) = (self.credentials.network, self.address.port());
         let (process, is_loading) = (self.process_key.prove(&network, own_end), self.is_loading);
         link.signal(&Signal::Hello(Hello {

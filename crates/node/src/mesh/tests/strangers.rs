@@ -104,8 +104,9 @@ fn is_new_seat_let_in(known: Option<u32>) -> bool {
     nodes[0].mesh.credentials.new_seats = known.map(seat).into_iter().collect();
     nodes.extend((0..MAX_GUESTS_A_HOST).map(|_| TestNode::dialing(None, &host)));
     run_until(&mut nodes, |nodes| nodes[0].peers.len() == MAX_GUESTS_A_HOST);
+    // Its disk is empty, so it knows of no proposal itself.
     let mut new = TestNode::dialing(Some(4), &host);
-    new.mesh.credentials.new_seats = [seat(4)].into();
+    new.mesh.credentials.keyring.0.retain(|key| seat(4).1.iter().any(|it| it == key.public()));
     nodes.push(new);
     let is_in = |nodes: &[TestNode]| nodes[0].peers.len() > MAX_GUESTS_A_HOST;
     run_until(&mut nodes, |nodes| is_in(nodes) || nodes[0].refused() > 0);
