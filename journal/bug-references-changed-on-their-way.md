@@ -18,8 +18,8 @@ The old message advised a prefix for the reference. For a row that was paid alre
 
 **Cost.** A file with such a reference needs `reference_hex`. Whoever gives a row of a results file a new reference must empty that cell.
 
-**Left.** The test knows English words only. A spreadsheet in another language may read `wahr` or `3-Okt` as a value.
+**Left.** The test knows the months in English only, and truth values such as `wahr` in some European languages. A spreadsheet in another language may read `3-Okt` as a value.
 
-A tester found that months such as `OKT-27` held in ten locales of LibreOffice. No fix was tried: a list of every language's words would never be whole, and to demand a prefix would refuse files that the manual allows.
+A tester found that months such as `OKT-27` held in ten locales of LibreOffice. No fix was tried for months: a list of every language's words would never be whole, and to demand a prefix would refuse files that the manual allows.
 
 **Expected to fail:** `known_limit_a_reference_that_a_german_spreadsheet_changes_is_not_paid_again`. It makes the change itself, with no spreadsheet.

@@ -62,11 +62,13 @@ impl ReferenceText {
     }
 
     /// Other references under which this payment may have been made. Release 0.1 hashed a UUID like
-    /// any text, and its Python client also hashed the white space around a text.
+    /// any text, and its Python client also hashed the white space around a text. Earlier releases
+    /// kept the quotes of a file's cell if a space came before them.
     pub fn former(&self) -> Vec<Reference> {
         let text = self.as_str();
         let mut spellings =
             Vec::from(PADDINGS.map(|(before, after)| [before, text, after].concat()));
+        spellings.push(format!("\"{text}\""));
         spellings.extend((*self.0 != *text).then(|| self.0.to_string()));
         if let Some(literal) = self.literal() {
             spellings.extend(uuid_spellings(literal));

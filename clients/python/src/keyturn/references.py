@@ -41,7 +41,8 @@ def make_reference(name: str | bytes | UUID) -> bytes:
 def known_as(name: str | bytes | UUID) -> list[bytes]:
     """Every reference under which this payment may have been made, with today's first.
 
-    Version 0.1 hashed a UUID that had hyphens, and any white space around a name.
+    Version 0.1 hashed a UUID that had hyphens, and any white space around a name. Earlier versions
+    of the command line kept the quotes of a file's cell if a space came before them.
     """
     reference = make_reference(name)
     spellings, is_literal = [], True
@@ -51,6 +52,7 @@ def known_as(name: str | bytes | UUID) -> list[bytes]:
         # No release has hashed 32 bare hex digits.
         spellings = [spelling for spelling in {name, text} if not _HEX.fullmatch(spelling)]
         spellings += [before + text + after for before, after in _PADDINGS]
+        spellings.append(f'"{text}"')
     if is_literal:
         text = str(UUID(bytes=reference))
         spellings += [text, text.upper(), f"{{{text}}}", f"{{{text.upper()}}}", f"urn:uuid:{text}"]

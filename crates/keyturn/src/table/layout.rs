@@ -32,6 +32,8 @@ struct Habits {
     next_has_other: bool,
     /// A number there that cannot be the quantity's last three digits.
     next_has_own_number: bool,
+    /// Whether the column after that one holds anything but numbers.
+    second_has_other: bool,
 }
 
 impl<'a> Layout<'a> {
@@ -159,16 +161,22 @@ impl<'a> Layout<'a> {
         let (whole, rest) = (cells.get(place)?, cells.get(place + 1)?);
         let has_room = self.required.iter().all(|&required| required + 1 < cells.len());
         let is_grouped = is_thousands(whole, rest);
-        let is_decimal = is_digits(whole) && is_digits(rest) && rest.len() == 2;
+        let is_decimal = is_digits(whole) && is_digits(rest) && rest.len() <= 2;
         if self.delimiter != b',' || !has_room || !(is_grouped || is_decimal) {
             return None;
         }
         let habits = self.habits();
+        let is_required = self.required.contains(&(place + 1));
         let is_column_of_numbers = match is_grouped {
             true => habits.next_has_own_number,
-            false => habits.full_rows > 1,
+            // A lone row may well have the reference 1, and a table without ids has no money.
+            false => habits.full_rows > 1 || (rest.len() == 1 && (is_required || !habits.has_ids)),
         };
+        let has_pushed_a_number =
+            is_required && habits.second_has_other && cells.get(place + 2).is_some_and(is_digits);
         let stands_alone = is_column_of_numbers
+            && self.header.get(place + 1).is_some_and(|name| !name.is_empty())
+            && !has_pushed_a_number
             && !habits.next_has_other
             && cells.len() == habits.narrowest
             && cells.len() <= self.header.len();
@@ -191,7 +199,9 @@ impl<'a> Layout<'a> {
                     continue;
                 }
                 habits.full_rows += 1;
-                if let Some((whole, next)) = self.quantity.map(|at| (cell(at), cell(at + 1))) {
+                if let Some(place) = self.quantity {
+                    let (whole, next) = (cell(place), cell(place + 1));
+                    habits.second_has_other |= !is_number(cell(place + 2));
                     habits.next_has_number |= is_digits(next);
                     habits.next_has_other |= !is_number(next);
                     habits.next_has_own_number |= is_number(next) && !is_thousands(whole, next);

@@ -29,6 +29,7 @@ use crate::files;
 
 /// How many rows may come before the header.
 const MAX_TITLE_ROWS: usize = 20;
+const DELIMITERS: [u8; 3] = *b",;\t";
 /// The longest line, and the longest quoted value.
 const MAX_LINE_BYTES: usize = 1 << 20;
 
@@ -44,6 +45,7 @@ pub struct Columns<'a> {
 pub struct Row<'a> {
     header: &'a [String],
     record: &'a RawRow<'a>,
+    delimiter: u8,
     /// The row's line in the file, from 1.
     pub line: u64,
 }
@@ -76,7 +78,8 @@ pub fn from_text<T>(
     for record in layout.data() {
         let record = record?;
         layout.check(&record)?;
-        rows.push(parse(&Row { header: &layout.header, record: &record, line: record.line })?);
+        let (header, delimiter) = (&layout.header, layout.delimiter);
+        rows.push(parse(&Row { header, record: &record, delimiter, line: record.line })?);
     }
     Ok(rows)
 }
@@ -129,7 +132,7 @@ fn records(text: &str, delimiter: u8) -> impl Iterator<Item = Result<RawRow<'_>>
 fn find_header<'a>(text: &'a str, columns: Columns) -> Result<Layout<'a>> {
     let top = &text[..text.floor_char_boundary(2 * MAX_LINE_BYTES)];
     let mut fewest_missing = columns.required.to_vec();
-    for delimiter in *b",;\t" {
+    for delimiter in DELIMITERS {
         for (titles, record) in records(top, delimiter).take(MAX_TITLE_ROWS + 1).enumerate() {
             let name = |cell: &str| cell.to_lowercase().replace([' ', '-'], "_");
             let header: Vec<_> = record?.cells.iter().map(name).collect();
@@ -187,6 +190,30 @@ impl Row<'_> {
             )));
         }
         Ok(())
+    }
+
+    /// A spreadsheet may split cells at every kind of separator, which pushes the later ones to the
+    /// right. Says how that may have changed `column`, or could do so and leave no trace. It shows
+    /// anyway if it reaches one of the `checked` columns.
+    pub fn risk_of_shift(&self, column: &str, checked: &[&str]) -> Option<String> {
+        let first = self.header.iter().rposition(|name| checked.contains(&name.as_str()))? + 1;
+        let place = first + self.header[first..].iter().position(|name| name == column)?;
+        let cell = |place: usize| self.record.cells.get(place).unwrap_or_default();
+        let named = self.header.iter().rposition(|name| !name.is_empty())?;
+        if let Some(spare) = self.record.cells.iter().skip(named + 1).find(|it| !it.is_empty()) {
+            return Some(format!(
+                "{spare:.80} is in a column with no name, as if a spreadsheet had split a cell. \
+                 Put that cell together as it was. Only if none was split, name the column"
+            ));
+        }
+        let splits = |byte: u8| byte != self.delimiter && DELIMITERS.contains(&byte);
+        let split = (first..=place).map(cell).find(|cell| cell.bytes().any(splits))?;
+        cell(named).is_empty().then(|| {
+            format!(
+                "a spreadsheet may split {split:.80} at its separator, which changes the {column}. \
+                 Leave the cells as they are, and make {column} the first column"
+            )
+        })
     }
 
     /// Each cell that is not empty, after its column's name.

@@ -13,20 +13,24 @@ const CURRENCIES: &str = "afl ar b/ br bs cfa den din fbu fcfa fdj fr frw ft gs 
     lek leke mk mt mtn naf nfk nu p q r rf rm rp rs s/ sfr tl tsh ush vt \
     aud brl cad chf cny czk dkk eur gbp hkd huf idr inr jpy krw mxn myr nok nzd pln ron rsd rub sek \
     sgd tmt usd zar";
-const TRUTH_VALUES: [&str; 2] = ["true", "false"];
+const TRUTH_VALUES: &str = "true false wahr falsch vrai faux vero verdadero verdadeiro falso waar \
+    onwaar sant sann sand falskt falsk usann tosi prawda pravda nepravda igaz hamis";
+/// A number from here on is saved with `E+`.
+const LONG_NUMBER: f64 = 1e24;
 
 /// Whether a spreadsheet saves this text either unchanged, or in a form that fails this test.
 pub fn outlasts_a_spreadsheet(text: &str) -> bool {
-    // Hex can be a number by chance. A number that long is saved with `E+`.
+    // Hex can be a number by chance.
     let is_hex = text.len() == HEX_DIGITS && text.bytes().all(|byte| byte.is_ascii_hexdigit());
-    if is_hex && !text.starts_with("00000000") {
+    let is_short_number = || text.parse().is_ok_and(|number: f64| number < LONG_NUMBER);
+    if is_hex && !text.starts_with("00000000") && !is_short_number() {
         return true;
     }
     if text.bytes().all(|byte| byte.is_ascii_digit()) {
         return text == "0" || (text.len() <= EXACT_DIGITS && !text.starts_with('0'));
     }
-    // A leading `'` marks text, and is dropped.
-    if text.starts_with(FORMULA_STARTS) || text.starts_with('\'') {
+    // A leading quote marks text, and is dropped.
+    if text.starts_with(FORMULA_STARTS) || text.starts_with(['\'', '"']) {
         return false;
     }
     // A UUID may be all digits by chance, and no spreadsheet reads five groups as a date.
@@ -34,8 +38,8 @@ pub fn outlasts_a_spreadsheet(text: &str) -> bool {
         return true;
     }
     let text = text.to_ascii_lowercase();
-    let is_value = is_number(&text) || is_money(&text) || is_date(&text);
-    !(TRUTH_VALUES.contains(&&*text) || is_error(&text) || is_value)
+    let is_value = is_number(&text) || is_money(&text) || is_signed_money(&text) || is_date(&text);
+    !(TRUTH_VALUES.split(' ').any(|it| it == text) || is_error(&text) || is_value)
 }
 
 /// What a formula that failed is saved as, such as `#NAME?` or `Err:501`.
@@ -57,14 +61,28 @@ fn is_number(text: &str) -> bool {
     }
 }
 
-/// A number with a currency's sign before or after it, which may be saved as the bare number. With a
-/// minus it would be saved with one, and so is known by that.
+/// A number with a currency's sign before or after it, which may be saved as the bare number.
 fn is_money(text: &str) -> bool {
     let sign = text.trim_matches(|it: char| it.is_ascii_digit() || " .,'".contains(it));
     let is_dollar = sign.len() <= 4 && sign.contains('$');
     let is_digit = |letter: char| letter.is_ascii_digit();
     text.starts_with(is_digit) != text.ends_with(is_digit)
         && (is_dollar || CURRENCIES.split(' ').any(|currency| currency == sign))
+}
+
+/// A sum of money in brackets, or with a plus or a minus before or after its digits. The form `R-1001`
+/// is common as a reference, and passes because it is saved in one of the others.
+fn is_signed_money(text: &str) -> bool {
+    let is_digit = |letter: char| letter.is_ascii_digit();
+    let (Some(first), Some(last)) = (text.find(is_digit), text.rfind(is_digit)) else {
+        return false;
+    };
+    let (before, digits, after) = (&text[..first], &text[first..=last], &text[last + 1..]);
+    let is_prefix = before.strip_suffix('-').is_some_and(|it| it.chars().all(char::is_alphabetic));
+    let is_plain = is_prefix && digits.chars().all(is_digit) && after.is_empty();
+    let unsigned = |part: &str| part.replace(['+', '-', '(', ')'], "");
+    // Where the currency comes last, a minus is saved first.
+    !is_plain && first > 0 && is_money(&(unsigned(before) + digits + &unsigned(after)))
 }
 
 /// Whether its only words are those of a date or of a time of day.

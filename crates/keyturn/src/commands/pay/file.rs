@@ -24,6 +24,8 @@ const UNSUPPORTED_WORDS: &str =
 /// Words for a day that may only describe the row. Paying now agrees with it once that day has come.
 const DUE_WORDS: &str =
     "paymentdate paydate duedate datedue settlementdate effectivedate transferdate";
+/// The same, for a column that may also hold other things than days, such as an amount that is due.
+const MAYBE_DUE_WORDS: &str = "due schedule execut exctn payon payat payday dateofpay paymentday";
 
 /// Figures from outside the file. Only these show that a file was cut off at the end of a line.
 #[derive(Debug, clap::Args)]
@@ -154,13 +156,17 @@ fn broken_rule(column: &str, cell: &str, sender: AccountId) -> Option<String> {
     }
     let differs = is_among(UNSUPPORTED_COLUMNS, &plain)
         || has_any(UNSUPPORTED_WORDS)
-        || (has_any(DUE_WORDS) && !has_come(cell));
+        || (has_any(DUE_WORDS) && start_of(cell).is_none_or(is_later))
+        || (has_any(MAYBE_DUE_WORDS) && start_of(cell).is_some_and(is_later));
     differs.then(|| "every row is paid now, to its receiver, in the network's one unit".to_owned())
 }
 
-/// Whether `cell` is a day or a time that has begun. One with no offset is in UTC.
-fn has_come(cell: &str) -> bool {
-    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+fn is_later(time: jiff::Timestamp) -> bool {
+    time.as_second() > UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64
+}
+
+/// When `cell` begins, if it is a day or a time. One with no offset is in UTC.
+fn start_of(cell: &str) -> Option<jiff::Timestamp> {
     let time = |text: String| text.parse::<jiff::Timestamp>().ok();
     let day =
         |year: &str, month: &str, day: &str| time(format!("{year}-{month:0>2}-{day:0>2}T00:00Z"));
@@ -170,8 +176,7 @@ fn has_come(cell: &str) -> bool {
         [one, other, year] => day(year, one, other).max(day(year, other, one)),
         _ => None,
     };
-    let start = start.or_else(|| time(cell.to_owned())).or_else(|| time(format!("{cell}Z")));
-    start.is_some_and(|start| start.as_second() <= now)
+    start.or_else(|| time(cell.to_owned())).or_else(|| time(format!("{cell}Z")))
 }
 
 /// The row's reference, unless a spreadsheet may have changed it, or may do so later.
@@ -184,13 +189,16 @@ fn reference_of(row: &table::Row) -> Result<ReferenceText> {
     let written: ReferenceText = row.padded("reference").parse().map_err(|it| row.error(it))?;
     let text = written.as_str();
     let Some(hex) = row.optional::<Reference>("reference_hex")? else {
+        if let Some(risk) = row.risk_of_shift("reference", &["to", "amount"]) {
+            return Err(row.error(format_args!("the row could be paid twice: {risk}")));
+        }
         if table::outlasts_a_spreadsheet(text) {
             return Ok(written);
         }
         return Err(row.error(format_args!(
-            "a spreadsheet takes the reference {text:?} for a number, a date or a formula and saves \
-             it changed, so the row could be paid twice. If no run has paid the row, give its \
-             reference a prefix such as PAY-. If one may have, use that run's --results"
+            "a spreadsheet takes the reference {text:?} for a number, a date, a formula or a \
+             quotation and saves it changed, so the row could be paid twice. If no run has paid the \
+             row, give its reference a prefix such as PAY-. If one may have, use that run's --results"
         )));
     };
     let bare = table::unescaped(text).and_then(|bare| bare.parse().ok());

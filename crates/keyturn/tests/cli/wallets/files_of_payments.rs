@@ -16,7 +16,7 @@ use crate::support::{Sandbox, quick, until};
 const PAY: &str = "pay day.csv --from bank";
 
 /// Writes `day.csv`, with the id of `test:1` for each `TO`.
-fn write(sandbox: &Sandbox, text: &str) {
+pub(super) fn write(sandbox: &Sandbox, text: &str) {
     let to = sandbox.ok("account show test:1")["id"].take();
     fs::write(sandbox.path("day.csv"), text.replace("TO", to.as_str().unwrap())).unwrap();
 }
@@ -66,7 +66,7 @@ fn a_reference_that_changes_on_its_way_is_not_paid_again() {
 #[should_panic(expected = "it is paid again")]
 fn known_limit_a_reference_that_a_german_spreadsheet_changes_is_not_paid_again() {
     let (sandbox, _net) = with_bank(&quick(1));
-    for reference in ["wahr", "WAHR"] {
+    for reference in ["OKT-27", "Okt 27"] {
         write(&sandbox, &format!("to,amount,reference\nTO,1,{reference}\n"));
         sandbox.run(PAY);
     }
@@ -308,14 +308,23 @@ fn a_row_for_a_later_day_or_with_the_id_of_another_sender_is_refused() {
     let with = |column, cell| {
         write(&sandbox, &format!("to,amount,reference,{column}\nTO,1,PAY-1,{cell}\n"))
     };
-    for (column, cell) in
-        [("Payment Date", "2999-01-31"), ("due_date", "31.1.2999"), ("payer_id", "TO")]
-    {
+    for (column, cell) in [
+        ("Payment Date", "2999-01-31"),
+        ("due_date", "31.1.2999"),
+        ("payer_id", "TO"),
+        ("due", "2999-01-31"),
+        ("Date of payment", "2999-01-31"),
+        ("ReqdExctnDt", "2999-01-31"),
+    ] {
         with(column, cell);
         assert!(sandbox.fails("bad_input", PAY).contains("every row is paid"));
     }
     for past in ["2020-12-31 00:00:00", "2020-12-31T10:00:00-05:00", "12/31/2020", "1.2.2020"] {
         with("due_date", past);
+        sandbox.ok(&format!("{PAY} --dry-run"));
+    }
+    for (column, cell) in [("amount_due", "2999"), ("due", "2020-01-31"), ("ends", "2999-01-31")] {
+        with(column, cell);
         sandbox.ok(&format!("{PAY} --dry-run"));
     }
     with("due_date", "2020-01-31");
@@ -326,7 +335,7 @@ fn a_row_for_a_later_day_or_with_the_id_of_another_sender_is_refused() {
 #[should_panic(expected = "it is paid now")]
 fn known_limit_a_row_for_a_later_day_is_refused_whatever_its_column_is_called() {
     let (sandbox, _net) = with_bank(&quick(1));
-    write(&sandbox, "to,amount,reference,due\nTO,1,PAY-1,2999-01-31\n");
+    write(&sandbox, "to,amount,reference,date\nTO,1,PAY-1,2999-01-31\n");
     sandbox.run(PAY);
     assert_eq!(balance(&sandbox), 1000, "it is paid now");
 }
@@ -372,4 +381,25 @@ fn a_row_that_release_0_1_pays_from_a_column_after_the_forecast_is_not_paid_agai
     );
     assert_eq!(sandbox.ok(&format!("{PAY} --node {}", slow.url))["earlier"], 1);
     assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn an_amount_that_a_comma_splits_is_not_paid_short() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let is_refused = |text| {
+        write(&sandbox, text);
+        sandbox.run(&format!("{PAY} --dry-run")).1.to_string().contains("may be one number")
+    };
+    let split = [
+        "to,amount,reference,note\nTO,5,200,1001\nTO,47,1002,rent\n",
+        "reference,to,amount,note\nA,TO,52,5\n",
+        "reference,to,amount,\nA,TO,52,50\nB,TO,47,25\n",
+    ];
+    assert_eq!(split.map(is_refused), [true; 3]);
+    let whole = [
+        "to,amount,reference,note\nTO,5,1,rent\n",
+        "to,amount,reference,branch\nTO,5,999,4001\nTO,47,1000,4002\n",
+        "reference,to,amount,month\nA,TO,52,5\nB,TO,47,5\n",
+    ];
+    assert_eq!(whole.map(is_refused), [false; 3]);
 }

@@ -13,6 +13,7 @@ mod killed;
 mod many_receivers;
 mod outputs;
 mod pipes;
+mod resaved;
 mod retries;
 mod rollback;
 mod rotation;

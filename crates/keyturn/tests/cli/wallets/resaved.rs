@@ -1,0 +1,69 @@
+//! Files of payments that a spreadsheet opens and saves between two runs.
+
+use super::files_of_payments::write;
+use super::{balance, with_bank};
+use crate::support::quick;
+
+const PAY: &str = "pay day.csv --from bank";
+
+#[test]
+fn a_file_and_its_saved_form_are_not_both_paid() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let zero = format!("reference\nTO,1,0e{}", "12".repeat(15));
+    let forms = [
+        ["reference\nTO, 1, \"INV-1\"", "reference\nTO,1,INV-1"],
+        ["reference\nTO,1,\"INV-2\" x", "reference\nTO,1,\"\"\"INV-2\"\" x\""],
+        ["reference\nTO,1,INV-3;INV-4", "reference,\nTO,1,INV-3,INV-4"],
+        ["reference,note\nTO,1,INV-5;INV-6,", "reference,note\nTO,1,INV-5,INV-6"],
+        ["name,reference\nTO,1,Ann;Bob,INV-7", "name,reference,\nTO,1,Ann,Bob,INV-7"],
+        ["name,reference,note\nTO,1,Cy;Dee,INV-8", "name,reference,note\nTO,1,Cy,Dee,INV-8"],
+        ["reference\nTO,1,CHF-1001", "reference\nTO,1,CHF -1'001.00"],
+        ["reference\nTO,1,R-100", "reference\nTO,1,(R100)"],
+        [&zero, "reference\nTO,1,0"],
+    ];
+    let paid = forms.map(|pair| {
+        let before = balance(&sandbox);
+        for text in pair {
+            write(&sandbox, &format!("to,amount,{text}\n"));
+            sandbox.run(PAY);
+        }
+        before - balance(&sandbox)
+    });
+    assert_eq!(paid, forms.map(|_| 1));
+    for changing in ["wahr", "VRAI", "R100-"] {
+        write(&sandbox, &format!("to,amount,reference\nTO,1,{changing}\n"));
+        assert!(sandbox.fails("bad_input", PAY).contains("could be paid twice"));
+    }
+}
+
+#[test]
+fn separators_and_signs_that_cannot_make_another_payment_are_accepted() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for text in [
+        "to,amount,reference,note\nTO,1,\"A, B\",\nTO,1,PIPE 5\",a;b\nTO,1,Q1-2027,\nTO,1,12-K,\n",
+        "reference,to,amount,note,\nA;B,TO,1,,checked\n",
+        ",to,amount,reference,\n0,TO,1,A,\n",
+        "to;name;amount;reference;note\nTO;Lee, Ann;1;A;\n",
+    ] {
+        write(&sandbox, text);
+        sandbox.ok(&format!("{PAY} --dry-run"));
+    }
+}
+
+#[test]
+fn a_reference_finds_what_an_earlier_release_paid_with_its_quotes() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"INV-1\"");
+    write(&sandbox, "to,amount,reference\nTO,1,INV-1\n");
+    assert_eq!(sandbox.ok(PAY)["earlier"], 1);
+}
+
+#[test]
+#[should_panic(expected = "it is paid again")]
+fn known_limit_a_reference_that_was_split_with_no_trace_finds_its_earlier_payment() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference INV-1;INV-2");
+    write(&sandbox, "to,amount,reference,note\nTO,1,INV-1,INV-2\n");
+    sandbox.run(PAY);
+    assert_eq!(balance(&sandbox), 999, "it is paid again");
+}

@@ -1,0 +1,28 @@
+# A file that LibreOffice had opened and saved was paid twice
+
+**Found by** a tester of a treasury's tools, with LibreOffice 7.4.
+
+**How it showed.** Both forms of each row were paid.
+
+| Written | Saved | Cause |
+|---|---|---|
+| `ID, 500, "INV-1"` | `ID,500,INV-1` | A quote after a space is a letter to the CSV library, so the quotes were part of the reference |
+| `ID,500,INV-2;INV-3` | `ID,500,INV-2,INV-3` | The spreadsheet split at every kind of separator, and a column with no name was skipped |
+| `ID,500,CHF-1001` | `ID,500,CHF -1'001.00` | A negative sum was thought to be saved with a leading minus |
+
+**Fix.** Of a row and its saved form, at least one is refused, unless `reference_hex` shows any change.
+
+- A reference may not start with a quote. Both clients also search for each reference between quotes, since earlier releases have paid those, and the plain remedy is to remove the space.
+- If `reference` comes after `to` and `amount`, a row may have no value beyond the last named column. A split leaves no such value if the row's last cell is empty, so that row is refused before it is split. This covers a split in a cell before the reference too.
+- A sum with a minus, a plus or brackets is refused, except in the form `CHF-1001`. So are the truth values of more languages, from memory, and 32 hex digits that read as a short number.
+
+To allow only letters, digits and hyphens would be plainer, but it would refuse many files that earlier manuals allow and that cannot be paid twice.
+To drop the quotes would let an earlier release pay the same file again.
+
+**Cost.** One more hash for each reference that is searched. A payment under `"A"` counts as an attempt of `A`. Remarks in a last column with no name need a name, unless `reference` comes early.
+
+**Tests.** Those of `wallets/resaved.rs`. They make the changes themselves, with no spreadsheet.
+
+**Left.** A saved form with no trace is a good file by itself. It is paid again if an earlier release or `transfer` paid the first form, or if a file is saved twice with a change of its separator.
+
+**Expected to fail:** `known_limit_a_reference_that_was_split_with_no_trace_finds_its_earlier_payment`.

@@ -1,0 +1,14 @@
+# Three amounts that a comma split were paid short
+
+**Found by** a tester of a treasury's tools, with typed rows that left out their last cell: `5,200` before a numeric reference, `52,5`, and `52,50` before a column with no name.
+
+**Cause.** A split was accepted if the next column held only numbers, and a decimal part had to have two digits.
+
+**Fix.** One digit counts too, and a column with no name is never one of numbers. A row is also refused if a number follows its numeric reference, in a column where other rows have none.
+The first try refused a table of one validator's weight, so a lone row with one digit passes in a table with no ids, or if that digit is its reference.
+
+**Cost.** A true file of one of these shapes needs another order of columns, or semicolons.
+
+**Left.** If every row is split alike into a named column, the file is also a true one. Only `--expect-total` tells them apart.
+
+**Test.** `an_amount_that_a_comma_splits_is_not_paid_short`.
