@@ -119,6 +119,10 @@ impl Destination {
         self.file.is_none()
     }
 
+    pub fn is_existing_file(&self) -> bool {
+        self.file.as_deref().is_some_and(Path::exists)
+    }
+
     pub fn start(&self) -> Result<Writing> {
         let sink = match &self.file {
             None => open_stream(&self.given).map(Sink::Stream),

@@ -3,6 +3,7 @@
 pub mod columns;
 pub mod file;
 pub mod forecast;
+mod kept;
 pub mod results;
 
 use std::path::PathBuf;

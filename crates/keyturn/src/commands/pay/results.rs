@@ -1,15 +1,17 @@
 //! A run of a file of payments, and what became of each row.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
 use futures_util::{StreamExt, stream};
-use keyturn_chain::{AccountId, Checkpoint, Height, Outcome, Reference};
+use keyturn_chain::{AccountId, Checkpoint, Height, Outcome, Reference, Transfer, TransferId};
 use keyturn_client::{Client, Light, Paid, Payer, Record, Search, Signed};
 use serde_json::{Value, json};
 
 use super::file::Payroll;
 use super::forecast::{Forecast, Purpose};
+use super::kept::Kept;
 use crate::commands::interruptible;
 use crate::destination::Destination;
 use crate::failure::{Result, code_of, failure};
@@ -51,6 +53,8 @@ pub struct Results {
     stop: Option<(Forecast, String)>,
     /// After such a stop, the references that the wallet had signed before.
     signed_before: HashSet<Reference>,
+    /// Each row's id, if the payments are signed already.
+    signed: Vec<TransferId>,
 }
 
 struct Outcomes(Payroll, Results);
@@ -58,8 +62,23 @@ struct Outcomes(Payroll, Results);
 impl Results {
     pub fn new(sender: AccountId, input: &Path, path: Option<&Path>) -> Result<Self> {
         let file = Destination::optional(path)?.map(|it| it.apart_from(input)).transpose()?;
-        let (paid, times, signed_before) = Default::default();
-        Ok(Self { sender, file, paid, times, has_begun_sending: false, stop: None, signed_before })
+        let (paid, times, signed_before, signed) = Default::default();
+        Ok(Self {
+            sender,
+            file,
+            paid,
+            times,
+            has_begun_sending: false,
+            stop: None,
+            signed_before,
+            signed,
+        })
+    }
+
+    /// For rows that are signed already, as these transfers.
+    pub fn of_signed(self, transfers: &[Transfer]) -> Self {
+        let signed = transfers.iter().flat_map(|it| it.order.members()).map(|it| it.id()).collect();
+        Self { signed, ..self }
     }
 
     /// Calls `pay` unless the forecast stops it. The file is written also if the run is cut short.
@@ -103,6 +122,10 @@ impl Results {
                     Some(signer) => Some(signer.payer(&source.roots, &light).await?),
                     None => None,
                 };
+                // A kill must not leave an earlier run's `not_sent`.
+                if let Some(to) = self.file.as_ref().filter(|to| to.is_existing_file()) {
+                    self.write(&payroll, to)?;
+                }
                 self.has_begun_sending = true;
                 let (client, mut done) = (Client::start_briefly(light.clone()), 0_usize);
                 let mut note = |place: usize, paid: &Paid| {
@@ -138,6 +161,46 @@ impl Results {
         }
     }
 
+    fn write(&self, payroll: &Payroll, to: &Destination) -> Result<()> {
+        let kept = LazyCell::new(|| Kept::read(to));
+        let mut file = table::Writer::create(to, COLUMNS)?;
+        for place in 0..payroll.rows.len() {
+            let mut row = self.row(payroll, place);
+            row["time"] = json!(row["time"].as_u64().map(format_time));
+            let id = record(&self.paid[place]).map(|it| &it.id).or(self.signed.get(place));
+            if let Some(id) = id.filter(|_| row["time"].is_null()) {
+                kept.complete(id, &mut row);
+            }
+            file.write(&row)?;
+        }
+        file.finish()
+    }
+
+    fn row(&self, payroll: &Payroll, place: usize) -> Value {
+        let (row, paid) = (&payroll.rows[place], &self.paid[place]);
+        let (outcome, reason) = match (paid, &self.stop) {
+            (Some(paid), _) => judge(paid),
+            (None, Some((forecast, _)))
+                if !self.signed.is_empty()
+                    || self.signed_before.contains(&payroll.payments[place].reference) =>
+            {
+                let doubt = "an earlier run has signed it, so it may still commit";
+                ("unknown", Some(forecast.problem(place).unwrap_or(doubt).to_owned()))
+            }
+            (None, Some((forecast, _))) => ("not_sent", forecast.problem(place).map(str::to_owned)),
+            (None, None) => ("unknown", Some("run the same command again".to_owned())),
+        };
+        let (height, id) =
+            (record(paid).and_then(Record::proved_height), record(paid).map(|it| it.id));
+        json!({
+            "line": row.line, "reference": row.reference.as_str(),
+            "reference_hex": payroll.payments[place].reference, "to": row.to, "amount": row.amount,
+            "outcome": outcome, "reason": reason, "height": height, "id": id,
+            "earlier": matches!(paid, Some(Paid::Before(_))), "from": self.sender, "former_hex": row.padded,
+            "time": height.and_then(|height| self.times.get(&height)),
+        })
+    }
+
     fn earlier(&self) -> impl Iterator<Item = &Record> {
         self.paid.iter().filter(|paid| matches!(paid, Some(Paid::Before(_)))).filter_map(record)
     }
@@ -163,7 +226,8 @@ impl Outcomes {
         );
         // A run that learnt nothing leaves the results of the one before.
         let has_news = ended.is_ok() || results.has_begun_sending;
-        let written = results.file.iter().filter(|_| has_news).try_for_each(|to| self.write(to));
+        let written =
+            results.file.iter().filter(|_| has_news).try_for_each(|to| results.write(payroll, to));
         if let (Err(_), Err(error)) = (&ended, &written) {
             progress(format_args!("error: {error:#}"));
         }
@@ -213,43 +277,9 @@ line {}: {outcome}: {reason}",
         Ok(verified_report(checkpoint, fields, text).with_list(self).ok_if(settled == rows))
     }
 
-    fn write(&self, to: &Destination) -> Result<()> {
-        let mut file = table::Writer::create(to, COLUMNS)?;
-        for place in 0..self.0.rows.len() {
-            let mut row = self.row(place);
-            row["time"] = json!(row["time"].as_u64().map(format_time));
-            file.write(&row)?;
-        }
-        file.finish()
-    }
-
     fn unpaid(&self) -> impl Iterator<Item = usize> {
         let is_settled = |record: &Record| record.outcome == Outcome::Settled;
         (0..self.0.rows.len()).filter(move |&at| !record(&self.1.paid[at]).is_some_and(is_settled))
-    }
-
-    fn row(&self, place: usize) -> Value {
-        let (row, paid) = (&self.0.rows[place], &self.1.paid[place]);
-        let (outcome, reason) = match (paid, &self.1.stop) {
-            (Some(paid), _) => judge(paid),
-            (None, Some((forecast, _)))
-                if self.1.signed_before.contains(&self.0.payments[place].reference) =>
-            {
-                let doubt = "an earlier run has signed it, so it may still commit";
-                ("unknown", Some(forecast.problem(place).unwrap_or(doubt).to_owned()))
-            }
-            (None, Some((forecast, _))) => ("not_sent", forecast.problem(place).map(str::to_owned)),
-            (None, None) => ("unknown", Some("run the same command again".to_owned())),
-        };
-        let (height, id) =
-            (record(paid).and_then(Record::proved_height), record(paid).map(|it| it.id));
-        json!({
-            "line": row.line, "reference": row.reference.as_str(),
-            "reference_hex": self.0.payments[place].reference, "to": row.to, "amount": row.amount,
-            "outcome": outcome, "reason": reason, "height": height, "id": id,
-            "earlier": matches!(paid, Some(Paid::Before(_))), "from": self.1.sender, "former_hex": row.padded,
-            "time": height.and_then(|height| self.1.times.get(&height)),
-        })
     }
 }
 
@@ -259,7 +289,7 @@ impl List for Outcomes {
     }
 
     fn items(&self) -> Box<dyn Iterator<Item = Value> + '_> {
-        Box::new(self.unpaid().map(|place| self.row(place)))
+        Box::new(self.unpaid().map(|place| self.1.row(&self.0, place)))
     }
 }
 

@@ -318,6 +318,7 @@ impl Submit {
             });
         }
         let results = Results::new(document.sender, &self.file, self.results.as_deref())?;
+        let results = results.of_signed(&transfers);
         results.run(payroll, &search, None, &self.source, async |client, _, payroll, note| {
             client
                 .pay_signed(transfers, payroll.payments(&search), note)

@@ -14,6 +14,8 @@ mod many_receivers;
 mod outputs;
 mod pipes;
 mod resaved;
+#[cfg(feature = "protocol-2")]
+mod results;
 mod retries;
 mod rollback;
 mod rotation;

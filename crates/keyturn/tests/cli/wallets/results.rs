@@ -1,0 +1,60 @@
+//! A file of results that a second run writes again.
+
+use std::process::Stdio;
+
+use keyturn_api::ErrorCode;
+
+use super::files_of_payments::write;
+use super::{shell, with_bank};
+use crate::operators::api;
+use crate::relay::{Fault, HISTORY, Relay};
+use crate::support::{Sandbox, quick, until};
+
+fn sign_two_rows(sandbox: &Sandbox, options: &str) {
+    write(sandbox, "to,amount,reference\nTO,100,A\nTO,200,B\n");
+    sandbox.ok(&format!("payment draft day.csv --from bank --out draft {options}"));
+    sandbox.ok("payment sign draft --from bank --out draft");
+}
+
+#[test]
+fn signed_rows_are_in_doubt_when_a_submission_stops() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sign_two_rows(&sandbox, "");
+    sandbox.ok("transfer --from bank --to test:2 --amount 800");
+    let (_, report) = sandbox.run("payment submit draft");
+    assert!(report["stopped"].is_string(), "{report}");
+    assert_eq!([0, 1].map(|row| &report["unpaid"][row]["outcome"]), ["unknown"; 2]);
+}
+
+#[test]
+fn a_repeat_keeps_the_results_that_nodes_have_pruned() {
+    let (sandbox, net) = with_bank(&quick(1));
+    sign_two_rows(&sandbox, "--valid-hours 1");
+    let submit = "payment submit draft --results out.csv";
+    sandbox.ok(submit);
+    let first = shell(&sandbox, "cat out.csv").replace(",false,", ",true,");
+    sandbox.ok("transfer --from bank --to test:2 --amount 1");
+    let no_lists = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
+    let gone = Relay::new(&no_lists.url, "/v1/transfers", Fault::Refuse(ErrorCode::Pruned));
+    sandbox.forget_anchors();
+    let (status, report) = sandbox.run(&format!("{submit} --timeout 5 --node {}", gone.url));
+    assert_eq!(status, 1, "{report}");
+    assert_eq!(shell(&sandbox, "cat out.csv").replace(",false,", ",true,"), first);
+}
+
+#[test]
+fn a_kill_leaves_no_results_that_call_a_sent_row_not_sent() {
+    let (sandbox, net) = with_bank(&quick(1));
+    write(&sandbox, "to,amount,reference\nTO,1001,A\n");
+    let pay = "pay day.csv --from bank --results out.csv";
+    sandbox.run(pay);
+    assert!(shell(&sandbox, "cat out.csv").contains(",not_sent,"));
+    sandbox.ok("transfer --from test:2 --to bank --amount 1");
+    let deaf = Relay::new(api(&net, 0), "/v1/transfers", Fault::Swallow);
+    let mut run = sandbox.keyturn(&format!("{pay} --node {}", deaf.url));
+    let mut run = run.stdout(Stdio::null()).spawn().unwrap();
+    until("it is sent", || !deaf.requests("/v1/transfers").is_empty());
+    run.kill().unwrap();
+    run.wait().unwrap();
+    assert!(shell(&sandbox, "cat out.csv").contains(",unknown,"));
+}
