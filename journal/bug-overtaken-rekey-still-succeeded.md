@@ -8,9 +8,6 @@
 
 **Cost.** If the account has other keys and that block is pruned, the repeat fails too.
 
-**Left.** If no node gives the account's state after the receipt, the receipt is reported as before.
+A failed read of the account [hid the loss too](bug-failed-read-hid-a-lost-rekey.md).
 
 **Tests.** `test_a_draft_whose_keys_are_replaced_in_its_block_never_reports_success` and `test_a_rekey_that_held_for_a_time_is_safe_to_repeat`. Each runs both clients.
-
-**Expected to fail:** `test_known_limit_an_overtaken_rekey_reports_no_success_unchecked`. It runs only Python, and the command line has the same gap, by reading.
-A fix exists, and was not tried: to fail whenever the state cannot be read. A sound rekey just before a halt would then fail too, though it has its receipt.

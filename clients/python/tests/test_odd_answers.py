@@ -101,13 +101,8 @@ def test_a_rekey_whose_keys_another_copy_has_replaced_reports_no_success(network
         overtaken_rekey(network, bank, tmp_path / "copy", gives_accounts=True)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
-def test_known_limit_an_overtaken_rekey_reports_no_success_unchecked(
-    network, bank, tmp_path, monkeypatch
-):
-    # So that the refusal, and no timeout, ends the check.
-    monkeypatch.setattr("keyturn.replaced.RESTART_S", 300)
-    with pytest.raises((KeyFileError, NodeError, Timeout)):
+def test_an_overtaken_rekey_reports_no_success_unchecked(network, bank, tmp_path):
+    with pytest.raises(Timeout, match="Keep every copy"):
         overtaken_rekey(network, bank, tmp_path / "copy", gives_accounts=False)
 
 

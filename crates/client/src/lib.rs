@@ -36,4 +36,4 @@ pub use pay::{Drawn, NextPayment, Paid, Payer, Payment, Payments};
 pub use reference::ReferenceText;
 pub use sent::{Attempt, History, Point, ProvedState, Record, Search, Signed};
 pub use submit::{Answer, Client, Pending, Statistics};
-pub use wallet::{AccountFile, Wallet, require_unreplaced};
+pub use wallet::{AccountFile, RESTART, Wallet, require_unreplaced};

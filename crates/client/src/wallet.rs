@@ -20,7 +20,7 @@ const ACCOUNT_FILE: &str = "account.json";
 const REKEYED: &str = "rekeyed";
 const NEW_WALLET: &str = "Replaced keys get no new power: make a new wallet, and name that";
 /// How long a node that cannot answer is waited for.
-const RESTART: Duration = Duration::from_secs(10);
+pub const RESTART: Duration = Duration::from_secs(10);
 const RESTORE: &str = "If it is damaged, restore it from a backup";
 
 /// The public file `account.json`: all that someone needs to open the account or to pay it.

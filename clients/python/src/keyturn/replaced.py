@@ -1,7 +1,9 @@
 """Keys that a rekey has replaced get no new power, since they may have been stolen."""
 
+import time
+
 from .deadline import Deadline
-from .errors import Invalid, KeyFileError, NodeError
+from .errors import Invalid, KeyFileError, NodeError, Timeout
 from .owners import Joint, Owner
 from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
@@ -31,15 +33,27 @@ def check_not_overtaken(queries: Queries, rekey: VerifiedReceipt, keys: Owner) -
     """Two copies of a wallet can each settle a rekey in one block, and the later keys stay."""
     if not rekey.settled:
         return
-    try:
-        account = queries.account(rekey.order.sender, Deadline(RESTART_S), at_least=rekey.height)
-    except NodeError:
-        return
-    if account.keys != keys and not (rekey.earlier and _has_outlasted_its_block(queries, rekey)):
+    present = _keys_after(queries, rekey)
+    if present != keys and not (rekey.earlier and _has_outlasted_its_block(queries, rekey)):
         raise KeyFileError(
             "the rekey has settled, but another one has replaced its keys since. Keep every copy "
             "of the wallet: only the one that made that rekey reaches the money"
         )
+
+
+def _keys_after(queries: Queries, rekey: VerifiedReceipt) -> Owner:
+    """The account's keys as of that block, or of a later one."""
+    patience = Deadline(RESTART_S)
+    while True:
+        try:
+            return queries.account(rekey.order.sender, patience, at_least=rekey.height).keys
+        except (NodeError, Timeout) as error:
+            if patience.left() <= 0:
+                raise Timeout(
+                    "the rekey has settled, but no node shows whether another one has replaced "
+                    f"its keys. Keep every copy of the wallet: {error}"
+                ) from error
+        time.sleep(RESTART_S / 50)
 
 
 def _has_outlasted_its_block(queries: Queries, rekey: VerifiedReceipt) -> bool:

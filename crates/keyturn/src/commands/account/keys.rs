@@ -8,11 +8,12 @@ use futures_util::FutureExt;
 use keyturn_chain::control::Holder;
 use keyturn_chain::{AccountId, Action, Amount, Entry, Order, Outcome, Reference, Rekeying};
 use keyturn_client::{
-    AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, Record, Wallet,
+    AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, RESTART, Record, Wallet,
 };
 use keyturn_crypto::{Owner, Signer, Suite};
 use keyturn_signer::{KeyStore, local_store};
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use super::may_be_frozen;
 use crate::commands::interruptible;
@@ -199,9 +200,7 @@ pub async fn report_change_of_keys(
 ) -> Result<Report> {
     if let (Action::Rekey { keys, .. }, Paid::Now(record) | Paid::Before(record)) = (change, &paid)
         && record.outcome == Outcome::Settled
-        && let Ok((account, height)) = light.account(sender).await
-        && height >= record.height
-        && account.keys != *keys
+        && keys_after(light, sender, record).await? != *keys
         && (matches!(paid, Paid::Now(_)) || !has_outlasted_its_block(light, sender, record).await)
     {
         let cause = "the rekey has settled, but another one has replaced its keys since. Keep \
@@ -209,6 +208,25 @@ pub async fn report_change_of_keys(
         return Err(failure("missing_key", cause));
     }
     report_paid(light, paid, None).await
+}
+
+/// The account's keys as of the block of `rekey`, or of a later one.
+async fn keys_after(light: &Light, sender: AccountId, rekey: &Record) -> Result<Owner> {
+    let give_up = Instant::now() + RESTART;
+    loop {
+        let cause = match light.account(sender).await {
+            Ok((account, height)) if height >= rekey.height => return Ok(account.keys),
+            Ok((_, height)) => format!("the newest state is of block {height}"),
+            Err(error) if error.is_unproved() => error.to_string(),
+            Err(error) => return Err(error.into()),
+        };
+        if Instant::now() >= give_up {
+            let doubt = "the rekey has settled, but no node shows whether another one has replaced \
+                         its keys. Keep every copy of the wallet";
+            return Err(failure("timeout", format!("{doubt}: {cause}")));
+        }
+        sleep(RESTART / 50).await;
+    }
 }
 
 /// Whether the statement shows that no change of keys followed `rekey` in its block.

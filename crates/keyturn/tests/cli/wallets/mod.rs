@@ -29,6 +29,8 @@ mod two_networks;
 #[cfg(feature = "protocol-2")]
 mod verdicts;
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use keyturn::localnet::{Init, Localnet};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -166,4 +168,25 @@ fn a_rekey_whose_keys_another_copy_has_replaced_reports_no_success() {
     let slow = Relay::new(&net.network.validators[0].api, "/v1/transfers", overtake);
     let rekey = format!("account rekey bank --suite classical --node {}", slow.url);
     assert!(sandbox.fails("missing_key", &rekey).contains("Keep every copy"));
+}
+
+#[test]
+fn a_failed_read_does_not_hide_that_a_rekey_was_overtaken() {
+    for (failures, code) in [(1, "missing_key"), (usize::MAX, "timeout")] {
+        let (sandbox, net) = with_bank(&quick(1));
+        let overtake =
+            meanwhile(&sandbox, "cp -a bank copy; keyturn account rekey copy --suite classical");
+        let slow = Relay::new(&net.network.validators[0].api, "/v1/transfers", overtake);
+        let (copy, failed) = (sandbox.path("copy"), AtomicUsize::new(0));
+        let spoil = Fault::Edit(std::sync::Arc::new(move |answer| {
+            let fails = copy.exists() && failed.fetch_add(1, Ordering::Relaxed) < failures;
+            if fails { Vec::new() } else { answer.to_vec() }
+        }));
+        let front = Relay::new(&slow.url, "/v1/accounts/", spoil);
+        let rekey = format!("account rekey bank --suite classical --node {}", front.url);
+        let (_, report) = sandbox.run(&rekey);
+        // On a slow machine, even one failure can use up the wait.
+        assert!([code, "timeout"].iter().any(|it| report["error"]["code"] == *it), "{report}");
+        assert!(report.to_string().contains("Keep every copy"), "{report}");
+    }
 }
