@@ -1,7 +1,7 @@
 //! The `--out` file of `account follow`. It gets each line once, though the command may crash and
 //! another program may rotate the file.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -76,7 +76,7 @@ impl Lock {
 
 impl<'a> Lines<'a> {
     pub fn open(to: &'a Destination, lock: &'a Lock) -> Result<Self> {
-        Ok(Self { to, lock, file: to.blame(open(to.path(), 0o666))?, reached: 0 })
+        Ok(Self { to, lock, file: open_alone(to, 0o666)?, reached: 0 })
     }
 
     pub fn length(&self) -> Result<u64> {
@@ -89,8 +89,7 @@ impl<'a> Lines<'a> {
             return Err(self.truncated(next));
         }
         if self.is_moved() {
-            let reopened = self.file.metadata().and_then(|old| open(self.to.path(), old.mode()));
-            self.file = self.to.blame(reopened)?;
+            self.file = open_alone(self.to, self.to.blame(self.file.metadata())?.mode())?;
         }
         self.reached = self.length()?;
         match self.reached {
@@ -198,6 +197,17 @@ fn identity(file: &File) -> Option<[u8; IDENTITY_BYTES]> {
     let metadata = file.metadata().ok()?;
     let born = metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos();
     [&metadata.ino().to_be_bytes()[..], &born.to_be_bytes()].concat().try_into().ok()
+}
+
+/// Two followers of one file would write their lines at the same place.
+fn open_alone(to: &Destination, mode: u32) -> Result<File> {
+    let file = to.blame(open(to.path(), mode))?;
+    // A file system that has no locks is no reason to stop.
+    if matches!(file.try_lock(), Err(TryLockError::WouldBlock)) {
+        let cause = format!("another process has locked {to}; give each cursor a file of its own");
+        return Err(failure(BAD_INPUT, cause));
+    }
+    Ok(file)
 }
 
 fn open(path: &Path, mode: u32) -> io::Result<File> {

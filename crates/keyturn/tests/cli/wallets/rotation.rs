@@ -91,3 +91,18 @@ fn an_older_cursor_does_not_repeat_the_lines_of_a_later_file_of_the_same_length(
     shell(&sandbox, "cp backup cursor");
     assert!(sandbox.fails("bad_input", follow).contains("is newer than the cursor"));
 }
+
+#[test]
+fn a_second_follower_of_one_file_is_refused_also_after_a_rotation() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let follow = format!("{FOLLOW} --timeout 600");
+    let mut follower = sandbox.keyturn(&follow).stdout(Stdio::null()).spawn().unwrap();
+    let said = ["true", "mv in in.1"].map(|rotation| {
+        shell(&sandbox, rotation);
+        receive(&sandbox);
+        sandbox.run("account follow test:1 --cursor other --out in --once").1.to_string()
+    });
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    assert!(said.iter().all(|it| it.contains("another process has locked in")), "{said:?}");
+}
