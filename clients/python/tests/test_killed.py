@@ -4,7 +4,7 @@ import errno
 import json
 import shutil
 from dataclasses import replace
-from itertools import permutations
+from itertools import permutations, product
 
 import httpx
 import pytest
@@ -205,3 +205,15 @@ def test_known_limit_an_earlier_record_with_a_spoiled_hash_leads_on_after_prunin
     old = SentStore(FileParts(as_of_an_earlier_release(bank, network.genesis)))
     old.extend(held := old.coverage(), replace(held, sent_hash=b"\1" * 32), [])
     assert goes_on(network, bank, client.tip().height + 1)
+
+
+def test_any_one_of_many_tries_of_each_payment_is_found(tmp_path):
+    unanswered = Unanswered(tmp_path)
+    tries = [
+        [Order(ZERO, bytes([n]) * 16, 9 + it, Pay(ZERO, 1)) for it in range(8)] for n in (0, 1)
+    ]
+    for order in (*tries[0], *tries[1]):
+        unanswered.add(order, 1)
+    for some in (*product(*tries), *product(tries[1])):
+        truth = [SentOrder(0, 0, it.id, it.reference, OUTCOMES[None]) for it in some]
+        assert unanswered.guess_path(ZERO, 1, hash_after(ZERO, truth), []) == truth

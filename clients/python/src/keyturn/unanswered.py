@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import groupby, product
 from pathlib import Path
 from typing import NamedTuple
 
@@ -101,9 +101,12 @@ class Unanswered:
         blocks = groupby((it for it in known if it.transfer not in guessed), lambda it: it.height)
         steps += (_Step(height, list(orders), is_guessed=False) for height, orders in blocks)
         steps.sort(key=lambda step: (step.height, step.is_guessed))
-        guessing = _Guessing(proved, MAX_HASHES + len(known) + len(guessed))
-        paths = (guessing.search(start, steps, count) for count in range(MAX_SURPRISES + 1))
-        return next((path for path in paths if path is not None), None)
+        hashes, tries = MAX_HASHES + len(known) + len(guessed), _repeated_tries(steps)
+        path = _Guessing(proved, hashes).search_tries(start, steps, tries)
+        if path is None and tries:
+            # Two tries can both have an outcome if the chain's hold on their reference lapsed.
+            return _Guessing(proved, hashes).search_tries(start, steps, [])
+        return path
 
     def _files(self) -> list[tuple[Path, int]]:
         """Each with its last valid height, oldest first."""
@@ -115,6 +118,20 @@ class Unanswered:
 class _Guessing:
     proved: bytes
     hashes_left: int
+
+    def search_tries(
+        self, running: bytes, steps: list[_Step], tries: list[list[int]]
+    ) -> list[SentOrder] | None:
+        """As `search`, with ever more surprises. Of each list of `tries` it takes only one."""
+        repeated = {place for places in tries for place in places}
+        for surprises in range(MAX_SURPRISES + 1):
+            for chosen in product(*tries):
+                dropped = repeated.difference(chosen)
+                kept = [step for place, step in enumerate(steps) if place not in dropped]
+                path = self.search(running, kept, surprises)
+                if path is not None or self.hashes_left <= 0:
+                    return path
+        return None
 
     def search(self, running: bytes, steps: list[_Step], surprises: int) -> list[SentOrder] | None:
         """The start of `steps` that leads to the proved hash, with at most so many surprises."""
@@ -132,6 +149,15 @@ class _Guessing:
             if (running := hash_after(running, step.orders)) == self.proved:
                 return path
         return None
+
+
+def _repeated_tries(steps: list[_Step]) -> list[list[int]]:
+    """For each payment or bulk that was signed more than once, the places of those tries."""
+    tries = dict[tuple[bytes, ...], list[int]]()
+    for place, step in enumerate(steps):
+        if step.is_guessed:
+            tries.setdefault(tuple(it.reference for it in step.orders), []).append(place)
+    return [places for places in tries.values() if len(places) > 1]
 
 
 def _otherwise(steps: list[_Step]) -> Iterator[list[_Step]]:

@@ -10,6 +10,7 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use keyturn_chain::{Format, Height, Order, Outcome, Reference, TransferId};
 use keyturn_crypto::Hash;
 use keyturn_files::files;
@@ -113,11 +114,44 @@ pub(super) fn guess_path(
     let mut steps: Vec<_> = known_steps.chain(open_steps).collect();
     steps.sort_by_key(|(height, _)| *height);
     let steps: Vec<_> = steps.into_iter().map(|(_, step)| step).collect();
-    let mut guessing = Guessing { proved, hashes_left: MAX_HASHES + known.len() + guessed.len() };
-    (0..=MAX_SURPRISES).find_map(|surprises| guessing.search(start.hash, &steps, surprises))
+    let guess = |tries: &[Vec<usize>]| {
+        let hashes_left = MAX_HASHES + known.len() + guessed.len();
+        Guessing { proved, hashes_left }.search_tries(start.hash, &steps, tries)
+    };
+    let tries = repeated_tries(&steps);
+    // Two tries can both have an outcome if the chain's hold on their reference lapsed between them.
+    guess(&tries).or_else(|| if tries.is_empty() { None } else { guess(&[]) })
+}
+
+/// For each payment or bulk that was signed more than once, the places of those tries in `steps`.
+fn repeated_tries(steps: &[Step]) -> Vec<Vec<usize>> {
+    let references = |&at: &usize| steps[at].orders.iter().map(|it| it.reference).collect_vec();
+    let guessed = (0..steps.len()).filter(|&at| steps[at].is_guessed);
+    guessed.into_group_map_by(references).into_values().filter(|it| it.len() > 1).sorted().collect()
 }
 
 impl Guessing {
+    /// As [`Self::search`], with ever more surprises. Of each list of `tries` it takes only one.
+    fn search_tries(
+        &mut self,
+        hash: Hash,
+        steps: &[Step],
+        tries: &[Vec<usize>],
+    ) -> Option<Vec<Sent>> {
+        for surprises in 0..=MAX_SURPRISES {
+            for chosen in tries.iter().multi_cartesian_product() {
+                let mut kept: Vec<_> = steps.iter().copied().map(Some).collect();
+                tries.iter().flatten().for_each(|&at| kept[at] = None);
+                chosen.into_iter().for_each(|&at| kept[at] = Some(steps[at]));
+                let path = self.search(hash, &kept.into_iter().flatten().collect_vec(), surprises);
+                if path.is_some() || self.hashes_left == 0 {
+                    return path;
+                }
+            }
+        }
+        None
+    }
+
     /// The start of `steps` that leads from `hash` to the proved one, with at most so many `surprises`.
     fn search(&mut self, mut hash: Hash, steps: &[Step], surprises: usize) -> Option<Vec<Sent>> {
         let mut taken = 0;
@@ -172,7 +206,6 @@ impl Guessing {
 
 #[cfg(test)]
 mod tests {
-    use itertools::Itertools;
     use keyturn_chain::Reason;
 
     use super::super::ORIGIN;
@@ -211,6 +244,19 @@ mod tests {
         assert!(is_found(&[lost, known], &[known], &signed));
         assert!(is_found(&[known, lost], &[known], &signed));
         assert!(!is_found(&[lost, known], &[], &signed[..1]));
+    }
+
+    #[test]
+    fn any_one_of_many_tries_of_each_payment_is_found() {
+        let mut signed = signed(24, 1);
+        for (place, order) in signed.iter_mut().enumerate() {
+            order.members[0].1 = Reference([u8::from(place < 12); 16]);
+        }
+        for places in (0..12).cartesian_product(12..24) {
+            let truth = <[usize; 2]>::from(places).map(|it| signed[it].if_settled()[0]);
+            assert!(is_found(&truth, &[], &signed), "{places:?}");
+            assert!(is_found(&truth[1..], &[], &signed), "{places:?}");
+        }
     }
 
     #[test]
