@@ -1,14 +1,15 @@
 //! What the API's thread sees of a running node.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
-use keyturn_chain::{Genesis, Height};
+use keyturn_chain::{Genesis, Height, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Bundle;
 use keyturn_protocol::executor::{Committed, Reached, Shared};
-use keyturn_protocol::{Event, Input, Status};
+use keyturn_protocol::{Attendance, Event, Input, Status};
 use keyturn_store::ChainStore;
 use parking_lot::RwLock;
 use tokio::sync::{broadcast, watch};
@@ -22,6 +23,8 @@ use crate::{Config, Home};
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct View {
     pub status: Status,
+    /// A change of this alone wakes nobody.
+    pub latest_attendance: Arc<BTreeMap<ValidatorId, Attendance>>,
 }
 
 /// Figures of the mesh and the threads, for metrics.

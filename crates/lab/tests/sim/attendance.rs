@@ -55,3 +55,17 @@ fn a_validator_that_talks_but_sends_no_votes_does_not_count_as_voting() {
         [Attendance::Voting, Attendance::NoVotes, Attendance::NoVotes]
     );
 }
+
+#[test]
+fn a_validator_that_is_stopped_or_killed_is_missed_at_once() {
+    for end in [Simulation::stop, Simulation::kill] {
+        let mut network = running(4, 4);
+        let open = network.status(0).open_height;
+        network.wait_for(|network| network.status(0).open_height > open);
+        assert_eq!(network.latest_attendance(0, 1), Attendance::Voting);
+        end(&mut network, 1);
+        let took =
+            network.wait_for(|network| network.latest_attendance(0, 1) != Attendance::Voting);
+        assert!(took < seconds(1) / 5, "{took:?}");
+    }
+}

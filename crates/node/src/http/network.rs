@@ -9,6 +9,7 @@ use keyturn_protocol::{Attendance, Standing};
 use keyturn_storage::{ChainReader, Proofs};
 
 use super::App;
+use crate::View;
 use crate::mesh::Contact;
 use crate::runtime::DiskTrouble;
 
@@ -61,7 +62,8 @@ impl App {
     }
 
     pub fn network_status(&self) -> NetworkStatus {
-        let (committee, status) = (self.committee(), self.handle.view.borrow().status.clone());
+        let committee = self.committee();
+        let View { status, latest_attendance } = self.handle.view.borrow().clone();
         let contacts = self.handle.board.contacts.lock().clone();
         let keyless = self.handle.board.keyless.lock().clone();
         let me = self.handle.config.validator.filter(|_| !self.stands_by());
@@ -72,7 +74,7 @@ impl App {
             let seen = match Some(validator) == me {
                 true => self.own_absence().map_or(Sight::Voting, Sight::Missing),
                 false => {
-                    let attendance = status.attendance.get(&validator).copied();
+                    let attendance = latest_attendance.get(&validator).copied();
                     let contact = contacts.get(&validator).copied();
                     let is_keyless = keyless.contains(&validator);
                     sight(&committee, member, follows, attendance, contact, is_keyless)

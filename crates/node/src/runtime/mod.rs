@@ -116,7 +116,8 @@ fn start_and_run(home: &Home) -> Result<()> {
         mesh.discover(config.advertise.clone(), home.learned_addresses());
     }
     let inbox = Inbox::new(mesh.waker());
-    let view = tokio::sync::watch::Sender::new(View { status: replica.status() });
+    let view = View { status: replica.status(), latest_attendance: replica.latest_attendance() };
+    let view = tokio::sync::watch::Sender::new(view);
     let (post, queues) = Post::new(inbox.clone());
     let disk = DiskWatch::default();
     let collects_at = Arc::default();

@@ -210,6 +210,7 @@ impl Net {
             self.head_start = None;
         }
         self.view.send_if_modified(|view| {
+            view.latest_attendance = self.replica.latest_attendance();
             if view.status == status {
                 return false;
             }
@@ -222,7 +223,7 @@ impl Net {
                 | Standing::MissingKey(_) => tracing::warn!(height, "{standing}"),
                 _ => tracing::info!(height, "{standing}"),
             }
-            *view = View { status };
+            view.status = status;
             true
         });
     }

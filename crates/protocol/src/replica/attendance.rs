@@ -41,6 +41,8 @@ pub struct RollCall {
     seen: BTreeMap<ValidatorId, LastSeen>,
     next: Duration,
     pub members: Arc<BTreeMap<ValidatorId, Attendance>>,
+    /// As `members`, with what has been [reviewed](Self::review) since the call.
+    pub latest: Arc<BTreeMap<ValidatorId, Attendance>>,
     pub stalled: bool,
     pub cut_off: bool,
 }
@@ -60,6 +62,15 @@ impl RollCall {
         self.next = Duration::ZERO;
     }
 
+    /// Looks again at a peer that has lost its link, or has said whether it votes. An operator's script
+    /// asks who is missing as soon as it has stopped a node.
+    pub fn review(&mut self, id: ValidatorId, open: Height, cx: &Context) {
+        let seen = self.attendance_of(id, open, cx);
+        if Some(id) != cx.lane() && self.latest.get(&id).is_some_and(|it| *it != seen) {
+            Arc::make_mut(&mut self.latest).insert(id, seen);
+        }
+    }
+
     pub fn act(&mut self, open: &VoteSet, cx: &mut Context) {
         if !cx.fx.every(&mut self.next, ROLL_CALL_EVERY) {
             return;
@@ -75,6 +86,7 @@ impl RollCall {
         if *self.members != members {
             self.members = Arc::new(members);
         }
+        self.latest = self.members.clone();
         let is_unheard = |it: &Attendance| matches!(it, Attendance::Unlinked | Attendance::Silent);
         let unheard = self.members.iter().filter(|(_, it)| is_unheard(it)).map(|(id, _)| *id);
         self.cut_off = self.stalled && open.committee.is_quorum(open.committee.weight_of(unheard));

@@ -31,7 +31,7 @@ mod tuning;
 mod vote_batcher;
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -287,6 +287,7 @@ impl Replica {
                     self.cx.subscribers.set(id, &Feed::Own, &mut self.cx.fx);
                     self.cx.sources.on_unlinked(id, &mut self.cx.fx);
                     self.cx.clocks.forget(id);
+                    self.roll_call.review(id, self.open_height(), &self.cx);
                     // A machine that was suspended has lost its links, but no monotonic time.
                     if self.cx.peers.validators().next().is_none() {
                         self.cx.clocks.note_stall();
@@ -388,6 +389,12 @@ impl Replica {
             open_height,
             round: self.cx.core.round(),
         }
+    }
+
+    /// The attendance to show to operators. Unlike that of [`Self::status`], it has every goodbye and
+    /// lost link so far.
+    pub fn latest_attendance(&self) -> Arc<BTreeMap<ValidatorId, Attendance>> {
+        self.roll_call.latest.clone()
     }
 
     fn has_caught_up(&self) -> bool {

@@ -26,6 +26,9 @@ impl Replica {
             (_, Consensus::Presence { height, voting }) => {
                 self.cx.peers.forget_claim(from);
                 self.cx.peers.saw_presence(from, height, voting, now);
+                if let Peer::Validator(id) = from {
+                    self.roll_call.review(id, self.open_height(), &self.cx);
+                }
                 match (from, voting) {
                     (Peer::Validator(id), true) => self.cx.sources.on_present(id, &mut self.cx.fx),
                     (Peer::Validator(id), false) => self.cx.sources.drop_relay(id, &mut self.cx.fx),
