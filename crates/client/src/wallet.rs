@@ -7,9 +7,7 @@ use itertools::Itertools;
 use keyturn_api::ErrorCode;
 use keyturn_chain::{Account, AccountId, Action, Format, Height, Reference, Rekeying};
 use keyturn_crypto::{Hash, KeyError, Keyring, Keys, Owner, Rule, SecretKey, Signer, Suite};
-use keyturn_files::{
-    FileError, KeyDir, Purpose, files, holds_keys, parse_key_name, passphrase_from_environment,
-};
+use keyturn_files::{FileError, KeyDir, Purpose, files, holds_keys, parse_key_name};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Duration, Instant, sleep};
 
@@ -188,13 +186,8 @@ impl Wallet {
     /// Fails if the environment gives a passphrase and no key file is under one. It may be meant for
     /// something else, and the account would be lost with it.
     pub fn require_no_stray_passphrase(&self) -> Result<()> {
-        let keys = self.directory.join("keys");
-        let are_clear = KeyDir::new(keys.clone(), None).list().is_ok_and(|it| !it.is_empty());
-        let has_token = self.directory.join("token.json").exists();
-        if are_clear && !has_token && passphrase_from_environment(&keys)?.is_some() {
-            let cause = "a passphrase is set, but these keys are not under it. Unset it, or first \
-                         encrypt them with `keyturn key encrypt`";
-            return Err(FileError::at(&keys)(cause).into());
+        if !self.directory.join("token.json").exists() {
+            KeyDir::from_environment(self.directory.join("keys"))?.require_no_stray_passphrase()?;
         }
         Ok(())
     }

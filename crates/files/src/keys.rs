@@ -129,6 +129,18 @@ impl KeyDir {
         )))
     }
 
+    /// Fails if there is a passphrase, and keys of which none is under one. It may be meant for
+    /// something else, and whoever uses the keys would then not open a new one.
+    pub fn require_no_stray_passphrase(&self) -> Result<(), FileError> {
+        let are_clear = || Self::new(self.dir.clone(), None).list().is_ok_and(|it| !it.is_empty());
+        if self.passphrase.is_some() && are_clear() {
+            let cause = "a passphrase is set, but these keys are not under it. Unset it, or first \
+                         encrypt them with `keyturn key encrypt`";
+            return Err(FileError::at(&self.dir)(cause));
+        }
+        Ok(())
+    }
+
     /// Puts `file` under the passphrase, and says whether it was not yet. A crash leaves the old
     /// file or the new one. A symbolic link stays, and its target is encrypted.
     pub fn encrypt(&self, file: &KeyFile) -> Result<bool, FileError> {

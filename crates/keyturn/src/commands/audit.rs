@@ -45,7 +45,7 @@ pub struct AuditArgs {
     /// Audit only the range up to this block
     #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..u64::MAX))]
     to: Option<u64>,
-    /// Audit only one of N equal parts of the blocks up to --to, as in 3/16
+    /// Audit only one of N equal parts of the blocks up to --to, from 1/N to N/N
     #[arg(long, value_name = "I/N", requires = "to", conflicts_with = "from")]
     part: Option<Part>,
     #[command(flatten)]

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use keyturn_chain::{Amount, Founder, Genesis, Member, Weight};
-use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Signer, Suite};
+use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Scheme, SecretKey, Signer, Suite};
 use keyturn_files::Purpose;
+use keyturn_files::files::create_directory;
 use keyturn_node::Home;
-use keyturn_signer::{Credential, has_known_owner, store_of_home};
+use keyturn_signer::{Credential, KeyStore, has_known_owner, store_of_home};
 use keyturn_store::SigningRecord;
 
 use super::Descriptor;
@@ -43,13 +44,26 @@ impl Candidate {
         files.retain(has_known_owner);
         let secret = |&scheme| match files.iter().rfind(|f| f.secret.public().scheme == scheme) {
             Some(file) => Ok(file.secret.clone()),
-            None => Ok(keys.generate(scheme)?.secret),
+            None => make_key(&home, &*keys, scheme),
         };
-        let signer = Signer::new(suite.schemes().iter().map(secret).collect::<Result<Vec<_>>>()?)?;
-        let is_new = |key: &&PublicKey| files.iter().all(|file| file.secret.public() != *key);
-        note_new_keys(&home, signer.keys().iter().filter(is_new))?;
-        Ok(signer)
+        Ok(Signer::new(suite.schemes().iter().map(secret).collect::<Result<Vec<_>>>()?)?)
     }
+}
+
+/// The signing record names a key before its file exists, since a repeat after a failure could not
+/// tell that file from one that has signed elsewhere. A signer's guard names the keys that it makes.
+fn make_key(home: &Home, keys: &dyn KeyStore, scheme: Scheme) -> Result<SecretKey> {
+    let dir = keys.key_dir();
+    let secret = match dir {
+        Some(_) => SecretKey::generate(scheme),
+        None => keys.generate(scheme)?.secret,
+    };
+    create_directory(home.dir(), 0o700).with_context(|| home.dir().display().to_string())?;
+    note_new_keys(home, [secret.public()].into_iter())?;
+    if let Some(dir) = dir {
+        dir.add(secret.clone())?;
+    }
+    Ok(secret)
 }
 
 /// Has the home's signing record say that `keys`, which were made just now, have never signed.

@@ -109,6 +109,10 @@ impl OperatorClient {
 
     /// Makes a whole set of new keys, for another validator to propose.
     pub async fn replacement(&self) -> Result<Replacement> {
+        // These keys take the seat with no report that its node can open them.
+        if let Some(dir) = self.keys.key_dir() {
+            dir.require_no_stray_passphrase().code(BAD_INPUT)?;
+        }
         let view = self.view().await?;
         self.standing(&view)?;
         let make = |&scheme| Ok(self.generate(&view, scheme)?.secret);
@@ -126,7 +130,9 @@ impl OperatorClient {
             key.scheme == scheme
                 && files.iter().all(|file| file.secret.public().fingerprint() != key.fingerprint)
         };
-        let has_lost = self.standing(view)?.keys.iter().any(is_lost);
+        // The chain lists no keys of a validator that missed a migration, so any may be lost.
+        let listed = &self.standing(view)?.keys;
+        let has_lost = listed.is_empty() || listed.iter().any(is_lost);
         let height = u32::try_from(view.height.next().0).unwrap_or(u32::MAX);
         let file = self.keys.generate_from(scheme, if has_lost { height } else { 0 })?;
         // The operator may have no right to data/. A node that votes lists the key by itself.

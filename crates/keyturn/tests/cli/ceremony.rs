@@ -113,3 +113,18 @@ fn bash_completes_a_subcommand_s_options() {
     let output = sandbox.command("bash").args(["-c", script]).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stdout), "--min-ready\n");
 }
+
+#[test]
+fn a_descriptor_that_is_repeated_after_a_failure_has_a_record_for_its_keys() {
+    let (sandbox, line) = (Sandbox::new(), descriptor("a", "--name n --suite hybrid --out a.json"));
+    let home = keyturn_node::Home::new(sandbox.path("a"));
+    fs::create_dir(home.dir()).unwrap();
+    fs::write(home.data_dir(), "in the way").unwrap();
+    assert_ne!(sandbox.run(&line).0, 0);
+    fs::remove_file(home.data_dir()).unwrap();
+    sandbox.ok(&line);
+    let keys = home.keys().unwrap().keyring().unwrap().0;
+    let keys = Vec::from_iter(keys.iter().map(|key| key.public().fingerprint()));
+    let label = keyturn_store::SigningRecord::find(&home.data_dir()).unwrap().label;
+    assert_eq!(label.map(|it| it.fresh_keys), Some(keys));
+}

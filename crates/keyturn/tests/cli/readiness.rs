@@ -239,6 +239,33 @@ fn a_new_key_does_not_get_the_name_of_a_lost_one() {
 }
 
 #[test]
+fn a_new_key_does_not_get_the_name_of_a_lost_one_that_the_chain_has_dropped() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    sandbox.ok("key register --home net/node0 net/node1 net/node2 --scheme ml-dsa-65");
+    pass(&sandbox, 0..3, "--suite hybrid --min-ready 0.7 --late-key-epochs 0");
+    until("the chain lists no key of validator 3", || {
+        get(&net, 3, "/v1/schedule")["validators"][3]["keys"] == serde_json::json!([])
+    });
+    let file = sandbox.path("net/node3/keys/ed25519.0.key");
+    fs::remove_file(&file).unwrap();
+    sandbox.ok("key replace --home net/node3 --out r");
+    assert!(!file.exists(), "its backup would replace the new key");
+}
+
+#[test]
+fn a_replacement_is_not_put_under_a_passphrase_that_the_other_keys_lack() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let sealed = |line| sandbox.keyturn(line).env("KEYTURN_PASSPHRASE", "stray").output().unwrap();
+    let replace = "key replace --home net/node0 --out r";
+    let said = String::from_utf8(sealed(replace).stdout).unwrap();
+    assert!(said.contains("not under it"), "{said}");
+    assert_eq!(net.home(0).keys().unwrap().paths().unwrap().len(), 1);
+    assert!(sealed("key encrypt net/node0").status.success() && sealed(replace).status.success());
+}
+
+#[test]
 fn a_node_that_has_stopped_beside_a_thief_reports_ready_for_its_new_keys() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(4));
