@@ -148,6 +148,11 @@ pub trait ChainReader {
         Stock::default()
     }
 
+    /// The heights of the epochs whose bodies the node needs only to put them into its archive.
+    fn wanted_for_archive(&self) -> RangeSet<u64> {
+        RangeSet::new()
+    }
+
     /// What it keeps for good of `epochs`, and has just read back. It reads the rest for a later call.
     fn promise(&self, _epochs: Range<u64>) -> Stock {
         Stock::default()

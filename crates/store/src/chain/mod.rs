@@ -281,6 +281,10 @@ impl ChainReader for ChainStore {
         self.stock_for_good()
     }
 
+    fn wanted_for_archive(&self) -> RangeSet<u64> {
+        self.skipped_heights()
+    }
+
     fn promise(&self, epochs: Range<u64>) -> Stock {
         self.promise_epochs(epochs)
     }

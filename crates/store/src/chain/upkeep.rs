@@ -35,12 +35,29 @@ pub(super) struct Pruning {
     /// What is due and has yet to be released.
     waiting: Prunable,
     released: Releases,
+    /// The epochs that the archive has never had whole, as the node lacked bodies of them.
+    skipped: RangeSet<u64>,
 }
 
 impl ChainStore {
     /// What the retention no longer keeps, and waits to be released.
     pub fn due(&self) -> Prunable {
         self.0.pruning.lock().waiting.clone()
+    }
+
+    /// Has peers asked for the bodies of `epochs`, though the retention does not keep them.
+    pub fn note_skipped(&self, epochs: RangeSet<u64>) {
+        self.0.pruning.lock().skipped = epochs;
+    }
+
+    /// There are none while another epoch waits to be pruned, so that they never fill the disk.
+    pub(super) fn skipped_heights(&self) -> RangeSet<u64> {
+        let (epochs, pruning) = (self.0.epochs, self.0.pruning.lock());
+        if !without(pruning.waiting.bodies.clone(), pruning.skipped.iter()).is_empty() {
+            return RangeSet::new();
+        }
+        let heights = |run: &Range<u64>| epochs.first_header(run.start).0..epochs.start(run.end).0;
+        pruning.skipped.iter().map(heights).collect()
     }
 
     /// Lets the upkeep prune what is [due](Self::due) of `epochs`, which were safe elsewhere at `seen_at`.

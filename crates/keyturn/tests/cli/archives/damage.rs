@@ -1,13 +1,16 @@
 //! An archive that is away, foreign, or loses what it had.
 
 use std::fs;
+use std::time::Instant;
 
-use keyturn::localnet::Init;
+use keyturn::localnet::{Init, Process};
 use keyturn_api::ErrorCode;
 use keyturn_chain::Height;
+use rustix::process::Signal;
 
 use super::*;
 use crate::history::copy;
+use crate::support::DEADLINE;
 
 #[test]
 fn a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended() {
@@ -17,7 +20,7 @@ fn a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended() {
     wait_blocks(&net, 0, 20);
     let paid = sandbox.ok(&format!("{PAY} rent"));
     new_home(&sandbox, "keeper", &[net.network.validators[0].p2p.clone()], "");
-    let (_, keeper) = start_home(&sandbox, &net, "keeper");
+    let (home, keeper) = start_home(&sandbox, &net, "keeper");
     await_status(&keeper, "it has all", |now| {
         now.height > height_of(&paid) + 10 && now.earliest.bodies == Height(1)
     });
@@ -70,7 +73,11 @@ fn a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended() {
         });
     }
 
-    // With no roots of its own, it says "cannot say" until it has worked them out again.
+    // With no roots of its own, it says "cannot say" until it has worked them out again. It would
+    // ask the keeper for an epoch that it has never seen whole.
+    let process = Process { log: home.dir().join("log"), home };
+    let pid = process.signal(Signal::KILL).unwrap().expect("it runs");
+    process.await_exit(pid, Instant::now() + DEADLINE).unwrap();
     restart(&|| {
         fs::remove_file(net.home(0).data_dir().join("archive.roots")).unwrap();
         lose();

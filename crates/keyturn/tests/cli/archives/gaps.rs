@@ -208,8 +208,7 @@ fn a_snapshot_that_cannot_be_read_for_now_is_no_gap() {
 }
 
 #[test]
-#[should_panic(expected = "its archive lacks what its peer holds")]
-fn known_limit_a_pruning_node_archives_the_bodies_that_it_skipped_by_a_snapshot() {
+fn a_pruning_node_archives_the_bodies_that_it_skipped_by_a_snapshot() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&Init { window_blocks: Some(40), ..quick(1) });
     wait_blocks(&net, 0, 100);
@@ -220,7 +219,12 @@ fn known_limit_a_pruning_node_archives_the_bodies_that_it_skipped_by_a_snapshot(
         (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
     });
     await_status(&new, "it has tried every epoch", |now| now.archived >= Some(tip + 50));
-    assert_eq!(metric(&new, "archive_gaps"), 0.0, "its archive lacks what its peer holds");
+    await_status(&new, "it has archived and pruned what it skipped", |now| {
+        now.archive_trouble.is_none()
+            && now.earliest.bodies == Height(1)
+            && !sandbox.path("new/data/bodies/000000000000.bodies").exists()
+    });
+    sandbox.ok(&format!("{AUDIT} --archive history --to {tip}"));
 }
 
 #[test]

@@ -126,7 +126,7 @@ impl Uploader<'_> {
         })
     }
 
-    /// Peers with no archive may ask for what this one has.
+    /// Peers with no archive may ask for what this one has, and are asked for what it never got.
     pub(super) fn tell_store(&self, known: &Known) {
         let unsigned = known.lacking.iter().filter(|(_, lack)| lack.signatures.is_some());
         let unsigned = Vec::from_iter(unsigned.map(|(span, _)| span.epochs()));
@@ -136,6 +136,9 @@ impl Uploader<'_> {
         };
         let signed = heights(&without(known.whole.clone(), &unsigned));
         self.node.store.note_archived(Stock { bodies: heights(&known.whole), signed });
+        let rootless = known.lacking.keys().filter(|it| !known.roots.contains_key(it));
+        let skipped = rootless.filter(|it| it.tier == 0).map(|it| it.epochs());
+        self.node.store.note_skipped(skipped.collect());
     }
 
     pub(super) fn secure_epoch(&self, task: Task, span: Span) -> io::Result<Outcome> {

@@ -2,7 +2,7 @@
 //! look for those, and the genesis accounts, which auditors and empty nodes need from someone.
 //!
 //! It passes over bodies that no peer offers, and takes one without its signatures only where no
-//! peer offers those.
+//! peer offers those. Last come the bodies that only its archive needs.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -95,13 +95,16 @@ impl Backfill {
     }
 
     fn look_up(&mut self, chain: &Chain, peers: &mut Peers) -> Range<Height> {
+        let run = self.run_to_keep(chain, peers).or_else(|| run_to_archive(chain, peers));
+        let (run, copies) = run.unwrap_or_default();
+        (self.missing, self.copies) = (Height(run.start)..Height(run.end), copies);
+        self.missing.clone()
+    }
+
+    fn run_to_keep(&self, chain: &Chain, peers: &mut Peers) -> Option<(Range<u64>, Copies)> {
         let Missing { bodies, signatures } = chain.storage.missing(self.kept, chain.height());
         let all = &bodies | &signatures;
-        let heights = all.first().zip(all.last()).map(|(first, last)| first.start..last.end);
-        let Some(heights) = heights else {
-            self.reset();
-            return Range::default();
-        };
+        let heights = all.first().zip(all.last()).map(|(first, last)| first.start..last.end)?;
         // A start executes the bodies that follow a snapshot, and needs their signatures for that.
         let never_executed = 0..chain.storage.oldest_snapshot().unwrap_or_default().0;
         let may_be_unsigned = within(&bodies, never_executed);
@@ -115,12 +118,11 @@ impl Backfill {
         let trusted = stocks::offered(trusted, heights.clone());
         let anyone = || stocks::offered(peers.sources().map(|it| it.1), heights);
         // A peer that offers what it never gives must not hold up what others have.
-        let (run, copies) = newest(&trusted).or_else(|| newest(&anyone())).unwrap_or_default();
+        let run = newest(&trusted).or_else(|| newest(&anyone()));
         if !stocks::covers(&trusted.signed, &all) {
             stocks::refresh(peers);
         }
-        (self.missing, self.copies) = (Height(run.start)..Height(run.end), copies);
-        self.missing.clone()
+        run
     }
 
     /// Verifies and stores a slice of bodies, and says whether there was any.
@@ -194,6 +196,26 @@ impl Backfill {
         self.next_slice_at = now + PAUSE;
         Ok(Worth::Useful)
     }
+}
+
+/// What the node lacks of the newest epoch that its archive wants and that peers can complete. The
+/// next epoch waits until the archive has that one.
+fn run_to_archive(chain: &Chain, peers: &mut Peers) -> Option<(Range<u64>, Copies)> {
+    let wanted = chain.storage.wanted_for_archive();
+    let heights = wanted.first()?.start.max(chain.storage.headers_from().0)..chain.height().0;
+    let (wanted, epochs) = (within(&wanted, heights.clone()), chain.storage.epochs());
+    let trusted = peers.sources().filter(|it| peers.is_trusted(it.0)).map(|it| it.1);
+    let held = chain.storage.stock().bodies;
+    let in_reach = &stocks::offered(trusted, heights).signed | &held;
+    if !stocks::covers(&in_reach, &wanted) {
+        stocks::refresh(peers);
+    }
+    let last_epochs = wanted.intersection(&in_reach).filter_map(|run| {
+        let epoch = epochs.of(Height(run.end)).checked_sub(1)?;
+        let heights = epochs.first_header(epoch).0..epochs.start(epoch + 1).0;
+        (run.start <= heights.start).then_some(heights)
+    });
+    Some((held.gaps(&last_epochs.last()?).last()?, Copies::Signed))
 }
 
 fn store(chain: &mut Chain, height: Height, fetched: Fetched) -> Result<(), Failure> {
