@@ -11,7 +11,7 @@ as two histories can have other committees later. If there is one, the archive c
 A tester's script then resumed a lone validator just after its start, and was not refused. The status named the archive's lead only in a stall, and only once the archive was surveyed. It now does so whenever the node is held back,
 and `resume` waits up to 10 s for that survey.
 
-**What is left.** `resume` only warns if the node cannot reach its archive, since a store that is away must not keep a chain halted. Two halves of a fork that share an archive and both still run can [mix one epoch's bodies](bug-fork-halves-share-an-archive.md).
+**What is left.** Headers that could not be read [defeated both guards](bug-unread-headers-counted-as-none.md) at first. Two halves of a fork that share an archive and both still run can [mix one epoch's bodies](bug-fork-halves-share-an-archive.md).
 
 **Cost.** Two or three requests an epoch. Headers that were forged with a past quorum's keys are no longer mended by a new node, which stops uploading and alerts.
 

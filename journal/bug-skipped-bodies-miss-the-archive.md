@@ -1,11 +1,12 @@
-# A pruning node leaves the blocks that it skips out of its archive
+# A pruning node left the blocks that it skipped out of its archive
 
 **Found by** a tester of the ledger, once. A restored node with an archive of its own showed a gap of two epochs there.
 
-**Cause.** A node that takes a peer's snapshot fetches only the older bodies that its retention keeps, and the uploader asks no peer. The test shows that with a new node. A restored one that was a few hundred blocks behind left no gap.
+**Cause.** A node that took a peer's snapshot fetched only the older bodies that its retention keeps, and the uploader asked no peer. The test shows that with a new node. A restored one that was a few hundred blocks behind left no gap.
 
-**Open.** The gap is shown and alerted, the node lets no peer prune those epochs, and `mend_from` fills it from any node's API.
-Widening the backfill to all that the archive lacks was weighed, and not built. It fetches newest first while uploads go oldest first, so a new node with an empty archive could fill a disk that is sized for its retention.
-A fix needs the uploader to ask peers for one epoch at a time.
+**Fix.** The uploader tells the store which epochs it has never seen whole. When the backfill has nothing else to fetch, it takes the newest of those that peers can complete. The node uploads that epoch, reads it back and prunes it, and only then fetches the next.
+Widening the backfill to all that the archive lacks was weighed first, and could fill a disk that is sized for the retention. What an archive loses of an epoch that the node has seen whole still needs `mend_from`.
 
-**Test,** expected to fail: `known_limit_a_pruning_node_archives_the_bodies_that_it_skipped_by_a_snapshot`.
+**Cost.** A new pruning node with an empty archive pulls the whole history from its peers. While no peer offers such an epoch, the node asks about eight of them a second what they hold.
+
+**Test.** `a_pruning_node_archives_the_bodies_that_it_skipped_by_a_snapshot`.

@@ -47,11 +47,13 @@ fn wrong(what: &str) -> io::Error {
 impl Copier {
     /// `epoch` has ended, and the node holds its headers. `require_no_rival` runs first, and again
     /// before headers or a handover are replaced, since another writer may have been quicker.
+    /// `before_replacing` runs when a body is intact and not the node's.
     pub fn copy_epoch(
         &self,
         epoch: u64,
         indexes: bool,
         require_no_rival: &dyn Fn() -> io::Result<()>,
+        before_replacing: &dyn Fn() -> io::Result<()>,
     ) -> io::Result<Copied> {
         require_no_rival()?;
         let run = self.store.header_run(epoch)?.ok_or_else(|| damaged("an epoch is missing"))?;
@@ -80,7 +82,8 @@ impl Copier {
                 })),
             };
             let check = |height, bytes: &[u8]| {
-                let body = verified_body(Height(height), &run.headers[at(height)].contents, bytes)?;
+                let body = verified_body(Height(height), &run.headers[at(height)].contents, bytes)
+                    .or_else(|error| before_replacing().and(Err(error)))?;
                 // Its header would pass this copy, and the signatures would then be pruned.
                 if kind == Kind::Bodies && matches!(body.witnesses, Witnesses::Pruned(_)) {
                     return Err(wrong("body, which lacks its signatures"));

@@ -73,6 +73,52 @@ fn a_new_node_leaves_a_lost_id_to_the_nodes_that_know_it() {
     until("the new node has the old id", || id("new") == id("old"));
 }
 
+#[test]
+fn one_half_of_a_fork_leaves_the_other_an_epochs_time_to_finish_its_upload() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
+    let node = net.node(0).unwrap();
+    await_status(&node, "it uploads", |now| now.archived > Some(Height(0)));
+    net.down().unwrap();
+    sandbox.snapshot("net/node0", "old");
+    start_until_voting(&net);
+    let paid = height_of(&sandbox.ok(&format!("{PAY} rent")));
+    await_status(&node, "it is archived", |now| now.archived >= Some(paid));
+    net.down().unwrap();
+
+    // The second half's node stands one epoch past that in which the two part.
+    fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
+    sandbox.snapshot("old", "net/node0");
+    net.start(&[0]).unwrap();
+    await_status(&node, "it has other blocks", |now| now.height > paid + 20);
+    let export = format!("export --node {} --archive second --to", node.url());
+    let object = |archive: &str, kind: &str, epoch: u64| {
+        sandbox.path(&format!("{archive}/{kind}/{epoch:012}.{kind}"))
+    };
+    let bodies = |archive, epoch| fs::read(object(archive, "bodies", epoch)).unwrap();
+    let epoch = (0..).find(|&epoch| {
+        sandbox.ok(&format!("{export} {}", epoch * 10 + 19));
+        bodies("history", epoch) != bodies("second", epoch)
+    });
+    net.down().unwrap();
+    new_home(&sandbox, "half", &[net.network.validators[0].p2p.clone()], "");
+    let last = height_of(&sandbox.ok("restore --home half --archive second"));
+
+    copy(&sandbox, "history/headers", "first");
+    let later = (epoch.unwrap()..).map(|it| object("history", "headers", it));
+    later.take_while(|it| it.exists()).for_each(|it| fs::remove_file(it).unwrap());
+    set_archive(&sandbox, "half", "../history");
+    let half = start_home(&sandbox, &net, "half").1;
+    await_status(&half, "it has met the other's bodies", |now| {
+        assert!(now.archived < Some(last.back(10)), "it has written over them");
+        is_troubled("may still be uploading")(now)
+    });
+    fs::rename(sandbox.path("history/headers"), sandbox.path("common")).unwrap();
+    fs::rename(sandbox.path("first"), sandbox.path("history/headers")).unwrap();
+    await_status(&half, "it gives way", is_troubled("another certified history"));
+    sandbox.ok(&format!("{AUDIT} --archive history --to {paid}"));
+}
+
 /// One half of a fork uploads an epoch's headers just after the other has uploaded its own bodies.
 /// Returns the second half once its upload has ended, and the options that audit the first.
 fn race_of_two_halves(sandbox: &Sandbox) -> (Localnet, String) {

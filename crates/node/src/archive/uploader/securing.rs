@@ -151,9 +151,22 @@ impl Uploader<'_> {
             true => self.copier.require_same_history(span.number, prior).map(drop),
             false => Ok(()),
         };
+        // The other half of a fork gets an epoch's time for the headers that go with its bodies.
+        let is_young =
+            self.node.reached.read().height <= self.node.store.epochs().last(span.number + 1);
+        let before_replacing = || match is_new && !is_compared && is_young {
+            true => require_no_rival().and(Err(io::Error::other(format!(
+                "the archive has other bodies of epoch {}, whose writer may still be uploading. \
+                 The node replaces them once the next epoch has ended",
+                span.number
+            )))),
+            false => Ok(()),
+        };
         let indexes = is_new || !matches!(task, Task::Release(_));
-        let (held_before, copied) =
-            (held(), self.copier.copy_epoch(span.number, indexes, &require_no_rival)?);
+        let (held_before, copied) = (
+            held(),
+            self.copier.copy_epoch(span.number, indexes, &require_no_rival, &before_replacing)?,
+        );
         if let Some(error) = &copied.damage {
             let is_mended = copied.lacks.or(copied.unsigned).is_none();
             tracing::warn!(%error, is_mended, "the archive was damaged");
