@@ -322,7 +322,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Commands replaced files that a signer needs](bug-signers-files-replaced.md)
 - [A key whose file the signer had lost counted as ready](bug-signers-lost-key-counted-as-ready.md)
 - [The signer's unit gave up on a token that came up late](bug-signers-unit-gives-up.md)
-- [A pruning node leaves the blocks that it skips out of its archive](bug-skipped-bodies-miss-the-archive.md)
+- [A pruning node left the blocks that it skipped out of its archive](bug-skipped-bodies-miss-the-archive.md)
 - [Two runs on one machine both reported `paid_now`](bug-slot-taken-after-the-search.md)
 - [A validator with a slow signer cast no votes, and said that it voted](bug-slow-signer-raised-no-alert.md)
 - [A snapshot never arrives on a thin link](bug-snapshot-on-a-thin-link.md)
