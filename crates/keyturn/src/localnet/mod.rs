@@ -142,16 +142,17 @@ impl Localnet {
     pub fn stop(&self, indexes: &[usize]) -> Result<Vec<usize>> {
         let running = self.signal(indexes, Signal::TERM)?;
         self.resume(indexes)?;
-        self.await_exits(running)
+        self.await_each(running, Process::await_exit)
     }
 
     /// Kills them and waits for their exits. Returns those that ran.
     pub fn kill(&self, indexes: &[usize]) -> Result<Vec<usize>> {
-        self.await_exits(self.signal(indexes, Signal::KILL)?)
+        self.await_each(self.signal(indexes, Signal::KILL)?, Process::await_exit)
     }
 
+    /// Freezes them, and waits until they are frozen. Returns those that ran.
     pub fn pause(&self, indexes: &[usize]) -> Result<Vec<usize>> {
-        self.signal(indexes, Signal::STOP).map(indexes_of)
+        self.await_each(self.signal(indexes, Signal::STOP)?, Process::await_pause)
     }
 
     pub fn resume(&self, indexes: &[usize]) -> Result<Vec<usize>> {
@@ -192,12 +193,14 @@ impl Localnet {
         Ok(running)
     }
 
-    fn await_exits(&self, ending: Vec<(usize, Pid)>) -> Result<Vec<usize>> {
+    fn await_each(
+        &self,
+        signalled: Vec<(usize, Pid)>,
+        wait: fn(&Process, Pid, Instant) -> Result<()>,
+    ) -> Result<Vec<usize>> {
         let deadline = Instant::now() + self.timeout;
-        ending
-            .iter()
-            .try_for_each(|&(index, pid)| self.process(index).await_exit(pid, deadline))?;
-        Ok(indexes_of(ending))
+        signalled.iter().try_for_each(|&(index, pid)| wait(&self.process(index), pid, deadline))?;
+        Ok(indexes_of(signalled))
     }
 
     fn check(&self, indexes: &[usize]) -> Result<()> {

@@ -70,6 +70,12 @@ impl Process {
         self.wait("exit", deadline, || Ok(self.home.running_node()? != Some(pid) && is_gone(pid)))
     }
 
+    /// Waits until SIGSTOP has acted. It goes to one thread, and the others run on until that one
+    /// gets a core.
+    pub(super) fn await_pause(&self, pid: Pid, deadline: Instant) -> Result<()> {
+        self.wait("pause", deadline, || Ok(!can_run(pid)))
+    }
+
     /// The error for a node that should be running, with its last words.
     pub fn exited(&self) -> anyhow::Error {
         let log = fs::read_to_string(&self.log).unwrap_or_default();
@@ -104,4 +110,11 @@ impl Process {
 fn is_gone(pid: Pid) -> bool {
     let Ok(status) = fs::read_to_string(format!("/proc/{pid}/status")) else { return true };
     status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n")
+}
+
+/// Whether any thread of the process runs, or can be woken. A system without `/proc` says no.
+fn can_run(pid: Pid) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut statuses = threads.flat_map(|it| fs::read_to_string(it.path().join("status")));
+    statuses.any(|status| status.contains("\nState:\tR") || status.contains("\nState:\tS"))
 }

@@ -96,3 +96,20 @@ fn every_node_is_ready_when_up_returns() {
     sandbox.ok("localnet up --dir net");
     block_on(ask_all()).unwrap();
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn no_thread_of_a_node_still_waits_for_work_when_pause_returns() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let threads = format!("/proc/{}/task", net.home(0).running_node().unwrap().unwrap());
+    for _ in 0..100 {
+        net.pause(&[0]).unwrap();
+        let threads = fs::read_dir(&threads).unwrap().flatten();
+        for stat in threads.flat_map(|it| fs::read_to_string(it.path().join("stat"))) {
+            assert!(!stat.contains(") S "), "{stat}");
+        }
+        net.resume(&[0]).unwrap();
+        height(&net, 0);
+    }
+}
