@@ -174,7 +174,6 @@ impl Net {
         self.post(index, paths::TRANSFERS, json!({ "transfer": hex_of(transfer) })).await
     }
 
-    /// Sends a request whose answer is JSON, and checks that against the description.
     /// Validator 0, before its first control message.
     pub fn author(&self) -> Author {
         let keyring = self.localnet.home(0).keys().unwrap().keyring().unwrap();
@@ -191,6 +190,7 @@ impl Net {
         self.post(0, paths::CONTROLS, json!({ "control": hex::encode(encode(control)) })).await
     }
 
+    /// Sends a request whose answer is JSON, and checks that against the description.
     pub async fn call(&self, request: RequestBuilder) -> Reply {
         let (http, request) = request.build_split();
         let request = request.unwrap();

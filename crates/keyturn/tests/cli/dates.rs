@@ -13,10 +13,15 @@ const PAY: &str = "transfer --from test:0 --to test:1 --amount 1 --reference ren
 
 /// The answer of a command whose clock is off by `offset`.
 fn with_clock(sandbox: &Sandbox, offset: &str, words: &str) -> Value {
-    let mut command = sandbox.command("faketime");
-    command.args(["-m", "--exclude-monotonic", "-f", offset, BINARY, "--json"]);
-    let output = command.args(words.split(' ')).env("FAKETIME_FORCE_MONOTONIC_FIX", "0").output();
-    serde_json::from_slice(&output.expect("faketime is installed").stdout).unwrap()
+    // The program `faketime` fails if a killed process of the same id has left its semaphore behind.
+    let folders = std::fs::read_dir("/usr/lib").unwrap().flatten();
+    let mut places = folders.map(|it| it.path().join("faketime/libfaketimeMT.so.1"));
+    let mut command = sandbox.command(BINARY);
+    command.env("LD_PRELOAD", places.find(|it| it.exists()).expect("faketime is installed"));
+    command.envs([("FAKETIME_DONT_FAKE_MONOTONIC", "1"), ("FAKETIME_FORCE_MONOTONIC_FIX", "0")]);
+    let output = command.env("FAKETIME", offset).arg("--json").args(words.split(' ')).output();
+    let output = output.unwrap();
+    serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"))
 }
 
 /// Starts a network whose genesis is `age` old, and returns once it commits.

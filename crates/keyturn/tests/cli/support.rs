@@ -73,14 +73,17 @@ impl Sandbox {
 
     /// `program`, run in this directory with `keyturn` on its path and none of the user's settings.
     pub fn command(&self, program: &str) -> Command {
-        let mut command = Command::new(program);
+        let binaries = Path::new(BINARY).parent().unwrap();
+        let path = format!("{}:{}", binaries.display(), std::env::var("PATH").unwrap());
+        // To search a changed path, `Command` forks, which holds up every thread of every test.
+        let mut places = std::env::split_paths(&path).map(|folder| folder.join(program));
+        let found = places.find(|file| !program.contains('/') && file.is_file());
+        let mut command = Command::new(found.unwrap_or(program.into()));
         for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("KEYTURN_")) {
             command.env_remove(name);
         }
-        let (binaries, path) =
-            (Path::new(BINARY).parent().unwrap(), std::env::var("PATH").unwrap());
         command.env("XDG_STATE_HOME", self.path("state-home"));
-        command.current_dir(self.0.path()).env("PATH", format!("{}:{path}", binaries.display()));
+        command.current_dir(self.0.path()).env("PATH", path);
         command
     }
 

@@ -312,7 +312,11 @@ fn a_key_that_the_token_has_lost_is_listed_as_missing_keeps_its_label_and_can_be
     block_on(net.up()).unwrap();
     let lost = files_of_node0(&sandbox);
     token.delete(&lost[0]);
-    let listed = || serde_json::from_str::<Value>(&token.ok("key list --home net/node0")).unwrap();
+    let listed = || {
+        // A warning of the halt may follow.
+        let said = token.ok("key list --home net/node0");
+        serde_json::from_str::<Value>(said.lines().next().unwrap()).unwrap()
+    };
     assert_eq!(listed()["missing"][0]["state"], "active");
     token.ok("key replace --home net/node0 --out request.json");
     assert_ne!(listed()["keys"][0]["file"], lost[0]);

@@ -114,8 +114,10 @@ fn upgrade(sandbox: &Sandbox, net: &Localnet) -> bool {
     was_in_time
 }
 
-fn assert_each_row_settled_once(sandbox: &Sandbox, Outcome { summary, rows, .. }: &Outcome) {
-    assert_eq!((summary.settled, summary.bad_receipts), (summary.offered, 0), "{summary:?}");
+fn assert_each_row_settled_once(sandbox: &Sandbox, outcome: &Outcome) {
+    let Outcome { summary, rows, warning, .. } = outcome;
+    let counts = (summary.settled, summary.bad_receipts);
+    assert_eq!(counts, (summary.offered, 0), "{summary:?}, {warning:?}");
     let mut accounts = HashMap::<_, (i128, u64)>::new();
     for row in rows {
         for (account, sign) in [(row.from, -1), (row.to, 1)] {

@@ -84,7 +84,13 @@ fn a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended() {
     });
     let [_, never_made] = paths_of(&paid);
     await_status(&node, "it shows the gap", is_troubled("gaps"));
-    assert_eq!(never_made.map(|path| look_up(&node, &path)), [Err(Some(ErrorCode::Pruned)); 2]);
+    for path in &never_made {
+        until("it has checked all that it suspects", || match look_up(&node, path) {
+            Err(Some(ErrorCode::Pruned)) => true,
+            Err(Some(ErrorCode::Busy)) => false,
+            answer => panic!("{path} gave {answer:?}"),
+        });
+    }
 }
 
 #[test]

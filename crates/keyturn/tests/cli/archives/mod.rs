@@ -35,7 +35,7 @@ use keyturn_node::{Config, Home};
 use serde_json::{Value, json};
 
 use crate::history::{new_home, start_home, status};
-use crate::support::{Sandbox, quick, until, wait_blocks};
+use crate::support::{Sandbox, ask, quick, until, wait_blocks};
 
 const AUDIT: &str = "audit --genesis net/genesis.json --depth transfers";
 /// The load leaves these two accounts alone.
@@ -142,7 +142,7 @@ fn height_of(paid: &Value) -> Height {
 fn look_up(node: &Node, path: &str) -> Result<Height, Option<ErrorCode>> {
     let mut answer = Err(None);
     until("the node is not stalled", || {
-        let found = block_on(async { Ok(node.get::<Value>(path, &()).await) }).unwrap();
+        let found = ask(async { Ok(node.get::<Value>(path, &()).await) }).unwrap();
         answer = found.map(|found| height_of(&found)).map_err(|error| error.api_code());
         answer != Err(Some(ErrorCode::Stalled))
     });
