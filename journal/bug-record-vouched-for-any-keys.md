@@ -55,12 +55,19 @@ I expected that a key takes the seat only after some node has reported it. A rep
 | An old machine voted in a halt if only one key of a hybrid pair had been rotated elsewhere | One strange key is enough. It had taken all |
 | A halt: an upgraded node's own old key was strange, if it had stored any handover since its last vote | A start loads the committees back to that vote, which can be verified only under its own |
 
+**A tester of the fourth fix** showed that it was too wide in one place, and too narrow in three.
+
+| Find | Change |
+|---|---|
+| A fork: an upgrade or a move into a signer still listed every key at hand | That exception is deleted |
+| Three halts: a key that came after its report, one whose node was down while that was due, and a late key were never listed | A key that the validator itself has registered is listed at once. Only a replacement waits for its report |
+
 **What is left.** If two machines have the key, and the old one runs while the report is due, its disk is just that of the only holder after a power cut, which must resume by itself. So that has no fix.
 An earlier release's empty record can still be fooled by a handover that its node only replays.
 
-**Cost.** A key that was made elsewhere, and is not in a running node while its report is due, needs a moving chain or `resume`. So does a node that was down over both its upgrade and the start of a new key.
+**Cost.** A key that was made elsewhere, and is not in a running node between its registration and its start, or while a replacement's report is due, needs a moving chain or `resume`. So does a node that was down over both its upgrade and the start of a new key.
 
-**Tests.** `an_old_record_does_not_vouch_for_a_hybrid_seat_that_kept_one_of_its_keys`, `an_upgraded_node_resumes_though_it_has_stored_a_handover_since_its_last_vote`,
+**Tests.** `a_node_lists_a_key_that_its_validator_has_registered_though_no_report_is_due`, `an_old_record_does_not_vouch_for_a_hybrid_seat_that_kept_one_of_its_keys`, `an_upgraded_node_resumes_though_it_has_stored_a_handover_since_its_last_vote`,
 `a_record_does_not_vouch_for_an_imported_key_that_another_machine_reported_ready`, `a_node_that_has_lost_its_keys_takes_the_seat_with_imported_ones`, `a_key_is_listed_only_if_it_is_claimed_from_before_a_barrier_until_after_it`,
 `an_old_record_does_not_vouch_for_a_key_that_was_made_and_used_elsewhere`, `a_record_does_not_vouch_for_keys_that_took_the_seat_while_it_was_away`,
 `an_imported_key_is_strange_until_the_node_that_is_served_vouches_for_it`,

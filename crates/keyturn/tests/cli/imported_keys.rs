@@ -1,4 +1,4 @@
-//! A replacement's keys that are made in one home, and imported into another.
+//! Keys that were not made beside the signing record that is to speak for them.
 
 use std::fs;
 
@@ -6,7 +6,7 @@ use keyturn::localnet::Localnet;
 use keyturn_store::KnownKeys;
 
 use crate::history::{new_home, start_home, status, stop_home};
-use crate::support::{Sandbox, quick, reason, until, wait_blocks};
+use crate::support::{Sandbox, quick, reason, start_until_voting, until, wait_blocks};
 
 /// The home `new` has made keys for validator 3, whose node still votes with its old ones.
 fn with_new_keys(sandbox: &Sandbox) -> Localnet {
@@ -44,7 +44,11 @@ fn replace_keys(sandbox: &Sandbox, net: &Localnet) {
 fn a_record_does_not_vouch_for_an_imported_key_that_another_machine_reported_ready() {
     let sandbox = Sandbox::new();
     let net = with_new_keys(&sandbox);
+    // As at an upgrade, it begins its list with both keys at hand.
+    net.stop(&[3]).unwrap();
     import_into_the_old_home(&sandbox);
+    fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0).unwrap();
+    start_until_voting(&net);
     wait_blocks(&net, 3, 30);
     net.kill(&[3]).unwrap();
     let (home, new) = start_home(&sandbox, &net, "new");
@@ -77,4 +81,20 @@ fn a_node_that_has_lost_its_keys_takes_the_seat_with_imported_ones() {
     until("it votes", || reason(&net, 3).is_none());
     net.kill(&[2]).unwrap();
     wait_blocks(&net, 3, 5);
+}
+
+#[test]
+fn a_node_lists_a_key_that_its_validator_has_registered_though_no_report_is_due() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let list = KnownKeys::beside(&net.home(0).data_dir());
+    until("it has listed its own key", || !list.read().unwrap().is_empty());
+    let before = fs::read(&list.0).unwrap();
+    sandbox.ok("key register --home net/node0 --scheme ml-dsa-65");
+    let registered = list.read().unwrap().pop().unwrap();
+    net.down().unwrap();
+    fs::write(&list.0, before).unwrap();
+    assert!(!list.read().unwrap().contains(&registered));
+    start_until_voting(&net);
+    until("it lists that too", || list.read().unwrap().contains(&registered));
 }

@@ -62,13 +62,13 @@ pub fn claimed(
     let fingerprints = |keys: &Keys| Vec::from_iter(keys.iter().map(PublicKey::fingerprint));
     let seat = governance.committee().member(validator).map(|it| fingerprints(&it.keys));
     let seat = seat.unwrap_or_default();
-    // After an upgrade or a move into a signer, its next keys may have been shown already.
-    let moves_in = has_seat && seat.iter().all(|key| strange.contains(key));
-    // If another machine shows a key, that may take the seat while this one is down.
+    // A replacement's keys are often another machine's, and can take the seat while this one is down.
     let due = governance.keys_to_show(validator, keyring).map(|it| fingerprints(&it));
-    let due = due.unwrap_or_default();
-    let is_claimed =
-        |key: &Hash| if seat.contains(key) { has_seat } else { moves_in || due.contains(key) };
+    let mut next = due.unwrap_or_default();
+    if has_seat || matches!(standing, Standing::Unregistered(_)) {
+        next.extend(governance.own_keys(validator));
+    }
+    let is_claimed = |key: &Hash| if seat.contains(key) { has_seat } else { next.contains(key) };
     strange.iter().copied().filter(is_claimed).collect()
 }
 
