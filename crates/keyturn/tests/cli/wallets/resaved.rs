@@ -67,3 +67,12 @@ fn known_limit_a_reference_that_was_split_with_no_trace_finds_its_earlier_paymen
     sandbox.run(PAY);
     assert_eq!(balance(&sandbox), 999, "it is paid again");
 }
+
+#[test]
+#[should_panic(expected = "it is paid short")]
+fn known_limit_amounts_that_commas_split_alike_in_every_row_are_refused() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    write(&sandbox, "reference,to,amount,note\nPAY-1,TO,1,50\nPAY-2,TO,2,75\n");
+    sandbox.run(PAY);
+    assert_eq!(balance(&sandbox), 1000, "it is paid short");
+}
