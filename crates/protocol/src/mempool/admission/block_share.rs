@@ -3,7 +3,7 @@
 //! A full block drops transfers whoever sent them. So clients must be told "busy" here, where each
 //! gets an equal part, before their transfers crowd each other out there.
 
-use keyturn_chain::{Body, Order};
+use keyturn_chain::{Body, Order, Transfer};
 
 use super::shares::Places;
 use super::{Census, is_opening};
@@ -37,6 +37,9 @@ impl BlockShare {
             is_full |= used >= limit;
         }
         self.most.bytes = capacity.bytes / 2;
-        is_full
+        // A batch is left out whole. It has up to a lane's part of half a block and one more transfer,
+        // though with very few lanes that much room does not make a block full.
+        let batch = capacity.bytes / 2 / lanes.max(4) + Transfer::MAX_BYTES;
+        is_full || Places::of_block(block).bytes + batch >= capacity.bytes
     }
 }

@@ -503,6 +503,19 @@ fn a_block_with_no_room_for_another_long_bulk_counts_as_full() {
 }
 
 #[test]
+fn a_block_with_no_room_for_another_batch_counts_as_full() {
+    for (count, is_kept) in [(290, true), (150, false)] {
+        let mut entry = Entry::new();
+        entry.census.capacity.bytes = 1 << 20;
+        let call = entry.send(&[&pay(1, 5)]);
+        entry.admit_all();
+        let other = Transfer { signatures: Signatures(vec![7; 3309]), ..pay(9, 5) };
+        (0..6).for_each(|_| _ = entry.commit(&vec![&other; count]));
+        assert_eq!(entry.results(call).is_empty(), is_kept, "beside {count} lattice payments");
+    }
+}
+
+#[test]
 fn an_opening_that_reaches_no_block_is_handed_back_unless_blocks_are_full_of_openings() {
     let mut entry = Entry::new();
     entry.commit(&[]);
