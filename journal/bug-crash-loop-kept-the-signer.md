@@ -6,10 +6,12 @@
 
 **Cause.** A lease outlasts its connection by 2 s, but a new process in the same home got it at once. Each came before the last one's lease had run out.
 
-**Fix.** That shortcut is closed while a standby that could take over is asking.
+**Fix.** A free lease goes to the process that has asked longest and could take over. It loses its place after a second of silence.
+
+**What failed.** At first I closed only the shortcut. A second tester let the node live for 1.5 s, so that it became a standby itself and won the race for the lease. Takeovers took up to 16 s.
 
 **Weighed and dropped.** Undoing the longer lease would have brought back a stale read, which is worse than a halt.
 
 **Cost.** A quick restart of the active node hands the seat to the standby, as in earlier releases.
 
-**Test.** `a_node_that_keeps_crashing_gives_way_to_a_standby_that_could_take_over`.
+**Tests.** `a_node_that_keeps_crashing_gives_way_to_a_standby_that_could_take_over` and `a_lease_that_has_run_out_goes_to_the_node_that_has_asked_longest`.

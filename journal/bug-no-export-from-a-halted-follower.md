@@ -6,7 +6,7 @@
 
 **Cause.** Both went on only if the node said that the chain had halted. A follower sees too few validators to say so before it has caught up.
 
-**Fix.** They also go on once a follower has known of no later block for 3 s, and report `may_be_behind`. `status` says that it is behind or the chain has halted.
+**Fix.** They also go on once a follower has known of no later block for 3 s, and warn that there may be later ones. `status` says that it is behind or the chain has halted.
 
 **Weighed and dropped.** Having the follower report a halt. One that is only behind would raise that alert.
 

@@ -48,8 +48,8 @@ pub struct Arbiter<L> {
     taken_at: Height,
     /// Only the home of that process has votes above this height in its record.
     home_since: Height,
-    /// Until when a node that could take over counts as asking.
-    wanted_until: Duration,
+    /// The process that has waited longest to take over, and when it last asked.
+    next_in_line: Option<(ProcessId, Duration)>,
 }
 
 /// What a process says of itself when it asks to be served. Only the guard keeps votes from
@@ -104,7 +104,7 @@ impl<L: GuardLog> Arbiter<L> {
             start_time: FIRST_START_TIME,
             patience: FIRST_PATIENCE,
             taken_at: Height::GENESIS,
-            wanted_until: Duration::ZERO,
+            next_in_line: None,
         }
     }
 
@@ -150,11 +150,13 @@ impl<L: GuardLog> Arbiter<L> {
             let has_rival = self.last_served.is_some_and(|last| !is_heir(last));
             let is_restart = self.is_restart(claim);
             // A node that keeps crashing would otherwise keep its standby out.
-            let may_go_on = is_restart && now >= self.wanted_until;
-            let is_contest = has_rival && !may_go_on && now < self.reserved_until;
+            self.next_in_line.take_if(|(_, asked)| now >= *asked + LEASE / 2);
+            let is_next = self.next_in_line.is_none_or(|(next, _)| next == asker.process);
+            let is_free = is_restart || now >= self.reserved_until;
+            let is_contest = has_rival && !(is_free && is_next);
             if is_contest && !self.wins_contest(now, claim) {
-                if claim == (Claim::Waiting { could_take_over: true }) {
-                    self.wanted_until = now + LEASE;
+                if is_next && claim == (Claim::Waiting { could_take_over: true }) {
+                    self.next_in_line = Some((asker.process, now));
                 }
                 return Ok(Verdict::Busy);
             }
@@ -164,7 +166,7 @@ impl<L: GuardLog> Arbiter<L> {
             } else if has_rival && self.is_starting() {
                 self.start_time = self.start_time.saturating_mul(2);
             }
-            (self.last_served, self.contested) = (Some(asker), None);
+            (self.last_served, self.contested, self.next_in_line) = (Some(asker), None, None);
             self.taken_at = self.newest_height();
             if has_rival && !is_restart {
                 self.home_since = self.taken_at;

@@ -343,3 +343,20 @@ fn a_node_that_keeps_crashing_gives_way_to_a_standby_that_could_take_over() {
         assert_eq!(taken, takeover);
     }
 }
+
+#[test]
+fn a_lease_that_has_run_out_goes_to_the_node_that_has_asked_longest() {
+    for is_alive in [true, false] {
+        let mut desk = Desk::new();
+        desk.close(1);
+        while desk.now < LEASE {
+            assert!(!desk.serves(5, ABLE) && !desk.serves(2, ABLE));
+            desk.now += TICK;
+        }
+        assert!(!desk.serves(2, ABLE));
+        match is_alive {
+            true => assert!(desk.serves(5, ABLE)),
+            false => assert_eq!(desk.wait(None, (2, ABLE)), Some(0)),
+        }
+    }
+}
