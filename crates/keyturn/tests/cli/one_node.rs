@@ -106,6 +106,8 @@ fn a_height_in_a_nodes_list_of_orders_is_reported_only_once_it_is_proved() {
     let heights = |options: &str| {
         sandbox.ok(&format!("pay day.csv --from test:0 --results out.csv {options}"));
         let results = fs::read_to_string(sandbox.path("out.csv")).unwrap();
+        // The next run would keep these heights.
+        fs::remove_file(sandbox.path("out.csv")).unwrap();
         Vec::from_iter(results.lines().skip(1).map(|it| it.split(',').nth(7).unwrap().to_owned()))
     };
     let paid = heights("");
