@@ -12,4 +12,6 @@
 
 **Cost.** Up to one more window of single payments can wait. A bulk of a client that holds nothing is read before it is refused.
 
+**Left.** Four clients that hold a whole block's bytes still keep it out, as `known_limit_very_large_transfers_keep_out_no_single_payment` shows. That bound limits the node's memory, and one payment of a joint account can have tens of kilobytes. I tried no other.
+
 **Test.** `bulks_keep_out_no_single_payment_until_there_are_as_many_clients_as_places`.

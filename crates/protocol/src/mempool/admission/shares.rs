@@ -181,6 +181,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it is told busy")]
+    fn known_limit_very_large_transfers_keep_out_no_single_payment() {
+        let mut shares = Shares::default();
+        (0..4).for_each(|it| shares.take(client(it), Places::one(WINDOW.bytes / 2)));
+        assert!(shares.has_room_for_one(client(9), WINDOW), "it is told busy");
+    }
+
+    #[test]
     fn the_addresses_of_one_host_are_one_client() {
         let at = |address: &str| Client::at(address.parse().unwrap());
         assert_eq!(at("2001:db8::1"), at("2001:db8::2"));
