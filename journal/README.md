@@ -96,6 +96,8 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`audit` and `export` failed in a halt if the node had an `admin` address](bug-audit-in-a-halt.md)
 - [An audit passed data that it had not read, and left out approvers](bug-audit-passed-unread-data.md)
 - [A balance without the payment that had just been acknowledged](bug-balance-before-a-receipt.md)
+- [Blocks that were full by their bytes did not count as full](bug-blocks-full-of-bytes.md)
+- [A few clients' bulks shut every other client out](bug-bulks-shut-out-single-payments.md)
 - [One burst all but stops the chain on slow links](bug-burst-halts-slow-links.md)
 - [Busy followers shut out a quiet one](bug-busy-guests-shut-out-another.md)
 - [The simulator waited for a change that was rightly postponed](bug-calm-waited-for-a-lost-applicant.md)
@@ -105,6 +107,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`pay` repeated a row that release 0.1 paid from a column during the run](bug-columns-searched-once-a-run.md)
 - [Operators' commands went by an old schedule](bug-commands-go-by-an-old-schedule.md)
 - [Operators' commands reported failure though they had worked](bug-commands-report-false-failure.md)
+- [A node in a crash loop kept the signer from its standby](bug-crash-loop-kept-the-signer.md)
 - [One cut listing ended an audit](bug-cut-listing-ended-an-audit.md)
 - [A file that was cut inside a reference paid that row twice](bug-cut-reference-paid-twice.md)
 - [Damage was never mended, though a good copy existed](bug-damage-never-mended.md)
@@ -127,6 +130,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An export misjudged a stranded node, and a slow one](bug-export-misjudged-its-node.md)
 - [What an export of release 0.2 added was hidden by a later part](bug-export-of-0.2-hidden-by-a-part.md)
 - [An export stopped at a lost body](bug-export-stopped-at-a-lost-body.md)
+- [One failed read made an overtaken rekey report success](bug-failed-read-hid-a-lost-rekey.md)
 - [A settled long order got `out_of_turn` if its search failed](bug-failed-search-said-out-of-turn.md)
 - [One failed upload left a hole that broke audits, `restore` and look-ups](bug-failed-upload-left-a-hole.md)
 - [A flood got another client's transfer handed back, and its test had one client](bug-flood-test-had-one-client.md)
@@ -148,12 +152,14 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Guests cost a node more than their limits say](bug-guests-outgrow-their-limits.md)
 - [A halt just after a correction of the clocks was made up slowly](bug-halt-after-a-clock-step.md)
 - [Seed 62043466: a halt for a block whose last holder has no keys](bug-halt-for-a-keyless-holder.md)
+- [A handover or a snapshot of lost blocks failed a true history](bug-handover-of-lost-blocks.md)
 - [A backup by hard links passed for an intact signing record](bug-hard-linked-record-passes-for-intact.md)
 - [Seed 508: a node with all its votes said that it was held back](bug-held-back-again.md)
 - [Nodes with lost records vouched for an old height](bug-held-back-nodes-vouch.md)
 - [Nodes gave up on the time, and dated payments early](bug-holds-gave-up.md)
 - [A hole in the last epoch's headers passed for the archive's end](bug-hole-in-the-last-headers.md)
 - [Three ways past the note of a transfer with no reference](bug-holes-in-the-note-of-a-transfer.md)
+- [The check of the home could cost a node its signer](bug-home-check-held-up-the-lease.md)
 - [`init` hid a lost signing record](bug-init-hides-a-lost-record.md)
 - [`init --validator` made a follower in a home with no keys](bug-init-ignores-validator.md)
 - [A joint account got its holders' replaced keys](bug-joint-account-takes-retired-keys.md)
@@ -164,11 +170,13 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`key register` and `key claim` reported success, and the validator got no vote](bug-key-commands-report-false-success.md)
 - [A key file whose first read failed was never read again](bug-key-file-never-read-again.md)
 - [A flipped bit made a key file another key](bug-key-file-without-checksum.md)
+- [An operator who could not write to `data/` could make no key](bug-key-needed-a-writable-data-folder.md)
 - [A process that got its keys signed at once, beside a voting copy](bug-keyless-process-signs-beside-a-copy.md)
 - [Keys stayed in the clear after `key encrypt` and `key retire`](bug-keys-left-in-the-clear.md)
 - [New keys were sealed under a mistyped passphrase](bug-keys-sealed-under-a-typo.md)
 - [Under version 4 a key still signs over 5,000 bytes](bug-keys-sign-over-5000-bytes.md)
 - [A wallet stopped with `pruned` after it was killed during a payment](bug-killed-payment-stops-a-wallet.md)
+- [After a kill, the results called paid rows `not_sent`](bug-killed-run-left-not-sent.md)
 - [One peer's low height cleared the mark of a validator that is a quorum by itself](bug-laggard-clears-a-heavy-validators-mark.md)
 - [A node that lagged refused the resend of a settled payment](bug-lagging-node-refuses-a-resend.md)
 - [Every node could prune the last copy](bug-last-copy-pruned.md)
@@ -194,6 +202,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One lost certificate kept out all older ones](bug-lost-certificate-kept-out-older.md)
 - [Lost history showed no gap](bug-lost-history-showed-no-gap.md)
 - [Keys that were lost long before the cut-off still counted as ready](bug-lost-keys-counted-as-ready.md)
+- [A lost pass cost three blocks](bug-lost-pass-cost-three-blocks.md)
 - [After a height of hundreds of rounds, a quorum was slow to go on](bug-many-rounds-slow-a-return.md)
 - [A merge of indexes stopped all uploads](bug-merge-stopped-uploads.md)
 - [A mistyped bucket became a directory, and a foreign directory was called too new](bug-mistyped-bucket-became-a-directory.md)
@@ -206,14 +215,17 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Followers kept a needed replacement out](bug-new-seat-had-no-place.md)
 - [A new seat reported ready before it had its links](bug-new-seat-without-links.md)
 - [A new signer that had made a key vouched for older keys](bug-new-signer-vouches-for-old-keys.md)
+- [A follower that was started in a halt could not be exported](bug-no-export-from-a-halted-follower.md)
 - [A running validator with no key was listed as having no link](bug-no-key-shown-as-no-link.md)
 - [A stopped `pay` called rows `not_sent` that could still commit](bug-not-sent-replaced-unknown.md)
 - [A node refused a proposal on an old state](bug-objection-on-an-old-state.md)
 - [An offline copy of a wallet signed a row that another copy had paid](bug-offline-copy-signs-a-paid-row.md)
 - [An offline owner signed a long draft, and then a short one of the same reference](bug-offline-long-then-short.md)
+- [Old keys can forge a history, or take a laggard's seat](bug-old-keys-forge-a-history.md)
 - [An old outcome was given as a reference's newest](bug-old-outcome-below-a-gap.md)
 - [Old peers behind relays confirmed a stale node](bug-old-peers-behind-relays.md)
 - [Three wrong answers about the schedule](bug-old-schedule-and-used-keys.md)
+- [Three commands gave an old schedule as today's](bug-old-schedule-given-as-todays.md)
 - [An older copy passed for the archive](bug-older-copy-passed-by-an-upload.md)
 - [An older cursor repeated lines in a rotated file](bug-older-cursor-repeats-lines.md)
 - [One kind of the uploader's work starved the others](bug-one-backlog-starved-the-uploader.md)
@@ -229,6 +241,8 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [An output option replaced an archive's objects](bug-output-replaces-an-archive.md)
 - [A rekey that lost its block still reported success, as a draft or when repeated](bug-overtaken-rekey-still-succeeded.md)
 - [A node denied a payment that had a receipt](bug-paid-payment-denied.md)
+- [A read error that passed cost a node its only snapshot](bug-passing-read-error-cost-a-snapshot.md)
+- [`localnet pause` returned before the nodes were frozen](bug-pause-returned-early.md)
 - [`pay` flooded a thin uplink with its own resends](bug-pay-floods-its-uplink.md)
 - [A payer ignored its timeout, and ended under `nohup`](bug-payer-hangs-or-hangs-up.md)
 - [A command gave up on a catch-up that was about to end](bug-payer-left-a-short-catch-up.md)
@@ -262,6 +276,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [The Python client called a live draft void, and an earlier payment new](bug-python-verdicts-from-an-old-state.md)
 - [A lower limit let one bank use up another's quota](bug-quotas-overbooked.md)
 - [Of two exports at once, the longer could leave a hole](bug-racing-exports-left-a-hole.md)
+- [A request for a node's status could stop the node for good](bug-read-lock-taken-twice.md)
 - [A node reported ready though its signer could not start again](bug-ready-beside-a-signer-that-cannot-restart.md)
 - [Nodes reported ready though they could not vote at the activation](bug-ready-but-unable-to-vote.md)
 - [A signer that was rebuilt from its backup trusted a record that a standby had outvoted](bug-rebuilt-signer-trusts-a-stale-record.md)
@@ -282,11 +297,15 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`account rekey` sealed the new key under a stray passphrase](bug-rekey-under-a-stray-passphrase.md)
 - [A lying relay kept a node from blaming any lane](bug-relay-shields-a-lane.md)
 - [A node went on dropping signatures after their other copy was gone](bug-released-signatures-never-expired.md)
+- [The remedy for damage left the record's mark behind](bug-remedy-left-the-mark-behind.md)
 - [Repairs destroyed or hid intact bodies](bug-repairs-destroyed-bodies.md)
+- [A repeated `genesis descriptor` left no signing record](bug-repeated-descriptor-left-no-record.md)
 - [Three more ways in which replaced keys got an account](bug-replaced-keys-again.md)
 - [A node whose lease had run out denied a payment](bug-replaced-node-confirmed-reads.md)
 - [After a key's replacement the new node never voted](bug-replaced-validator-never-votes.md)
+- [`key replace` sealed new keys under a stray passphrase](bug-replacement-under-a-stray-passphrase.md)
 - [`key register` and `schedule check` overlooked a pending replacement of keys](bug-replacement-voids-a-registration.md)
+- [A file that LibreOffice had opened and saved was paid twice](bug-resaved-file-was-paid-twice.md)
 - [A restart hid an account's orders](bug-restart-hides-sent-orders.md)
 - [A node that restarted itself seemed to have exited](bug-restart-looks-like-an-exit.md)
 - [A node's own restart read settings that were meant for later](bug-restart-read-later-settings.md)
@@ -296,20 +315,24 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`restore` did not read back the bodies that wait for a keeper](bug-restore-skipped-bodies-that-await-a-keeper.md)
 - [`restore` reported success and left damage on the disk](bug-restore-skipped-damage-on-the-disk.md)
 - [`restore` stopped at damage that need not have stopped it](bug-restore-stops-at-damage.md)
+- [`restore` took no state below an epoch that did not verify](bug-restore-took-no-state-below-a-false-epoch.md)
 - [`restore` took a forged history, and refused true ones](bug-restore-trusted-and-refused-wrongly.md)
 - [Backups that were restored in a stall forked the chain](bug-restored-backups-fork.md)
 - [Signatures that came back still counted as lacking, and were then pruned with no keeper](bug-restored-signatures-counted-as-lacking.md)
 - [A node that ran on never heard that its signer was restored, or that its standby had voted](bug-restored-signer-beside-a-running-node.md)
 - [A file of results paid a row again that release 0.1 had paid with a padded reference](bug-results-dropped-a-padding.md)
+- [A repeat of `payment submit` wrote `unknown` over settled rows](bug-results-lost-their-outcomes.md)
 - [Resumed nodes wrote over the certified history in their archive](bug-resumed-nodes-wrote-over-their-archive.md)
 - [A retention was recorded for the wrong network](bug-retention-of-another-network.md)
 - [A slip in the settings deleted history unasked](bug-retention-slips.md)
 - [`key retire` erased a key before the handover was safe](bug-retire-before-the-handover-is-safe.md)
 - [`key retire` erased keys that were needed](bug-retire-erases-a-needed-key.md)
+- [Seven tries of one payment stopped a wallet](bug-retries-stopped-a-wallet.md)
 - [Rows were dropped, or paid against their columns, and a list was half paid](bug-rows-dropped-or-misread.md)
 - [Behind a replacement of keys, the schedule foretold what could not happen](bug-schedule-behind-a-replacement.md)
 - [`schedule show` failed in a halt](bug-schedule-not-shown-in-a-halt.md)
 - [`schedule check`, `show` and `wait` told what would not happen](bug-schedule-tells-what-will-not-happen.md)
+- [Scrubs kept a failed upload from its next try](bug-scrubs-starved-a-failed-upload.md)
 - [The search for a payment denied receipts, and had no bound](bug-search-for-a-payment.md)
 - [Python's search for padded references used up a draft's time limit](bug-search-used-up-a-drafts-time.md)
 - [A second archive was called whole with epochs left out](bug-second-archive-skipped-epochs.md)
@@ -325,19 +348,24 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A pruning node left the blocks that it skipped out of its archive](bug-skipped-bodies-miss-the-archive.md)
 - [Two runs on one machine both reported `paid_now`](bug-slot-taken-after-the-search.md)
 - [A validator with a slow signer cast no votes, and said that it voted](bug-slow-signer-raised-no-alert.md)
+- [Slow validators delay payments](bug-slow-validators-delay-payments.md)
 - [A snapshot never arrives on a thin link](bug-snapshot-on-a-thin-link.md)
+- [Three amounts that a comma split were paid short](bug-split-amounts-were-paid-short.md)
 - [Nodes denied payments that had receipts](bug-stale-answers.md)
 - [The Rust client's check of a list's balance could be stale](bug-stale-balance-rust.md)
+- [Certificates from an unfinished upload stayed in place of the true ones](bug-stale-certificates-stayed.md)
 - [A standby that took over heard no clocks](bug-standby-heard-no-clocks.md)
 - [A standby resumed on a guard that its active node had found to lack votes](bug-standby-trusts-a-guard-found-lost.md)
 - [A node that started in a halt withheld its schedule and ended statements](bug-start-in-a-halt-withholds-the-schedule.md)
 - [`keyturn status` said nothing while payments waited](bug-status-hid-a-hold.md)
+- [`status` counted a stopped validator as voting](bug-stopped-node-counted-as-voting.md)
 - [A restore that was stopped looked like damage](bug-stopped-restore-looked-damaged.md)
 - [A stream of transfers ends when its node skips to a snapshot](bug-stream-ends-at-a-snapshot.md)
 - [A node that could not vote kept the signer](bug-stuck-node-kept-the-signer.md)
 - [Two seeds missed the limit for a takeover](bug-takeover-judged-too-early.md)
 - [A node and its standby restarted each other for ever](bug-takeover-lost-its-lease.md)
 - [Twelve tests failed on an overloaded machine](bug-tests-on-an-overloaded-machine.md)
+- [Tests that failed now and then](bug-tests-that-failed-now-and-then.md)
 - [A thief could hold up the replacement of the keys it had stolen](bug-thief-keeps-the-report-out.md)
 - [Overlapping submits in Python shared a turn](bug-three-submits-shared-a-turn.md)
 - [A store that throttled some objects left lasting gaps](bug-throttled-objects-became-gaps.md)
@@ -345,12 +373,14 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`key import` of a key that a token had lost wrote nothing](bug-token-import-writes-nothing.md)
 - [Overlapping rekeys destroyed a token wallet's key](bug-token-rekey-destroys-the-new-key.md)
 - [Python could not pay from a token wallet that had another one's keys](bug-token-wallet-could-not-pay.md)
+- [Operators were told to wait for blocks that were gone](bug-told-to-wait-for-lost-blocks.md)
 - [A `transfer` with no reference paid again after a crash](bug-transfer-repeated-in-doubt.md)
 - [A true chain was reported as a fork](bug-true-chain-called-a-fork.md)
 - [The signer's turns undid `keyturn resume`](bug-turn-undoes-resume.md)
 - [In a long halt, all validators move to standbys that do not know each other](bug-turns-strand-the-standbys.md)
 - [Two copies of a home could both sign](bug-two-copies-both-sign.md)
-- [Damage to both an epoch and a handover defeats a restore from an early archive](bug-two-damaged-heads-defeat-restore.md)
+- [Damage to both an epoch and a handover defeated a restore from an early archive](bug-two-damaged-heads-defeat-restore.md)
+- [Two followers with one `--out` wrote over each other's lines](bug-two-followers-shared-a-file.md)
 - [One liar and one takeover halted the chain for good](bug-two-proposals-and-a-takeover-halt.md)
 - [A wallet that held all its orders could not pay through the other client](bug-two-records-in-one-wallet.md)
 - [Two lying nodes ended a payment that an honest one never got](bug-two-refusers-ended-a-payment.md)
@@ -359,6 +389,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One client freezes the API, or makes a node take gigabytes](bug-unbounded-requests.md)
 - [A node that nobody heard kept openings for 30 s](bug-unheard-node-keeps-openings.md)
 - [A key file that a node did not need stopped its start](bug-unneeded-key-stops-the-start.md)
+- [Headers that could not be read counted as none, or as the node's own](bug-unread-headers-counted-as-none.md)
 - [A `transfer` was paid twice past one note that its user could not open](bug-unreadable-note-paid-twice.md)
 - [A `transfer` was repeated past a note that its user could not read](bug-unreadable-notes-counted-as-none.md)
 - [Nodes that could not write their home all ended at the next handover](bug-unwritable-home-halted-a-handover.md)
@@ -367,6 +398,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A wallet or a draft stopped with `pruned`, with no fault](bug-wallet-stops-with-no-fault.md)
 - [Six more ways in which pruning stopped a wallet](bug-wallets-stopped-by-pruning.md)
 - [A wiped node fetched less than it should keep](bug-wiped-node-fetched-too-little.md)
+- [A wiped node read its archive at three epochs a second](bug-wiped-node-read-its-archive-slowly.md)
 - [Blocks' times ran ahead or behind](bug-wrong-dates.md)
 - [Wallets used up a shared token's tries](bug-wrong-pins-lock-the-token.md)
 - [Four wrong answers about drafts](bug-wrong-words-about-drafts.md)

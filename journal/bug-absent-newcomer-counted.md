@@ -16,3 +16,5 @@
 
 `known_limit_a_member_that_reports_after_a_newcomer_counts_only_if_they_have_a_link` shows the late member. No message takes the newcomer's report back, and one would need a new protocol version.
 For the links between newcomers no fix was tried, and none is shown to be impossible.
+
+Of two newcomers that need each other, the first must reach every ready member, since it cannot know that the other runs. `known_limit_two_newcomers_need_no_link_to_a_member_that_they_could_do_without` shows the postponement that this can cost.
