@@ -47,8 +47,13 @@ fn openings(net: &Net, first: u128) -> Vec<Transfer> {
 
 /// Keeps one request open at `node` for ever, and counts the outcomes. Like a real client, it sends
 /// again what a node had no room for.
-async fn flood(net: &Net, node: usize, next: impl Fn() -> Vec<Transfer>, outcomes: &Cell<usize>) {
-    let mut transfers = next();
+async fn flood(
+    net: &Net,
+    node: usize,
+    mut transfers: Vec<Transfer>,
+    next: impl Fn() -> Vec<Transfer>,
+    outcomes: &Cell<usize>,
+) {
     loop {
         let mut answered = 0;
         if let Ok(mut frames) = net.node(node).submit(&Vec::from_iter(&transfers)).await {
@@ -98,7 +103,10 @@ async fn pay_once_a_second(net: &Net) {
 async fn pay_beside(net: Net, request: fn(&Net, u128) -> Vec<Transfer>) {
     let (first, outcomes) = (Cell::new(0), Cell::new(0));
     let next = || request(&net, first.replace(first.get() + ITEMS));
-    let floods = (0..VALIDATORS * REQUESTS).map(|at| flood(&net, at % VALIDATORS, next, &outcomes));
+    // Signing these can take longer than all the payments, so the payer's clock starts only after it.
+    let floods = Vec::from_iter(
+        (0..VALIDATORS * REQUESTS).map(|at| flood(&net, at % VALIDATORS, next(), next, &outcomes)),
+    );
     tokio::select! {
         _ = join_all(floods) => unreachable!("a flood never ends"),
         () = pay_once_a_second(&net) => {}
