@@ -62,12 +62,21 @@ I expected that a key takes the seat only after some node has reported it. A rep
 | A fork: an upgrade or a move into a signer still listed every key at hand | That exception is deleted |
 | Three halts: a key that came after its report, one whose node was down while that was due, and a late key were never listed | A key that the validator itself has registered is listed at once. Only a replacement waits for its report |
 
-**What is left.** If two machines have the key, and the old one runs while the report is due, its disk is just that of the only holder after a power cut, which must resume by itself. So that has no fix.
+**A tester of the fifth fix** found two halts and a fork.
+
+| Find | Change |
+|---|---|
+| A lone validator halted if it was upgraded, or moved into a signer, after its own replacement had locked in | Keys that have locked in are listed too. An old machine that is given them just then has the same disk, so the limit below has grown by that half epoch |
+| A node that waited for a late key never listed the one in its seat | It does |
+| A fork: an old home that had made a replacement's key, which then moved elsewhere, vouched for it | None. Its disk is that of a home whose node was only down. Listing no key at its making would close it for key files, and hold back every node that is down over its own new key |
+
+**What is left.** If two machines have had the key, and the old one made it or ran while it was registered, due or locked in, its disk is just that of the only holder after a power cut, which must resume by itself. So that has no fix.
 An earlier release's empty record can still be fooled by a handover that its node only replays.
 
-**Cost.** A key that was made elsewhere, and is not in a running node between its registration and its start, or while a replacement's report is due, needs a moving chain or `resume`. So does a node that was down over both its upgrade and the start of a new key.
+**Cost.** A key that was made elsewhere, and is not in a running node between its registration and its start, or from a replacement's report on, needs a moving chain or `resume`. So does a node that was down over both its upgrade and the start of a new key.
 
-**Tests.** `a_node_lists_a_key_that_its_validator_has_registered_though_no_report_is_due`, `an_old_record_does_not_vouch_for_a_hybrid_seat_that_kept_one_of_its_keys`, `an_upgraded_node_resumes_though_it_has_stored_a_handover_since_its_last_vote`,
+**Tests.** `a_lone_validator_that_is_upgraded_after_its_replacement_has_locked_in_goes_on`, `a_node_that_waits_for_a_late_key_lists_the_one_that_it_has`,
+`a_node_lists_a_key_that_its_validator_has_registered_though_no_report_is_due`, `an_old_record_does_not_vouch_for_a_hybrid_seat_that_kept_one_of_its_keys`, `an_upgraded_node_resumes_though_it_has_stored_a_handover_since_its_last_vote`,
 `a_record_does_not_vouch_for_an_imported_key_that_another_machine_reported_ready`, `a_node_that_has_lost_its_keys_takes_the_seat_with_imported_ones`, `a_key_is_listed_only_if_it_is_claimed_from_before_a_barrier_until_after_it`,
 `an_old_record_does_not_vouch_for_a_key_that_was_made_and_used_elsewhere`, `a_record_does_not_vouch_for_keys_that_took_the_seat_while_it_was_away`,
 `an_imported_key_is_strange_until_the_node_that_is_served_vouches_for_it`,

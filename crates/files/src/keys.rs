@@ -141,6 +141,19 @@ impl KeyDir {
         Ok(())
     }
 
+    /// Fails if there is a passphrase, and any key file that is not seen to be under it.
+    pub fn require_all_under_passphrase(&self) -> Result<(), FileError> {
+        let clear = Self::new(self.dir.clone(), None);
+        let is_outside = |path: &PathBuf| clear.read(path).is_ok() || self.read(path).is_err();
+        match self.paths()?.into_iter().find(|path| self.passphrase.is_some() && is_outside(path)) {
+            Some(path) => Err(FileError::at(&path)(
+                "a passphrase is set, but this key is not under it. Unset it, or first run \
+                 `keyturn key encrypt`, or move the file elsewhere if it is damaged",
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// Puts `file` under the passphrase, and says whether it was not yet. A crash leaves the old
     /// file or the new one. A symbolic link stays, and its target is encrypted.
     pub fn encrypt(&self, file: &KeyFile) -> Result<bool, FileError> {

@@ -111,7 +111,7 @@ impl OperatorClient {
     pub async fn replacement(&self) -> Result<Replacement> {
         // These keys take the seat with no report that its node can open them.
         if let Some(dir) = self.keys.key_dir() {
-            dir.require_no_stray_passphrase().code(BAD_INPUT)?;
+            dir.require_all_under_passphrase().code(BAD_INPUT)?;
         }
         let view = self.view().await?;
         self.standing(&view)?;

@@ -2,11 +2,13 @@
 
 use std::fs;
 
-use keyturn::localnet::Localnet;
+use keyturn::localnet::{Init, Localnet};
 use keyturn_store::KnownKeys;
 
 use crate::history::{new_home, start_home, status, stop_home};
-use crate::support::{Sandbox, quick, reason, start_until_voting, until, wait_blocks};
+use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
+
+const REPLACE: &str = "--replace-keys keys.json --min-ready 1";
 
 /// The home `new` has made keys for validator 3, whose node still votes with its old ones.
 fn with_new_keys(sandbox: &Sandbox) -> Localnet {
@@ -29,9 +31,8 @@ fn import_into_the_old_home(sandbox: &Sandbox) {
     sandbox.ok(&format!("key import --home net/node3 new/keys/{key}"));
 }
 
-fn replace_keys(sandbox: &Sandbox, net: &Localnet) {
-    let proposed =
-        sandbox.ok("schedule propose --home net/node0 --replace-keys keys.json --min-ready 1");
+fn activate(sandbox: &Sandbox, net: &Localnet, change: &str) {
+    let proposed = sandbox.ok(&format!("schedule propose --home net/node0 {change}"));
     let proposal = proposed["proposal"].as_str().unwrap();
     for home in ["net/node1", "net/node2"] {
         sandbox.ok(&format!("schedule approve --home {home} --proposal {proposal}"));
@@ -52,7 +53,7 @@ fn a_record_does_not_vouch_for_an_imported_key_that_another_machine_reported_rea
     wait_blocks(&net, 3, 30);
     net.kill(&[3]).unwrap();
     let (home, new) = start_home(&sandbox, &net, "new");
-    replace_keys(&sandbox, &net);
+    activate(&sandbox, &net, REPLACE);
     until("it votes", || status(&new).is_some_and(|status| status.voting));
     stop_home(home);
     // Until no peer could show one of its votes.
@@ -77,7 +78,7 @@ fn a_node_that_has_lost_its_keys_takes_the_seat_with_imported_ones() {
     // Earlier releases kept no list.
     fs::remove_file(KnownKeys::beside(&net.home(3).data_dir()).0).unwrap();
     net.start(&[3]).unwrap();
-    replace_keys(&sandbox, &net);
+    activate(&sandbox, &net, REPLACE);
     until("it votes", || reason(&net, 3).is_none());
     net.kill(&[2]).unwrap();
     wait_blocks(&net, 3, 5);
@@ -97,4 +98,37 @@ fn a_node_lists_a_key_that_its_validator_has_registered_though_no_report_is_due(
     assert!(!list.read().unwrap().contains(&registered));
     start_until_voting(&net);
     until("it lists that too", || list.read().unwrap().contains(&registered));
+}
+
+#[test]
+fn a_node_that_waits_for_a_late_key_lists_the_one_that_it_has() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    sandbox.ok("key register --scheme ml-dsa-65 --home net/node0 net/node1 net/node2");
+    activate(&sandbox, &net, "--suite hybrid --min-ready 0.7");
+    until("it lacks a key", || reason(&net, 3).is_some_and(|why| why.contains("no registered")));
+    wait_blocks(&net, 3, 3);
+    net.stop(&[3]).unwrap();
+    let list = KnownKeys::beside(&net.home(3).data_dir());
+    fs::write(&list.0, "").unwrap();
+    net.start(&[3]).unwrap();
+    until("it lists its key", || !list.read().unwrap().is_empty());
+}
+
+#[test]
+fn a_lone_validator_that_is_upgraded_after_its_replacement_has_locked_in_goes_on() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { epoch_blocks: Some(400), ..quick(1) });
+    sandbox.ok("key replace --home net/node0 --out keys.json");
+    sandbox.ok("schedule propose --home net/node0 --replace-keys keys.json");
+    let log = net.process(0).log;
+    until("it has locked in", || fs::read_to_string(&log).unwrap().contains("locked in"));
+    let activation = height(&net, 0).next_multiple_of(400);
+    net.down().unwrap();
+    // Earlier releases kept no list.
+    fs::remove_file(KnownKeys::beside(&net.home(0).data_dir()).0).unwrap();
+    start_until_voting(&net);
+    let is_held_back = || reason(&net, 0).is_some_and(|why| why.starts_with("held back"));
+    until("the handover is over", || is_held_back() || height(&net, 0) > activation);
+    assert!(!is_held_back());
 }

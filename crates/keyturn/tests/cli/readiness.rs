@@ -262,7 +262,13 @@ fn a_replacement_is_not_put_under_a_passphrase_that_the_other_keys_lack() {
     let said = String::from_utf8(sealed(replace).stdout).unwrap();
     assert!(said.contains("not under it"), "{said}");
     assert_eq!(net.home(0).keys().unwrap().paths().unwrap().len(), 1);
+    assert!(sealed("key rotate --home net/node0 --scheme ed25519").status.success());
+    assert!(!sealed(replace).status.success(), "one sealed key stood for all");
     assert!(sealed("key encrypt net/node0").status.success() && sealed(replace).status.success());
+    for path in net.home(0).keys().unwrap().paths().unwrap() {
+        fs::write(path, "damaged").unwrap();
+    }
+    assert!(!sealed(replace).status.success());
 }
 
 #[test]

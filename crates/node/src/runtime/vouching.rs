@@ -58,14 +58,16 @@ pub fn claimed(
     (validator, standing, keyring): (ValidatorId, &Standing, &Keyring),
     governance: &Governance,
 ) -> Vec<Hash> {
-    let has_seat = matches!(standing, Standing::Voting | Standing::Waiting(_));
+    // While a seat lacks a late key, nobody votes with its other one.
+    let has_seat =
+        matches!(standing, Standing::Voting | Standing::Waiting(_) | Standing::Unregistered(_));
     let fingerprints = |keys: &Keys| Vec::from_iter(keys.iter().map(PublicKey::fingerprint));
     let seat = governance.committee().member(validator).map(|it| fingerprints(&it.keys));
     let seat = seat.unwrap_or_default();
-    // A replacement's keys are often another machine's, and can take the seat while this one is down.
+    // A replacement's keys are often another machine's, so they count no sooner than they must.
     let due = governance.keys_to_show(validator, keyring).map(|it| fingerprints(&it));
     let mut next = due.unwrap_or_default();
-    if has_seat || matches!(standing, Standing::Unregistered(_)) {
+    if has_seat {
         next.extend(governance.own_keys(validator));
     }
     let is_claimed = |key: &Hash| if seat.contains(key) { has_seat } else { next.contains(key) };
