@@ -108,6 +108,14 @@ impl Archive {
                 Ok(run) => Ok((first + run.headers.len() as u64).back(1)),
                 Err(it) if it.kind() == io::ErrorKind::NotFound && epoch == unlisted => continue,
                 Err(it) if !is_loss(&it) || (is_unreadable(&it) && last > tip) => Err(it),
+                // A store may also fail for a name that was never written. Nodes write bodies first.
+                Err(it)
+                    if is_unreadable(&it)
+                        && epoch == unlisted
+                        && !self.numbers(Kind::Bodies)?.contains(&epoch) =>
+                {
+                    continue;
+                }
                 Err(_) => Ok(last),
             };
         }

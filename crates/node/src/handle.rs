@@ -85,4 +85,8 @@ impl Handle {
     pub fn offer(&self, bundle: Bundle, again: bool) {
         self.inbox.push(Command::Input(Input::Offer { bundle, again }));
     }
+
+    pub(crate) fn resume(&self) {
+        self.inbox.push(Command::Input(Input::Resume));
+    }
 }

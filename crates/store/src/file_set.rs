@@ -113,6 +113,10 @@ impl FileSet {
         self.keys(number)
     }
 
+    pub fn set_tail_aside(&self, number: u64) -> io::Result<()> {
+        self.change(&self.slot(number), FrameFile::set_tail_aside)
+    }
+
     pub fn keys(&self, number: u64) -> io::Result<Vec<u64>> {
         Ok(self.look(number, FrameFile::keys)?.unwrap_or_default())
     }

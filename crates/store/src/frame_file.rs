@@ -238,9 +238,18 @@ impl FrameFile {
     }
 
     pub fn drop_torn_tail(&mut self) -> io::Result<()> {
+        self.drop_tail(Self::tail_has_whole_frame)
+    }
+
+    /// The same, but it also keeps a copy of a last frame whose head is damaged.
+    pub fn set_tail_aside(&mut self) -> io::Result<()> {
+        self.drop_tail(|_, bytes| Ok(bytes > Head::BYTES as u64))
+    }
+
+    fn drop_tail(&mut self, is_of_use: fn(&Self, u64) -> io::Result<bool>) -> io::Result<()> {
         match std::mem::replace(&mut self.tail, Tail::None) {
             Tail::None => return Ok(()),
-            Tail::Torn => self.keep_tail()?,
+            Tail::Torn => self.keep_tail(is_of_use)?,
             Tail::Staged => {}
         }
         self.file.set_len(self.end)?;
@@ -248,7 +257,7 @@ impl FrameFile {
     }
 
     /// Copies a tail that may be the only place where some frame is.
-    fn keep_tail(&self) -> io::Result<()> {
+    fn keep_tail(&self, is_of_use: fn(&Self, u64) -> io::Result<bool>) -> io::Result<()> {
         let (path, tail_bytes) = (self.file.path(), self.file.metadata()?.len() - self.end);
         if self.tail_is_one_cut_frame(tail_bytes)? {
             return Ok(());
@@ -256,7 +265,7 @@ impl FrameFile {
         // A crash tears little else, so a long tail is damage. Only then is the whole file worth its room.
         let from = if tail_bytes > 2 * MAX_UNSYNCED_BYTES {
             0
-        } else if self.tail_has_whole_frame(tail_bytes)? {
+        } else if is_of_use(self, tail_bytes)? {
             self.end
         } else {
             return Ok(());

@@ -126,16 +126,16 @@ async fn resume(home: &Home, node: &Node) -> Result<Status> {
         status = node.status().await?;
     }
     let was_held = status.reason.as_deref().is_some_and(is_held);
+    let require_not_behind = |status: &Status| match status.archive_trouble.clone() {
+        Some(it) if it.starts_with(keyturn_node::ARCHIVE_IS_AHEAD) => Err(failure("refused", it)),
+        Some(it) if is_unread(&it) => {
+            Err(failure("refused", format!("{it}. Run this again once it has looked")))
+        }
+        _ => Ok(()),
+    };
     if was_held {
+        require_not_behind(&status)?;
         if let Some(trouble) = &status.archive_trouble {
-            if trouble.starts_with(keyturn_node::ARCHIVE_IS_AHEAD) {
-                return Err(failure("refused", trouble.clone()));
-            } else if is_unread(trouble) {
-                return Err(failure(
-                    "refused",
-                    format!("{trouble}. Run this again once it has looked"),
-                ));
-            }
             progress(format_args!("warning: its archive is in trouble: {trouble}"));
         }
         home.request_resume()?;
@@ -147,7 +147,10 @@ async fn resume(home: &Home, node: &Node) -> Result<Status> {
             let cause = "the node has only now been held back; to resume it, run this again";
             return Err(failure("refused", cause));
         }
-        if !is_held(reason) && !is_on_its_way(reason) {
+        if is_held(reason) {
+            // The node looks over its archive again before it grants the request.
+            require_not_behind(&status)?;
+        } else if !is_on_its_way(reason) {
             return Err(failure("refused", format!("the node is not held back; it is {reason:?}")));
         }
         tokio::time::sleep(Duration::from_millis(100)).await;

@@ -70,6 +70,8 @@ struct Known {
     failure: Option<String>,
     /// A look-up could not reach the archive, so the uploader tries at once.
     is_in_doubt: bool,
+    /// The operator has asked to resume the node, which the uploader does after another survey.
+    is_resume_asked: bool,
     /// How often damage was found, mended or not.
     damage_found: u64,
 }
@@ -103,6 +105,10 @@ pub struct ArchiveHealth {
 impl ArchiveState {
     pub fn readers(&self) -> Option<&(Finder, Tables)> {
         self.readers.get()
+    }
+
+    pub fn ask_to_resume(&self) {
+        self.known.lock().is_resume_asked = true;
     }
 
     pub fn doubt(&self) {

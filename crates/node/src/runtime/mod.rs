@@ -156,7 +156,8 @@ fn start_and_run(home: &Home) -> Result<()> {
     }
     let node = handle.clone();
     process::spawn("damage", Priority::Normal, &inbox, move |_| damage::stop_if_alone(&node))?;
-    if let Some((state, location)) = handle.archive.clone().zip(config.archive.as_ref()) {
+    let archive = handle.archive.clone();
+    if let Some((state, location)) = archive.clone().zip(config.archive.as_ref()) {
         let (node, location) = (handle.clone(), location.within(home.dir()));
         process::spawn("archive", Priority::Low, &inbox, move |_| {
             archive::upload(&node, &state, &location)
@@ -172,7 +173,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     let (own, node) = (post.clone(), (store.clone(), view.subscribe(), executor.ledger()));
     let lease = watch.lease_term();
     process::spawn("watch", Priority::Normal, &inbox, move |inbox| {
-        watch.run(reload, (&node.0, &node.1, &node.2), inbox, &own)
+        watch.run(reload, (&node.0, &node.1, &node.2), archive.as_deref(), inbox, &own)
     })?;
     let parts =
         Parts { executor, committee, store, record, probe, counters: counters.clone(), origin };

@@ -25,6 +25,7 @@ use super::post::Post;
 use super::reload::Reload;
 use super::remote_keys::{LeaseTerm, RemoteKeys, restart};
 use super::vouching::{self, Vouching};
+use crate::archive::ArchiveState;
 use crate::{Home, HomeError, View};
 
 /// Listing a small directory this often costs microseconds, and unlike change notifications it
@@ -209,6 +210,7 @@ impl Watch {
         mut self,
         mut reload: Reload,
         (store, view, ledger): (&ChainStore, &Receiver<View>, &Shared),
+        archive: Option<&ArchiveState>,
         inbox: &Inbox,
         post: &Post,
     ) -> Result<()> {
@@ -224,7 +226,10 @@ impl Watch {
             }
             if self.home.take_resume_request() {
                 tracing::warn!("the operator asks to resume");
-                inbox.push(Command::Input(Input::Resume));
+                match archive {
+                    Some(archive) => archive.ask_to_resume(),
+                    None => inbox.push(Command::Input(Input::Resume)),
+                }
             }
             // A command that makes a validator's new keys writes a record for them.
             if self.record_on_disk().is_some_and(|now| Some(now) != self.record) {

@@ -93,6 +93,10 @@ impl Handovers {
             let cause = format!("the handover to committee {synced} is damaged or gone");
             return Err(damaged(&handovers.path(), cause));
         }
+        // A stand-in may come from the tail, which the next write would cut off.
+        if mendable > 0 {
+            handovers.files.set_tail_aside(ONLY_FILE)?;
+        }
         // With key 0, a directory that holds no block yet still refuses another network's genesis.
         for key in [0, FENCE_KEY].into_iter().filter(|key| !keys.contains(key)) {
             handovers.files.append(ONLY_FILE, key, &())?;

@@ -4,6 +4,8 @@ use std::fs;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
+use keyturn_archive::Archive;
+
 use super::*;
 use crate::history::copy;
 use crate::support::start_until_voting;
@@ -166,4 +168,134 @@ fn the_certificates_of_an_unfinished_upload_give_way_to_the_true_ones() {
     net.down().unwrap();
     sandbox
         .ok(&format!("audit --genesis net/genesis.json --archive history --depth all --to {end}"));
+}
+
+#[test]
+fn resume_goes_by_what_the_archive_has_when_it_is_asked() {
+    let sandbox = Sandbox::new();
+    let (net, lost) = gone_back(&sandbox, || ());
+    let node = net.node(0).unwrap();
+    copy(&sandbox, "history/headers", "later");
+    remove_headers(&sandbox, lost);
+    start_held_back(&net);
+    await_status(&node, "it has looked", |now| now.archive_trouble.is_none());
+    copy(&sandbox, "later/.", "history/headers");
+    assert!(sandbox.fails("refused", RESUME).contains("later blocks"));
+    assert!(!status(&node).unwrap().voting);
+}
+
+/// Leaves a running node with a second history, in a copy of the archive, and with no peer. The archive
+/// `first` has the first history. Returns the node, and the last epoch, which is that of both.
+fn beside_a_copy_that_went_another_way(sandbox: &Sandbox) -> (Localnet, Node, u64) {
+    let (net, lost) = gone_back(sandbox, || ());
+    let (node, last) = (net.node(0).unwrap(), *lost.end());
+    copy(sandbox, "history", "first");
+    remove_headers(sandbox, lost);
+    fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
+    sandbox.snapshot("old", "net/node0");
+    net.home(0).write_config(&Config { archive: None, ..net.home(0).config().unwrap() }).unwrap();
+    sandbox.ok("node --accept-retention --home net/node0");
+    net.start(&[0]).unwrap();
+    let end = Height(last * 10 + 19);
+    await_status(&node, "it has other blocks", |now| now.height > end);
+    sandbox.ok(&format!("export --node {} --archive second --to {end}", node.url()));
+    net.down().unwrap();
+    new_home(sandbox, "other", &[net.network.validators[0].p2p.clone()], "");
+    sandbox.ok("restore --home other --archive second");
+    set_archive(sandbox, "other", "../history");
+    // It cannot upload the next epoch, by whose lack it would tell the two archives apart.
+    let next = sandbox.path(&format!("history/bodies/{:012}.bodies", last + 1));
+    let _ = fs::remove_file(&next);
+    fs::create_dir(next).unwrap();
+    fs::remove_file(sandbox.path(&format!("history/bodies/{last:012}.bodies"))).unwrap();
+    let other = start_home(sandbox, &net, "other").1;
+    await_status(&other, "it has uploaded", |now| now.archived == Some(end.back(10)));
+    (net, other, last)
+}
+
+fn swap(sandbox: &Sandbox, folder: &str) {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    let [a, b] = ["history", "first"].map(|it| sandbox.path(it).join(folder));
+    renameat_with(CWD, a, CWD, b, RenameFlags::EXCHANGE).unwrap();
+}
+
+fn await_refusal(sandbox: &Sandbox, node: &Node, words: &str) {
+    await_status(node, "it refuses the archive", |now| {
+        assert!(!sandbox.path("history/damaged/headers").exists(), "it has replaced headers");
+        is_troubled(words)(now)
+    });
+}
+
+#[test]
+fn a_scrub_leaves_certified_headers_that_have_taken_the_place_of_the_nodes() {
+    let sandbox = Sandbox::new();
+    let (_net, node, _) = beside_a_copy_that_went_another_way(&sandbox);
+    swap(&sandbox, "headers");
+    await_refusal(&sandbox, &node, "another certified history");
+}
+
+#[test]
+fn a_root_does_not_vouch_for_headers_that_are_rotten_or_cannot_be_read() {
+    let sandbox = Sandbox::new();
+    let (net, _, last) = beside_a_copy_that_went_another_way(&sandbox);
+    stop_home(&sandbox, "other");
+    swap(&sandbox, "");
+    spoil(&headers(&sandbox, last));
+    await_refusal(&sandbox, &start_home(&sandbox, &net, "other").1, "cannot tell");
+
+    // No body tells, and the histories may part in the epoch's second object.
+    stop_home(&sandbox, "other");
+    fs::remove_file(sandbox.path(&format!("history/bodies/{last:012}.bodies"))).unwrap();
+    let second = Location::Directory(sandbox.path("second"));
+    let second = Archive::create(&second, &net.home(0).genesis().unwrap()).unwrap();
+    let mut half = second.run(last).unwrap();
+    half.headers.truncate(5);
+    second.replace_run(&half).unwrap();
+    copy(&sandbox, &format!("second/headers/{last:012}.headers"), "history/headers");
+    let folder = headers(&sandbox, last).with_extension("");
+    fs::create_dir(&folder).unwrap();
+    make_unreadable(&folder.join(format!("{:012}.headers", last * 10 + 5)));
+    await_refusal(&sandbox, &start_home(&sandbox, &net, "other").1, "cannot tell");
+}
+
+#[test]
+fn an_export_whose_last_headers_are_torn_is_completed() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let node = net.node(0).unwrap();
+    wait_blocks(&net, 0, 30);
+    for options in ["--to 19", "--to 29 --no-bodies"] {
+        sandbox.ok(&format!("export --node {} --archive history {options}", node.url()));
+    }
+    let whole = fs::read(headers(&sandbox, 2)).unwrap();
+    fs::write(headers(&sandbox, 2), &whole[..whole.len() - 20]).unwrap();
+    restart_with(&sandbox, &net, |config| config.archive = Some(directory(&sandbox)));
+    await_status(&node, "it uploads", |now| {
+        assert!(!is_troubled("writes nothing")(now), "it has stopped");
+        now.archived >= Some(Height(39))
+    });
+    sandbox.ok(&format!("{AUDIT} --archive history --to 39"));
+}
+
+#[test]
+fn a_failing_name_of_headers_that_nobody_has_written_holds_up_no_other_work() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
+    let node = net.node(0).unwrap();
+    await_status(&node, "it uploads", |now| now.archived >= Some(Height(29)));
+    net.down().unwrap();
+    for kind in ["headers", "bodies"] {
+        let later = (2..).map(|it| sandbox.path(&format!("history/{kind}/{it:012}.{kind}")));
+        later.take_while(|it| it.exists()).for_each(|it| fs::remove_file(it).unwrap());
+    }
+    fs::remove_file(net.home(0).data_dir().join("archive.roots")).unwrap();
+    make_unreadable(&headers(&sandbox, 2));
+    let history = sandbox.path("history");
+    let url = shelf::serve(history.clone(), move |name| history.join(name));
+    let archive = Some("s3://shelf/main".parse().unwrap());
+    net.home(0).write_config(&Config { archive, ..net.home(0).config().unwrap() }).unwrap();
+    assert!(shelf::run(&sandbox, &url, "localnet start --dir net 0").status.success());
+    await_status(&node, "it has read the earlier epochs", |now| {
+        now.archived == Some(Height(19)) && is_troubled("000000000002.headers")(now)
+    });
 }

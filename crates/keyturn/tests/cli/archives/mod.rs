@@ -86,6 +86,13 @@ fn follower(
     start_home(sandbox, net, name).1
 }
 
+fn stop_home(sandbox: &Sandbox, name: &str) {
+    let home = Home::new(sandbox.path(name));
+    let process = keyturn::localnet::Process { log: home.dir().join("log"), home };
+    let pid = process.signal(rustix::process::Signal::TERM).unwrap().unwrap();
+    process.await_exit(pid, std::time::Instant::now() + crate::support::DEADLINE).unwrap();
+}
+
 fn is_troubled(words: &str) -> impl Fn(&Status) -> bool {
     move |now| now.archive_trouble.as_ref().is_some_and(|trouble| trouble.contains(words))
 }

@@ -64,13 +64,7 @@ fn refuses_a_history_that_changes_after_its_check(sandbox: &Sandbox, moved: u64)
             fickle.join(name)
         }
     });
-    let output = sandbox
-        .command(env!("CARGO_BIN_EXE_keyturn"))
-        .args("restore --home wiped --archive s3://shelf/main".split(' '))
-        .envs([("AWS_ENDPOINT_URL", &*url), ("AWS_REGION", "us-east-1"), ("NO_PROXY", "*")])
-        .envs(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"].map(|name| (name, "unchecked")))
-        .output()
-        .unwrap();
+    let output = shelf::run(sandbox, &url, "restore --home wiped --archive s3://shelf/main");
     let error = String::from_utf8_lossy(&output.stderr);
     assert!(error.contains("changed while they were read"), "{error}");
 }
@@ -161,10 +155,7 @@ fn certificates_that_a_wiped_node_and_its_archive_have_lost_come_back_from_a_rep
 
     let gaps = await_status(&node, "it has its past", |now| now.earliest.headers == Height(1));
     assert!(gaps.history_gaps.iter().any(|gap| gap.remedy.contains("keyturn restore")));
-    let home = Home::new(sandbox.path("new"));
-    let process = keyturn::localnet::Process { log: home.dir().join("log"), home };
-    let pid = process.signal(rustix::process::Signal::TERM).unwrap().unwrap();
-    process.await_exit(pid, std::time::Instant::now() + crate::support::DEADLINE).unwrap();
+    stop_home(&sandbox, "new");
     sandbox.ok("restore --home new");
     let (_, node) = start_home(&sandbox, &net, "new");
     await_status(&node, "it has caught up", |now| now.caught_up);
@@ -548,5 +539,26 @@ fn all_below_an_epoch_of_another_history_is_restored_unless_a_checkpoint_is_abov
     config.checkpoint = Some(keyturn_chain::Checkpoint { height: now.height, hash: now.hash });
     home.write_config(&config).unwrap();
     sandbox.fails("bad_input", "restore --home wary --archive lost");
+    // The archive has the checkpoint's epoch, and a lacking handover or epoch hides the seam.
+    copy(&sandbox, &format!("backup/headers/{:012}.headers", now.height.0 / 10), "lost/headers");
+    for (kind, epoch) in [("handovers", epoch), ("headers", epoch - 1)] {
+        fs::remove_file(sandbox.path(&format!("lost/{kind}/{epoch:012}.{kind}"))).unwrap();
+        let error = sandbox.fails("bad_input", "restore --home wary --archive lost");
+        assert!(error.contains("nothing is taken"), "{error}");
+    }
     sandbox.ok("restore --home wary --archive backup");
+}
+
+#[test]
+fn a_last_handover_with_a_damaged_head_survives_a_kill_before_it_is_written_again() {
+    let sandbox = Sandbox::new();
+    let (net, whole) = with_two_exports(&sandbox);
+    let file = first_file(&net, "handovers");
+    let good = fs::read(&file).unwrap();
+    let (key, last) = frames(&good).pop().unwrap();
+    zero_frame(&file, key, 20);
+    assert_eq!(sandbox.ok(&restore("early")), whole);
+    // As after a kill between the cut and the write.
+    fs::write(&file, &good[..last.start]).unwrap();
+    assert_eq!(sandbox.ok(&restore("early")), whole);
 }

@@ -1,9 +1,12 @@
 //! A bucket on loopback that can only be read, `s3://shelf/main`. A test chooses each answer's file.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::process::Output;
+
+use crate::support::Sandbox;
 
 /// It lists the files under `listed`. Returns its URL.
 pub fn serve(listed: PathBuf, mut file_of: impl FnMut(&str) -> PathBuf + Send + 'static) -> String {
@@ -19,11 +22,15 @@ pub fn serve(listed: PathBuf, mut file_of: impl FnMut(&str) -> PathBuf + Send + 
             let target = target.replace("%2F", "/");
             let body = match target.split_once("prefix=main/") {
                 Some((_, rest)) => {
-                    Some(listing(&listed, rest.split('&').next().unwrap()).into_bytes())
+                    Ok(listing(&listed, rest.split('&').next().unwrap()).into_bytes())
                 }
-                None => fs::read(file_of(target.trim_start_matches("/shelf/main/"))).ok(),
+                None => fs::read(file_of(target.trim_start_matches("/shelf/main/"))),
             };
-            let (status, body) = body.map_or((404, Vec::new()), |body| (200, body));
+            let (status, body) = match body {
+                Ok(body) => (200, body),
+                Err(error) if error.kind() == ErrorKind::NotFound => (404, Vec::new()),
+                Err(_) => (403, Vec::new()),
+            };
             let fields = format!("connection: close\r\ncontent-length: {}", body.len());
             // A client may hang up once it has the head.
             let _ = write!(client, "HTTP/1.1 {status} -\r\n{fields}\r\n\r\n")
@@ -31,6 +38,17 @@ pub fn serve(listed: PathBuf, mut file_of: impl FnMut(&str) -> PathBuf + Send + 
         }
     });
     url
+}
+
+/// Runs a command for which `url` is the object store.
+pub fn run(sandbox: &Sandbox, url: &str, words: &str) -> Output {
+    sandbox
+        .command(env!("CARGO_BIN_EXE_keyturn"))
+        .args(words.split(' '))
+        .envs([("AWS_ENDPOINT_URL", url), ("AWS_REGION", "us-east-1"), ("NO_PROXY", "*")])
+        .envs(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"].map(|name| (name, "unchecked")))
+        .output()
+        .unwrap()
 }
 
 fn listing(root: &Path, folder: &str) -> String {

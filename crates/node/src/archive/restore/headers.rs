@@ -129,10 +129,22 @@ impl Walk<'_> {
                 .flatten()
                 .map_or(Ok(()), |it| self.trusted.check(Checkpoint::of(&it)))?;
         }
-        let seen = self.run(history, self.archive.epochs().of(highest), |_, _, _| Ok(()))?;
+        let (epochs, listed_end) = (self.archive.epochs(), self.end);
+        let seen = self.run(history, epochs.of(highest), |_, _, _| Ok(()))?;
         // The archive may hold two histories, and nothing shows that the lower is the trusted one.
         if let Some(rejected) = self.hole.take_if(|it| it.is::<Rejection>()) {
             return Err(rejected);
+        }
+        let reached =
+            seen.as_ref().map_or(Height::GENESIS, |it| it.height).max(store.extent().headers);
+        if let Some(checkpoint) = self.trusted.checkpoint.filter(|it| it.height > reached)
+            && epochs.of(checkpoint.height).max(self.end) < listed_end
+            && let Some(hole) = self.hole.take()
+        {
+            return Err(hole.context(format!(
+                "nothing is taken, since nothing shows that the blocks up to {reached} lead to the \
+                 checkpoint in config.toml. Restore from a whole copy, or name a checkpoint among them"
+            )));
         }
         let last = seen.or(store.header(store.extent().headers)?);
         // The keys of any earlier committee may be in a forger's hands.

@@ -101,7 +101,10 @@ pub fn upload(node: &Handle, state: &ArchiveState, location: &Location) -> anyho
         Step::Worked => pause = IDLE,
         Step::Idle => sleep(IDLE),
         Step::Failed => {
-            sleep(pause);
+            let end = Instant::now() + pause;
+            while Instant::now() < end && !state.known.lock().is_resume_asked {
+                sleep(IDLE);
+            }
             let has_looked = state.known.lock().surveyed_end.is_some();
             pause = (2 * pause).min(if has_looked { LONGEST_RETRY } else { LONGEST_FIRST_RETRY });
         }
@@ -111,6 +114,7 @@ pub fn upload(node: &Handle, state: &ArchiveState, location: &Location) -> anyho
             Ok(opened) => break opened,
             Err(error) => state.note_failure(Some(error.to_string())),
         }
+        state.known.lock().is_resume_asked = false;
         rest(Step::Failed);
     };
     let mut uploader = Uploader::new(node, state, (copier, identity), (file, lacks));
@@ -209,8 +213,11 @@ impl<'a> Uploader<'a> {
         let mut known = self.state.known.lock();
         let (is_in_doubt, unread) =
             (std::mem::take(&mut known.is_in_doubt), std::mem::take(&mut known.unread));
+        let is_resume_asked = std::mem::take(&mut known.is_resume_asked);
         drop(known);
-        if !self.is_surveyed {
+        if is_resume_asked {
+            self.resume_unless_behind()?;
+        } else if !self.is_surveyed {
             self.claim().and_then(|()| self.survey())?;
         } else if is_in_doubt || !unread.is_empty() {
             self.claim()?;
@@ -237,6 +244,17 @@ impl<'a> Uploader<'a> {
         };
         self.failed.note(task, outcome.map_err(|error| error.to_string()));
         Ok(step)
+    }
+
+    /// Other nodes may have added to the archive since the last survey. The status tells of a refusal.
+    fn resume_unless_behind(&mut self) -> io::Result<()> {
+        let surveyed = self.claim().and_then(|()| self.survey());
+        surveyed.inspect_err(|_| self.state.known.lock().surveyed_end = None)?;
+        match self.state.lead_over(self.node.store.extent().headers) {
+            Some(cause) => tracing::warn!(cause, "it is not resumed"),
+            None => self.node.resume(),
+        }
+        Ok(())
     }
 
     fn written_bytes(&self) -> u64 {

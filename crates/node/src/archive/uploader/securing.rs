@@ -146,11 +146,8 @@ impl Uploader<'_> {
         let held = || Holdings::of(&self.node.store).held(span);
         let is_new = self.state.root(span).is_none();
         let is_compared = self.node.store.epochs().last(span.number) <= self.compared;
-        let prior = if is_compared { Prior::Own } else { Prior::New };
-        let require_no_rival = || match is_new {
-            true => self.copier.require_same_history(span.number, prior).map(drop),
-            false => Ok(()),
-        };
+        let prior = if is_compared || !is_new { Prior::Own } else { Prior::New };
+        let require_no_rival = || self.copier.require_same_history(span.number, prior).map(drop);
         // The other half of a fork gets an epoch's time for the headers that go with its bodies.
         let is_young =
             self.node.reached.read().height <= self.node.store.epochs().last(span.number + 1);
