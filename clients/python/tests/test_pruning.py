@@ -75,11 +75,11 @@ def test_a_quiet_account_is_followed_after_its_last_entry_is_pruned(network, cli
     client.pay_many(payer, [Payment(payer.account, 1, "FIRST")])
     prune(network, client)
     assert follow_once() == ["1000"]
-    new = client.follow(bank.account, since="now")
+    new, start = client.follow(bank.account, since="now"), client.cursor(bank.account)
     for amount in (5, 6):
         assert client.pay(payer, bank.account, amount, f"INV-{amount}").settled
     assert follow_once() == ["1000", "5", "6"]
-    for incoming in (running, client.follow(bank.account, cursor), new):
+    for incoming in (running, new, *(client.follow(bank.account, it) for it in (cursor, start))):
         assert [payment.entry.amount for payment in islice(incoming, 2)] == [5, 6]
     with pytest.raises(NodeError, match="pruned"):
         next(client.follow(payer.account, missed))

@@ -19,7 +19,7 @@ from .drafting import approve_online, check_draft, draft_move, draft_payments, d
 from .drafts import Draft, Line
 from .encoding import U64, Hash, encode
 from .errors import require
-from .following import Incoming, Start, follow
+from .following import Incoming, Start, cursor_now, follow
 from .genesis import Genesis
 from .grants import claim, read_grants
 from .nodes import Nodes
@@ -161,6 +161,11 @@ class Client:
         heights = tuple(heights)
         encode(heights, tuple[U64, ...])
         return block_times(self._queries, heights)
+
+    def cursor(self, account: bytes) -> str:
+        """A cursor after the newest block. Saved before `follow`, it lets a restart miss nothing."""
+        encode(account, Hash)
+        return str(cursor_now(self._queries, account))
 
     def follow(
         self, account: bytes, cursor: str | None = None, *, since: Start = 0

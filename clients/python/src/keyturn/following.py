@@ -29,23 +29,31 @@ class Incoming:
     """Save it together with what the payment changed. Following from it gives the next payment."""
 
 
+def cursor_now(queries: Queries, account: bytes) -> Cursor:
+    state = queries.account(account, stale=False)
+    return Cursor(_owner(queries, account), state.height + 1, 0, state.entries_hash)
+
+
 def follow(queries: Queries, account: bytes, text: str | None, since: Start) -> Iterator[Incoming]:
     """Checks the cursor at once, and not at the first payment."""
-    owner = queries.trust.genesis.hash[:4] + account[:8]
-    cursor = None if text is None else Cursor.parse(text)
-    require(not cursor or cursor.owner == owner, "the cursor is of another account or network")
-    if cursor is not None:
+    owner = _owner(queries, account)
+    if text is not None:
         # It is past the tip only of nodes that are behind, and those are waited for.
-        return _payments(queries, account, cursor)
-    state = queries.account(account, stale=since != "now")
-    if since == "now":
-        cursor = Cursor(owner, state.height + 1, 0, state.entries_hash)
+        cursor = Cursor.parse(text)
+        require(cursor.owner == owner, "the cursor is of another account or network")
+    elif since == "now":
+        cursor = cursor_now(queries, account)
     else:
+        queries.account(account, stale=True)
         encode(since, U64)
         tip = queries.await_height(account, since - 1)
         require(since <= tip + 1, f"the chain has not reached height {since}: it is at {tip}")
         cursor = Cursor(owner, since, 0, None)
     return _payments(queries, account, cursor)
+
+
+def _owner(queries: Queries, account: bytes) -> bytes:
+    return queries.trust.genesis.hash[:4] + account[:8]
 
 
 def _payments(queries: Queries, account: bytes, cursor: Cursor) -> Iterator[Incoming]:
