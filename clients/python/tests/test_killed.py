@@ -217,3 +217,13 @@ def test_any_one_of_many_tries_of_each_payment_is_found(tmp_path):
     for some in (*product(*tries), *product(tries[1])):
         truth = [SentOrder(0, 0, it.id, it.reference, OUTCOMES[None]) for it in some]
         assert unanswered.guess_path(ZERO, 1, hash_after(ZERO, truth), []) == truth
+
+
+def test_lost_tries_of_payments_that_have_settled_are_no_surprise(tmp_path):
+    unanswered, truth = Unanswered(tmp_path), []
+    for n in range(9):
+        lost, retry = (Order(ZERO, bytes([n]) * 16, it, Pay(ZERO, 1)) for it in (9, 10))
+        unanswered.add(lost, 1)
+        height, settled = (1, retry) if n < 8 else (0, lost)
+        truth.append(SentOrder(height, 0, settled.id, settled.reference, OUTCOMES[None]))
+    assert unanswered.guess_path(ZERO, 1, hash_after(ZERO, truth), truth[:8]) == truth

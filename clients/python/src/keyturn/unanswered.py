@@ -101,9 +101,15 @@ class Unanswered:
         blocks = groupby((it for it in known if it.transfer not in guessed), lambda it: it.height)
         steps += (_Step(height, list(orders), is_guessed=False) for height, orders in blocks)
         steps.sort(key=lambda step: (step.height, step.is_guessed))
-        hashes, tries = MAX_HASHES + len(known) + len(guessed), _repeated_tries(steps)
-        path = _Guessing(proved, hashes).search_tries(start, steps, tries)
-        if path is None and tries:
+        paid = {it.reference for it in known if it.outcome == OUTCOMES[None]}
+        likely = [
+            step
+            for step in steps
+            if not step.is_guessed or any(it.reference not in paid for it in step.orders)
+        ]
+        hashes, tries = MAX_HASHES + len(known) + len(guessed), _repeated_tries(likely)
+        path = _Guessing(proved, hashes).search_tries(start, likely, tries)
+        if path is None and (tries or len(likely) < len(steps)):
             # Two tries can both have an outcome if the chain's hold on their reference lapsed.
             return _Guessing(proved, hashes).search_tries(start, steps, [])
         return path

@@ -106,6 +106,8 @@ pub(super) fn guess_path(
         return None;
     }
     let guessed: HashSet<_> = open.iter().flat_map(|(_, it)| it).map(|it| it.record.id).collect();
+    let settled = known.iter().filter(|sent| sent.record.outcome == Outcome::Settled);
+    let paid: HashSet<_> = settled.map(|sent| sent.reference).collect();
     known.retain(|sent| sent.record.height > start.height && !guessed.contains(&sent.record.id));
     let blocks = known.chunk_by(|one, next| one.record.height == next.record.height);
     let known_steps =
@@ -114,13 +116,17 @@ pub(super) fn guess_path(
     let mut steps: Vec<_> = known_steps.chain(open_steps).collect();
     steps.sort_by_key(|(height, _)| *height);
     let steps: Vec<_> = steps.into_iter().map(|(_, step)| step).collect();
-    let guess = |tries: &[Vec<usize>]| {
+    let guess = |steps: &[Step], tries: &[Vec<usize>]| {
         let hashes_left = MAX_HASHES + known.len() + guessed.len();
-        Guessing { proved, hashes_left }.search_tries(start.hash, &steps, tries)
+        Guessing { proved, hashes_left }.search_tries(start.hash, steps, tries)
     };
-    let tries = repeated_tries(&steps);
+    let is_spare =
+        |step: &Step| step.is_guessed && step.orders.iter().all(|it| paid.contains(&it.reference));
+    let likely = steps.iter().copied().filter(|step| !is_spare(step)).collect_vec();
+    let tries = repeated_tries(&likely);
+    let has_repeats = !tries.is_empty() || likely.len() < steps.len();
     // Two tries can both have an outcome if the chain's hold on their reference lapsed between them.
-    guess(&tries).or_else(|| if tries.is_empty() { None } else { guess(&[]) })
+    guess(&likely, &tries).or_else(|| has_repeats.then(|| guess(&steps, &[]))?)
 }
 
 /// For each payment or bulk that was signed more than once, the places of those tries in `steps`.
@@ -257,6 +263,17 @@ mod tests {
             assert!(is_found(&truth, &[], &signed), "{places:?}");
             assert!(is_found(&truth[1..], &[], &signed), "{places:?}");
         }
+    }
+
+    #[test]
+    fn lost_tries_of_payments_that_have_settled_are_no_surprise() {
+        let signed = signed(9, 1);
+        let mut truth: Vec<_> = signed.iter().flat_map(Unanswered::if_settled).collect();
+        for retry in &mut truth[..8] {
+            retry.record.id = TransferId(Hash::raw(&retry.reference.0).0);
+            retry.record.height = Height(1);
+        }
+        assert!(is_found(&truth, &truth[..8], &signed));
     }
 
     #[test]
