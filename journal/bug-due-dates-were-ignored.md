@@ -13,6 +13,6 @@
 A tester of wallets then showed that a due date which lost its last digit was read as an earlier day. A file that ends in such a cell now needs its line feed too.
 
 Another found that later days passed under `due`, `due on`, `date of payment`, `scheduled` and `ReqdExctnDt`. Names with such words may also hold an amount or a remark, so they are refused only for a day that has not come.
-A bare `date` still passes, since it may be an invoice's or a period's. Refusing a later day in any column would also refuse an invoice's expiry, so it was not tried.
+There a day is known only in digits with a year of four, or as an ISO time. A bare `date` still passes, since it may be an invoice's or a period's. Refusing a later day in any column would also refuse an invoice's expiry, so it was not tried.
 
 **Expected to fail:** `known_limit_a_row_for_a_later_day_is_refused_whatever_its_column_is_called`.

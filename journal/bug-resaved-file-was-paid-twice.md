@@ -10,10 +10,10 @@
 | `ID,500,INV-2;INV-3` | `ID,500,INV-2,INV-3` | The spreadsheet split at every kind of separator, and a column with no name was skipped |
 | `ID,500,CHF-1001` | `ID,500,CHF -1'001.00` | A negative sum was thought to be saved with a leading minus |
 
-**Fix.** Of a row and its saved form, at least one is refused, unless `reference_hex` shows any change.
+**Fix.** Of a row and its saved form, at least one is refused or found as paid, unless `reference_hex` shows any change.
 
-- A reference may not start with a quote. Both clients also search for each reference between quotes, since earlier releases have paid those, and the plain remedy is to remove the space.
-- If `reference` comes after `to` and `amount`, a row may have no value beyond the last named column. A split leaves no such value if the row's last cell is empty, so that row is refused before it is split. This covers a split in a cell before the reference too.
+- A reference may not start with a stray quote. One that is wholly between quotes passes, and [both clients search for that spelling](bug-quoted-reference-was-paid-again.md).
+- Where [a split can change the reference](bug-split-cell-changed-an-amount.md), a row may have no value beyond the last named column. A row whose split would leave no such value is refused before it is split.
 - A sum with a minus, a plus or brackets is refused, except in the form `CHF-1001`. So are the truth values of more languages, from memory, and 32 hex digits that read as a short number.
 
 To allow only letters, digits and hyphens would be plainer, but it would refuse many files that earlier manuals allow and that cannot be paid twice.

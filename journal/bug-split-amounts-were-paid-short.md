@@ -7,7 +7,7 @@
 **Fix.** One digit counts too, and a column with no name is never one of numbers. A row is also refused if a number follows its numeric reference, in a column where other rows have none.
 The first try refused a table of one validator's weight, so a lone row with one digit passes in a table with no ids, or if that digit is its reference.
 
-**Cost.** A true file of one of these shapes needs another order of columns, or semicolons.
+**Cost.** A true file of one of these shapes, such as the lone row `ID,500,1,` under three names, needs another order of columns, or semicolons.
 
 **Left.** If every row is split alike into a named column, the file is also a true one. Only `--expect-total` tells them apart. `known_limit_amounts_that_commas_split_alike_in_every_row_are_refused` is expected to fail.
 

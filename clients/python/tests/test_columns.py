@@ -45,6 +45,11 @@ def pay_as_version_0_1(network, bank, shop, *texts):
         return client.pay_many(Wallet(bank.signer(bank.keys)), payments)
 
 
+def test_a_reference_finds_what_was_paid_with_a_space_and_quotes(network, client, bank, shop):
+    pay_as_version_0_1(network, bank, shop, ' "INV-1"')
+    assert client.pay(bank, shop, 1, "INV-1").earlier
+
+
 def test_a_trimmed_reference_finds_what_was_paid_with_the_end_of_its_line(
     network, client, bank, shop
 ):

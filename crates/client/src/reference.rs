@@ -20,7 +20,8 @@ const MAX_COLUMN: usize = 140;
 /// What may follow a column, since the last one of a line keeps that line's end.
 const COLUMN_ENDS: [&str; 4] = ["", "\n", "\r\n", "\r"];
 /// Further ones like [`PADDINGS`], which are searched for with those of columns.
-const RARE_PADDINGS: [(&str, &str); 4] = [("", "\r"), ("", "\t"), ("\t", ""), (" ", " ")];
+const RARE_PADDINGS: [(&str, &str); 5] =
+    [("", "\r"), ("", "\t"), ("\t", ""), (" ", " "), (" \"", "\"")];
 
 /// A reference in text. 32 hex digits, or a UUID in any spelling, are those 16 bytes. Other ASCII
 /// text stands for the first 16 bytes of its SHA-256.
@@ -68,7 +69,7 @@ impl ReferenceText {
         let text = self.as_str();
         let mut spellings =
             Vec::from(PADDINGS.map(|(before, after)| [before, text, after].concat()));
-        spellings.push(format!("\"{text}\""));
+        spellings.extend([text, &self.0].map(|it| format!("\"{}\"", it.replace('"', "\"\""))));
         spellings.extend((*self.0 != *text).then(|| self.0.to_string()));
         if let Some(literal) = self.literal() {
             spellings.extend(uuid_spellings(literal));

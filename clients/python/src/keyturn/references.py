@@ -22,7 +22,7 @@ _SPACES = [b" " * count for count in range(1, _MAX_COLUMN)]
 # What may follow a column, since the last one of a line keeps that line's end.
 _COLUMN_ENDS = (b"", b"\n", b"\r\n", b"\r")
 # Further paddings, which are searched for with those of columns.
-_RARE_PADDINGS = ((b"", b"\r"), (b"", b"\t"), (b"\t", b""), (b" ", b" "))
+_RARE_PADDINGS = ((b"", b"\r"), (b"", b"\t"), (b"\t", b""), (b" ", b" "), (b' "', b'"'))
 
 
 def make_reference(name: str | bytes | UUID) -> bytes:
@@ -52,7 +52,7 @@ def known_as(name: str | bytes | UUID) -> list[bytes]:
         # No release has hashed 32 bare hex digits.
         spellings = [spelling for spelling in {name, text} if not _HEX.fullmatch(spelling)]
         spellings += [before + text + after for before, after in _PADDINGS]
-        spellings.append(f'"{text}"')
+        spellings += ['"' + it.replace('"', '""') + '"' for it in (text, name)]
     if is_literal:
         text = str(UUID(bytes=reference))
         spellings += [text, text.upper(), f"{{{text}}}", f"{{{text.upper()}}}", f"urn:uuid:{text}"]

@@ -6,6 +6,7 @@
 
 mod layout;
 mod quotes;
+mod shift;
 mod spreadsheet;
 #[cfg(test)]
 mod tests;
@@ -190,30 +191,6 @@ impl Row<'_> {
             )));
         }
         Ok(())
-    }
-
-    /// A spreadsheet may split cells at every kind of separator, which pushes the later ones to the
-    /// right. Says how that may have changed `column`, or could do so and leave no trace. It shows
-    /// anyway if it reaches one of the `checked` columns.
-    pub fn risk_of_shift(&self, column: &str, checked: &[&str]) -> Option<String> {
-        let first = self.header.iter().rposition(|name| checked.contains(&name.as_str()))? + 1;
-        let place = first + self.header[first..].iter().position(|name| name == column)?;
-        let cell = |place: usize| self.record.cells.get(place).unwrap_or_default();
-        let named = self.header.iter().rposition(|name| !name.is_empty())?;
-        if let Some(spare) = self.record.cells.iter().skip(named + 1).find(|it| !it.is_empty()) {
-            return Some(format!(
-                "{spare:.80} is in a column with no name, as if a spreadsheet had split a cell. \
-                 Put that cell together as it was. Only if none was split, name the column"
-            ));
-        }
-        let splits = |byte: u8| byte != self.delimiter && DELIMITERS.contains(&byte);
-        let split = (first..=place).map(cell).find(|cell| cell.bytes().any(splits))?;
-        cell(named).is_empty().then(|| {
-            format!(
-                "a spreadsheet may split {split:.80} at its separator, which changes the {column}. \
-                 Leave the cells as they are, and make {column} the first column"
-            )
-        })
     }
 
     /// Each cell that is not empty, after its column's name.

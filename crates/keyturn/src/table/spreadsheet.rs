@@ -18,7 +18,7 @@ const TRUTH_VALUES: &str = "true false wahr falsch vrai faux vero verdadero verd
 /// A number from here on is saved with `E+`.
 const LONG_NUMBER: f64 = 1e24;
 
-/// Whether a spreadsheet saves this text either unchanged, or in a form that fails this test.
+/// Whether a spreadsheet saves this text either as the same payment, or in a form that fails this test.
 pub fn outlasts_a_spreadsheet(text: &str) -> bool {
     // Hex can be a number by chance.
     let is_hex = text.len() == HEX_DIGITS && text.bytes().all(|byte| byte.is_ascii_hexdigit());
@@ -30,7 +30,10 @@ pub fn outlasts_a_spreadsheet(text: &str) -> bool {
         return text == "0" || (text.len() <= EXACT_DIGITS && !text.starts_with('0'));
     }
     // A leading quote marks text, and is dropped.
-    if text.starts_with(FORMULA_STARTS) || text.starts_with(['\'', '"']) {
+    if text.starts_with(FORMULA_STARTS) || text.starts_with('\'') {
+        return false;
+    }
+    if text.starts_with('"') && !is_found_without_its_quotes(text) {
         return false;
     }
     // A UUID may be all digits by chance, and no spreadsheet reads five groups as a date.
@@ -40,6 +43,14 @@ pub fn outlasts_a_spreadsheet(text: &str) -> bool {
     let text = text.to_ascii_lowercase();
     let is_value = is_number(&text) || is_money(&text) || is_signed_money(&text) || is_date(&text);
     !(TRUTH_VALUES.split(' ').any(|it| it == text) || is_error(&text) || is_value)
+}
+
+/// Whether a spreadsheet only takes off its quotes. The search for earlier payments puts them back.
+fn is_found_without_its_quotes(text: &str) -> bool {
+    text[1..].strip_suffix('"').map(str::trim).is_some_and(|inner| {
+        let has_stray_quote = inner.starts_with('"') || inner.replace("\"\"", "").contains('"');
+        !has_stray_quote && outlasts_a_spreadsheet(inner)
+    })
 }
 
 /// What a formula that failed is saved as, such as `#NAME?` or `Err:501`.

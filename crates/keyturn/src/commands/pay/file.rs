@@ -97,6 +97,7 @@ impl Payroll {
             check_other_columns(row, sender)?;
             let (to, amount, reference): (_, Amount, _) =
                 (row.get("to")?, row.get("amount")?, reference_of(row)?);
+            check_shift(row)?;
             let text = reference.as_str();
             if amount == Amount(0) {
                 return Err(row.error("the amount is zero"));
@@ -132,6 +133,19 @@ impl Expected {
         }
         Ok(())
     }
+}
+
+fn check_shift(row: &table::Row) -> Result<()> {
+    let unguarded: &[_] = match row.text("reference_hex") {
+        "" => &["amount", "reference"],
+        _ => &["amount"],
+    };
+    row.risk_of_shift("to", "amount", unguarded).map_or(Ok(()), |risk| {
+        Err(row.error(format_args!(
+            "the row could be paid twice, or with another amount: {risk}. If one may have, use \
+             that run's --results"
+        )))
+    })
 }
 
 /// Other columns are passed over, unless the row would then be paid otherwise than it says.
@@ -189,9 +203,6 @@ fn reference_of(row: &table::Row) -> Result<ReferenceText> {
     let written: ReferenceText = row.padded("reference").parse().map_err(|it| row.error(it))?;
     let text = written.as_str();
     let Some(hex) = row.optional::<Reference>("reference_hex")? else {
-        if let Some(risk) = row.risk_of_shift("reference", &["to", "amount"]) {
-            return Err(row.error(format_args!("the row could be paid twice: {risk}")));
-        }
         if table::outlasts_a_spreadsheet(text) {
             return Ok(written);
         }

@@ -59,6 +59,48 @@ fn a_reference_finds_what_an_earlier_release_paid_with_its_quotes() {
 }
 
 #[test]
+fn a_quoted_cell_after_a_space_keeps_its_reference_and_is_found_without_the_space() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for cell in [r#""A""#, r#""B ""#, r#""C 24"" screen""#] {
+        let mut transfer = sandbox.keyturn("transfer --from bank --to test:1 --amount 1");
+        assert!(transfer.args(["--reference", cell]).output().unwrap().status.success());
+        for space in [" ", ""] {
+            write(&sandbox, &format!("to,amount,reference\nTO,1,{space}{cell}\n"));
+            assert_eq!(sandbox.ok(PAY)["earlier"], 1, "{space}{cell}");
+        }
+    }
+}
+
+#[test]
+fn a_split_that_pushes_a_number_into_the_amount_or_only_drops_a_separator_is_noticed() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let passes = |text: &str| {
+        write(&sandbox, &format!("{text}\n"));
+        sandbox.run(&format!("{PAY} --dry-run")).0 == 0
+    };
+    let accepted_and_refused = [
+        ["to,reference,amount\nTO,A 1;2,5", "to,reference,amount,\nTO,A 1,2,5000"],
+        ["reference,to,note,amount\nA,TO,x;12,5", "reference,to,note,amount,\nA,TO,x,12,5000"],
+        ["to,amount,reference\nTO,5,A", "to,amount,reference\nTO,5,A;"],
+        ["to,reference,amount,note\nTO,A;B,5,", "to,reference,amount,note\nTO,A;2,5,"],
+    ];
+    assert_eq!(accepted_and_refused.map(|pair| pair.map(passes)), [[true, false]; 4]);
+}
+
+#[test]
+#[should_panic(expected = "it is paid again")]
+fn known_limit_an_open_order_under_a_quoted_reference_holds_back_the_bare_one() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    write(&sandbox, "to,amount,reference\nTO,1, \"A\"\n");
+    sandbox.ok("payment draft day.csv --from bank --out draft");
+    sandbox.ok("payment sign draft --from bank --out draft");
+    write(&sandbox, "to,amount,reference\nTO,1,A\n");
+    sandbox.run(PAY);
+    sandbox.run("payment submit draft");
+    assert_eq!(balance(&sandbox), 999, "it is paid again");
+}
+
+#[test]
 #[should_panic(expected = "it is paid again")]
 fn known_limit_a_reference_that_was_split_with_no_trace_finds_its_earlier_payment() {
     let (sandbox, _net) = with_bank(&quick(1));

@@ -28,8 +28,19 @@ fn signed_rows_are_in_doubt_when_a_submission_stops() {
 
 #[test]
 fn a_repeat_keeps_the_results_that_nodes_have_pruned() {
+    submit_before_and_after_pruning(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "the results are lost")]
+fn known_limit_a_repeat_keeps_the_pruned_results_of_rows_that_another_order_paid() {
+    submit_before_and_after_pruning(|sandbox| _ = sandbox.ok("pay day.csv --from bank"));
+}
+
+fn submit_before_and_after_pruning(once_signed: impl Fn(&Sandbox)) {
     let (sandbox, net) = with_bank(&quick(1));
     sign_two_rows(&sandbox, "--valid-hours 1");
+    once_signed(&sandbox);
     let submit = "payment submit draft --results out.csv";
     sandbox.ok(submit);
     let first = shell(&sandbox, "cat out.csv").replace(",false,", ",true,");
@@ -39,7 +50,8 @@ fn a_repeat_keeps_the_results_that_nodes_have_pruned() {
     sandbox.forget_anchors();
     let (status, report) = sandbox.run(&format!("{submit} --timeout 5 --node {}", gone.url));
     assert_eq!(status, 1, "{report}");
-    assert_eq!(shell(&sandbox, "cat out.csv").replace(",false,", ",true,"), first);
+    let second = shell(&sandbox, "cat out.csv").replace(",false,", ",true,");
+    assert_eq!(second, first, "the results are lost");
 }
 
 #[test]
