@@ -133,6 +133,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One failed read made an overtaken rekey report success](bug-failed-read-hid-a-lost-rekey.md)
 - [A settled long order got `out_of_turn` if its search failed](bug-failed-search-said-out-of-turn.md)
 - [One failed upload left a hole that broke audits, `restore` and look-ups](bug-failed-upload-left-a-hole.md)
+- [One failing name in the store stopped all uploads](bug-failing-name-stopped-all-uploads.md)
 - [A flood got another client's transfer handed back, and its test had one client](bug-flood-test-had-one-client.md)
 - [`account follow` lost or repeated lines in a power cut](bug-follow-and-a-power-cut.md)
 - [Both clients' `follow` ended when their node came back by a snapshot](bug-follow-ended-when-its-node-refilled.md)
@@ -141,6 +142,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A crash at the first line of a file stopped `account follow` for good](bug-follow-wedged-at-a-first-line.md)
 - [A follower never caught up with very large blocks](bug-follower-behind-large-blocks.md)
 - [A follower falls behind under its own clients' load](bug-follower-chokes.md)
+- [A Python follower could not save where it started](bug-follower-had-no-first-cursor.md)
 - [A follower of an earlier release's validator denied a payment](bug-follower-of-an-old-validator.md)
 - [`account forget` let a payment be made again](bug-forget-pays-again.md)
 - [The halves of a fork raced for an epoch in their shared archive](bug-fork-halves-share-an-archive.md)
@@ -275,6 +277,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One lying node stopped or misled the Python client](bug-python-took-one-nodes-word.md)
 - [The Python client called a live draft void, and an earlier payment new](bug-python-verdicts-from-an-old-state.md)
 - [A lower limit let one bank use up another's quota](bug-quotas-overbooked.md)
+- [The remedy for a quoted reference paid its row twice](bug-quoted-reference-was-paid-again.md)
 - [Of two exports at once, the longer could leave a hole](bug-racing-exports-left-a-hole.md)
 - [A request for a node's status could stop the node for good](bug-read-lock-taken-twice.md)
 - [A node reported ready though its signer could not start again](bug-ready-beside-a-signer-that-cannot-restart.md)
@@ -309,7 +312,9 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A restart hid an account's orders](bug-restart-hides-sent-orders.md)
 - [A node that restarted itself seemed to have exited](bug-restart-looks-like-an-exit.md)
 - [A node's own restart read settings that were meant for later](bug-restart-read-later-settings.md)
+- [`restore` cut off the only copy of a handover before it wrote it again](bug-restore-cut-the-last-handover.md)
 - [`restore` mended a sealed epoch, and dropped the intact ones after it](bug-restore-dropped-intact-headers.md)
+- [`restore` kept a false history below its checkpoint](bug-restore-kept-a-history-below-a-hole.md)
 - [`restore` checked one reading of the headers, and kept another](bug-restore-kept-a-second-reading.md)
 - [`restore` left behind history that its archive had](bug-restore-left-history-behind.md)
 - [`restore` did not read back the bodies that wait for a keeper](bug-restore-skipped-bodies-that-await-a-keeper.md)
@@ -322,12 +327,14 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node that ran on never heard that its signer was restored, or that its standby had voted](bug-restored-signer-beside-a-running-node.md)
 - [A file of results paid a row again that release 0.1 had paid with a padded reference](bug-results-dropped-a-padding.md)
 - [A repeat of `payment submit` wrote `unknown` over settled rows](bug-results-lost-their-outcomes.md)
+- [`resume` passed beside an archive that had grown since the node's start](bug-resume-went-by-an-old-survey.md)
 - [Resumed nodes wrote over the certified history in their archive](bug-resumed-nodes-wrote-over-their-archive.md)
 - [A retention was recorded for the wrong network](bug-retention-of-another-network.md)
 - [A slip in the settings deleted history unasked](bug-retention-slips.md)
 - [`key retire` erased a key before the handover was safe](bug-retire-before-the-handover-is-safe.md)
 - [`key retire` erased keys that were needed](bug-retire-erases-a-needed-key.md)
 - [Seven tries of one payment stopped a wallet](bug-retries-stopped-a-wallet.md)
+- [A node wrote over another history in epochs that it had read back before](bug-root-vouched-for-another-history.md)
 - [Rows were dropped, or paid against their columns, and a list was half paid](bug-rows-dropped-or-misread.md)
 - [Behind a replacement of keys, the schedule foretold what could not happen](bug-schedule-behind-a-replacement.md)
 - [`schedule show` failed in a halt](bug-schedule-not-shown-in-a-halt.md)
@@ -337,6 +344,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Python's search for padded references used up a draft's time limit](bug-search-used-up-a-drafts-time.md)
 - [A second archive was called whole with epochs left out](bug-second-archive-skipped-epochs.md)
 - [A second descriptor held a founder back at the launch](bug-second-descriptor.md)
+- [A repeat of a second draft loses its results](bug-second-draft-loses-its-results.md)
 - [A slip in `config.toml` printed a password](bug-settings-error-shows-a-password.md)
 - [Short halts used up the hold of a long one](bug-short-halts-used-up-the-hold.md)
 - [Signatures were dropped before their upload](bug-signatures-dropped-before-upload.md)
@@ -351,6 +359,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Slow validators delay payments](bug-slow-validators-delay-payments.md)
 - [A snapshot never arrives on a thin link](bug-snapshot-on-a-thin-link.md)
 - [Three amounts that a comma split were paid short](bug-split-amounts-were-paid-short.md)
+- [A split cell changed an amount, or a reference with no trace](bug-split-cell-changed-an-amount.md)
 - [Nodes denied payments that had receipts](bug-stale-answers.md)
 - [The Rust client's check of a list's balance could be stale](bug-stale-balance-rust.md)
 - [Certificates from an unfinished upload stayed in place of the true ones](bug-stale-certificates-stayed.md)
@@ -374,7 +383,9 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Overlapping rekeys destroyed a token wallet's key](bug-token-rekey-destroys-the-new-key.md)
 - [Python could not pay from a token wallet that had another one's keys](bug-token-wallet-could-not-pay.md)
 - [Operators were told to wait for blocks that were gone](bug-told-to-wait-for-lost-blocks.md)
+- [An export with torn last headers stopped the uploader for good](bug-torn-export-stopped-the-uploader.md)
 - [A `transfer` with no reference paid again after a crash](bug-transfer-repeated-in-doubt.md)
+- [Lost tries of settled payments stopped a wallet](bug-tries-of-settled-payments-stopped-a-wallet.md)
 - [A true chain was reported as a fork](bug-true-chain-called-a-fork.md)
 - [The signer's turns undid `keyturn resume`](bug-turn-undoes-resume.md)
 - [In a long halt, all validators move to standbys that do not know each other](bug-turns-strand-the-standbys.md)

@@ -56,9 +56,11 @@ impl Governance {
         require(may_repeat || !self.used_keys.contains(&key.fingerprint()), Refusal::DuplicateKey)
     }
 
-    /// The fingerprints of its registered and scheduled keys.
+    /// The fingerprints of its registered and scheduled keys, except those of a replacement.
     pub fn own_keys(&self, validator: ValidatorId) -> Vec<Hash> {
-        self.keys_of(validator).map(PublicKey::fingerprint).collect()
+        let given = self.agenda.slot.as_ref().and_then(|slot| slot.keys_for(validator));
+        let is_own = |key: &&PublicKey| given.is_none_or(|it| it.get(key.scheme) != Some(key));
+        self.keys_of(validator).filter(is_own).map(PublicKey::fingerprint).collect()
     }
 
     /// `validator`'s keys in the upcoming committee, then those that wait to enter one.

@@ -60,7 +60,8 @@ fn resume_is_refused_if_the_newest_headers_are_rotten_or_cannot_be_read() {
         await_status(&net.node(0).unwrap(), "it has looked", |now| {
             now.archive_trouble.as_deref() != Some(keyturn_node::ARCHIVE_IS_UNREAD)
         });
-        assert!(sandbox.fails("refused", RESUME).contains("later blocks"));
+        let refusal = sandbox.fails("refused", RESUME);
+        assert!(refusal.contains("later blocks") && refusal.contains("archive.id"), "{refusal}");
         net.down().unwrap();
     }
 }
