@@ -5,7 +5,7 @@
 **Cause.** A node that took a peer's snapshot fetched only the older bodies that its retention keeps, and the uploader asked no peer. The test shows that with a new node. A restored one that was a few hundred blocks behind left no gap.
 
 **Fix.** The uploader tells the store which epochs it has never seen whole. When the backfill has nothing else to fetch, it takes the newest of those that peers can complete. The node uploads that epoch, reads it back and prunes it, and only then fetches the next.
-Widening the backfill to all that the archive lacks was weighed first, and could fill a disk that is sized for the retention. What an archive loses of an epoch that the node has seen whole still needs `mend_from`.
+Widening the backfill to all that the archive lacks was weighed first, and could fill a disk that is sized for the retention. What an archive loses of an epoch that the node has seen whole still needs `mend_from`, as do [some skipped bodies](bug-skipped-bodies-out-of-reach.md).
 
 **Cost.** A new pruning node with an empty archive pulls the whole history from its peers. While no peer offers such an epoch, the node asks about eight of them a second what they hold.
 

@@ -240,3 +240,20 @@ fn an_unreadable_object_is_replaced_only_once_all_that_it_may_hold_is_elsewhere(
     fill(&scratch.archive, 10..20, 3);
     assert_eq!(read(&scratch.archive).unwrap(), whole(3));
 }
+
+#[test]
+#[should_panic(expected = "a healthy table was set aside")]
+fn known_limit_writers_that_race_with_different_pieces_of_an_epoch_see_no_damage() {
+    let scratch = Scratch::new();
+    let series = scratch.archive.series(Kind::Bodies, 1);
+    let supply = |key| {
+        if key == 19 {
+            fill(&scratch.archive, 16..20, 3);
+        }
+        Ok(Some(value(key, 3)))
+    };
+    series.note_places(&series.fill(10..20, supply, |_, _| Ok(())).unwrap().places).unwrap();
+    series.note_places(&fill(&scratch.archive, 10..20, 3).places).unwrap();
+    assert_eq!(read(&scratch.archive).unwrap(), whole(3));
+    assert!(!scratch.path("damaged").exists(), "a healthy table was set aside");
+}

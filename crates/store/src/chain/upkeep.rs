@@ -15,6 +15,10 @@ use super::bodies::only;
 use super::releases::Releases;
 use super::{ChainStore, Custodian, Parts, Retention};
 
+/// With bodies of this many skipped epochs on its disk, a node begins no other. It cannot prune an
+/// epoch that its peers fail to complete.
+const MAX_HELD_SKIPPED_EPOCHS: usize = 3;
+
 /// Epochs whose bodies are to go, and others whose bodies are to lose their signatures.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Prunable {
@@ -50,14 +54,19 @@ impl ChainStore {
         self.0.pruning.lock().skipped = epochs;
     }
 
-    /// There are none while another epoch waits to be pruned, so that they never fill the disk.
+    /// There are none while another epoch waits to be pruned, and only [a few](MAX_HELD_SKIPPED_EPOCHS)
+    /// epochs are begun, so that they never fill the disk.
     pub(super) fn skipped_heights(&self) -> RangeSet<u64> {
+        let held = self.epochs_of(&self.0.bodies.held());
         let (epochs, pruning) = (self.0.epochs, self.0.pruning.lock());
         if !without(pruning.waiting.bodies.clone(), pruning.skipped.iter()).is_empty() {
             return RangeSet::new();
         }
         let heights = |run: &Range<u64>| epochs.first_header(run.start).0..epochs.start(run.end).0;
-        pruning.skipped.iter().map(heights).collect()
+        let begun = &held & &pruning.skipped;
+        let has_room = begun.iter().cloned().flatten().count() < MAX_HELD_SKIPPED_EPOCHS;
+        let wanted = if has_room { &pruning.skipped } else { &begun };
+        wanted.iter().map(heights).collect()
     }
 
     /// Lets the upkeep prune what is [due](Self::due) of `epochs`, which were safe elsewhere at `seen_at`.

@@ -17,10 +17,14 @@ fn with_dropped_signatures(sandbox: &Sandbox, archive: Option<Location>) -> (Loc
     let net = sandbox.network(&init);
     let paid = sandbox.ok(&format!("{PAY} rent"));
     wait_blocks(&net, 0, 10);
-    load_until_a_snapshot(sandbox, &net);
-    let file = net.home(0).data_dir().join(name_of("bodies", &paid));
-    until("the signatures are gone", || Body::is_pruned_encoding(&fs::read(&file).unwrap()[70..]));
+    load_until_unsigned(sandbox, &net, &paid);
     (net, paid)
+}
+
+fn load_until_unsigned(sandbox: &Sandbox, net: &Localnet, paid: &Value) {
+    load_until_a_snapshot(sandbox, net);
+    let file = net.home(0).data_dir().join(name_of("bodies", paid));
+    until("the signatures are gone", || Body::is_pruned_encoding(&fs::read(&file).unwrap()[70..]));
 }
 
 fn name_of(kind: &str, paid: &Value) -> String {
@@ -225,6 +229,25 @@ fn a_pruning_node_archives_the_bodies_that_it_skipped_by_a_snapshot() {
             && !sandbox.path("new/data/bodies/000000000000.bodies").exists()
     });
     sandbox.ok(&format!("{AUDIT} --archive history --to {tip}"));
+}
+
+#[test]
+#[should_panic(expected = "its archive lacks what its peer holds")]
+fn known_limit_a_pruning_node_archives_skipped_bodies_that_its_peer_has_without_signatures() {
+    let sandbox = Sandbox::new();
+    let init = Init { signature_blocks: Some(1), window_blocks: Some(40), ..quick(1) };
+    let net = sandbox.network(&init);
+    let paid = sandbox.ok(&format!("{PAY} rent"));
+    // The new node must not fetch the payment for its window, even at the snapshot's height.
+    wait_blocks(&net, 0, 100);
+    load_until_unsigned(&sandbox, &net, &paid);
+    let tip = status(&net.node(0).unwrap()).unwrap().height;
+    let new = follower(&sandbox, &net, "new", |config| {
+        (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
+    });
+    await_status(&new, "it has tried every epoch", |now| now.archived >= Some(tip + 100));
+    let object = sandbox.path("history").join(name_of("unsigned", &paid));
+    assert!(object.exists(), "its archive lacks what its peer holds");
 }
 
 #[test]
