@@ -10,3 +10,6 @@ Widening the backfill to all that the archive lacks was weighed first, and could
 **Cost.** A new pruning node with an empty archive pulls the whole history from its peers. While no peer offers such an epoch, the node asks about eight of them a second what they hold.
 
 **Test.** `a_pruning_node_archives_the_bodies_that_it_skipped_by_a_snapshot`.
+
+`a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended`, in `archives/damage.rs`, now kills its keeper before the last step. That step takes away the node's roots and an epoch's bodies, and expects "cannot say".
+With no roots the node has never seen that epoch whole, so it would now fetch it from the keeper and close the gap. The assertions are the same.
