@@ -68,14 +68,14 @@ I expected that a key takes the seat only after some node has reported it. A rep
 |---|---|
 | A lone validator halted if it was upgraded, or moved into a signer, after its own replacement had locked in | None. I listed keys that have locked in, and undid that when a second reader objected. An old machine that is given them just then has the same disk, so it traded a halt for a fork |
 | A node that waited for a late key never listed the one in its seat | It does |
-| A fork: an old home that had made a replacement's key, which then moved elsewhere, vouched for it | None. Its disk is that of a home whose node was only down. Listing no key at its making would close it for key files, and hold back every node that is down over its own new key |
+| A fork: an old home that had made a replacement's key, which then moved elsewhere, vouched for it | `key replace` lists nothing. I first left this, to spare a node that is down over its own replacement, and the next tester rightly put safety first. A signer still lists every key that it makes, since it is not told what for |
 
 **What is left.** If two machines have had the key, and the old one made it or ran while it was registered or due, its disk is just that of the only holder after a power cut, which must resume by itself. So that has no fix.
 An earlier release's empty record can still be fooled by a handover that its node only replays.
 
 **Cost.** A key that was made elsewhere, and is not in a running node between its registration and its start, or from a replacement's report on, needs a moving chain or `resume`. So does a node that was down over both its upgrade and the start of a new key.
 
-**Tests.** `a_node_that_waits_for_a_late_key_lists_the_one_that_it_has`,
+**Tests.** `a_record_does_not_vouch_for_a_replacement_that_it_made_and_another_machine_used`, `a_node_that_waits_for_a_late_key_lists_the_one_that_it_has`,
 `a_node_lists_a_key_that_its_validator_has_registered_though_no_report_is_due`, `an_old_record_does_not_vouch_for_a_hybrid_seat_that_kept_one_of_its_keys`, `an_upgraded_node_resumes_though_it_has_stored_a_handover_since_its_last_vote`,
 `a_record_does_not_vouch_for_an_imported_key_that_another_machine_reported_ready`, `a_node_that_has_lost_its_keys_takes_the_seat_with_imported_ones`, `a_key_is_listed_only_if_it_is_claimed_from_before_a_barrier_until_after_it`,
 `an_old_record_does_not_vouch_for_a_key_that_was_made_and_used_elsewhere`, `a_record_does_not_vouch_for_keys_that_took_the_seat_while_it_was_away`,
@@ -86,4 +86,6 @@ An earlier release's empty record can still be fooled by a handover that its nod
 **Expected to fail:** `known_limit_a_node_that_is_upgraded_just_as_its_key_rotates_resumes_a_stall`, `known_limit_an_earlier_releases_empty_record_serves_no_seat_that_it_only_replays`.
 In each, the core gets the very inputs of another run in which it must do the opposite: those of the old machine, and those of a newcomer that was upgraded before its seat began.
 
-`known_limit_a_lone_validator_that_is_upgraded_after_its_replacement_has_locked_in_goes_on` and `known_limit_a_record_does_not_vouch_for_a_key_that_it_made_and_another_machine_used` run on real processes.
+`known_limit_a_lone_validator_that_is_upgraded_after_its_replacement_has_locked_in_goes_on` and `known_limit_a_record_does_not_vouch_for_a_key_that_has_voted_here_and_then_elsewhere` run on real processes.
+
+A tester disputes two of these limits. A new signer could take over the list of the home's record, which is untried. And the rule for an earlier release's empty record is a choice: it accepts a rare fork, so that an upgraded newcomer needs no operator.

@@ -13,6 +13,9 @@ use super::files::{
 };
 use super::{FileError, require_no_wallet};
 
+const STRAY_PASSPHRASE: &str = "a passphrase is set, but these keys are not under it. Unset it, or \
+    first encrypt them with `keyturn key encrypt`";
+
 pub const PASSPHRASE_VARIABLE: &str = "KEYTURN_PASSPHRASE";
 pub const PASSPHRASE_FILE_VARIABLE: &str = "KEYTURN_PASSPHRASE_FILE";
 
@@ -134,24 +137,26 @@ impl KeyDir {
     pub fn require_no_stray_passphrase(&self) -> Result<(), FileError> {
         let are_clear = || Self::new(self.dir.clone(), None).list().is_ok_and(|it| !it.is_empty());
         if self.passphrase.is_some() && are_clear() {
-            let cause = "a passphrase is set, but these keys are not under it. Unset it, or first \
-                         encrypt them with `keyturn key encrypt`";
-            return Err(FileError::at(&self.dir)(cause));
+            return Err(FileError::at(&self.dir)(STRAY_PASSPHRASE));
         }
         Ok(())
     }
 
     /// Fails if there is a passphrase, and any key file that is not seen to be under it.
     pub fn require_all_under_passphrase(&self) -> Result<(), FileError> {
-        let clear = Self::new(self.dir.clone(), None);
-        let is_outside = |path: &PathBuf| clear.read(path).is_ok() || self.read(path).is_err();
-        match self.paths()?.into_iter().find(|path| self.passphrase.is_some() && is_outside(path)) {
-            Some(path) => Err(FileError::at(&path)(
-                "a passphrase is set, but this key is not under it. Unset it, or first run \
-                 `keyturn key encrypt`, or move the file elsewhere if it is damaged",
-            )),
-            None => Ok(()),
+        let (paths, clear) = (self.paths()?, Self::new(self.dir.clone(), None));
+        self.require_passphrase_of(&paths)?;
+        for path in paths.iter().filter(|_| self.passphrase.is_some()) {
+            if clear.read(path).is_ok() {
+                return Err(FileError::at(&self.dir)(STRAY_PASSPHRASE));
+            }
+            if self.read(path).is_err() {
+                let cause = "it cannot be read, so it does not show whether the passphrase is meant \
+                             for these keys. Check that, and move the file elsewhere";
+                return Err(FileError::at(path)(cause));
+            }
         }
+        Ok(())
     }
 
     /// Puts `file` under the passphrase, and says whether it was not yet. A crash leaves the old

@@ -325,7 +325,9 @@ fn a_closed_connection_frees_a_renewed_lease_only_for_a_start_in_the_same_home()
 fn a_node_that_keeps_crashing_gives_way_to_a_standby_that_could_take_over() {
     let (keys, vote) = (Signer::from(SecretKey::generate(Scheme::ED25519)), at(5, 0, Ballot::Skip));
     let start = Claim::Starting { after: None, last_vote: Some(vote) };
-    for (standby, takeover) in [(ABLE, Some(LEASE)), (STRANDED, None)] {
+    for (standby, takeover) in
+        [(ABLE, Some(LEASE)), (Claim::Unstated, Some(LEASE)), (STRANDED, None)]
+    {
         let mut desk = Desk::new();
         desk.arbiter.guard().sign(vote, b"a vote", &keys).unwrap();
         desk.close(1);

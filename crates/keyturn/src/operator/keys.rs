@@ -37,6 +37,8 @@ impl OperatorClient {
         self.author_from(&view, &Keyring(stored.collect()))?;
         // On disk first: the chain must never hold a key that a crash could have lost.
         let file = self.generate(&view, scheme)?;
+        // The operator may have no right to data/. A node that votes lists the key by itself.
+        let _ = KnownKeys::beside(&self.home.data_dir()).add(&[file.secret.public().fingerprint()]);
         // The key stays whatever the answer: whoever has the signed registration can still submit it.
         let outcome = self.send_registration(view, &file).await?;
         Ok((file, outcome))
@@ -134,10 +136,7 @@ impl OperatorClient {
         let listed = &self.standing(view)?.keys;
         let has_lost = listed.is_empty() || listed.iter().any(is_lost);
         let height = u32::try_from(view.height.next().0).unwrap_or(u32::MAX);
-        let file = self.keys.generate_from(scheme, if has_lost { height } else { 0 })?;
-        // The operator may have no right to data/. A node that votes lists the key by itself.
-        let _ = KnownKeys::beside(&self.home.data_dir()).add(&[file.secret.public().fingerprint()]);
-        Ok(file)
+        self.keys.generate_from(scheme, if has_lost { height } else { 0 })
     }
 
     /// Gives `view` back, unless a registration would not outlast its pending proposal.

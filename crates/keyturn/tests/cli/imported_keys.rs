@@ -54,23 +54,34 @@ fn a_record_does_not_vouch_for_an_imported_key_that_another_machine_reported_rea
     start_until_voting(&net);
     wait_blocks(&net, 3, 30);
     net.kill(&[3]).unwrap();
-    assert_held_back_after_the_move(&sandbox, &net);
+    assert_held_back_after(&sandbox, &net, || activate(&sandbox, &net, REPLACE));
 }
 
 #[test]
-#[should_panic(expected = "the old machine votes")]
-fn known_limit_a_record_does_not_vouch_for_a_key_that_it_made_and_another_machine_used() {
+fn a_record_does_not_vouch_for_a_replacement_that_it_made_and_another_machine_used() {
     let sandbox = Sandbox::new();
     let net = with_new_keys(&sandbox, OLD);
     net.kill(&[3]).unwrap();
     import(&sandbox, OLD, NEW);
-    assert_held_back_after_the_move(&sandbox, &net);
+    assert_held_back_after(&sandbox, &net, || activate(&sandbox, &net, REPLACE));
 }
 
-/// The new machine takes the seat and is lost. The old one then starts in a halt.
-fn assert_held_back_after_the_move(sandbox: &Sandbox, net: &Localnet) {
+#[test]
+#[should_panic(expected = "the old machine votes")]
+fn known_limit_a_record_does_not_vouch_for_a_key_that_has_voted_here_and_then_elsewhere() {
+    let sandbox = Sandbox::new();
+    let net = with_new_keys(&sandbox, OLD);
+    activate(&sandbox, &net, REPLACE);
+    wait_blocks(&net, 3, 5);
+    net.kill(&[3]).unwrap();
+    import(&sandbox, OLD, NEW);
+    assert_held_back_after(&sandbox, &net, || ());
+}
+
+/// The new machine takes the seat, after `seating`, and is lost. The old one then starts in a halt.
+fn assert_held_back_after(sandbox: &Sandbox, net: &Localnet, seating: impl FnOnce()) {
     let (home, new) = start_home(sandbox, net, "new");
-    activate(sandbox, net, REPLACE);
+    seating();
     until("it votes", || status(&new).is_some_and(|status| status.voting));
     stop_home(home);
     // Until no peer could show one of its votes.

@@ -268,7 +268,8 @@ fn a_replacement_is_not_put_under_a_passphrase_that_the_other_keys_lack() {
     for path in net.home(0).keys().unwrap().paths().unwrap() {
         fs::write(path, "damaged").unwrap();
     }
-    assert!(!sealed(replace).status.success());
+    let said = String::from_utf8(sealed(replace).stdout).unwrap();
+    assert!(said.contains("cannot be read") && !said.contains("Unset"), "{said}");
 }
 
 #[test]
