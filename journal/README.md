@@ -346,6 +346,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A second descriptor held a founder back at the launch](bug-second-descriptor.md)
 - [A repeat of a second draft loses its results](bug-second-draft-loses-its-results.md)
 - [A slip in `config.toml` printed a password](bug-settings-error-shows-a-password.md)
+- [Nodes that fetch the same skipped epoch call their archive damaged](bug-shared-fetch-raises-false-damage.md)
 - [Short halts used up the hold of a long one](bug-short-halts-used-up-the-hold.md)
 - [Signatures were dropped before their upload](bug-signatures-dropped-before-upload.md)
 - [A signer told its operator of keys in its memory, not of its files](bug-signer-answers-from-memory.md)
@@ -354,6 +355,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A key whose file the signer had lost counted as ready](bug-signers-lost-key-counted-as-ready.md)
 - [The signer's unit gave up on a token that came up late](bug-signers-unit-gives-up.md)
 - [A pruning node left the blocks that it skipped out of its archive](bug-skipped-bodies-miss-the-archive.md)
+- [Some skipped bodies reach the archive only by `mend_from`](bug-skipped-bodies-out-of-reach.md)
 - [Two runs on one machine both reported `paid_now`](bug-slot-taken-after-the-search.md)
 - [A validator with a slow signer cast no votes, and said that it voted](bug-slow-signer-raised-no-alert.md)
 - [Slow validators delay payments](bug-slow-validators-delay-payments.md)
@@ -398,6 +400,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A rekey reported success though another copy's keys had replaced its own](bug-two-rekeys-in-one-block.md)
 - [Two rules said what a node serves after a start in a halt](bug-two-rules-for-a-start-in-a-halt.md)
 - [One client freezes the API, or makes a node take gigabytes](bug-unbounded-requests.md)
+- [Skipped epochs that could not be finished piled up on a pruning node](bug-unfinished-epochs-filled-the-disk.md)
 - [A node that nobody heard kept openings for 30 s](bug-unheard-node-keeps-openings.md)
 - [A key file that a node did not need stopped its start](bug-unneeded-key-stops-the-start.md)
 - [Headers that could not be read counted as none, or as the node's own](bug-unread-headers-counted-as-none.md)
