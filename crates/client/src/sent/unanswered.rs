@@ -277,6 +277,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "too many lost tries")]
+    fn known_limit_lost_tries_whose_repeats_are_in_the_record_are_no_surprise() {
+        let signed = signed(6, 1);
+        assert!(is_found(&signed[5].if_settled(), &[], &signed[1..]));
+        assert!(is_found(&signed[5].if_settled(), &[], &signed), "too many lost tries");
+    }
+
+    #[test]
     #[should_panic(expected = "too many orders to try")]
     fn known_limit_many_bulks_that_were_in_flight_are_found_in_any_order() {
         let signed = signed(30, 16);
