@@ -69,7 +69,7 @@ impl ReferenceText {
         let text = self.as_str();
         let mut spellings =
             Vec::from(PADDINGS.map(|(before, after)| [before, text, after].concat()));
-        spellings.extend([text, &self.0].map(|it| format!("\"{}\"", it.replace('"', "\"\""))));
+        spellings.extend([text, &self.0].map(quoted));
         spellings.extend((*self.0 != *text).then(|| self.0.to_string()));
         if let Some(literal) = self.literal() {
             spellings.extend(uuid_spellings(literal));
@@ -82,9 +82,12 @@ impl ReferenceText {
         former
     }
 
-    /// The one of [`Self::former`] that needs the white space around the text, if it has any.
-    pub fn padded(&self) -> Option<Reference> {
-        (self.as_given() != self.as_str()).then(|| hashed(self.as_given()))
+    /// Those of [`Self::former`] that need the white space around the text, if it has any.
+    pub fn padded(&self) -> Vec<Reference> {
+        match self.as_given() {
+            given if given == self.as_str() => Vec::new(),
+            given => vec![hashed(given), hashed(&quoted(given))],
+        }
     }
 
     /// Further former references: those of the text with spaces after it or before it, up to each
@@ -150,6 +153,10 @@ fn uuid_spellings(reference: Reference) -> [String; 5] {
     let lower = groups.join("-");
     let upper = lower.to_uppercase();
     [format!("{{{lower}}}"), format!("{{{upper}}}"), format!("{URN}{lower}"), lower, upper]
+}
+
+fn quoted(text: &str) -> String {
+    format!("\"{}\"", text.replace('"', "\"\""))
 }
 
 fn hashed(text: &str) -> Reference {

@@ -10,6 +10,12 @@ impl Row<'_> {
         let place = |column: &str| self.header.iter().position(|name| name == column);
         let watched = || columns.iter().filter_map(|column| place(column));
         let (exposed, quantity) = (place(id)? + 1..=watched().max()?, place(quantity)?);
+        if let Some(start) = self.split_quotation(*exposed.end()) {
+            return Some(format!(
+                "the value that begins with {start:.80} is split, because a space stands before its \
+                 quote. If no run has paid the row, take that space out"
+            ));
+        }
         if exposed.clone().all(|at| at == quantity) {
             return None;
         }
@@ -24,12 +30,15 @@ impl Row<'_> {
         let splits = |letter: char| {
             u8::try_from(letter).is_ok_and(|it| it != self.delimiter && DELIMITERS.contains(&it))
         };
+        // A name that is split too gives the pieces one more column to hide in.
+        let later_names = self.header.iter().skip(exposed.end() + 1);
+        let room = width + later_names.flat_map(|name| name.matches(splits)).count();
         let passes_changed = |split: &[usize]| {
             let pieces = cells.iter().enumerate().flat_map(|(at, cell)| {
                 cell.split(move |letter| splits(letter) && split.contains(&at)).map(str::trim)
             });
             let saved = Vec::from_iter(pieces);
-            saved.iter().skip(width).all(|it| it.is_empty())
+            saved.iter().skip(room).all(|it| matches!(*it, "" | "\"\""))
                 && saved.get(quantity).is_some_and(|it| may_be_saved_as_a_number(it))
                 && watched().any(|at| saved.get(at).copied() != self.record.cells.get(at))
         };
@@ -44,6 +53,16 @@ impl Row<'_> {
              the row, take that separator out",
             &cells[risky[0]]
         ))
+    }
+
+    /// The first piece of a value such as ` "Lee, Ann"`, if it begins before the column `end`.
+    fn split_quotation(&self, end: usize) -> Option<&str> {
+        let cells = self.record.padded.iter().enumerate();
+        let mut unpaired = cells.filter(|(_, cell)| cell.matches('"').count() % 2 == 1);
+        let (at, start) = unpaired.find(|(_, cell)| {
+            cell.starts_with(char::is_whitespace) && cell.trim_start().starts_with('"')
+        })?;
+        (at < end && unpaired.next().is_some()).then(|| start.trim())
     }
 }
 

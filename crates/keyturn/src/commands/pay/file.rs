@@ -57,8 +57,18 @@ pub struct Row {
     pub reference: ReferenceText,
     pub to: AccountId,
     pub amount: Amount,
-    /// Its reference in release 0.1, if that hashed white space which the text may since have lost.
-    pub padded: Option<Reference>,
+    /// Its former references that hashed white space which the text may since have lost.
+    pub padded: Vec<Reference>,
+}
+
+/// Stands between the references in a cell of `former_hex`.
+const FORMER_SEPARATOR: &str = "_";
+
+impl Row {
+    pub fn former_hex(&self) -> Option<String> {
+        let each = Vec::from_iter(self.padded.iter().map(Reference::to_string));
+        (!each.is_empty()).then(|| each.join(FORMER_SEPARATOR))
+    }
 }
 
 impl Payroll {
@@ -70,9 +80,11 @@ impl Payroll {
     pub fn push(&mut self, row: Row) {
         let place = self.rows.len() as u32;
         let mut former = row.reference.former();
-        former.extend(
-            row.padded.filter(|it| !former.contains(it) && *it != row.reference.reference()),
-        );
+        for &padded in &row.padded {
+            if !former.contains(&padded) && padded != row.reference.reference() {
+                former.push(padded);
+            }
+        }
         self.former.extend(former.into_iter().map(|former| (former, place)));
         let action = Action::Pay { receiver: row.to, amount: row.amount };
         self.payments.push(Payment { reference: row.reference.reference(), action });
@@ -88,7 +100,8 @@ impl Payroll {
             // Hex or an id that is cut in part is refused as it stands.
             row.require_uncut(|column| match column {
                 "amount" | "reference" => true,
-                "reference_hex" | "former_hex" => row.text(column).is_empty(),
+                "reference_hex" => row.text(column).is_empty(),
+                "former_hex" => !row.text(column).contains(FORMER_SEPARATOR),
                 _ => {
                     row.text(column).parse::<AccountId>().is_err()
                         && broken_rule(column, "", sender).is_some()
@@ -107,7 +120,7 @@ impl Payroll {
                     row.error(format_args!("line {first} has the same reference, {text:?}"))
                 );
             }
-            let padded = row.optional("former_hex")?.or(reference.padded());
+            let padded = padded_of(row, &reference)?;
             payroll.push(Row { line: row.line, reference, to, amount, padded });
             Ok(())
         })?;
@@ -133,6 +146,15 @@ impl Expected {
         }
         Ok(())
     }
+}
+
+fn padded_of(row: &table::Row, reference: &ReferenceText) -> Result<Vec<Reference>> {
+    let cell = row.text("former_hex");
+    if cell.is_empty() {
+        return Ok(reference.padded());
+    }
+    let refuse = |error| row.error(format_args!("former_hex is \"{cell:.80}\": {error}"));
+    cell.split(FORMER_SEPARATOR).map(|hex| hex.parse::<Reference>().map_err(refuse)).collect()
 }
 
 fn check_shift(row: &table::Row) -> Result<()> {
@@ -203,7 +225,7 @@ fn reference_of(row: &table::Row) -> Result<ReferenceText> {
     let written: ReferenceText = row.padded("reference").parse().map_err(|it| row.error(it))?;
     let text = written.as_str();
     let Some(hex) = row.optional::<Reference>("reference_hex")? else {
-        if table::outlasts_a_spreadsheet(text) {
+        if table::outlasts_a_spreadsheet(text) && !has_padding_in_and_after_quotes(&written) {
             return Ok(written);
         }
         return Err(row.error(format_args!(
@@ -223,4 +245,10 @@ fn reference_of(row: &table::Row) -> Result<ReferenceText> {
              Put back what a spreadsheet has changed. For a new payment, empty reference_hex"
         ))
         })
+}
+
+/// Once a spreadsheet has dropped such quotes, the search cannot tell which spaces were inside.
+fn has_padding_in_and_after_quotes(reference: &ReferenceText) -> bool {
+    let inner = reference.as_str().strip_prefix('"').and_then(|it| it.strip_suffix('"'));
+    inner.is_some_and(|it| it != it.trim()) && reference.as_given().ends_with(char::is_whitespace)
 }

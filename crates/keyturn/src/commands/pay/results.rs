@@ -196,7 +196,7 @@ impl Results {
             "line": row.line, "reference": row.reference.as_str(),
             "reference_hex": payroll.payments[place].reference, "to": row.to, "amount": row.amount,
             "outcome": outcome, "reason": reason, "height": height, "id": id,
-            "earlier": matches!(paid, Some(Paid::Before(_))), "from": self.sender, "former_hex": row.padded,
+            "earlier": matches!(paid, Some(Paid::Before(_))), "from": self.sender, "former_hex": row.former_hex(),
             "time": height.and_then(|height| self.times.get(&height)),
         })
     }

@@ -126,7 +126,7 @@ impl Draft {
                 reference,
                 to: to.id(&self.source.roots)?,
                 amount,
-                padded: None,
+                padded: Vec::new(),
             });
         }
         self.expected.check(&payroll)?;

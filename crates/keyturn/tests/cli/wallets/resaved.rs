@@ -88,6 +88,49 @@ fn a_split_that_pushes_a_number_into_the_amount_or_only_drops_a_separator_is_not
 }
 
 #[test]
+fn the_results_of_a_row_that_was_found_with_quotes_and_padding_pay_nothing() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for cell in [" \"A \"", "A "] {
+        write(&sandbox, &format!("to,amount,reference\nTO,1,{cell}\n"));
+        sandbox.ok(&format!("{PAY} --results first.csv"));
+    }
+    sandbox.ok("pay first.csv --from bank --results second.csv");
+    sandbox.ok("pay second.csv --from bank");
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn a_split_inside_quotes_or_into_a_split_name_or_empty_quotes_is_noticed() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let cases = [
+        ("to,amount,name,reference,note\nTO,5, \"Lee, Ann\", A, ", false),
+        ("to,amount,name,reference,note\nTO,5,\"Lee, Ann\", A, ", true),
+        ("to,amount,name,reference,note\nTO,5, \"Lee\", A, 5\" pipe", true),
+        ("to,amount,reference,name,note\nTO,5,A, \"Lee, Ann\"", true),
+        ("reference,to,street,amount,note,more\nA,TO, \"Via Roma, 12, Milano\", 5", false),
+        ("to;amount;reference;last, first\nTO;5;A, B;Lee", false),
+        ("to;amount;reference;last, first\nTO;5;A;Lee, Ann", true),
+        ("to;amount;last, first;reference\nTO;5;Lee, Ann;A", true),
+        ("to,amount,reference,note\nTO,5,A;B, \"\"", false),
+    ];
+    let seen = cases.map(|(text, _)| {
+        write(&sandbox, &format!("{text}\n"));
+        (text, sandbox.run(&format!("{PAY} --dry-run")).0 == 0)
+    });
+    assert_eq!(seen, cases);
+}
+
+#[test]
+fn a_reference_with_spaces_inside_and_after_its_quotes_is_paid_once() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for cell in [" \"A \" ", "A  "] {
+        write(&sandbox, &format!("to,reference,amount\nTO,{cell},1\n"));
+        sandbox.run(PAY);
+    }
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
 #[should_panic(expected = "it is paid again")]
 fn known_limit_an_open_order_under_a_quoted_reference_holds_back_the_bare_one() {
     let (sandbox, _net) = with_bank(&quick(1));
