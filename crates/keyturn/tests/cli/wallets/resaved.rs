@@ -161,3 +161,16 @@ fn known_limit_amounts_that_commas_split_alike_in_every_row_are_refused() {
     sandbox.run(PAY);
     assert_eq!(balance(&sandbox), 1000, "it is paid short");
 }
+
+#[test]
+#[should_panic(expected = "it is refused")]
+fn known_limit_a_split_that_would_push_a_month_into_the_amount_is_no_risk() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let save = |name: &str| {
+        write(&sandbox, &format!("to;name;amount;reference;note\nTO;Smith, {name};5;A;\n"));
+    };
+    save("Ann");
+    sandbox.ok(&format!("{PAY} --dry-run"));
+    save("Jan");
+    assert_eq!(sandbox.run(&format!("{PAY} --dry-run")).0, 0, "it is refused");
+}
