@@ -1,5 +1,6 @@
 //! `keyturn node` and `keyturn resume`.
 
+use std::fs::File;
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
 use super::block_on;
-use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
+use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, code_of, failure};
 use crate::output::{Report, progress};
 use crate::timeout::Timeout;
 
@@ -103,7 +104,16 @@ impl Resume {
             ));
         }
         let node = Node::new(&url)?;
-        let status = block_on(self.timeout.wait_for("the node to vote", resume(&home, &node)))?;
+        let mut request = None;
+        let voting = self.timeout.wait_for("the node to vote", resume(&home, &node, &mut request));
+        let status = block_on(voting).map_err(|error| {
+            let Some(_open) = request else { return error };
+            let fate = match home.remove_resume_request() {
+                true => "The request is withdrawn, and will not resume the node",
+                false => "The node may have taken the request, so count it as resumed",
+            };
+            failure(&code_of(&error), format!("{error:#}. {fate}"))
+        })?;
         Ok(Report::new(&status, "The node is voting"))
     }
 }
@@ -113,7 +123,7 @@ const SURVEY_WAIT: Duration = Duration::from_secs(10);
 
 /// Once enough operators have resumed their nodes, the chain moves and the rest start to vote by
 /// themselves. So this waits for a node that is on its way, but decides nothing for it.
-async fn resume(home: &Home, node: &Node) -> Result<Status> {
+async fn resume(home: &Home, node: &Node, request: &mut Option<File>) -> Result<Status> {
     let is_held = |reason: &str| reason.starts_with("held back");
     let is_on_its_way = |reason: &str| {
         ["catching up", "restarted", "slow disk"].iter().any(|start| reason.starts_with(start))
@@ -138,7 +148,7 @@ async fn resume(home: &Home, node: &Node) -> Result<Status> {
         if let Some(trouble) = &status.archive_trouble {
             progress(format_args!("warning: its archive is in trouble: {trouble}"));
         }
-        home.request_resume()?;
+        *request = Some(home.request_resume()?);
     } else if let Some(reason) = status.reason.as_deref().filter(|it| is_on_its_way(it)) {
         progress(format_args!("The node is not held back but {reason:?}. Waiting until it votes"));
     }

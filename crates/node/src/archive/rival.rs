@@ -39,7 +39,7 @@ enum Bodies {
     Other,
 }
 
-fn agree(own: &HeaderRun, found: &HeaderRun) -> bool {
+pub fn agree(own: &HeaderRun, found: &HeaderRun) -> bool {
     own.parent == found.parent && own.headers.iter().zip(&found.headers).all(|(a, b)| a == b)
 }
 

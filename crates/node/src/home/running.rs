@@ -3,12 +3,16 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 
 use super::{Home, HomeError};
+
+/// An earlier release's `resume` leaves an empty file, and does not lock it.
+const UNLOCKED_REQUEST_LIFE: Duration = Duration::from_secs(10);
 
 impl Home {
     fn lock_path(&self) -> PathBuf {
@@ -56,12 +60,30 @@ impl Home {
     }
 
     /// Asks the running node to resume if it is held back. Only who may write the home can ask.
-    pub fn request_resume(&self) -> Result<(), HomeError> {
+    /// The request lapses when the file is closed, so it never outlives the process that made it.
+    pub fn request_resume(&self) -> Result<File, HomeError> {
         let path = self.resume_path();
-        fs::write(&path, "").map_err(HomeError::at(&path))
+        let opened = File::options().read(true).append(true).create(true).open(&path);
+        let file = opened.map_err(HomeError::at(&path))?;
+        fcntl_lock(&file, FlockOperation::NonBlockingLockShared).map_err(HomeError::at(&path))?;
+        file.set_len(1).map_err(HomeError::at(&path))?;
+        Ok(file)
+    }
+
+    /// Says whether the request was still there. Only one of its maker and the node can remove it.
+    pub fn remove_resume_request(&self) -> bool {
+        fs::remove_file(self.resume_path()).is_ok()
+    }
+
+    pub(crate) fn has_resume_request(&self) -> bool {
+        let holder = |file| fcntl_getlk(&file, &Flock::from(FlockType::WriteLock));
+        let is_fresh = |it: SystemTime| it.elapsed().is_ok_and(|age| age < UNLOCKED_REQUEST_LIFE);
+        matches!(File::open(self.resume_path()).map(holder), Ok(Ok(Some(_))))
+            || fs::metadata(self.resume_path())
+                .is_ok_and(|it| it.len() == 0 && it.modified().is_ok_and(is_fresh))
     }
 
     pub(crate) fn take_resume_request(&self) -> bool {
-        fs::remove_file(self.resume_path()).is_ok()
+        self.has_resume_request() && self.remove_resume_request()
     }
 }

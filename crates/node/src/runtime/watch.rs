@@ -60,7 +60,7 @@ impl Watch {
         }
         crate::signals::ignore_reloads()?;
         // A request that an earlier run left behind was about another situation.
-        home.take_resume_request();
+        home.remove_resume_request();
         let mut watch = Self {
             home: home.clone(),
             signals,
@@ -224,12 +224,13 @@ impl Watch {
                     if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
                 Err(error) => return Err(error.into()),
             }
-            if self.home.take_resume_request() {
-                tracing::warn!("the operator asks to resume");
-                match archive {
-                    Some(archive) => archive.ask_to_resume(),
-                    None => inbox.push(Command::Input(Input::Resume)),
+            match archive {
+                Some(archive) if self.home.has_resume_request() => archive.ask_to_resume(),
+                None if self.home.take_resume_request() => {
+                    tracing::warn!("the operator asks to resume");
+                    inbox.push(Command::Input(Input::Resume));
                 }
+                _ => {}
             }
             // A command that makes a validator's new keys writes a record for them.
             if self.record_on_disk().is_some_and(|now| Some(now) != self.record) {

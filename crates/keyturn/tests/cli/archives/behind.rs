@@ -3,6 +3,7 @@
 use std::fs;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use keyturn_archive::Archive;
 
@@ -291,12 +292,43 @@ fn a_failing_name_of_headers_that_nobody_has_written_holds_up_no_other_work() {
     }
     fs::remove_file(net.home(0).data_dir().join("archive.roots")).unwrap();
     make_unreadable(&headers(&sandbox, 2));
-    let history = sandbox.path("history");
-    let url = shelf::serve(history.clone(), move |name| history.join(name));
-    let archive = Some("s3://shelf/main".parse().unwrap());
-    net.home(0).write_config(&Config { archive, ..net.home(0).config().unwrap() }).unwrap();
-    assert!(shelf::run(&sandbox, &url, "localnet start --dir net 0").status.success());
+    start_on_a_shelf(&sandbox, &net);
     await_status(&node, "it has read the earlier epochs", |now| {
         now.archived == Some(Height(19)) && is_troubled("000000000002.headers")(now)
     });
+}
+
+/// Starts the node with its archive in a bucket, whose reads wait while the result is locked.
+fn start_on_a_shelf(sandbox: &Sandbox, net: &Localnet) -> Arc<Mutex<()>> {
+    let (history, gate) = (sandbox.path("history"), Arc::new(Mutex::new(())));
+    let passed = gate.clone();
+    let url = shelf::serve(history.clone(), move |name| {
+        drop(passed.lock());
+        history.join(name)
+    });
+    let archive = Some("s3://shelf/main".parse().unwrap());
+    net.home(0).write_config(&Config { archive, ..net.home(0).config().unwrap() }).unwrap();
+    assert!(shelf::run(sandbox, &url, "localnet start --dir net 0").status.success());
+    gate
+}
+
+#[test]
+fn a_request_to_resume_lapses_when_its_command_fails() {
+    let sandbox = Sandbox::new();
+    let (net, lost) = gone_back(&sandbox, || ());
+    let node = net.node(0).unwrap();
+    remove_headers(&sandbox, lost);
+    let gate = start_on_a_shelf(&sandbox, &net);
+    await_status(&node, "it has looked, and is held back", |now| {
+        !is_troubled(keyturn_node::ARCHIVE_IS_UNREAD)(now)
+            && now.reason.as_ref().is_some_and(|it| it.starts_with("held back"))
+    });
+    let closed = gate.lock().unwrap();
+    until("a request is made and withdrawn", || {
+        sandbox.fails("timeout", &format!("{RESUME} --timeout 2")).contains("is withdrawn")
+    });
+    drop(closed);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(!await_status(&node, "it answers", |_| true).voting);
+    sandbox.ok(RESUME);
 }

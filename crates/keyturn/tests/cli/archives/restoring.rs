@@ -562,3 +562,45 @@ fn a_last_handover_with_a_damaged_head_survives_a_kill_before_it_is_written_agai
     fs::write(&file, &good[..last.start]).unwrap();
     assert_eq!(sandbox.ok(&restore("early")), whole);
 }
+
+#[test]
+fn another_history_that_ends_below_the_nodes_is_named() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 10);
+    net.down().unwrap();
+    sandbox.snapshot("net/node0", "old");
+    start_until_voting(&net);
+    let end = height_of(&sandbox.ok(&format!("{PAY} rent"))).0;
+    export(&sandbox, &net, &format!("lost --to {end}"));
+    net.down().unwrap();
+    fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
+    fs::rename(sandbox.path("old"), sandbox.path("net/node0")).unwrap();
+    net.start(&[0]).unwrap();
+    sandbox.forget_anchors();
+    until("it is epochs ahead", || height(&net, 0) > end + 30);
+    net.down().unwrap();
+    let error = sandbox.fails("bad_input", &restore("lost"));
+    assert!(error.contains("another history"), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "nothing is taken")]
+fn known_limit_two_copies_with_different_holes_restore_a_node_that_has_a_checkpoint() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 50);
+    let now = status(&net.node(0).unwrap()).unwrap();
+    wait_blocks(&net, 0, 10);
+    for (name, hole) in [("first", 3), ("second", 1)] {
+        export(&sandbox, &net, name);
+        fs::remove_file(sandbox.path(&format!("{name}/headers/{hole:012}.headers"))).unwrap();
+    }
+    new_home(&sandbox, "new", &[net.network.validators[0].p2p.clone()], "");
+    let home = Home::new(sandbox.path("new"));
+    let checkpoint = Some(keyturn_chain::Checkpoint { height: now.height, hash: now.hash });
+    home.write_config(&Config { checkpoint, ..home.config().unwrap() }).unwrap();
+    sandbox.fails("bad_input", "restore --home new --archive first");
+    let second = sandbox.run("restore --home new --archive second");
+    assert_eq!(second.0, 0, "{}", second.1);
+}

@@ -14,6 +14,7 @@ use keyturn_store::ChainStore;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::mending::{Spares, Unmended, is_lack, mend_headers, unless_damaged};
+use crate::archive::rival::agree;
 
 /// The epochs whose headers are fetched and verified at once.
 const WINDOW_EPOCHS: u64 = 64;
@@ -143,7 +144,8 @@ impl Walk<'_> {
         {
             return Err(hole.context(format!(
                 "nothing is taken, since nothing shows that the blocks up to {reached} lead to the \
-                 checkpoint in config.toml. Restore from a whole copy, or name a checkpoint among them"
+                 checkpoint in config.toml. Copy what this archive lacks into it from another copy, \
+                 restore from a whole copy, or name a checkpoint among those blocks"
             )));
         }
         let last = seen.or(store.header(store.extent().headers)?);
@@ -182,6 +184,19 @@ fn hidden_runs(
         hidden.extend(spares.hidden_run(schedule, epoch)?.map(|run| (epoch, run)));
     }
     Ok(hidden)
+}
+
+/// The walk starts at the node's open epoch, so it compares nothing of an archive that ends below that.
+fn other_history(
+    archive: &Archive,
+    store: &ChainStore,
+    epoch: u64,
+) -> Result<Option<anyhow::Error>> {
+    let own = unless_damaged(store.header_run(epoch))?.flatten();
+    let pair = own.zip(unless_damaged(archive.intact_run(epoch))?);
+    let differs = pair.is_some_and(|(own, found)| !agree(&own, &found));
+    Ok(differs
+        .then(|| anyhow!("the archive holds another history of epoch {epoch} than this node")))
 }
 
 pub fn restore_headers(
@@ -233,6 +248,9 @@ pub fn restore_headers(
     // The store may hold a part of an epoch, and a run is verified from the epoch's start.
     if let Some(start) = store.epoch_start(history.sealed().size())? {
         history = History::after_epochs(genesis.epochs(), history.sealed().clone(), start.parent);
+    }
+    if (1..=history.sealed().size()).contains(&end) {
+        hole = other_history(archive, store, end - 1)?.or(hole);
     }
     let hidden = hidden_runs(spares, &schedule, store)?;
     if !hidden.is_empty() {

@@ -101,12 +101,13 @@ pub fn upload(node: &Handle, state: &ArchiveState, location: &Location) -> anyho
         Step::Worked => pause = IDLE,
         Step::Idle => sleep(IDLE),
         Step::Failed => {
+            let has_looked = state.known.lock().surveyed_end.is_some();
+            pause = pause.min(if has_looked { LONGEST_RETRY } else { LONGEST_FIRST_RETRY });
             let end = Instant::now() + pause;
             while Instant::now() < end && !state.known.lock().is_resume_asked {
                 sleep(IDLE);
             }
-            let has_looked = state.known.lock().surveyed_end.is_some();
-            pause = (2 * pause).min(if has_looked { LONGEST_RETRY } else { LONGEST_FIRST_RETRY });
+            pause *= 2;
         }
     };
     let (copier, identity) = loop {
@@ -215,7 +216,7 @@ impl<'a> Uploader<'a> {
             (std::mem::take(&mut known.is_in_doubt), std::mem::take(&mut known.unread));
         let is_resume_asked = std::mem::take(&mut known.is_resume_asked);
         drop(known);
-        if is_resume_asked {
+        if is_resume_asked && self.node.home.has_resume_request() {
             self.resume_unless_behind()?;
         } else if !self.is_surveyed {
             self.claim().and_then(|()| self.survey())?;
@@ -252,7 +253,11 @@ impl<'a> Uploader<'a> {
         surveyed.inspect_err(|_| self.state.known.lock().surveyed_end = None)?;
         match self.state.lead_over(self.node.store.extent().headers) {
             Some(cause) => tracing::warn!(cause, "it is not resumed"),
-            None => self.node.resume(),
+            None if self.node.home.take_resume_request() => {
+                tracing::warn!("the operator asks to resume");
+                self.node.resume();
+            }
+            None => tracing::warn!("it is not resumed, since the request has lapsed"),
         }
         Ok(())
     }
