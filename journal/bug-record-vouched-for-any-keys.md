@@ -73,7 +73,7 @@ I expected that a key takes the seat only after some node has reported it. A rep
 **What is left.** If two machines have had the key, and the old one made it or ran while it was registered or due, its disk is just that of the only holder after a power cut, which must resume by itself. So that has no fix.
 An earlier release's empty record can still be fooled by a handover that its node only replays.
 
-**Cost.** A key that was made elsewhere, and is not in a running node between its registration and its start, or from a replacement's report on, needs a moving chain or `resume`. So does a node that was down over both its upgrade and the start of a new key.
+**Cost.** A key that was made elsewhere, or by `key replace` in files, and is not in a running node between its registration and its start, or from a replacement's report on, needs a moving chain or `resume`. So does a node that was down over both its upgrade and the start of a new key.
 
 **Tests.** `a_record_does_not_vouch_for_a_replacement_that_it_made_and_another_machine_used`, `a_node_that_waits_for_a_late_key_lists_the_one_that_it_has`,
 `a_node_lists_a_key_that_its_validator_has_registered_though_no_report_is_due`, `an_old_record_does_not_vouch_for_a_hybrid_seat_that_kept_one_of_its_keys`, `an_upgraded_node_resumes_though_it_has_stored_a_handover_since_its_last_vote`,

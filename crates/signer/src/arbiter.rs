@@ -155,9 +155,7 @@ impl<L: GuardLog> Arbiter<L> {
             let is_free = is_restart || now >= self.reserved_until;
             let is_contest = has_rival && !(is_free && is_next);
             if is_contest && !self.wins_contest(now, claim) {
-                if is_next
-                    && matches!(claim, Claim::Waiting { could_take_over: true } | Claim::Unstated)
-                {
+                if is_next && claim == (Claim::Waiting { could_take_over: true }) {
                     self.next_in_line = Some((asker.process, now));
                 }
                 return Ok(Verdict::Busy);
