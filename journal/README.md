@@ -156,6 +156,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Seed 62043466: a halt for a block whose last holder has no keys](bug-halt-for-a-keyless-holder.md)
 - [A handover or a snapshot of lost blocks failed a true history](bug-handover-of-lost-blocks.md)
 - [A backup by hard links passed for an intact signing record](bug-hard-linked-record-passes-for-intact.md)
+- [`pay` refuses some rows that no split can harm](bug-harmless-splits-are-refused.md)
 - [Seed 508: a node with all its votes said that it was held back](bug-held-back-again.md)
 - [Nodes with lost records vouched for an old height](bug-held-back-nodes-vouch.md)
 - [Nodes gave up on the time, and dated payments early](bug-holds-gave-up.md)
@@ -164,6 +165,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [The check of the home could cost a node its signer](bug-home-check-held-up-the-lease.md)
 - [`init` hid a lost signing record](bug-init-hides-a-lost-record.md)
 - [`init --validator` made a follower in a home with no keys](bug-init-ignores-validator.md)
+- [A joining node writes into the archive of another history](bug-joining-node-writes-before-comparing.md)
 - [A joint account got its holders' replaced keys](bug-joint-account-takes-retired-keys.md)
 - [In JSON, a draft that gave the account away looked empty](bug-json-hides-new-keys.md)
 - [The JSON stream could not pass a very large block](bug-json-stream-cut-at-a-large-block.md)
@@ -277,6 +279,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [One lying node stopped or misled the Python client](bug-python-took-one-nodes-word.md)
 - [The Python client called a live draft void, and an earlier payment new](bug-python-verdicts-from-an-old-state.md)
 - [A lower limit let one bank use up another's quota](bug-quotas-overbooked.md)
+- [A quoted name after a space shifted its row](bug-quoted-name-shifted-a-row.md)
 - [The remedy for a quoted reference paid its row twice](bug-quoted-reference-was-paid-again.md)
 - [Of two exports at once, the longer could leave a hole](bug-racing-exports-left-a-hole.md)
 - [A request for a node's status could stop the node for good](bug-read-lock-taken-twice.md)
@@ -317,6 +320,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`restore` kept a false history below its checkpoint](bug-restore-kept-a-history-below-a-hole.md)
 - [`restore` checked one reading of the headers, and kept another](bug-restore-kept-a-second-reading.md)
 - [`restore` left behind history that its archive had](bug-restore-left-history-behind.md)
+- [`restore` succeeded with an archive of another history](bug-restore-passed-a-shorter-history.md)
 - [`restore` did not read back the bodies that wait for a keeper](bug-restore-skipped-bodies-that-await-a-keeper.md)
 - [`restore` reported success and left damage on the disk](bug-restore-skipped-damage-on-the-disk.md)
 - [`restore` stopped at damage that need not have stopped it](bug-restore-stops-at-damage.md)
@@ -326,7 +330,9 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Signatures that came back still counted as lacking, and were then pruned with no keeper](bug-restored-signatures-counted-as-lacking.md)
 - [A node that ran on never heard that its signer was restored, or that its standby had voted](bug-restored-signer-beside-a-running-node.md)
 - [A file of results paid a row again that release 0.1 had paid with a padded reference](bug-results-dropped-a-padding.md)
+- [A reference with a space inside its quotes was paid twice](bug-results-dropped-a-quoted-padding.md)
 - [A repeat of `payment submit` wrote `unknown` over settled rows](bug-results-lost-their-outcomes.md)
+- [A node was resumed minutes after `resume` had failed](bug-resume-outlived-its-command.md)
 - [`resume` passed beside an archive that had grown since the node's start](bug-resume-went-by-an-old-survey.md)
 - [Resumed nodes wrote over the certified history in their archive](bug-resumed-nodes-wrote-over-their-archive.md)
 - [A retention was recorded for the wrong network](bug-retention-of-another-network.md)
@@ -394,6 +400,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Two copies of a home could both sign](bug-two-copies-both-sign.md)
 - [Damage to both an epoch and a handover defeated a restore from an early archive](bug-two-damaged-heads-defeat-restore.md)
 - [Two followers with one `--out` wrote over each other's lines](bug-two-followers-shared-a-file.md)
+- [Two copies with different holes restore nothing below a checkpoint](bug-two-holed-copies-restore-nothing.md)
 - [One liar and one takeover halted the chain for good](bug-two-proposals-and-a-takeover-halt.md)
 - [A wallet that held all its orders could not pay through the other client](bug-two-records-in-one-wallet.md)
 - [Two lying nodes ended a payment that an honest one never got](bug-two-refusers-ended-a-payment.md)
@@ -404,6 +411,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node that nobody heard kept openings for 30 s](bug-unheard-node-keeps-openings.md)
 - [A key file that a node did not need stopped its start](bug-unneeded-key-stops-the-start.md)
 - [Headers that could not be read counted as none, or as the node's own](bug-unread-headers-counted-as-none.md)
+- [An unreadable newest epoch stops all uploads](bug-unreadable-newest-epoch-stops-uploads.md)
 - [A `transfer` was paid twice past one note that its user could not open](bug-unreadable-note-paid-twice.md)
 - [A `transfer` was repeated past a note that its user could not read](bug-unreadable-notes-counted-as-none.md)
 - [Nodes that could not write their home all ended at the next handover](bug-unwritable-home-halted-a-handover.md)
