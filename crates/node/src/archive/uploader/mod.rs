@@ -14,6 +14,7 @@ use anyhow::Context;
 use keyturn_archive::index::{Finder, Span, Trusted};
 use keyturn_archive::{Archive, Bucket, Kind, Location, Tables};
 use keyturn_chain::{Genesis, Height, Schedule};
+use keyturn_storage::Proofs;
 use keyturn_storage::{ChainReader, Stock, without};
 use rangemap::RangeSet;
 
@@ -292,8 +293,16 @@ impl<'a> Uploader<'a> {
         let shared = tip.min(self.state.known.lock().surveyed_end.unwrap_or_default());
         let epoch = self.node.store.epochs().of(shared);
         let prior = self.state.root(Span::epoch(epoch)).map_or(Prior::Filled, |_| Prior::Own);
-        if shared > self.compared && self.copier.require_same_history(epoch, prior)? {
+        if shared <= self.compared {
+            return Ok(());
+        }
+        let has_skipped = self.node.store.headers_from() > Height::GENESIS.next();
+        if self.copier.require_same_history(epoch, prior)? {
             self.compared = shared;
+        } else if has_skipped {
+            return Err(io::Error::other(
+                "the node writes nothing until it has the old headers to compare with the archive's",
+            ));
         }
         Ok(())
     }
