@@ -6,6 +6,8 @@
 
 **Cause.** By reading: `require_same_history` cannot compare headers that the node has yet to fetch, and `compare_histories` lets the task run all the same.
 
-**Fix.** Open, and none was tried before the release. The uploader should wait until it can compare, but that stops uploads for every node that lacks its past, and there was no time to test it.
+**Fix.** The uploader waits until it can compare, and its status says so.
 
-**Test.** None.
+**Cost.** A node that has skipped past the archive's end uploads and prunes nothing until it has checked the old headers.
+
+**Test.** `a_node_that_had_skipped_the_past_uploads_only_once_it_can_compare_its_archive`.

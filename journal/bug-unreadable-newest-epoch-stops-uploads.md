@@ -8,4 +8,4 @@
 
 **Fix.** Open, and none was tried before the release. Writing on could mix two histories. Mend the store, or give the node another archive.
 
-**Test.** None. Two that were tried, with unreadable files in place of a failing store, did not fail as expected.
+**Test.** `known_limit_uploads_go_on_above_a_newest_epoch_that_cannot_be_read` is expected to fail.

@@ -332,3 +332,21 @@ fn a_request_to_resume_lapses_when_its_command_fails() {
     assert!(!await_status(&node, "it answers", |_| true).voting);
     sandbox.ok(RESUME);
 }
+
+#[test]
+#[should_panic(expected = "it uploads nothing")]
+fn known_limit_uploads_go_on_above_a_newest_epoch_that_cannot_be_read() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
+    let node = net.node(0).unwrap();
+    await_status(&node, "it uploads", |now| now.archived >= Some(Height(19)));
+    net.down().unwrap();
+    let last = (0..).take_while(|&it| headers(&sandbox, it).exists()).last().unwrap();
+    make_unreadable(&headers(&sandbox, last));
+    make_unreadable(&sandbox.path(&format!("history/bodies/{last:012}.bodies")));
+    start_until_voting(&net);
+    let has_gone_on = || headers(&sandbox, last + 1).exists();
+    await_status(&node, "it decides", |now| has_gone_on() || now.archive_trouble.is_some());
+    wait_blocks(&net, 0, 60);
+    assert!(has_gone_on(), "it uploads nothing");
+}
