@@ -221,6 +221,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A new signer that had made a key vouched for older keys](bug-new-signer-vouches-for-old-keys.md)
 - [A follower that was started in a halt could not be exported](bug-no-export-from-a-halted-follower.md)
 - [A running validator with no key was listed as having no link](bug-no-key-shown-as-no-link.md)
+- [A node could not read root's request to resume](bug-node-could-not-read-a-resume.md)
 - [A stopped `pay` called rows `not_sent` that could still commit](bug-not-sent-replaced-unknown.md)
 - [A node refused a proposal on an old state](bug-objection-on-an-old-state.md)
 - [An offline copy of a wallet signed a row that another copy had paid](bug-offline-copy-signs-a-paid-row.md)

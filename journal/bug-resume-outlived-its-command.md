@@ -6,6 +6,6 @@
 
 **Cause.** The uploader read the request between tasks, and it never lapsed. It also shortened its pause only after it had slept.
 
-**Fix.** The request stays in its file until the node grants it, and counts only while the command has that file locked. Whoever removes the file decides, so a failing command can say which happened. An earlier release's command takes no lock, and its request lapses after 10 s. The pause is shortened before the sleep. `resume` still waits for the uploader's current task.
+**Fix.** The request stays in its file until the node grants it, and counts only while the command has that file locked. Whoever removes the file decides, so a failing command can say which happened. An earlier release's command takes no lock, and its request lapses after 10 s. The pause is shortened before the sleep. `resume` still waits for the uploader's current task, as `known_limit_resume_does_not_wait_behind_a_read_that_hangs` shows.
 
 **Test.** `a_request_to_resume_lapses_when_its_command_fails`. The pause, a killed command and an earlier release's command have none.

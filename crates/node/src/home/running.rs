@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -65,6 +66,8 @@ impl Home {
         let path = self.resume_path();
         let opened = File::options().read(true).append(true).create(true).open(&path);
         let file = opened.map_err(HomeError::at(&path))?;
+        // The node must open it to see the lock, and may be another user. So may the file's owner.
+        let _ = file.set_permissions(fs::Permissions::from_mode(0o644));
         fcntl_lock(&file, FlockOperation::NonBlockingLockShared).map_err(HomeError::at(&path))?;
         file.set_len(1).map_err(HomeError::at(&path))?;
         Ok(file)
@@ -85,5 +88,22 @@ impl Home {
 
     pub(crate) fn take_resume_request(&self) -> bool {
         self.has_resume_request() && self.remove_resume_request()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_to_resume_can_be_read_by_a_node_of_another_user() {
+        let dir = tempfile::tempdir().unwrap();
+        let home = Home::new(dir.path());
+        fs::create_dir(home.data_dir()).unwrap();
+        // As a strict umask makes it.
+        let private = fs::Permissions::from_mode(0o600);
+        File::create(home.resume_path()).unwrap().set_permissions(private).unwrap();
+        let mode = home.request_resume().unwrap().metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o644);
     }
 }

@@ -312,17 +312,33 @@ fn start_on_a_shelf(sandbox: &Sandbox, net: &Localnet) -> Arc<Mutex<()>> {
     gate
 }
 
-#[test]
-fn a_request_to_resume_lapses_when_its_command_fails() {
-    let sandbox = Sandbox::new();
-    let (net, lost) = gone_back(&sandbox, || ());
+fn held_back_on_a_shelf(sandbox: &Sandbox) -> (Localnet, Arc<Mutex<()>>) {
+    let (net, lost) = gone_back(sandbox, || ());
     let node = net.node(0).unwrap();
-    remove_headers(&sandbox, lost);
-    let gate = start_on_a_shelf(&sandbox, &net);
+    remove_headers(sandbox, lost);
+    let gate = start_on_a_shelf(sandbox, &net);
     await_status(&node, "it has looked, and is held back", |now| {
         !is_troubled(keyturn_node::ARCHIVE_IS_UNREAD)(now)
             && now.reason.as_ref().is_some_and(|it| it.starts_with("held back"))
     });
+    (net, gate)
+}
+
+#[test]
+#[should_panic(expected = "it waits with no cause")]
+fn known_limit_resume_does_not_wait_behind_a_read_that_hangs() {
+    let sandbox = Sandbox::new();
+    let (_net, gate) = held_back_on_a_shelf(&sandbox);
+    let _closed = gate.lock().unwrap();
+    let answer = sandbox.run(&format!("{RESUME} --timeout 5")).1;
+    assert!(answer["error"]["code"] != "timeout", "it waits with no cause");
+}
+
+#[test]
+fn a_request_to_resume_lapses_when_its_command_fails() {
+    let sandbox = Sandbox::new();
+    let (net, gate) = held_back_on_a_shelf(&sandbox);
+    let node = net.node(0).unwrap();
     let closed = gate.lock().unwrap();
     until("a request is made and withdrawn", || {
         sandbox.fails("timeout", &format!("{RESUME} --timeout 2")).contains("is withdrawn")
