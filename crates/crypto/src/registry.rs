@@ -103,11 +103,17 @@ impl ProtocolVersion {
     pub const FIRST: Self = Self(1);
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
+    pub const V5: Self = Self(5);
 
     /// The newest version that this binary can run. Each version has the schemes of those before
     /// it, so a build without those of version 2 runs only the first.
     pub fn newest() -> Self {
-        if cfg!(feature = "protocol-2") { Self::V4 } else { Self::FIRST }
+        if cfg!(feature = "protocol-2") { Self::V5 } else { Self::FIRST }
+    }
+
+    /// The newest version whose bytes are final. New networks start at it unless they name another.
+    pub fn newest_frozen() -> Self {
+        Self::V4.min(Self::newest())
     }
 
     pub fn allows(self, scheme: Scheme) -> bool {

@@ -42,6 +42,15 @@ pub enum Rule {
     ClassicalKeysRepeat,
     /// A weight of 1 can always move, and the total never falls below 4.
     NoDeadEnds,
+
+    /// Execution refuses a repeated reference for ever, and an account is lasting or dated.
+    LastingReferences,
+    /// The state names the process that may sign for each validator.
+    Seats,
+    /// A committee takes over only once a quorum of it has accepted.
+    AcceptedHandovers,
+    /// A block's time is its proposer's clock, or its parent's time if that is later.
+    ProposerTime,
 }
 
 impl Rule {
@@ -65,6 +74,10 @@ impl Rule {
             | Self::LongOrders
             | Self::ClassicalKeysRepeat
             | Self::NoDeadEnds => ProtocolVersion::V4,
+            Self::LastingReferences
+            | Self::Seats
+            | Self::AcceptedHandovers
+            | Self::ProposerTime => ProtocolVersion::V5,
         }
     }
 }
