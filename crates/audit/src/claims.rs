@@ -4,7 +4,7 @@
 use keyturn_chain::control::{Request, Ruling};
 use keyturn_chain::{AccountId, Action, Body, Header, Height, Outcome, ValidatorId};
 use keyturn_crypto::Hash;
-use keyturn_ledger::Governance;
+use keyturn_governance::Governance;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

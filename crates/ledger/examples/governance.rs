@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use keyturn_chain::control::{Author, Change, Control, Proposal, Request};
 use keyturn_chain::{Founder, Genesis, Height, Round, ValidatorId, Weight};
 use keyturn_crypto::{Keyring, ProtocolVersion, Scheme, SecretKey, Suite};
-use keyturn_ledger::{Governance, Reporter, allocation};
+use keyturn_governance::{Governance, Reporter};
+use keyturn_ledger::allocation;
 
 const OPERATORS: u32 = 40;
 const DOWN_OPERATORS: u32 = 12;

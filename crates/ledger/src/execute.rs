@@ -9,14 +9,14 @@ use keyturn_chain::{
     TransferId, Tree,
 };
 use keyturn_crypto::{Hash, Rule};
+use keyturn_governance::Governance;
 
 use crate::clock::Clock;
 use crate::listing::Listing;
 use crate::settle::{Form, Settled};
 use crate::simulation::{self, ExecutionKey};
 use crate::{
-    Governance, Mismatch, PreVerified, State, Verifying, accounts, entries, parallel, references,
-    trees,
+    Mismatch, PreVerified, State, Verifying, accounts, entries, parallel, references, trees,
 };
 
 /// A block that has been executed, and has not yet changed the state.

@@ -3,9 +3,10 @@
 use keyturn_chain::control::{AccountRules, ClassicalAccounts};
 use keyturn_chain::{AccountId, Transfer};
 use keyturn_crypto::{Owner, ProtocolVersion, Rule, Suite};
+use keyturn_governance::Governance;
 
+use crate::State;
 use crate::accounts::AccountKeys;
-use crate::{Governance, State};
 
 /// The most accounts that a block opens. It is below the accounts that a block converts to short
 /// leaves, so the conversion catches up with them.

@@ -9,10 +9,10 @@ use hashbrown::hash_table::{self, HashTable};
 use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
 use keyturn_chain::{AccountId, Action, Amount, Order, Outcome, Reason};
 use keyturn_crypto::Owner;
+use keyturn_governance::Quotas;
 
 use crate::accounts::{AccountKeys, Accounts, Record};
 use crate::clear::Cleared;
-use crate::governance::Quotas;
 use crate::rules::Rules;
 use crate::touched::Touched;
 use crate::{State, parallel};

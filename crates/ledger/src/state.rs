@@ -8,12 +8,13 @@ use keyturn_chain::{
     Account, AccountId, AccountProof, Amount, Committee, Genesis, Height, Reference, StateSummary,
 };
 use keyturn_crypto::{Hash, Keys, Suite};
+use keyturn_governance::{Governance, Leaders, Overbooked};
 
 use crate::accounts::Accounts;
 use crate::clock::Clock;
 use crate::references::{Held, References};
 use crate::verify::Verifier;
-use crate::{AllocationError, Governance, Holding, Leaders, Overbooked, Place};
+use crate::{AllocationError, Holding, Place};
 
 /// All that affects the verdicts of later blocks.
 #[derive(Debug, Clone)]

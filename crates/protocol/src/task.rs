@@ -10,7 +10,8 @@ use keyturn_chain::{
 };
 use keyturn_consensus::NextSeat;
 use keyturn_crypto::Hash;
-use keyturn_ledger::{Batch, Bundle, Colleagues, Leaders};
+use keyturn_governance::{Colleagues, Leaders};
+use keyturn_ledger::{Batch, Bundle};
 
 use crate::{BatchRef, Block, Peer};
 

@@ -10,7 +10,7 @@ use keyturn_chain::control::{
 };
 use keyturn_chain::{Epochs, Height, ValidatorId};
 use keyturn_crypto::{Hash, Keyring, Signer};
-use keyturn_ledger::DeadEnd;
+use keyturn_governance::DeadEnd;
 use keyturn_node::Home;
 use keyturn_signer::{KeyStore, store_of_home};
 use serde::Serialize;

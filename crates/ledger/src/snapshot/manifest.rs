@@ -3,18 +3,18 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::control::{BlockSettings, Control};
+use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{Format, Genesis, Header, Height, StateSummary, Tree, decode, merkle};
 use keyturn_crypto::Hash;
+use keyturn_governance::Governance;
 
 use super::SnapshotError;
-use crate::Governance;
 use crate::accounts::{
     KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_root, exceeds_memory,
 };
 use crate::clock::Clock;
-use crate::governance::KeyChunk;
 use crate::references::{MAX_RUN, RunDigest, Span};
+use keyturn_governance::KeyChunk;
 
 /// A state has exactly one manifest, so any peer's chunks fit any other peer's manifest.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -36,8 +36,6 @@ pub struct Manifest {
 const CHUNK_HASHES_BYTES: usize = 8 << 20;
 /// Room for the closed proposals, and for the used keys that the manifest itself holds.
 const PAST_BYTES: usize = 4 << 20;
-/// Room for one member: its proposal, all approvals of that, and its present, coming and registered keys.
-const MEMBER_BYTES: usize = Control::MAX_BYTES + (24 << 10);
 /// A lower bound on the bytes that one outcome counts toward a block's size.
 const MIN_TRANSFER_BYTES: usize = 128;
 
@@ -48,7 +46,7 @@ impl Manifest {
         let block_bytes = *BlockSettings::MAX_BLOCK_BYTES.end() as usize;
         let runs_a_block = block_bytes.div_ceil(MIN_TRANSFER_BYTES * MAX_RUN);
         let runs_bytes = genesis.window_blocks as usize * runs_a_block * size_of::<RunDigest>();
-        CHUNK_HASHES_BYTES + PAST_BYTES + runs_bytes + members * MEMBER_BYTES
+        CHUNK_HASHES_BYTES + PAST_BYTES + runs_bytes + members * Governance::MAX_MEMBER_BYTES
     }
 
     pub fn height(&self) -> Height {

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{Genesis, Header, decode};
 use keyturn_crypto::Hash;
+use keyturn_governance::{KeyChunk, UsedKeys};
 
 use super::{ListReader, Manifest, Part, PartFile, SnapshotError};
 use crate::accounts::{Accounts, GROUP_ACCOUNTS, Pages, Subtree, Written, group_roots};
-use crate::governance::{KeyChunk, UsedKeys};
 use crate::references::{Held, References, Run};
 use crate::{AllocationError, Redo, State};
 

@@ -8,7 +8,8 @@ use keyturn_chain::{
     Payment, Reference, Rekeying, Round, Transfer, ValidatorId, Weight, decode, encode,
 };
 use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, SecretKey, Signer, Suite};
-use keyturn_ledger::{Batch, Bundle, Execution, PreVerified, Reporter, State, allocation};
+use keyturn_governance::Reporter;
+use keyturn_ledger::{Batch, Bundle, Execution, PreVerified, State, allocation};
 
 pub const WINDOW: u64 = 10;
 pub const BALANCE: u64 = 100;

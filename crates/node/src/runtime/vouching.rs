@@ -4,7 +4,7 @@ use std::path::Path;
 
 use keyturn_chain::{Height, ValidatorId};
 use keyturn_crypto::{Hash, Keyring, Keys, PublicKey};
-use keyturn_ledger::Governance;
+use keyturn_governance::Governance;
 use keyturn_protocol::Standing;
 use keyturn_store::KnownKeys;
 use tokio::sync::oneshot;

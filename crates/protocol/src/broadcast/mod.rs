@@ -15,7 +15,7 @@ mod subscribers;
 
 pub use item::{Item, Phase, Step};
 use keyturn_chain::{Round, ValidatorId};
-use keyturn_ledger::Leaders;
+use keyturn_governance::Leaders;
 pub use sources::{Neighbour, Sources};
 pub use subscribers::{Haste, Subscribers};
 

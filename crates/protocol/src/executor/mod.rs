@@ -34,7 +34,8 @@ pub use job::Job;
 use keyturn_chain::{Certificate, Genesis, Height, Verified};
 use keyturn_consensus::NextSeat;
 use keyturn_crypto::ProtocolVersion;
-use keyturn_ledger::{Batch, Mismatch, Reporter};
+use keyturn_governance::Reporter;
+use keyturn_ledger::{Batch, Mismatch};
 use parking_lot::RwLock;
 pub use slice::{Slice, VerifiedSlice};
 use snapshots::BLOCK_WORK;
@@ -313,7 +314,11 @@ impl Executor {
     }
 
     /// Reports ready for a coming change, or warns that this build cannot run it.
-    fn look_ahead(&mut self, governance: &keyturn_ledger::Governance, out: &mut dyn FnMut(Output)) {
+    fn look_ahead(
+        &mut self,
+        governance: &keyturn_governance::Governance,
+        out: &mut dyn FnMut(Output),
+    ) {
         let Settings { validator, keyring, newest_version, .. } = &self.settings;
         let unknown = governance.proposed_version().filter(|(version, _)| version > newest_version);
         if let Some((version, height)) = unknown.filter(|_| unknown != self.warned) {

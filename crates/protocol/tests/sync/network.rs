@@ -8,7 +8,8 @@ use keyturn_chain::{
     Rekeying, Round, Statement, Transfer, ValidatorId, Verified, Vote, Weight,
 };
 use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Scheme, SecretKey, Signer, Suite};
-use keyturn_ledger::{Batch, Bundle, Reporter, State, allocation};
+use keyturn_governance::Reporter;
+use keyturn_ledger::{Batch, Bundle, State, allocation};
 use keyturn_protocol::executor::Settings;
 use keyturn_protocol::{Block, Done, Task};
 use keyturn_storage::MemoryChain;

@@ -8,7 +8,7 @@ use keyturn_chain::control::{
 };
 use keyturn_chain::{Body, Committee, Genesis, Header, Height, Member, ValidatorId};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
-use keyturn_ledger::Governance;
+use keyturn_governance::Governance;
 
 use super::weights::total_weight;
 use super::{Verdict, is_quorum, require, weight_where};

@@ -3,7 +3,7 @@
 use keyturn_chain::control::view::KeyState;
 use keyturn_chain::control::{Author, Change, Control, Proposal, Request, Share};
 use keyturn_crypto::Signer;
-use keyturn_ledger::Governance;
+use keyturn_governance::Governance;
 
 use super::stage::Stage;
 

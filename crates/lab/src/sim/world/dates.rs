@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use keyturn_chain::{Ballot, Body, Header, Height, Statement};
 use keyturn_crypto::Hash;
-use keyturn_ledger::{Leaders, RECENT_CLOCKS};
+use keyturn_governance::Leaders;
+use keyturn_ledger::RECENT_CLOCKS;
 use keyturn_protocol::wiring::Mail;
 use keyturn_protocol::{Consensus, Message};
 

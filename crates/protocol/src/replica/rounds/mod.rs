@@ -11,7 +11,7 @@ use std::time::Duration;
 use keyturn_chain::{Ballot, Certificate, Height, Round, Statement, ValidatorId, Verified, Vote};
 use keyturn_consensus::{Action, Certified, Input as CoreInput, Proposal, VoteSet};
 use keyturn_crypto::Hash;
-use keyturn_ledger::Leaders;
+use keyturn_governance::Leaders;
 
 use super::Context;
 use super::blocks::Blocks;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Ballot, Round, ValidatorId};
 use keyturn_consensus::Input as CoreInput;
-use keyturn_ledger::Leaders;
+use keyturn_governance::Leaders;
 
 use super::{Outlook, Rounds};
 use crate::effects::to;

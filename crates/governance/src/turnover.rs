@@ -7,11 +7,11 @@ use keyturn_chain::control::{Change, Replacement};
 use keyturn_chain::{Committee, Height};
 use keyturn_crypto::Rule;
 
-use super::Governance;
-use super::agenda::{Motion, Slot};
+use crate::Governance;
+use crate::agenda::{Motion, Slot};
 
 impl Governance {
-    pub(super) fn open_block(&mut self) {
+    pub(crate) fn open_block(&mut self) {
         self.height = self.height.next();
         if let Some(Slot { motion, .. }) = self.agenda.locked()
             && motion.activation == self.height
@@ -21,7 +21,7 @@ impl Governance {
     }
 
     /// Whether the activation of `motion` closes all open proposals.
-    pub(super) fn voids_the_rest(&self, motion: &Motion) -> bool {
+    pub(crate) fn voids_the_rest(&self, motion: &Motion) -> bool {
         !(self.has(Rule::UrgentRenewals) && motion.renews_keys())
     }
 
@@ -41,7 +41,7 @@ impl Governance {
         }
     }
 
-    pub(super) fn close_block(&mut self) {
+    pub(crate) fn close_block(&mut self) {
         self.fill_slot();
         if self.height == self.epochs.cut_off(self.epochs.of(self.height)) {
             self.cut_off();
@@ -80,7 +80,7 @@ impl Governance {
     }
 
     /// Closes the proposals that have not locked in, and whose deadlines are before `next_chance`.
-    pub(super) fn close_lapsed(&mut self, next_chance: Height) {
+    pub(crate) fn close_lapsed(&mut self, next_chance: Height) {
         let lapses = |motion: &Motion| motion.proposal.deadline < next_chance;
         let locked = self.agenda.locked().map(|slot| slot.motion.id);
         let agenda = self.agenda.edit();
@@ -111,7 +111,7 @@ impl Governance {
     }
 
     /// Puts the next epoch's committee in force, and forgets the keys that must not outlive the old.
-    pub(super) fn hand_over(&mut self) {
+    pub(crate) fn hand_over(&mut self) {
         let Some(next) = self.successor.take() else { return };
         if let Some(slot) = self.agenda.locked() {
             self.policy = self.policy_after(slot.change());

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::Committee;
 use keyturn_crypto::{Hash, Suite};
 
-use super::cached::part_hash;
+use crate::cached::part_hash;
 
 /// A set of more keys is split in halves.
 const LEAF_KEYS: usize = 256;

@@ -8,8 +8,8 @@ use keyturn_chain::control::{Change, Request};
 use keyturn_chain::{ValidatorId, Weight};
 use keyturn_crypto::{ProtocolVersion, Rule};
 
-use super::Governance;
-use super::changes::weight_after;
+use crate::Governance;
+use crate::changes::weight_after;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -45,7 +45,7 @@ impl Governance {
         self.dead_end_of(self.put_forward(request)?.0)
     }
 
-    pub(super) fn dead_end_of(&self, change: &Change) -> Option<DeadEnd> {
+    pub(crate) fn dead_end_of(&self, change: &Change) -> Option<DeadEnd> {
         let members = self.upcoming().members.iter().map(|it| (it.id, it.weight));
         DeadEnd::of(change, self.committee.version, members)
     }

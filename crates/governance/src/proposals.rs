@@ -7,11 +7,11 @@ use keyturn_chain::control::{Change, Proposal, ProposalId, Refusal, Request, Rul
 use keyturn_chain::{Height, ValidatorId, Weight};
 use keyturn_crypto::Rule;
 
-use super::agenda::Motion;
-use super::{Governance, Judgement, require};
+use crate::agenda::Motion;
+use crate::{Governance, Judgement, require};
 
 impl Governance {
-    pub(super) fn propose(
+    pub(crate) fn propose(
         &mut self,
         proposer: ValidatorId,
         sequence: u64,
@@ -47,7 +47,7 @@ impl Governance {
         Ok(Ruling::Applied)
     }
 
-    pub(super) fn approve(&mut self, validator: ValidatorId, id: ProposalId) -> Judgement {
+    pub(crate) fn approve(&mut self, validator: ValidatorId, id: ProposalId) -> Judgement {
         if let Some(ending) = self.agenda.ending(id) {
             return require(ending == Ending::Activated, Refusal::Closed)
                 .map(|()| Ruling::Unchanged);
@@ -58,7 +58,7 @@ impl Governance {
     }
 
     /// A cancellation also takes back the validator's approval, as an approval does the reverse.
-    pub(super) fn cancel(&mut self, validator: ValidatorId, id: ProposalId) -> Judgement {
+    pub(crate) fn cancel(&mut self, validator: ValidatorId, id: ProposalId) -> Judgement {
         if let Some(ending) = self.agenda.ending(id) {
             return require(ending != Ending::Activated, Refusal::Closed)
                 .map(|()| Ruling::Unchanged);
@@ -78,7 +78,7 @@ impl Governance {
     }
 
     /// The change that `request` proposes, or approves while it is still open, and its activation height.
-    pub(super) fn put_forward<'a>(&'a self, request: &'a Request) -> Option<(&'a Change, Height)> {
+    pub(crate) fn put_forward<'a>(&'a self, request: &'a Request) -> Option<(&'a Change, Height)> {
         match request {
             Request::Propose(proposal) => Some((&proposal.change, proposal.activation)),
             Request::Approve(id) => {
@@ -89,16 +89,16 @@ impl Governance {
         }
     }
 
-    pub(super) fn approved_weight(&self, motion: &Motion) -> Weight {
+    pub(crate) fn approved_weight(&self, motion: &Motion) -> Weight {
         self.committee.weight_of(motion.approvals.iter().copied())
     }
 
-    pub(super) fn has_quorum(&self, motion: &Motion) -> bool {
+    pub(crate) fn has_quorum(&self, motion: &Motion) -> bool {
         self.committee.is_quorum(self.approved_weight(motion))
     }
 
     /// Gives a free slot to the oldest proposal that more than two thirds approve.
-    pub(super) fn fill_slot(&mut self) {
+    pub(crate) fn fill_slot(&mut self) {
         let earliest = self.epochs.next_open_start(self.height);
         if self.agenda.slot.is_none()
             && let Some(index) = self.agenda.open.iter().position(|open| self.has_quorum(open))
@@ -117,7 +117,7 @@ impl Governance {
     }
 
     /// Whether `open` goes before the slot's proposal once a quorum approves it.
-    pub(super) fn is_urgent(&self, open: &Motion) -> bool {
+    pub(crate) fn is_urgent(&self, open: &Motion) -> bool {
         let slot = self.agenda.undecided().filter(|_| self.has(Rule::UrgentRenewals));
         // A proposal that adds validators keeps the slot: their ids come with it, and they have set
         // up their nodes under those ids.

@@ -5,7 +5,7 @@ use keyturn_chain::control::{Change, Grant, GrantPath, Refusal, Request, Ruling,
 use keyturn_chain::{Committee, Height, Member, ValidatorId};
 use keyturn_crypto::{Keys, Rule, Suite};
 
-use super::{Governance, Judgement, require};
+use crate::{Governance, Judgement, require};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -41,7 +41,7 @@ impl Governance {
     }
 
     /// The terms of the committee that would start at `first_height`, with or without `change`.
-    pub(super) fn planned_terms(
+    pub(crate) fn planned_terms(
         &self,
         change: Option<&Change>,
         first_height: Height,
@@ -61,29 +61,29 @@ impl Governance {
         })
     }
 
-    pub(super) fn adds_a_scheme(&self, suite: Suite) -> bool {
+    pub(crate) fn adds_a_scheme(&self, suite: Suite) -> bool {
         suite.schemes().len() > self.upcoming().suite.schemes().len()
     }
 
     /// Whether `member`, which lacks a key of `suite`, keeps the rest in a committee with `terms`.
     /// A change of suite ends the window of the one before, so that no proposal can prolong it.
-    pub(super) fn may_register_late(&self, member: &Member, suite: Suite, terms: Terms) -> bool {
+    pub(crate) fn may_register_late(&self, member: &Member, suite: Suite, terms: Terms) -> bool {
         let old = self.upcoming();
         terms.late_keys_until.is_some() && (suite == old.suite || old.signer(member.id).is_ok())
     }
 
     /// Whether `validator` is a member that has no keys in the upcoming committee.
-    pub(super) fn is_keyless(&self, validator: ValidatorId) -> bool {
+    pub(crate) fn is_keyless(&self, validator: ValidatorId) -> bool {
         self.upcoming().member(validator).is_some_and(|member| member.keys.suite().is_none())
     }
 
-    pub(super) fn may_claim(&self, validator: ValidatorId, keys: &Keys, path: &GrantPath) -> bool {
+    pub(crate) fn may_claim(&self, validator: ValidatorId, keys: &Keys, path: &GrantPath) -> bool {
         self.is_keyless(validator)
             && self.has_granted(&Grant::of_seat(validator, keys.fingerprint()), path)
     }
 
     /// Registers granted keys, which the next cut-off then schedules.
-    pub(super) fn claim(&mut self, validator: ValidatorId, keys: &Keys) -> Judgement {
+    pub(crate) fn claim(&mut self, validator: ValidatorId, keys: &Keys) -> Judgement {
         require(keys.suite() == Some(self.upcoming().suite), Refusal::WrongKeys)?;
         if self.keys_of(validator).eq(keys.iter()) {
             return Ok(Ruling::Unchanged);

@@ -5,7 +5,7 @@ use keyturn_chain::control::{
     Applicant, Author, Change, Dropped, Membership, Proposal, Refusal, Request, Share,
 };
 use keyturn_chain::{Epochs, Height, ValidatorId, Weight, encode};
-use keyturn_ledger::Manifest;
+use keyturn_governance::Governance;
 
 use crate::chain::*;
 
@@ -128,8 +128,7 @@ fn a_manifest_has_room_for_the_longest_proposal_of_every_member() {
     let before = encode(&chain.governance).len();
     chain.propose(0, chain.terms(members(&applicants, &[], &[]))).unwrap();
     let grown = encode(&chain.governance).len() - before;
-    let [fewer, more] = [1, 2].map(|members| Manifest::max_bytes(&chain.genesis, members));
-    assert!((64_000..more - fewer).contains(&grown), "{grown}");
+    assert!((64_000..Governance::MAX_MEMBER_BYTES).contains(&grown), "{grown}");
 }
 
 /// Of seven validators, the first `up` run. Two newcomers, 7 and 8, are approved and have not reported.

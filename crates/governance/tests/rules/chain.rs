@@ -13,7 +13,7 @@ use keyturn_chain::{
     encode,
 };
 use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Scheme, SecretKey, Signer, Suite};
-use keyturn_ledger::{Governance, Reporter};
+use keyturn_governance::{Governance, Reporter};
 
 pub const EPOCHS: Epochs = Epochs(10);
 pub const ED25519: Scheme = Scheme::ED25519;

@@ -4,7 +4,7 @@ use keyturn_chain::control::view::{Ending, Stage};
 use keyturn_chain::control::{Change, Proposal, Refusal, Request, Ruling, Share};
 use keyturn_chain::{Epochs, Height, Round, ValidatorId, Weight};
 use keyturn_crypto::{ProtocolVersion, Signer, Suite};
-use keyturn_ledger::Governance;
+use keyturn_governance::Governance;
 
 use crate::chain::*;
 

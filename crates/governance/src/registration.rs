@@ -4,10 +4,10 @@ use keyturn_chain::control::{Refusal, Registration, Ruling};
 use keyturn_chain::{Committee, ValidatorId};
 use keyturn_crypto::{Hash, KeyError, PublicKey, Rule};
 
-use super::{Governance, Judgement, require};
+use crate::{Governance, Judgement, require};
 
 impl Governance {
-    pub(super) fn register(
+    pub(crate) fn register(
         &mut self,
         validator: ValidatorId,
         sequence: u64,
@@ -47,7 +47,7 @@ impl Governance {
             || self.keys_of(validator).any(|key| !can_use(key.scheme))
     }
 
-    pub(super) fn check_new_key(&self, key: &PublicKey) -> Result<(), Refusal> {
+    pub(crate) fn check_new_key(&self, key: &PublicKey) -> Result<(), Refusal> {
         key.check(self.committee.version).map_err(|error| match error {
             KeyError::OutsideVersion(..) => Refusal::OutsideVersion,
             KeyError::Weak(_) => Refusal::WeakKey,
@@ -64,7 +64,7 @@ impl Governance {
     }
 
     /// `validator`'s keys in the upcoming committee, then those that wait to enter one.
-    pub(super) fn keys_of(&self, validator: ValidatorId) -> impl Iterator<Item = &PublicKey> {
+    pub(crate) fn keys_of(&self, validator: ValidatorId) -> impl Iterator<Item = &PublicKey> {
         let scheduled = self.upcoming().member(validator).into_iter();
         let registered = self.records.get(&validator).into_iter();
         let registered = registered.flat_map(|record| record.registered.values());

@@ -1,4 +1,4 @@
-//! The part of the state that decides committees and leaders.
+//! The part of the state that decides committees and leaders. It reads no clock, and does no I/O.
 
 mod agenda;
 mod cached;
@@ -7,6 +7,7 @@ mod dead_end;
 mod encoding;
 mod forecast;
 mod late_keys;
+mod leaders;
 mod parameters;
 mod proposals;
 mod quotas;
@@ -25,15 +26,15 @@ use keyturn_chain::control::{BlockSettings, Change, Control, Dropped, Refusal, R
 use keyturn_chain::{Committee, Epochs, Genesis, Height, Round, ValidatorId};
 use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Rule, Scheme};
 pub use late_keys::ErasedClaim;
-pub use quotas::Overbooked;
-pub(crate) use quotas::Quotas;
+pub use leaders::Leaders;
+pub use quotas::{Overbooked, Quotas};
 pub use readiness::{Colleagues, Reporter};
-pub(crate) use used_keys::{KeyChunk, UsedKeys};
+pub use used_keys::{KeyChunk, UsedKeys};
 
 use self::agenda::Agenda;
 use self::cached::Cached;
+use self::leaders::Bench;
 use self::parameters::Policy;
-use crate::leaders::{Bench, Leaders};
 
 /// Governance after one block. Copies share all that they have not changed.
 #[derive(Debug, Clone)]
@@ -50,7 +51,7 @@ pub struct Governance {
     records: Cached<BTreeMap<ValidatorId, ValidatorRecord>>,
     agenda: Cached<Agenda>,
     /// The fingerprint of every key that was ever registered or scheduled.
-    pub(crate) used_keys: UsedKeys,
+    pub used_keys: UsedKeys,
     bench: Cached<Bench>,
     policy: Option<Cached<Policy>>,
 }
@@ -85,6 +86,9 @@ struct ValidatorRecord {
 type Judgement = Result<Ruling, Refusal>;
 
 impl Governance {
+    /// The most that one member adds to the encoding: its open proposal, and its keys.
+    pub const MAX_MEMBER_BYTES: usize = Control::MAX_BYTES + (24 << 10);
+
     pub fn new(genesis: &Genesis) -> Self {
         let committee = Arc::new(genesis.committee());
         let keys = committee.members.iter().flat_map(|member| member.keys.iter());
@@ -108,8 +112,8 @@ impl Governance {
         Self { origin: Some(Origin::of(genesis)), ..self }
     }
 
-    /// As [`State::transplanted`](crate::State::transplanted).
-    pub(crate) fn transplanted(self, height: Height, committee: Arc<Committee>) -> Self {
+    /// This state as if `height` had been reached under `committee`, for a generated history.
+    pub fn transplanted(self, height: Height, committee: Arc<Committee>) -> Self {
         Self { height, committee, ..self }
     }
 
@@ -143,7 +147,7 @@ impl Governance {
     }
 
     /// Who would lead at `height` with the present committee and bench.
-    pub(crate) fn leaders_at(&self, height: Height) -> Leaders {
+    pub fn leaders_at(&self, height: Height) -> Leaders {
         Leaders::new(&self.committee, &self.bench, height)
     }
 

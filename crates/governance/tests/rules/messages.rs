@@ -3,7 +3,7 @@
 use keyturn_chain::control::{Author, Change, Control, Dropped, ProposalId, Request, Ruling};
 use keyturn_chain::{Height, Round, ValidatorId, decode, encode};
 use keyturn_crypto::{ProtocolVersion, Suite};
-use keyturn_ledger::Governance;
+use keyturn_governance::Governance;
 
 use crate::chain::*;
 

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::Epochs;
 
-use super::Governance;
+use crate::Governance;
 
 /// Stands in place of the epoch's length, to announce that a policy comes before the real one. A
 /// state with no policy so has the bytes that it had before protocol version 3.

@@ -6,12 +6,12 @@ use keyturn_chain::control::{Change, Membership, Refusal, Replacement};
 use keyturn_chain::{Committee, Member, Rejection, Roster, ValidatorId, Weight, check_ratchet};
 use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Rule, Suite};
 
-use super::agenda::Slot;
-use super::{Governance, require};
+use crate::agenda::Slot;
+use crate::{Governance, require};
 
 impl Governance {
     /// Checks `change` against the committee that it would replace.
-    pub(super) fn check_change(&self, change: &Change) -> Result<(), Refusal> {
+    pub(crate) fn check_change(&self, change: &Change) -> Result<(), Refusal> {
         let old = self.upcoming();
         match change {
             Change::Suite(suite) => check_suite(old, *suite),
@@ -60,7 +60,7 @@ impl Governance {
     }
 
     /// The protocol version and the suite after `change`.
-    pub(super) fn rules_after(&self, change: Option<&Change>) -> (ProtocolVersion, Suite) {
+    pub(crate) fn rules_after(&self, change: Option<&Change>) -> (ProtocolVersion, Suite) {
         let old = self.upcoming();
         match change {
             Some(Change::Version(version)) => (*version, old.suite),
@@ -69,7 +69,7 @@ impl Governance {
     }
 
     /// The committee that a cut-off now would fix, with or without an approved proposal.
-    pub(super) fn plan(&self, slot: Option<&Slot>) -> Committee {
+    pub(crate) fn plan(&self, slot: Option<&Slot>) -> Committee {
         let old = self.upcoming();
         let (version, suite) = self.rules_after(slot.map(Slot::change));
         let member = |id, operator: &String, weight| Member {
@@ -101,7 +101,7 @@ impl Governance {
 
     /// `validator`'s keys in the next committee, with or without an approved proposal. A rotated key
     /// replaces a working one only if it is `usable`.
-    pub(super) fn coming_keys(
+    pub(crate) fn coming_keys(
         &self,
         validator: ValidatorId,
         slot: Option<&Slot>,
@@ -131,7 +131,7 @@ fn check_suite(old: &Committee, suite: Suite) -> Result<(), Refusal> {
 }
 
 /// `None` if the member `id` is removed.
-pub(super) fn weight_after(
+pub(crate) fn weight_after(
     membership: &Membership,
     id: ValidatorId,
     before: Weight,

@@ -8,11 +8,11 @@ use keyturn_chain::Height;
 use keyturn_chain::control::view::{Delay, Summary};
 use keyturn_chain::control::{ProposalId, Refusal};
 
-use super::Governance;
-use super::agenda::{Motion, Slot};
+use crate::Governance;
+use crate::agenda::{Motion, Slot};
 
 #[derive(Debug, Clone, thiserror::Error)]
-pub(super) enum Obstacle {
+pub(crate) enum Obstacle {
     #[error("the approved proposal to {0} voids it when it activates; propose it again then")]
     Voided(Summary),
     #[error("its turn comes after its deadline, so it lapses at height {0}")]
@@ -31,12 +31,12 @@ pub(super) enum Obstacle {
 }
 
 /// The height at which each open or pending proposal activates.
-pub(super) type Forecasts = BTreeMap<ProposalId, Result<Height, Obstacle>>;
+pub(crate) type Forecasts = BTreeMap<ProposalId, Result<Height, Obstacle>>;
 
 impl Governance {
     /// The approved proposals share one trial. Each of the others has its own, since it gets its
     /// approvals there, and the rest do not.
-    pub(super) fn forecasts(&self) -> Forecasts {
+    pub(crate) fn forecasts(&self) -> Forecasts {
         let mut start = self.clone();
         let agenda = start.agenda.edit();
         agenda.closed.clear();

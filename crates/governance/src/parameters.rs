@@ -7,9 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::control::{AccountRules, BlockSettings, Change, Parameter, Refusal};
 use keyturn_chain::{Committee, Tree, merkle};
 
-use super::cached::Cached;
-use super::quotas::Used;
-use super::{Governance, require};
+use crate::cached::Cached;
+use crate::quotas::Used;
+use crate::{Governance, require};
 
 /// What proposals have set outside the committee, and what openers have used of their quotas. The
 /// state has none until there is either.
@@ -36,22 +36,22 @@ impl Governance {
     }
 
     /// The tree of the grants that are in force.
-    pub(super) fn grants(&self) -> Tree {
+    pub(crate) fn grants(&self) -> Tree {
         let none = || Tree { size: 0, root: merkle::empty_root() };
         self.policy.as_ref().map_or_else(none, |policy| policy.grants)
     }
 
-    pub(super) fn quotas_used(&self) -> Option<&Used> {
+    pub(crate) fn quotas_used(&self) -> Option<&Used> {
         self.policy.as_ref().map(|policy| &policy.quotas_used)
     }
 
-    pub(super) fn set_quotas_used(&mut self, quotas_used: Used) {
+    pub(crate) fn set_quotas_used(&mut self, quotas_used: Used) {
         let (accounts, grants) = (self.account_rules().clone(), self.grants());
         self.policy = Some(Cached::new(Policy { accounts, grants, quotas_used }));
     }
 
     /// The parameters after `change`, or with none those of the upcoming committee.
-    pub(super) fn parameters_after(
+    pub(crate) fn parameters_after(
         &self,
         change: Option<&Change>,
     ) -> (AccountRules, BlockSettings) {
@@ -63,7 +63,7 @@ impl Governance {
         (accounts, blocks)
     }
 
-    pub(super) fn check_parameters(
+    pub(crate) fn check_parameters(
         &self,
         change: &Change,
         parameters: &[Parameter],
@@ -80,7 +80,7 @@ impl Governance {
     }
 
     /// The policy once `change` has activated.
-    pub(super) fn policy_after(&self, change: &Change) -> Option<Cached<Policy>> {
+    pub(crate) fn policy_after(&self, change: &Change) -> Option<Cached<Policy>> {
         let grants = match change {
             Change::Grants(tree) => *tree,
             Change::Parameters(_) => self.grants(),

@@ -9,13 +9,13 @@ use keyturn_chain::control::view::QuotasView;
 use keyturn_chain::control::{AccountRules, Change, Request};
 use keyturn_crypto::Rule;
 
-use super::Governance;
+use crate::Governance;
 
 /// With more accounts in genesis, several share each quota. That keeps the counts small.
 const MAX_QUOTAS: u32 = 1024;
 
 /// The openings that each quota has paid for, if any.
-pub(super) type Used = BTreeMap<u32, u32>;
+pub(crate) type Used = BTreeMap<u32, u32>;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -29,7 +29,7 @@ pub struct Overbooked {
 
 /// The room as a block's openings so far leave it.
 #[derive(Debug)]
-pub(crate) struct Quotas {
+pub struct Quotas {
     genesis_accounts: u32,
     count: u32,
     each: u32,
@@ -56,7 +56,7 @@ impl Quotas {
 
 impl Governance {
     /// The quotas of the next block. Before protocol version 3, and for listed openers, all room is common.
-    pub(crate) fn quotas(&self) -> Quotas {
+    pub fn quotas(&self) -> Quotas {
         self.quotas_under(self.account_rules())
     }
 
@@ -78,7 +78,7 @@ impl Governance {
     /// quotas would promise more than the room that the present `accounts` leave.
     ///
     /// The chain allows that, and its verdicts are for ever. So it is a node's API that refuses it.
-    pub(crate) fn overbooks(&self, request: &Request, accounts: u32) -> Option<Overbooked> {
+    pub fn overbooks(&self, request: &Request, accounts: u32) -> Option<Overbooked> {
         let (change, _) = self.put_forward(request)?;
         let (old, new) = (self.account_rules(), self.parameters_after(Some(change)).0);
         let tightens = new.max_accounts < old.max_accounts || old.openers.is_some();
@@ -96,7 +96,7 @@ impl Governance {
     }
 
     /// Takes in what the next block's openings have used, before it is [run](Self::run).
-    pub(crate) fn keep_quotas(&mut self, Quotas { used, .. }: Quotas) {
+    pub fn keep_quotas(&mut self, Quotas { used, .. }: Quotas) {
         if !used.is_empty() && self.quotas_used() != Some(&used) {
             self.set_quotas_used(used);
         }

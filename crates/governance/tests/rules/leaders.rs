@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keyturn_chain::{Round, ValidatorId};
-use keyturn_ledger::{Governance, Leaders};
+use keyturn_governance::{Governance, Leaders};
 
 use crate::chain::Chain;
 

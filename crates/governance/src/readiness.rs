@@ -4,11 +4,11 @@ use keyturn_chain::control::{Author, Control, ProposalId, Readiness, Refusal, Ru
 use keyturn_chain::{Committee, Height, ValidatorId};
 use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, PublicKey, Signer, try_signing};
 
-use super::agenda::Slot;
-use super::{Governance, Judgement, require};
+use crate::agenda::Slot;
+use crate::{Governance, Judgement, require};
 
 /// The blocks that a control message may take from its signing to its commit.
-pub(super) const TRANSIT_BLOCKS: u64 = 3;
+pub(crate) const TRANSIT_BLOCKS: u64 = 3;
 /// While there is time, only about this many validators report in one block: all at once would
 /// hold that block up with their signatures.
 const REPORTS_A_BLOCK: usize = 24;
@@ -47,7 +47,7 @@ impl Colleagues {
 }
 
 impl Governance {
-    pub(super) fn report_ready(&mut self, validator: ValidatorId, report: &Readiness) -> Judgement {
+    pub(crate) fn report_ready(&mut self, validator: ValidatorId, report: &Readiness) -> Judgement {
         // This admits a statement only in the epoch's worth of blocks that end at its cut-off.
         require(report.activation == self.epochs.next_open_start(self.height), Refusal::NotDue)?;
         let slot = report.proposal.and(self.due_at(report.activation));
@@ -67,13 +67,13 @@ impl Governance {
         Ok(Ruling::Applied)
     }
 
-    pub(super) fn is_shown(&self, validator: ValidatorId, key: &PublicKey) -> bool {
+    pub(crate) fn is_shown(&self, validator: ValidatorId, key: &PublicKey) -> bool {
         let shown = self.records.get(&validator).map(|record| &record.shown);
         shown.is_some_and(|shown| !shown.is_empty() && shown.contains(&key.fingerprint()))
     }
 
     /// Whether `validator` has reported ready for `slot`, and shown all of `keys`.
-    pub(super) fn is_ready(&self, slot: &Slot, validator: ValidatorId, keys: &Keys) -> bool {
+    pub(crate) fn is_ready(&self, slot: &Slot, validator: ValidatorId, keys: &Keys) -> bool {
         slot.reported.contains(&validator) && keys.iter().all(|key| self.is_shown(validator, key))
     }
 
@@ -116,18 +116,18 @@ impl Governance {
     }
 
     /// The number of blocks over which the validators spread their reports.
-    pub(super) fn report_spread(&self) -> u64 {
+    pub(crate) fn report_spread(&self) -> u64 {
         self.committee.members.len().div_ceil(REPORTS_A_BLOCK) as u64
     }
 
     /// The first block for which nodes report ready for `activation`.
-    pub(super) fn reports_from(&self, activation: Height) -> Height {
+    pub(crate) fn reports_from(&self, activation: Height) -> Height {
         let epoch = self.epochs.0;
         let blocks = (epoch / REPORTING_PART).max(LEAST_REPORTING_BLOCKS).min(epoch);
         self.epochs.cut_off_for(activation).next().back(blocks)
     }
 
-    pub(super) fn due_at(&self, activation: Height) -> Option<&Slot> {
+    pub(crate) fn due_at(&self, activation: Height) -> Option<&Slot> {
         self.agenda.undecided().filter(|slot| slot.motion.activation == activation)
     }
 

@@ -10,10 +10,10 @@ use keyturn_chain::control::view::{
 use keyturn_chain::{Committee, Height, Member, ValidatorId, Weight, encode};
 use keyturn_crypto::{PublicKey, Rule, Scheme};
 
-use super::Governance;
-use super::agenda::{Closed, Motion, Slot};
-use super::forecast::Forecasts;
-use super::readiness::TRANSIT_BLOCKS;
+use crate::Governance;
+use crate::agenda::{Closed, Motion, Slot};
+use crate::forecast::Forecasts;
+use crate::readiness::TRANSIT_BLOCKS;
 
 /// The approved proposal, with the committee that it would give and who is ready for it.
 struct Outlook<'a> {
