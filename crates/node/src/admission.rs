@@ -1,4 +1,4 @@
-//! The shell around [`keyturn_protocol::admission`]: its clock, its checks and its look-ups.
+//! The shell around [`keyturn_mempool::admission`]: its clock, its checks and its look-ups.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use keyturn_api::ErrorCode;
 use keyturn_chain::Transfer;
-pub use keyturn_protocol::admission::Client;
-use keyturn_protocol::admission::{Admission, Member, Reply, RequestId, Ticket};
+pub use keyturn_mempool::admission::Client;
+use keyturn_mempool::admission::{Admission, Lookups, Member, Reply, RequestId, Ticket};
 use keyturn_protocol::executor::Committed;
-use keyturn_protocol::wiring::admission::{self as wiring, CHECKED_AT_ONCE, Dispatch, Lookups};
+use keyturn_protocol::wiring::admission::{self as wiring, CHECKED_AT_ONCE, Dispatch};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime;
 use tokio::sync::mpsc::UnboundedSender;

@@ -8,6 +8,7 @@ use std::time::Instant;
 use keyturn_chain::{Genesis, Height, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Bundle;
+use keyturn_mesh::Board;
 use keyturn_protocol::executor::{Committed, Reached, Shared};
 use keyturn_protocol::{Attendance, Event, Input, Status};
 use keyturn_store::ChainStore;
@@ -15,7 +16,6 @@ use parking_lot::RwLock;
 use tokio::sync::{broadcast, watch};
 
 use crate::archive::ArchiveState;
-use crate::mesh::Board;
 use crate::runtime::{Command, DiskWatch, Inbox};
 use crate::{Config, Home};
 
@@ -30,18 +30,7 @@ pub struct View {
 /// Figures of the mesh and the threads, for metrics.
 #[derive(Debug, Default)]
 pub struct Counters {
-    /// Bytes written to and read from peers' sockets, TLS included.
-    pub sent_bytes: AtomicU64,
-    pub received_bytes: AtomicU64,
-    pub sent_messages: AtomicU64,
-    pub received_messages: AtomicU64,
-    /// Messages left out because a queue was full.
-    pub dropped_messages: AtomicU64,
-    /// Links refused or closed for a broken rule or a limit.
-    pub refused_links: AtomicU64,
-    /// Gauges: the validators and the guests that are linked now.
-    pub linked_validators: AtomicU64,
-    pub linked_guests: AtomicU64,
+    pub mesh: Arc<keyturn_mesh::Traffic>,
     /// Syncs of the signing record, and the time that they took.
     pub log_syncs: AtomicU64,
     pub log_sync_micros: AtomicU64,

@@ -7,7 +7,6 @@
 mod broadcast;
 mod effects;
 pub mod executor;
-mod mempool;
 mod message;
 mod ready;
 mod replica;
@@ -17,11 +16,9 @@ pub mod wiring;
 
 pub use broadcast::Item;
 pub use keyturn_ledger::{BatchRef, Block};
+pub use keyturn_mempool::{Draft, OfferName, Peer};
 pub use keyturn_storage::{Log, Record, Recovered};
-pub use mempool::{
-    GUEST_BYTES_A_SECOND, Limits, MESSAGE_COST_BYTES, OfferName, REOFFER_BLOCKS, admission,
-};
-pub use message::{Cargo, Consensus, Draft, Feed, Message, Outgoing, Peer, Proposal, To, Want};
+pub use message::{Cargo, Consensus, Feed, Message, Outgoing, Proposal, To, Want};
 pub use ready::{Gated, Ready, Released};
 pub use replica::*;
 pub use task::{Done, Task, Tip, Verdict};

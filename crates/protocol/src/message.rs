@@ -6,22 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Certificate, Height, Round, ValidatorId, Vote};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
+use keyturn_mempool::{Draft, Peer};
 
 use crate::{Answer, Block, Inquiry, Item, sync};
-
-/// Enough of a batch's hash to tell it from the others of a height.
-pub fn short(hash: Hash) -> u64 {
-    u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
-}
-
-/// The other end of a link. Safety never rests on it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Peer {
-    /// It proved all the keys that the committee holds for it, even if those are not a whole suite.
-    Validator(ValidatorId),
-    /// Anyone else with the right genesis. The number names the link.
-    Guest(u64),
-}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum To {
@@ -117,18 +104,6 @@ pub enum Feed {
     Column { from: Height, but: Vec<u64> },
     /// None, since a relay brings them.
     Nothing,
-}
-
-/// The batches that a leader has begun to build a block from, so that its peers can execute them
-/// meanwhile. It is unsigned and binds nobody: a false one only wastes that execution and a pull.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct Draft {
-    pub height: Height,
-    pub round: Round,
-    /// By the first bytes of their hashes.
-    pub batches: Vec<u64>,
-    /// As in a [`Proposal`]. A draft is shorter, so it shows the pace better on a thin link.
-    pub late_us: u32,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

@@ -1,13 +1,10 @@
-//! What the executor is asked to do, and what it reports to the replica and to admission.
+//! What the executor is asked to do, and what it reports to the replica.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keyturn_chain::control::Control;
-use keyturn_chain::merkle::Levels;
-use keyturn_chain::{
-    AccountId, Body, Certificate, Contents, Header, Height, Round, Schedule, ValidatorId, Verified,
-};
+use keyturn_chain::{AccountId, Certificate, Height, Round, Schedule, ValidatorId, Verified};
 use keyturn_consensus::NextSeat;
 use keyturn_crypto::Hash;
 use keyturn_governance::{Colleagues, Leaders};
@@ -119,16 +116,4 @@ pub struct Tip {
     pub next_leaders: Leaders,
     /// The accounts that have got new keys since the last tip.
     pub rekeyed: BTreeSet<AccountId>,
-}
-
-/// A block that is durable here.
-#[derive(Debug)]
-pub struct Committed {
-    pub header: Header,
-    pub body: Arc<Body>,
-    pub contents: Contents,
-    /// The tree from which receipts take their paths.
-    pub levels: Arc<Levels>,
-    /// The block's own certificate. A block that was synced may have none.
-    pub certificate: Option<Arc<Verified<Certificate>>>,
 }

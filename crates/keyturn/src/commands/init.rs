@@ -11,7 +11,7 @@ use keyturn_client::Node;
 use keyturn_crypto::Keyring;
 use keyturn_files::AnchorFile;
 use keyturn_ledger::State;
-use keyturn_node::home::PeerAddress;
+use keyturn_mesh::PeerAddress;
 use keyturn_node::{Config, Home};
 use keyturn_signer::store_of_home;
 use serde_json::json;

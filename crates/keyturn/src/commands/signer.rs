@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use keyturn_node::home::PeerAddress;
+use keyturn_mesh::PeerAddress;
 use keyturn_node::signals;
 use keyturn_signer::{OPERATOR_CREDENTIAL_VARIABLE, Role, Server, TokenSettings};
 use serde_json::json;

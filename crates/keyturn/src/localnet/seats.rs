@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use keyturn_chain::{Committee, Member, Weight};
-use keyturn_node::home::PeerAddress;
+use keyturn_mesh::PeerAddress;
 
 use super::{Init, free_ports};
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};

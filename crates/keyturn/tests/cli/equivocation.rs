@@ -4,7 +4,7 @@ use keyturn::commands::block_on;
 use keyturn_api::{Equivocations, paths};
 use keyturn_chain::{Ballot, Height, Round, Schedule, Statement, ValidatorId, Vote};
 use keyturn_crypto::Hash;
-use keyturn_node::mesh::Encoded;
+use keyturn_mesh::Encoded;
 use keyturn_protocol::{Consensus, Message, To};
 
 use crate::peer::TestPeer;

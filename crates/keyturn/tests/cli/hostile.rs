@@ -12,7 +12,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Hash, Signatures};
 use keyturn_ledger::{Batch, Bundle};
-use keyturn_node::mesh::{Allowance, Credentials, Encoded};
+use keyturn_mesh::{Allowance, Credentials, Encoded};
 use keyturn_protocol::{Cargo, Consensus, Feed, Item, Message, To, Want, sync};
 
 use crate::peer::TestPeer;

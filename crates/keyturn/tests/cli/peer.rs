@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keyturn::localnet::Localnet;
 use keyturn_chain::ValidatorId;
-use keyturn_node::mesh::{Credentials, Mesh, News};
+use keyturn_mesh::{Credentials, Mesh, News};
 use keyturn_protocol::{Message, Peer};
 
 use crate::support::until;

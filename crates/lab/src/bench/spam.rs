@@ -18,8 +18,9 @@ use keyturn::test_accounts::TestAccounts;
 use keyturn_chain::control::Author;
 use keyturn_chain::{Amount, Height, ValidatorId};
 use keyturn_ledger::State;
-use keyturn_node::mesh::{Credentials, Encoded, Mesh, News};
-use keyturn_protocol::{Consensus, Limits, Message, To};
+use keyturn_mempool::Limits;
+use keyturn_mesh::{Credentials, Encoded, Mesh, News};
+use keyturn_protocol::{Consensus, Message, To};
 use serde::Serialize;
 
 use crate::sim::liar::garbage::{Flood, Garbage, Spammer};

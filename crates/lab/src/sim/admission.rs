@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode, Progress};
 use keyturn_chain::{Genesis, Height, Order, Transfer};
+use keyturn_mempool::admission::{Admission, Client, RequestId};
 use keyturn_protocol::Input;
-use keyturn_protocol::admission::{Admission, Client, RequestId};
 use keyturn_protocol::executor::{Committed, Shared};
 use keyturn_protocol::wiring::admission::{self as wiring, CHECKED_AT_ONCE, Dispatch};
 use keyturn_storage::{ChainReader, MemoryChain, Proofs};

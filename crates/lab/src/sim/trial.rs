@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use keyturn_chain::control::{Control, ProposalId, Request};
 use keyturn_ledger::Bundle;
-use keyturn_protocol::{Input, REOFFER_BLOCKS};
+use keyturn_mempool::REOFFER_BLOCKS;
+use keyturn_protocol::Input;
 
 use super::judge::{Accepted, Finding, Inclusion, require};
 use super::world::trace;

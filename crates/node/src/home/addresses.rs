@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use keyturn_chain::{Format, ValidatorId};
+use keyturn_mesh::PeerAddress;
 use serde::{Deserialize, Serialize};
 
-use super::{Home, HomeError, PeerAddress, files};
+use super::{Home, HomeError, files};
 
 type Addresses = BTreeMap<ValidatorId, PeerAddress>;
 

@@ -9,7 +9,7 @@ mod stop;
 
 use std::path::{Path, PathBuf};
 
-pub use config::{AddressError, Config, PeerAddress, Retention};
+pub use config::{Config, Retention};
 use keyturn_chain::Genesis;
 pub use keyturn_files::{
     FileError as HomeError, KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE, files,

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::Height;
+use keyturn_mempool::admission::Ticket;
 use keyturn_protocol::Status;
-use keyturn_protocol::admission::{self, Ticket};
+use keyturn_protocol::wiring::admission;
 use keyturn_storage::ChainReader;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::oneshot;

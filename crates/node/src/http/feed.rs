@@ -6,10 +6,11 @@ use std::time::Instant;
 
 use keyturn_api::{Encoded, Equivocation};
 use keyturn_chain::{Height, Statement, ValidatorId};
+use keyturn_mempool::admission::Admission;
 use keyturn_protocol::Event;
-use keyturn_protocol::admission::Admission;
 use keyturn_protocol::executor::Committed;
 use keyturn_protocol::wiring::admission::TICK;
+use keyturn_protocol::wiring::admission::set_status;
 
 use super::App;
 use super::milestones::Milestones;
@@ -67,7 +68,7 @@ pub async fn follow(app: &App) {
                 note_new_seats(app);
             },
             changed = view.changed() => match changed {
-                Ok(()) => app.admission.drive(|admission, _| admission.set_status(&view.borrow().status)),
+                Ok(()) => app.admission.drive(|admission, _| set_status(admission, &view.borrow().status)),
                 Err(_) => return,
             },
             _ = clock.tick() => app.admission.drive(Admission::tick),

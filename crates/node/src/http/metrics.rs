@@ -9,7 +9,7 @@ use keyturn_chain::control::view::{GovernanceView, KeyState, Stage};
 use keyturn_crypto::{ProtocolVersion, Suite};
 use keyturn_governance::Governance;
 use keyturn_ledger::Holding;
-use keyturn_protocol::admission::Admission;
+use keyturn_mempool::admission::Admission;
 use keyturn_protocol::executor::Committed;
 use keyturn_protocol::{Event, Standing};
 use prometheus_client::encoding::prometheus_text;
@@ -325,7 +325,8 @@ impl Scrape {
         self.gauge("pending_unregistered", "1 if this validator lacks a key for it", lacks_key);
     }
 
-    fn mesh(&mut self, mesh: &Counters) {
+    fn mesh(&mut self, counters: &Counters) {
+        let mesh = &counters.mesh;
         self.counter("p2p_sent_bytes", "Bytes sent to peers, TLS included", &mesh.sent_bytes);
         self.counter("p2p_received_bytes", "Bytes read from peers", &mesh.received_bytes);
         self.counter("p2p_sent_messages", "Messages sent to peers", &mesh.sent_messages);
@@ -338,8 +339,8 @@ impl Scrape {
         self.counter("p2p_refused_links", "Links closed for a broken rule", &mesh.refused_links);
         self.gauge("p2p_validators", "Linked validators", mesh.linked_validators.load(Relaxed));
         self.gauge("p2p_guests", "Linked guests", mesh.linked_guests.load(Relaxed));
-        self.counter("log_syncs", "Syncs of the signing record", &mesh.log_syncs);
-        let seconds = ConstCounter::new(mesh.log_sync_micros.load(Relaxed) as f64 / 1e6);
+        self.counter("log_syncs", "Syncs of the signing record", &counters.log_syncs);
+        let seconds = ConstCounter::new(counters.log_sync_micros.load(Relaxed) as f64 / 1e6);
         self.0.register("log_sync_seconds", "The time that those syncs took", seconds);
     }
 

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use keyturn_crypto::Hash;
+use keyturn_mesh::descriptors::Descriptors;
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::sync::Semaphore;
@@ -28,7 +29,6 @@ use self::feed::Seen;
 use self::metrics::Metrics;
 use crate::Handle;
 use crate::admission::AdmissionShell;
-use crate::descriptors::Descriptors;
 use crate::reader::{Reader, read_threads};
 
 /// How many reads for streams of history may be queued at the read threads, so that any other

@@ -5,12 +5,12 @@ use std::time::{Duration, SystemTime};
 
 use keyturn_api::{Absence, Missing, NetworkStatus};
 use keyturn_chain::{Committee, Member, Weight};
+use keyturn_mesh::Contact;
 use keyturn_protocol::{Attendance, Standing};
 use keyturn_storage::{ChainReader, Proofs};
 
 use super::App;
 use crate::View;
-use crate::mesh::Contact;
 use crate::runtime::DiskTrouble;
 
 impl App {

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use keyturn_api::{Absence, Earliest, Status};
 use keyturn_chain::{Height, Weight};
 use keyturn_protocol::Standing;
-use keyturn_protocol::admission::STRANDED;
 use keyturn_protocol::executor::Reached;
+use keyturn_protocol::wiring::admission::STRANDED;
 use keyturn_storage::{ChainReader, Proofs};
 
 use super::App;

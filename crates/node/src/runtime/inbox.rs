@@ -4,13 +4,12 @@ use std::mem;
 use std::sync::Arc;
 
 use keyturn_chain::{Committee, Height};
+use keyturn_mesh::Encoded;
 use keyturn_protocol::wiring::LinkNotice;
 use keyturn_protocol::{Input, To};
 use mio::Waker;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-
-use crate::mesh::Encoded;
 
 #[derive(Debug)]
 pub enum Command {

@@ -25,6 +25,7 @@ pub(crate) use disk::{DiskTrouble, DiskWatch};
 pub(crate) use inbox::{Command, Inbox};
 use keyturn_chain::{Genesis, ValidatorId};
 use keyturn_crypto::Keyring;
+use keyturn_mesh::{Credentials, Mesh, RECENT_COMMITTEES, descriptors};
 use keyturn_protocol::executor::{Executor, Settings as ExecutorSettings};
 use keyturn_protocol::{Replica, Settings};
 use keyturn_signer::Credential;
@@ -36,9 +37,8 @@ use reload::Reload;
 use watch::Watch;
 use workers::Parts;
 
-use crate::mesh::{Credentials, Mesh, RECENT_COMMITTEES};
 use crate::priority::Priority;
-use crate::{Config, Counters, Handle, Home, View, archive, damage, descriptors, http};
+use crate::{Config, Counters, Handle, Home, View, archive, damage, http};
 
 /// Runs the node of `home` until SIGTERM or SIGINT, or until a thread fails.
 ///
@@ -110,7 +110,8 @@ fn start_and_run(home: &Home) -> Result<()> {
         "the hard limit on open files is {limit}, and this committee needs {needed}"
     );
     let committee = credentials.newest().number;
-    let mut mesh = Mesh::new(p2p, &config.peers, genesis.clone(), credentials, counters.clone())?;
+    let mut mesh =
+        Mesh::new(p2p, &config.peers, genesis.clone(), credentials, counters.mesh.clone())?;
     mesh.set_uplink(config.uplink_mbit_s);
     if config.discover {
         mesh.discover(config.advertise.clone(), home.learned_addresses());

@@ -7,6 +7,7 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use keyturn_mesh::{Bound, Encoded, HeightNews, Mesh, News};
 use keyturn_protocol::wiring::{self, LinkNotice, Mail};
 use keyturn_protocol::{
     Consensus, Event, Input, Message, Outgoing, Peer, Replica, Standing, executor,
@@ -19,7 +20,6 @@ use super::post::Post;
 use super::remote_keys::LeaseTerm;
 use super::timeline::Timeline;
 use crate::clock;
-use crate::mesh::{Bound, Encoded, HeightNews, Mesh, News};
 use crate::{Counters, View};
 
 /// After a goodbye, votes that are on their way to the disk get this long to leave.
@@ -94,7 +94,7 @@ impl Net {
                 wiring::route_message(peer, message, |mail| match mail {
                     Mail::Executor(input) => {
                         let is_taken = self.post.offer_executor(input, bytes);
-                        self.counters.dropped_messages.fetch_add((!is_taken).into(), Relaxed);
+                        self.counters.mesh.dropped_messages.fetch_add((!is_taken).into(), Relaxed);
                     }
                     mail => self.carry(now, mail),
                 });

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
 
+use keyturn_mesh::Encoded;
 use keyturn_protocol::executor::{self, Committed, Slice};
 use keyturn_protocol::wiring::{Chore, Mail};
 use keyturn_protocol::{Check, Event, Gated, Peer};
@@ -12,7 +13,6 @@ use tokio::sync::broadcast;
 
 use super::inbox::{Command, Inbox};
 use super::serve::Asking;
-use crate::mesh::Encoded;
 
 /// The most bytes of peers' responses that may wait for the executor.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use keyturn_files::{Stamp, stamp};
+use keyturn_mesh::Board;
 
-use crate::mesh::Board;
 use crate::{Config, Home};
 
 pub struct Reload {

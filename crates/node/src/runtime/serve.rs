@@ -5,12 +5,12 @@ use std::num::NonZeroU32;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
+use keyturn_mesh::Encoded;
 use keyturn_protocol::{Outgoing, Peer, sync, wiring};
 use keyturn_store::ChainStore;
 
 use super::inbox::{Command, Inbox};
 use super::workers::take_all;
-use crate::mesh::Encoded;
 
 const MAX_WAITING_A_PEER: usize = 32;
 /// How much unused time may be made up for.

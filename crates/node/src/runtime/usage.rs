@@ -43,8 +43,8 @@ pub fn run(node: &Handle) -> ! {
             node.origin.elapsed().as_millis(),
             node.store.extent().headers,
             node.reached.read().height,
-            node.counters.linked_validators.load(Relaxed),
-            node.counters.linked_guests.load(Relaxed),
+            node.counters.mesh.linked_validators.load(Relaxed),
+            node.counters.mesh.linked_guests.load(Relaxed),
         );
         before = totals;
         std::thread::sleep(PERIOD);
@@ -53,10 +53,10 @@ pub fn run(node: &Handle) -> ! {
 
 fn traffic(Handle { counters, .. }: &Handle) -> impl Iterator<Item = (String, u64)> {
     let totals = [
-        ("sent", counters.sent_messages.load(Relaxed)),
-        ("sent_kb", counters.sent_bytes.load(Relaxed) / 1000),
-        ("received", counters.received_messages.load(Relaxed)),
-        ("received_kb", counters.received_bytes.load(Relaxed) / 1000),
+        ("sent", counters.mesh.sent_messages.load(Relaxed)),
+        ("sent_kb", counters.mesh.sent_bytes.load(Relaxed) / 1000),
+        ("received", counters.mesh.received_messages.load(Relaxed)),
+        ("received_kb", counters.mesh.received_bytes.load(Relaxed) / 1000),
     ];
     totals.into_iter().map(|(name, total)| (name.to_owned(), total))
 }

@@ -74,7 +74,7 @@ impl Item {
     /// The name by which a subscriber says that it has a batch already.
     pub(super) fn short_hash(&self) -> Option<u64> {
         let Self::Batch(batch) = self else { return None };
-        Some(crate::message::short(batch.hash()))
+        Some(keyturn_mempool::short(batch.hash()))
     }
 
     pub(super) fn bytes(&self) -> usize {

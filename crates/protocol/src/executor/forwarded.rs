@@ -6,10 +6,10 @@ use std::time::Duration;
 use keyturn_chain::control::{Control, Dropped, Ruling};
 use keyturn_chain::{AccountId, Genesis, Transfer};
 use keyturn_ledger::{Admissibility, Bundle, Refusal, State, cost};
+use keyturn_mempool::admission::{Census, OpeningRation};
 
 use super::key_changes::KeyChanges;
 use super::pre_verifier::MANY_FORGERIES;
-use crate::admission::{Census, OpeningRation};
 use crate::{Done, Peer};
 
 /// How long a proposal may have to wait behind these checks, if the transfers are genuine. All of a

@@ -11,8 +11,8 @@ use keyturn_ledger::{Mismatch, State};
 use parking_lot::RwLock;
 
 use super::{Job, Slice, VerifiedSlice};
-pub use crate::task::Committed;
 use crate::{Done, Peer, Task, sync};
+pub use keyturn_mempool::admission::Committed;
 
 #[derive(Debug, Clone)]
 pub struct Settings {

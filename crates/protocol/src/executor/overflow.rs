@@ -48,7 +48,7 @@ mod tests {
 
     /// The most blocks that lane 0's batch waits, if it is offered again whenever it counts as lost.
     fn longest_wait(weight: f64, own: usize) -> usize {
-        let period = crate::REOFFER_BLOCKS as usize;
+        let period = keyturn_mempool::REOFFER_BLOCKS as usize;
         let offers = Vec::from_iter(gets_in(weight, own, 256).into_iter().step_by(period));
         1 + period * offers.split(|is_in| *is_in).map(<[_]>::len).max().unwrap()
     }

@@ -9,11 +9,11 @@ use keyturn_chain::{Ballot, Height, Round, ValidatorId};
 use keyturn_consensus::{Certified, VoteSet};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
+use keyturn_mempool::Limits;
 
 use super::Context;
 use super::tuning::{PULL_GRACE, PULL_RETRY, pull_arrival};
 use crate::effects::to;
-use crate::mempool::Limits;
 use crate::{BatchRef, Block, Consensus, Event, Record, Task, Verdict, Want};
 
 #[derive(Debug, Default)]

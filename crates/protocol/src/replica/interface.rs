@@ -36,7 +36,7 @@ pub enum Input {
     Checked(Checked),
     Done(Done),
     /// Clients' transfers and control messages. Lanes may lose them, so whoever waits for an outcome
-    /// offers them `again` after [`REOFFER_BLOCKS`](crate::REOFFER_BLOCKS). This node's own lane prefers those.
+    /// offers them `again` after [`REOFFER_BLOCKS`](keyturn_mempool::REOFFER_BLOCKS). This node's own lane prefers those.
     Offer {
         bundle: Bundle,
         again: bool,

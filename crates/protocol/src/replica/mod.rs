@@ -44,6 +44,7 @@ pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, Standing};
 use keyturn_consensus::{Core, Input as CoreInput, Start, Unused, VoteSet};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
+use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
 pub use outlook::Outlook;
 pub use tuning::Tuning;
 
@@ -71,7 +72,6 @@ use self::tuning::{
 use crate::broadcast::{Columns, Haste, Item, Phase, Sources, Subscribers};
 use crate::effects::{EVERYONE, Effects, to};
 use crate::executor::Now;
-use crate::mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
 use crate::wiring::Waited;
 use crate::{Consensus, Done, Feed, Peer, Ready, Record, Recovered, Task, To};
 
@@ -177,7 +177,9 @@ impl Context {
             );
         }
         if !batch.cost().is_zero() {
-            self.pre_verifying.add(batch, link, &mut self.fx);
+            for (batch, link) in self.pre_verifying.add(batch, link) {
+                self.fx.task(Task::PreVerify(batch, link));
+            }
         }
         true
     }

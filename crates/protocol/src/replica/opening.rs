@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use keyturn_consensus::Input as CoreInput;
 use keyturn_ledger::Batch;
+use keyturn_mempool::Limits;
 
 use super::check::Unchecked;
 use super::outflow::{Fate, Progress};
@@ -16,7 +17,6 @@ use super::tuning::{
 };
 use super::{Context, Replica};
 use crate::broadcast::Neighbour;
-use crate::mempool::Limits;
 use crate::{Peer, Record, Tip, To};
 
 impl Replica {

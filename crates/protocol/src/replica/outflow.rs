@@ -11,13 +11,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyturn_chain::{Committee, ValidatorId};
+use keyturn_mempool::BATCH_LIFE;
 
 use super::tuning::{
     FIRST_WINDOW_BYTES, FOLLOWER_BURST, FOLLOWER_BYTES_A_SECOND, LEAST_WINDOW_BYTES,
     QUEUE_MEMORY_BLOCKS, TOO_SLOW_TO_PASS, WINDOW_BLOCKS,
 };
-use crate::mempool::BATCH_LIFE;
-use crate::{MESSAGE_COST_BYTES, Peer};
+use crate::Peer;
+use keyturn_mempool::MESSAGE_COST_BYTES;
 
 /// What a new block shows of the transfers that were under way.
 #[derive(Debug, Clone, Copy)]

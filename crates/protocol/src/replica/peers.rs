@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyturn_chain::{Height, ValidatorId};
+use keyturn_mempool::ration;
 
 use super::tuning::{ANSWER_GAP, MAX_CHECKS, MAX_ROUND_TRIP, NEAR_BLOCKS};
 use crate::effects::Effects;
-use crate::mempool::ration;
 use crate::{Peer, Task};
 
 #[derive(Debug, Default)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use keyturn_chain::{Ballot, ValidatorId, Vote};
 use keyturn_consensus::{Answer, Inquiry, Report};
 use keyturn_ledger::Batch;
+use keyturn_mempool::Limits;
 
 use super::Replica;
 use super::check::{Check, Checked, Proposed, Unchecked, Valid};
@@ -13,7 +14,6 @@ use super::repair::{Name, send_certificates};
 use super::tuning::{MAX_SIGNATURE_BYTES, STEADY_LINK};
 use crate::broadcast::{Haste, Item, Phase};
 use crate::effects::to;
-use crate::mempool::Limits;
 use crate::{Block, Consensus, Draft, Event, Peer, Proposal, Task, To, Want};
 
 impl Replica {

@@ -7,6 +7,8 @@ use std::time::Duration;
 use keyturn_chain::{Ballot, Certificate, Height, Round, ValidatorId};
 use keyturn_consensus::Certified;
 use keyturn_crypto::Hash;
+use keyturn_mempool::Limits;
+use keyturn_mempool::short;
 
 use super::Context;
 use super::peers::Costly;
@@ -16,8 +18,6 @@ use super::tuning::{
     max_certificates,
 };
 use crate::effects::to;
-use crate::mempool::Limits;
-use crate::message::short;
 use crate::{Block, Consensus, To, Want};
 
 #[derive(Debug, Default)]

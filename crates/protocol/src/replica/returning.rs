@@ -5,11 +5,11 @@
 //! sync brings, or in a batch.
 
 use keyturn_chain::Height;
+use keyturn_mempool::AHEAD_BLOCKS;
 
 use super::Replica;
 use super::tuning::{FAR_BEHIND_BLOCKS, REJOINING_BLOCKS};
 use crate::Task;
-use crate::mempool::AHEAD_BLOCKS;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 enum Stage {

@@ -11,6 +11,8 @@ use std::time::Duration;
 use keyturn_chain::{Height, Round, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
+use keyturn_mempool::short;
+use keyturn_mempool::{Passes, size};
 
 use super::Context;
 use super::rounds::Rounds;
@@ -20,8 +22,6 @@ use super::tuning::{
 use crate::Consensus;
 use crate::broadcast::Phase;
 use crate::effects::to;
-use crate::mempool::{Passes, size};
-use crate::message::short;
 
 #[derive(Debug, Default)]
 pub struct Ticks {

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use crate::GUEST_BYTES_A_SECOND;
 use crate::broadcast::Columns;
+use keyturn_mempool::GUEST_BYTES_A_SECOND;
 
 /// The values that follow from the committee and the links. A simulator sets them, so that a network
 /// of a few validators meets the paths of a large one.

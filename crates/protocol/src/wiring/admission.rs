@@ -1,18 +1,15 @@
 //! What admission needs of the ledger, the replica and the stored chain.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode};
-use keyturn_chain::{Height, Order};
 use keyturn_ledger::{Admissibility, Bundle};
-
-use crate::Input;
-use crate::admission::{
-    Admission, Census, Check, Denial, Member, Output, Reply, RequestId, Ticket,
+use keyturn_mempool::admission::{
+    Admission, Census, Check, Lookups, Output, Reply, RequestId, Ticket, catching_up,
 };
-use crate::executor::{Applied, Committed, Shared};
+
+use crate::executor::{Applied, Shared};
+use crate::{Input, Standing, Status};
 
 /// How often to call [`Admission::tick`], which is how closely admission keeps its deadlines.
 pub const TICK: Duration = Duration::from_secs(1);
@@ -61,101 +58,73 @@ pub fn route(admission: &mut Admission, mut post: impl FnMut(Dispatch)) -> Looku
             }
             Output::Withdraw(names) => post(Dispatch::Replica(Input::Withdraw(names))),
             Output::Confirm(tickets) => post(Dispatch::Confirm(tickets)),
-            Output::Repeat(member, place) => {
-                lookups.at(place.height).holders.push((member, place.position));
-            }
-            Output::Search(member, order, denial) => lookups.searches.push((member, order, denial)),
+            Output::Repeat(member, place) => lookups.repeat(member, place),
+            Output::Search(member, order, denial) => lookups.search(member, order, denial),
         }
     }
     lookups
 }
 
-/// The reads of the chain that find the first receipts of resent transfers.
-///
-/// A shell first searches for each of [`Self::payments`] in its index, and then loads the blocks that
-/// [`Self::found`] names.
-#[derive(Default)]
-pub struct Lookups {
-    /// By block, so that each is loaded once.
-    repeats: BTreeMap<Height, Repeats>,
-    /// The denial is given only once the index agrees that the payment was never made.
-    searches: Vec<(Member, Order, Denial)>,
+/// Tells admission of the replica's status. Call it whenever that changes.
+pub fn set_status(admission: &mut Admission, status: &Status) {
+    admission.set_condition(status.backlogged, unfitness(status));
 }
 
-/// Payments whose references were used in the block at `height`, with the positions there.
-#[derive(Default)]
-pub struct Repeats {
-    pub height: Height,
-    /// As the ledger has named them.
-    holders: Vec<(Member, u32)>,
-    /// As a search has left them.
-    answers: Vec<(Member, u32)>,
-}
+/// What a node that is [`Status::stranded`] tells its clients and its operator.
+pub const STRANDED: &str = "the node has no link to a validator that votes, so it can neither pass \
+    on payments nor tell how far the chain has got; `peers` in its config.toml must name one";
 
-impl Lookups {
-    fn at(&mut self, height: Height) -> &mut Repeats {
-        self.repeats.entry(height).or_insert_with(|| Repeats { height, ..Repeats::default() })
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.repeats.is_empty() && self.searches.is_empty()
-    }
-
-    pub fn payments(&self) -> impl Iterator<Item = (Member, &Order)> {
-        self.searches.iter().map(|(member, order, _)| (*member, order))
-    }
-
-    /// Takes the height and position of an attempt at each of [`Self::payments`], from its first valid
-    /// height on, or [`ErrorCode::NotFound`], or why the node cannot tell. The newest blocks come first
-    /// in the result, since those are in memory.
-    pub fn found(
-        mut self,
-        admission: &mut Admission,
-        places: Vec<Result<(Height, u32), ApiError>>,
-    ) -> Vec<Repeats> {
-        assert_eq!(places.len(), self.searches.len(), "each payment has a result");
-        let mut refused = Vec::new();
-        for ((member, _, denial), place) in
-            std::mem::take(&mut self.searches).into_iter().zip(places)
-        {
-            match (place, denial) {
-                (Ok((height, position)), _) => self.at(height).answers.push((member, position)),
-                // That error leaves open whether the order has an outcome, so a node that prunes may give it.
-                (Err(miss), Denial::Refused(error))
-                    if (miss.code, error.code) == (ErrorCode::Pruned, ErrorCode::OutOfTurn) =>
-                {
-                    refused.push((member, error));
-                }
-                (Err(error), _) if error.code != ErrorCode::NotFound => {
-                    refused.push((member, error))
-                }
-                (_, Denial::Refused(error)) => refused.push((member, error)),
-                (_, Denial::Held(it)) => self.at(it.height).answers.push((member, it.position)),
-            }
-        }
-        admission.refuse(refused);
-        self.repeats.into_values().rev().collect()
+/// A node that is behind could give an old balance, or miss a repeat.
+pub fn require_caught_up(status: &Status) -> Result<(), ApiError> {
+    match status.standing {
+        Standing::Stopping => Err(ErrorCode::CatchingUp.because("the node is stopping")),
+        _ if status.caught_up => Ok(()),
+        _ if status.stranded => Err(ErrorCode::CatchingUp.because(STRANDED)),
+        _ => Err(catching_up()),
     }
 }
 
-impl Repeats {
-    pub fn is_wanted(&self, admission: &Admission) -> bool {
-        self.holders.iter().chain(&self.answers).any(|it| admission.request_of(it.0).is_some())
+/// A node that is cut off cannot tell whether the chain has gone on without it.
+pub fn require_in_touch(status: &Status) -> Result<(), ApiError> {
+    let cause = "the node is cut off from its peers, so the chain may have gone on without it";
+    match (status.cut_off, status.stranded) {
+        (true, _) => Err(ErrorCode::Stalled.because(cause)),
+        (_, true) => Err(ErrorCode::Stalled.because(STRANDED)),
+        _ => Ok(()),
     }
+}
 
-    pub fn answer(self, admission: &mut Admission, block: Result<Arc<Committed>, ApiError>) {
-        let Self { height, holders, answers } = self;
-        match block {
-            Ok(block) => {
-                admission.repeat(&block, holders);
-                admission.answer(&block, answers);
-            }
-            Err(error) => {
-                let held = format!("a transfer at height {height} holds this reference");
-                let error = error.code.because(format!("{held}, but {error}"));
-                let all = holders.into_iter().chain(answers);
-                admission.refuse(all.map(|(member, _)| (member, error.clone())).collect());
-            }
-        }
+fn unfitness(status: &Status) -> Option<ApiError> {
+    let cause = "the blocks' time is behind the validators' clocks, as after a long halt or a late \
+        launch; they take payments again once it has caught up";
+    let misdated = || status.time_is_behind.then(|| ErrorCode::CatchingUp.because(cause));
+    require_caught_up(status).and_then(|()| require_in_touch(status)).err().or_else(misdated)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_cut_off_is_unfit_and_one_in_a_plain_halt_is_not() {
+        let halted = Status {
+            standing: Standing::Voting,
+            caught_up: true,
+            claimed: Default::default(),
+            follows: false,
+            stranded: false,
+            stalled: true,
+            cut_off: false,
+            attendance: Default::default(),
+            backlogged: false,
+            time_is_behind: false,
+            record_lost: false,
+            past_votes: Default::default(),
+            open_height: Default::default(),
+            round: Default::default(),
+        };
+        assert!(unfitness(&halted).is_none());
+        let refusal = unfitness(&Status { cut_off: true, ..halted });
+        assert_eq!(refusal.map(|error| error.code), Some(ErrorCode::Stalled));
     }
 }

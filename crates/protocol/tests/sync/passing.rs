@@ -7,10 +7,10 @@ use std::time::Duration;
 use keyturn_chain::{Reference, Transfer};
 use keyturn_crypto::{Keyring, Signatures};
 use keyturn_ledger::Bundle;
+use keyturn_mempool::{GUEST_BYTES_A_SECOND, MESSAGE_COST_BYTES};
 use keyturn_protocol::executor::Now;
 use keyturn_protocol::{
-    Consensus, Done, GUEST_BYTES_A_SECOND, Guarding, Input, MESSAGE_COST_BYTES, Message, Recovered,
-    Replica, Settings, Tip,
+    Consensus, Done, Guarding, Input, Message, Recovered, Replica, Settings, Tip,
 };
 
 use crate::network::Network;

@@ -10,7 +10,7 @@ use keyturn_api::{Equivocations, Status, paths};
 use keyturn_chain::{HandoverDiff, Height, Schedule, ValidatorId, decode};
 use keyturn_client::Node;
 use keyturn_files::AnchorFile;
-use keyturn_node::home::PeerAddress;
+use keyturn_mesh::PeerAddress;
 use keyturn_node::{Config, Home};
 use keyturn_signer::{Guard, TokenSettings};
 use serde_json::{Value, json};

@@ -9,8 +9,8 @@ use keyturn_api::ErrorCode;
 use keyturn_chain::control::Author;
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
 use keyturn_crypto::{Hash, Scheme, SecretKey, Signer};
+use keyturn_mesh::Encoded;
 use keyturn_node::Config;
-use keyturn_node::mesh::Encoded;
 use keyturn_protocol::{Consensus, Message, To};
 
 use super::of_version;

@@ -8,7 +8,8 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Approval, Digest, Hash, Keys, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, State};
-use keyturn_protocol::{Consensus, Draft, Limits};
+use keyturn_mempool::Limits;
+use keyturn_protocol::{Consensus, Draft};
 
 use crate::sim::rng::SimRng;
 use crate::sim::wire_length;

@@ -11,7 +11,8 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Hash, Keys, Signatures};
 use keyturn_ledger::{Batch, Bundle};
-use keyturn_protocol::{BatchRef, Block, Consensus, Item, Limits, Message, Proposal, Task};
+use keyturn_mempool::Limits;
+use keyturn_protocol::{BatchRef, Block, Consensus, Item, Message, Proposal, Task};
 
 use super::Tactic;
 use super::garbage::{Garbage, Spammer};

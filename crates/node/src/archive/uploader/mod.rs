@@ -147,7 +147,7 @@ fn open(
     let schedule = Schedule::new(&node.genesis).map_err(io::Error::other)?;
     let bucket = Bucket::open(location, state.traffic.clone())?;
     let rate = u64::from(node.config.sync_rate().get()) * 1_000_000 / 8;
-    let requests = crate::descriptors::Descriptors::of_this_process().archive_requests;
+    let requests = keyturn_mesh::descriptors::Descriptors::of_this_process().archive_requests;
     let paced = |burst| bucket.paced(rate, burst).limited(requests);
     let lookups = Archive::new(paced(LOOKUP_BURST), &node.genesis);
     state.readers.get_or_init(|| (Finder::new(lookups.clone()), Tables::new(lookups)));

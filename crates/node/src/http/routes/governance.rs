@@ -12,7 +12,7 @@ use keyturn_api::{
 use keyturn_chain::control::{Control, Dropped, Refusal, Ruling};
 use keyturn_chain::{Height, Member};
 use keyturn_ledger::Bundle;
-use keyturn_protocol::REOFFER_BLOCKS;
+use keyturn_mempool::REOFFER_BLOCKS;
 
 use crate::http::App;
 use crate::http::extract::{Answer, HeldBlocks, Payload, Query};

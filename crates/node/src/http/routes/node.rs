@@ -9,7 +9,7 @@ use axum::response::{Html, IntoResponse, Response};
 use axum::{Extension, Json};
 use keyturn_api::{ErrorCode, Health, NetworkStatus, Status, paths};
 use keyturn_chain::Genesis;
-use keyturn_protocol::admission::Admission;
+use keyturn_mempool::admission::Admission;
 use utoipa::openapi::OpenApi;
 
 use crate::http::App;

@@ -11,10 +11,9 @@ use std::mem;
 use std::time::Duration;
 
 use keyturn_chain::{Height, ValidatorId};
+use keyturn_mesh::{Bound, Question};
 use keyturn_protocol::{Outlook, Peer};
 use tokio::sync::oneshot;
-
-use crate::mesh::{Bound, Question};
 
 /// A peer may have had no link, or may not have been voting yet.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);

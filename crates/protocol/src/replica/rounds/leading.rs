@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use keyturn_chain::Round;
 use keyturn_consensus::{Input as CoreInput, Proposal};
+use keyturn_mempool::short;
 
 use super::Rounds;
 use crate::broadcast::{Haste, Item, Phase};
 use crate::effects::to;
-use crate::message::short;
 use crate::replica::Context;
 use crate::replica::tuning::{LANE_PATIENCE, lane_patience};
 use crate::{BatchRef, Block, Consensus, Draft, Record, Task};

@@ -5,10 +5,10 @@ use std::time::Duration;
 use keyturn_chain::{Ballot, Round, ValidatorId};
 use keyturn_consensus::Input as CoreInput;
 use keyturn_governance::Leaders;
+use keyturn_mempool::short;
 
 use super::{Outlook, Rounds};
 use crate::effects::to;
-use crate::message::short;
 use crate::replica::Context;
 use crate::replica::peers::Link;
 use crate::replica::tuning::{cut_patience, draft_patience, silence, work_allowance};

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use keyturn_chain::ValidatorId;
 use keyturn_chain::control::Author;
 use keyturn_ledger::{Batch, State};
+use keyturn_mempool::Limits;
 use keyturn_protocol::wiring::Mail;
-use keyturn_protocol::{Consensus, Limits, Message, Outgoing, To};
+use keyturn_protocol::{Consensus, Message, Outgoing, To};
 
 use super::Node;
 use crate::sim::costs;

@@ -177,7 +177,10 @@ impl Node<'_> {
         let status = process.replica.status();
         let before = std::mem::replace(&mut process.status, status.clone());
         if before != status {
-            process.admission.admission.set_status(&status);
+            keyturn_protocol::wiring::admission::set_status(
+                &mut process.admission.admission,
+                &status,
+            );
             self.core.wake(Thread::Api);
         }
         if before.standing != status.standing {

@@ -14,8 +14,8 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Keyring, Scheme, SecretKey, Signatures, Signer};
 use keyturn_ledger::Bundle;
-use keyturn_node::home::PeerAddress;
-use keyturn_node::mesh::{Credentials, Encoded, Mesh, News};
+use keyturn_mesh::PeerAddress;
+use keyturn_mesh::{Credentials, Encoded, Mesh, News};
 use keyturn_protocol::{Consensus, Message, To};
 use rustix::time::{ClockId, clock_gettime};
 

@@ -63,7 +63,7 @@ fn large(bytes: usize) -> Message {
 
 fn largest_batch_bytes() -> usize {
     let genesis = genesis("test");
-    keyturn_protocol::Limits::new(genesis.max_block_bytes, &genesis.committee()).batch()
+    keyturn_mempool::Limits::new(genesis.max_block_bytes, &genesis.committee()).batch()
 }
 
 fn listener() -> TcpListener {

@@ -8,7 +8,7 @@ use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Keys, ProtocolVersion};
 use parking_lot::Mutex;
 
-use crate::home::PeerAddress;
+use crate::PeerAddress;
 
 /// In place of an [`Absence`]: it votes, but cannot sign with a key that it has registered. Earlier
 /// releases pass over the code of a validator that they see voting.

@@ -4,11 +4,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Height, Round, ValidatorId};
 use keyturn_ledger::Batch;
 
 use super::{BatchStore, Limits};
-use crate::Draft;
+
+/// The batches that a leader has begun to build a block from, so that its peers can execute them
+/// meanwhile. It is unsigned and binds nobody: a false one only wastes that execution and a pull.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Draft {
+    pub height: Height,
+    pub round: Round,
+    /// By the first bytes of their hashes.
+    pub batches: Vec<u64>,
+    /// As in a proposal. A draft is shorter, so it shows the pace better on a thin link.
+    pub late_us: u32,
+}
 
 /// A node that lags needs a leader's drafts for as many heights as it keeps its proposals.
 const HEIGHTS_A_LEADER: usize = 4;
@@ -75,7 +87,7 @@ mod tests {
     use keyturn_ledger::Bundle;
 
     use super::*;
-    use crate::message::short;
+    use crate::short;
 
     const LEADER: ValidatorId = ValidatorId(3);
     const AT: (Height, Round) = (Height(1), Round(0));

@@ -6,8 +6,8 @@ use keyturn_api::{ApiError, Inclusion, JointProgress, JointReceipts, Listing, Pr
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{Contents, Header, Outcome, Transfer};
 
-use crate::mempool::queue::size;
-use crate::task::Committed;
+use super::Committed;
+use crate::queue::size;
 
 /// Results by the indexes of their payments in a request.
 #[derive(Debug)]

@@ -8,8 +8,6 @@ use keyturn_chain::ValidatorId;
 use keyturn_ledger::Batch;
 
 use super::BatchStore;
-use crate::Task;
-use crate::effects::Effects;
 
 /// About 400 Ed25519 transfers, or 40 of ML-DSA.
 const GROUP_COST: Duration = Duration::from_millis(3);
@@ -29,12 +27,10 @@ impl PreVerifying {
         self.cost = self.batches.iter().map(|(batch, _)| batch.cost()).sum();
     }
 
-    pub fn add(&mut self, batch: Arc<Batch>, link: ValidatorId, fx: &mut Effects) {
+    /// Returns the group that `batch` completes, or else nothing.
+    pub fn add(&mut self, batch: Arc<Batch>, link: ValidatorId) -> Vec<(Arc<Batch>, ValidatorId)> {
         self.cost += batch.cost();
         self.batches.push((batch, link));
-        if self.cost >= GROUP_COST {
-            let group = std::mem::take(self).batches.into_iter();
-            fx.ready.tasks.extend(group.map(|(batch, link)| Task::PreVerify(batch, link)));
-        }
+        if self.cost >= GROUP_COST { std::mem::take(self).batches } else { Vec::new() }
     }
 }

@@ -11,15 +11,15 @@ use keyturn_chain::{Height, Order, Outcome, Reference, Transfer};
 use keyturn_ledger::{Admissibility, Place, Refusal};
 use smallvec::SmallVec;
 
+use super::Committed;
 use super::delivery::Moment;
 use super::holders::Holders;
 use super::reply::{Found, Prover, Reply};
 use super::shares::{Client, Places};
 use super::window::Window;
 use super::{Denial, Output, explain, is_opening};
+use crate::OfferName;
 use crate::REOFFER_BLOCKS;
-use crate::mempool::OfferName;
-use crate::task::Committed;
 
 /// A resend is compared with only this many attempts, so that a flood of variants stays cheap.
 const COMPARED_ATTEMPTS: usize = 8;

@@ -10,7 +10,7 @@ use keyturn_crypto::{Hash, Keys, ProtocolVersion, SignatureError, Signatures};
 use keyturn_ledger::Bundle;
 
 use super::*;
-use crate::mempool::{Limits, OwnLane};
+use crate::{Limits, OwnLane};
 
 const BLOCK_TIME: Duration = Duration::from_millis(500);
 
@@ -35,26 +35,16 @@ struct Call {
     has_ended: bool,
 }
 
-fn status() -> Status {
-    let (stalled, cut_off, backlogged, record_lost, attendance, open_height, round) =
-        Default::default();
-    let (standing, caught_up) = (Standing::Voting, true);
-    Status {
-        standing,
-        caught_up,
-        claimed: open_height,
-        follows: false,
-        stranded: false,
-        time_is_behind: false,
-        stalled,
-        cut_off,
-        attendance,
-        backlogged,
-        record_lost,
-        past_votes: Default::default(),
-        open_height,
-        round,
+/// The searches that admission asks for. Its other outputs go to `other`.
+fn searches(admission: &mut Admission, other: impl Fn(Output)) -> Lookups {
+    let mut lookups = Lookups::default();
+    for output in admission.take_outputs() {
+        match output {
+            Output::Search(member, order, denial) => lookups.search(member, order, denial),
+            output => other(output),
+        }
     }
+    lookups
 }
 
 fn client() -> Client {
@@ -93,7 +83,7 @@ impl Entry {
         let genesis =
             Genesis::new("test".into(), 0, Vec::new(), keyturn_ledger::allocation([]).unwrap());
         let mut admission = Admission::new(&genesis);
-        admission.set_status(&status());
+        admission.set_condition(false, None);
         let census = Census {
             height: Height::GENESIS,
             version: ProtocolVersion(1),
@@ -349,7 +339,7 @@ fn a_long_order_whose_search_failed_is_out_of_turn_only_if_the_node_lacks_its_bl
         entry.judge(check, vec![verdict]);
         let check = entry.confirm();
         entry.admission.checked(entry.now, check, Ok(vec![verdict]));
-        let lookups = crate::wiring::admission::route(&mut entry.admission, drop);
+        let lookups = searches(&mut entry.admission, drop);
         lookups.found(&mut entry.admission, vec![Err(failure.because("the search ended"))]);
         entry.results(call).remove(0).1.unwrap_err()
     });
@@ -423,7 +413,7 @@ fn a_transfer_in_a_backlog_that_moves_is_offered_again_until_it_expires() {
     entry.judge(check, verdicts.clone());
     let check = entry.confirm();
     entry.admission.checked(entry.now, check, Ok(verdicts));
-    let lookups = crate::wiring::admission::route(&mut entry.admission, |it| panic!("{it:?}"));
+    let lookups = searches(&mut entry.admission, |it| panic!("{it:?}"));
     lookups.found(&mut entry.admission, vec![Err(ErrorCode::NotFound.because("no attempt"))]);
     assert_eq!(entry.results(call), [(0, Err(ErrorCode::Expired))]);
 }
@@ -451,7 +441,7 @@ fn a_long_backlog_behind_large_blocks_makes_the_node_busy_and_is_not_offered_aga
     (0..2).for_each(|_| _ = block_with(&mut entry, &others[..800]));
     let mut next_block = |entry: &mut Entry| block_with(entry, &others);
     assert_eq!(entry.refusal(), None);
-    entry.admission.set_status(&Status { backlogged: true, ..status() });
+    entry.admission.set_condition(true, None);
     (0..2).for_each(|_| _ = next_block(&mut entry));
     assert_eq!((next_block(&mut entry), next_block(&mut entry)), (0, 0));
     assert_eq!((entry.refusal(), entry.admission.occupancy().1), (Some(ErrorCode::Busy), 720));
@@ -549,13 +539,13 @@ fn what_full_blocks_drop_is_not_handed_back_and_a_light_client_is_offered_again_
 }
 
 #[test]
-fn a_node_that_is_cut_off_hands_transfers_back_and_one_in_a_plain_halt_keeps_them() {
+fn an_unfit_node_hands_transfers_back_and_any_other_keeps_them() {
     let mut entry = Entry::new();
     let call = entry.send(&[&pay(1, 5)]);
     entry.admit_all();
-    entry.admission.set_status(&Status { stalled: true, ..status() });
+    entry.admission.set_condition(false, None);
     assert_eq!((entry.results(call), entry.refusal()), (vec![], None));
-    entry.admission.set_status(&Status { stalled: true, cut_off: true, ..status() });
+    entry.admission.set_condition(false, Some(ErrorCode::Stalled.because("cut off")));
     assert_eq!(entry.results(call), [(0, Err(ErrorCode::Undecided))]);
     assert_eq!(entry.refusal(), Some(ErrorCode::Stalled));
 }

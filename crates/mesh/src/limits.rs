@@ -5,8 +5,9 @@ use std::time::Duration;
 use keyturn_chain::Genesis;
 use keyturn_crypto::Scheme;
 use keyturn_ledger::Manifest;
-pub use keyturn_protocol::MESSAGE_COST_BYTES;
-use keyturn_protocol::{Cargo, GUEST_BYTES_A_SECOND, Limits, Report};
+pub use keyturn_mempool::MESSAGE_COST_BYTES;
+use keyturn_mempool::{GUEST_BYTES_A_SECOND, Limits};
+use keyturn_protocol::{Cargo, Report};
 
 use super::fault::Fault;
 use super::identity::Credentials;

@@ -15,8 +15,7 @@ use super::identity::Proof;
 use super::limits::{ASK_TICKS, SIGNATURE_COST_BYTES};
 use super::link::LinkId;
 use super::{Dialect, Mesh};
-use crate::clock;
-use crate::home::PeerAddress;
+use crate::PeerAddress;
 
 /// Present on a validator that announces its address and dials those that others announce.
 pub struct Discovery {
@@ -102,7 +101,7 @@ impl Mesh {
         if let Some(address) = &discovery.own_address
             && discovery.own.as_ref().is_none_or(|own| own.keys != prover.keys)
         {
-            let time_ms = clock::wall_ms();
+            let time_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             let (validator, address) = (prover.validator, address.to_string());
             discovery.own = prover.announce(Whereabouts { validator, time_ms, address });
         }

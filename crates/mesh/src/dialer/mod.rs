@@ -18,7 +18,7 @@ use super::limits::{
 };
 use super::process::Instance;
 use super::resolver::Resolver;
-use crate::home::PeerAddress;
+use crate::PeerAddress;
 
 /// Names an address, and is its token in the poll while it connects. Links' ids stay far below.
 pub type TargetId = usize;

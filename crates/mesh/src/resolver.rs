@@ -4,7 +4,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, mpsc};
 
 use super::dialer::TargetId;
-use crate::home::PeerAddress;
+use crate::PeerAddress;
 
 type LookUp = dyn Fn(&str) -> Vec<SocketAddr> + Send + Sync;
 type Answer = (TargetId, Vec<SocketAddr>);

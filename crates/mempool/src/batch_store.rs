@@ -9,8 +9,12 @@ use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
 
 use super::{Limits, REOFFER_BLOCKS};
-use crate::message::short;
-use crate::{BatchRef, Block};
+use keyturn_ledger::{BatchRef, Block};
+
+/// Enough of a batch's hash to tell it from the others of a height.
+pub fn short(hash: Hash) -> u64 {
+    u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+}
 
 /// A batch that no block has named this many heights after its own is dropped.
 pub const BATCH_LIFE: u64 = REOFFER_BLOCKS - 1;

@@ -5,9 +5,11 @@
 //! ledger, and acts on [`Admission::take_outputs`] after every call.
 
 mod block_share;
+mod committed;
 mod delivery;
 mod gathering;
 mod holders;
+mod lookups;
 mod openings;
 mod reply;
 mod shares;
@@ -24,16 +26,16 @@ use keyturn_chain::control::ClassicalAccounts;
 use keyturn_chain::{Action, Genesis, Order, Transfer};
 use keyturn_ledger::{Admissibility, Place, Refusal, cost};
 
+pub use self::committed::Committed;
 use self::delivery::{Delivery, Moment};
 use self::gathering::Gathering;
+pub use self::lookups::{Lookups, Repeats};
 pub use self::openings::{Census, OpeningRation};
 pub use self::reply::Reply;
 pub use self::shares::{Client, Places};
 use self::waiting::Waiting;
 pub use self::waiting::{Member, RequestId, Ticket};
-use crate::mempool::OfferName;
-use crate::task::Committed;
-use crate::{Standing, Status};
+use crate::OfferName;
 
 #[derive(Debug)]
 pub enum Output {
@@ -41,9 +43,9 @@ pub enum Output {
     Reply(RequestId, Reply),
     /// Every payment of the request has had its result.
     Finished(RequestId),
-    /// For [`Input::Offer`](crate::Input::Offer).
+    /// For the replica to put in its lane.
     Offer { transfers: Vec<Transfer>, again: bool },
-    /// For [`Input::Withdraw`](crate::Input::Withdraw).
+    /// For the replica to take out of its lane.
     Withdraw(Vec<OfferName>),
     /// The reference of this payment is held by the transfer at that place. Give its block to
     /// [`Admission::repeat`], or the reason why it cannot be had to [`Admission::refuse`].
@@ -252,12 +254,12 @@ impl Admission {
         self.waiting.offer_again(front.filter(|_| self.waiting.window.is_backlogged));
     }
 
-    /// Takes the replica's status whenever that changes. A node that cannot answer soon sends every
+    /// Takes the node's condition whenever that changes. A node that is `unfit` sends every
     /// waiting client on its way, since another node will. In a plain halt it keeps them: no node
     /// can do better, and what it holds goes into the first block after.
-    pub fn set_status(&mut self, status: &Status) {
-        self.waiting.window.is_backlogged = status.backlogged;
-        self.unfit = unfitness(status);
+    pub fn set_condition(&mut self, is_backlogged: bool, unfit: Option<ApiError>) {
+        self.waiting.window.is_backlogged = is_backlogged;
+        self.unfit = unfit;
         if let Some(error) = &self.unfit {
             self.waiting.give_up(Duration::MAX, &error.message);
         }
@@ -269,38 +271,7 @@ impl Admission {
     }
 }
 
-/// What a node that is [`Status::stranded`] tells its clients and its operator.
-pub const STRANDED: &str = "the node has no link to a validator that votes, so it can neither pass \
-    on payments nor tell how far the chain has got; `peers` in its config.toml must name one";
-
-/// A node that is behind could give an old balance, or miss a repeat.
-pub fn require_caught_up(status: &Status) -> Result<(), ApiError> {
-    match status.standing {
-        Standing::Stopping => Err(ErrorCode::CatchingUp.because("the node is stopping")),
-        _ if status.caught_up => Ok(()),
-        _ if status.stranded => Err(ErrorCode::CatchingUp.because(STRANDED)),
-        _ => Err(catching_up()),
-    }
-}
-
-/// A node that is cut off cannot tell whether the chain has gone on without it.
-pub fn require_in_touch(status: &Status) -> Result<(), ApiError> {
-    let cause = "the node is cut off from its peers, so the chain may have gone on without it";
-    match (status.cut_off, status.stranded) {
-        (true, _) => Err(ErrorCode::Stalled.because(cause)),
-        (_, true) => Err(ErrorCode::Stalled.because(STRANDED)),
-        _ => Ok(()),
-    }
-}
-
-fn unfitness(status: &Status) -> Option<ApiError> {
-    let cause = "the blocks' time is behind the validators' clocks, as after a long halt or a late \
-        launch; they take payments again once it has caught up";
-    let misdated = || status.time_is_behind.then(|| ErrorCode::CatchingUp.because(cause));
-    require_caught_up(status).and_then(|()| require_in_touch(status)).err().or_else(misdated)
-}
-
-fn catching_up() -> ApiError {
+pub fn catching_up() -> ApiError {
     ErrorCode::CatchingUp.because("the node is catching up")
 }
 

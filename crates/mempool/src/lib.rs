@@ -1,4 +1,7 @@
-//! Lanes: each validator broadcasts its own batches, and proposals name batches by hash.
+//! Carries transfers from a client to a block, with no I/O, clock or threads.
+//!
+//! [`admission`] keeps a transfer until it has an outcome. Each validator broadcasts its own
+//! batches in its *lane*, and proposals name batches by hash.
 
 pub mod admission;
 mod ahead;
@@ -6,6 +9,7 @@ mod batch_store;
 mod drafts;
 mod own_lane;
 mod passes;
+mod peer;
 mod pre_verifying;
 mod queue;
 mod ration;
@@ -14,10 +18,11 @@ use keyturn_chain::control::Control;
 use keyturn_chain::{Committee, Transfer};
 
 pub use ahead::{AHEAD_BLOCKS, Ahead};
-pub use batch_store::{BATCH_LIFE, BatchStore};
-pub use drafts::Drafts;
+pub use batch_store::{BATCH_LIFE, BatchStore, short};
+pub use drafts::{Draft, Drafts};
 pub use own_lane::{OfferName, OwnLane};
 pub use passes::Passes;
+pub use peer::Peer;
 pub use pre_verifying::PreVerifying;
 pub use queue::size;
 pub use ration::{GUEST_BYTES_A_SECOND, MESSAGE_COST_BYTES, ration};

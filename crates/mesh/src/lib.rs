@@ -4,8 +4,10 @@
 //! read on the way in, and all that is sent to a peer between two flushes shares one write.
 
 mod accepting;
+mod address;
 mod board;
 mod channel;
+pub mod descriptors;
 mod dialer;
 mod directory;
 mod fault;
@@ -28,6 +30,7 @@ mod session;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod traffic;
 mod upkeep;
 mod uplink;
 
@@ -39,7 +42,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
+pub use address::{AddressError, PeerAddress};
 pub use board::{Board, Condition, Contact};
+use descriptors::Descriptors;
 use dialer::{Dialer, FIRST_TARGET, Linked, TargetId};
 use directory::Directory;
 use fault::Fault;
@@ -60,11 +65,8 @@ use mio::{Events, Interest, Poll, Token, Waker};
 pub use process::Dialect;
 use process::ProcessKey;
 use tls::Tls;
+pub use traffic::Traffic;
 use uplink::Uplink;
-
-use crate::Counters;
-use crate::descriptors::Descriptors;
-use crate::home::PeerAddress;
 
 const LISTENER: Token = Token(usize::MAX);
 const WAKER: Token = Token(usize::MAX - 1);
@@ -101,7 +103,7 @@ pub struct Mesh {
     genesis: Arc<Genesis>,
     credentials: Credentials,
     prover: Option<Prover>,
-    counters: Arc<Counters>,
+    counters: Arc<Traffic>,
 
     links: BTreeMap<LinkId, Box<Link>>,
     last_link: LinkId,
@@ -141,7 +143,7 @@ impl Mesh {
         peers: &[PeerAddress],
         genesis: Arc<Genesis>,
         credentials: Credentials,
-        counters: Arc<Counters>,
+        counters: Arc<Traffic>,
     ) -> io::Result<Self> {
         let (poll, address) = (Poll::new()?, listener.local_addr()?);
         let is_local = address.ip().is_loopback() || peers.iter().any(PeerAddress::is_loopback);

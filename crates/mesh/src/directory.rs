@@ -11,7 +11,7 @@ use keyturn_chain::{Committee, ValidatorId};
 use keyturn_crypto::{Domain, Hash, Signable, Signatures};
 
 use super::fault::Fault;
-use crate::home::PeerAddress;
+use crate::PeerAddress;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Whereabouts {
