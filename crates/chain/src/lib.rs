@@ -25,6 +25,7 @@ mod receipt;
 mod rejection;
 mod run;
 mod schedule;
+mod seat;
 mod sent;
 mod state;
 mod transfer;
@@ -52,6 +53,7 @@ pub use receipt::Receipt;
 pub use rejection::Rejection;
 pub use run::{CheckedRun, HeaderRun};
 pub use schedule::{Era, Schedule, Verified};
+pub use seat::{Occupant, SeatId};
 pub use sent::{Sent, SentOrder};
 pub use state::{Account, AccountProof, ShortAccount, StateSummary};
 pub use transfer::{

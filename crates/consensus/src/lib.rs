@@ -4,25 +4,18 @@
 //! knows no clock, peer or batch. Its caller chooses when to give up on a round, which block to
 //! propose and whom to ask. No such choice can make it sign against the rules.
 //!
-//! Read `interface`, `voting` and `own_votes` for the voting rules, and then `recovery` for when a
-//! restarted validator may sign. Comments name the rules as `docs/specification.md` does, under
-//! "Consensus". `keyturn-lab model` explores this code exhaustively.
+//! Read `interface` and `voting` for the voting rules, `guard` for what a validator remembers, and
+//! then `restart` for when a process may sign. Comments name the rules as the specification does.
+//! `keyturn-lab model` explores this code exhaustively.
 
-mod answer;
-mod certificates;
+mod guard;
 mod interface;
 mod machine;
-mod own_votes;
-mod recovery;
-mod seating;
-mod signer;
-mod vote_set;
+mod restart;
 mod voting;
 
-pub use answer::{Answer, Inquiry, Report, VerifiedAnswer};
-pub use certificates::{Certificates, Certified};
+pub use guard::{Allowed, Refusal, Seat, SeatIds, Signer, Warrant, verdict};
 pub use interface::{Action, Guarding, Input, NextSeat, Proposal, Standing, Start, Unused};
 pub use machine::Core;
-pub use recovery::{PastVotes, SILENT_HEIGHTS};
-pub use signer::{Seat, Signer};
-pub use vote_set::{Counted, PartlyPrepared, Unrivalled, VoteSet};
+pub use restart::{Answer, Inquiry, PastVotes, Report, SILENT_HEIGHTS, VerifiedAnswer};
+pub use voting::{Certificates, Certified, Counted, PartlyPrepared, Unrivalled, VoteSet};

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
 use keyturn_crypto::Hash;
 
-use crate::own_votes::OwnVotes;
-use crate::recovery::{Occasion, PastVotes, Recovery};
-use crate::seating::{Seating, seating_of, standing_without};
+use crate::guard::OwnVotes;
+use crate::restart::seating::{Seating, seating_of, standing_without};
+use crate::restart::{Occasion, PastVotes, Recovery};
 use crate::voting::OpenHeight;
 use crate::{
     Action, Answer, Guarding, Input, Inquiry, NextSeat, Proposal, Report, Seat, Signer, Standing,

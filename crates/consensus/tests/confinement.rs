@@ -28,7 +28,7 @@ fn source_of(name: &str) -> PathBuf {
 #[test]
 fn only_the_core_signs_votes() {
     let signing = |name| mentioning(&source_of(name), "Vote::sign");
-    assert_eq!(signing("consensus"), [source_of("consensus").join("signer.rs")]);
+    assert_eq!(signing("consensus"), [source_of("consensus").join("guard/signer.rs")]);
     for name in ["protocol", "node", "keyturn"] {
         assert_eq!(signing(name), NOWHERE);
         assert_eq!(mentioning(&source_of(name), ".vote(seat"), NOWHERE);

@@ -6,18 +6,21 @@
 //! A process that knows all its votes, by a signer's guard or since it has run all along, waits for
 //! neither.
 
+mod answer;
 mod keys;
+pub mod seating;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::{Height, ValidatorId, Vote};
 use keyturn_crypto::Hash;
 
+pub use self::answer::{Answer, Inquiry, Report, VerifiedAnswer};
 pub use self::keys::Occasion;
-use crate::own_votes::OwnVotes;
-use crate::seating::Seating;
+use crate::guard::OwnVotes;
+use crate::restart::seating::Seating;
 use crate::voting::OpenHeight;
-use crate::{Action, Guarding, Inquiry, Report, Standing, Unused, VerifiedAnswer};
+use crate::{Action, Guarding, Standing, Unused};
 
 /// Rule R4. A live validator misses a height now and then, when a block commits before it has voted.
 pub const SILENT_HEIGHTS: u64 = 3;

@@ -3,14 +3,19 @@
 //! No honest validator signs both commit and skip in a round. So a commit certificate rules out a
 //! skip certificate of its round, and every later justified proposal carries the same block.
 
+mod certificates;
+mod vote_set;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keyturn_chain::{Ballot, Committee, Height, Round, Schedule, Statement};
 use keyturn_crypto::Hash;
 
-use crate::own_votes::OwnVotes;
-use crate::{Action, Certificates, Certified, PartlyPrepared, Proposal, Unrivalled};
+pub use self::certificates::{Certificates, Certified};
+pub use self::vote_set::{Counted, PartlyPrepared, Unrivalled, VoteSet};
+use crate::guard::OwnVotes;
+use crate::{Action, Proposal};
 
 /// What the core knows of the height that is being decided.
 #[derive(Debug, Clone)]

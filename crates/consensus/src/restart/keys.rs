@@ -5,8 +5,8 @@ use keyturn_chain::{Height, Member, Vote};
 use keyturn_crypto::{Hash, PublicKey};
 
 use super::Recovery;
-use crate::own_votes::OwnVotes;
-use crate::seating::Seating::{self, Keyless, Seated, Unseated};
+use crate::guard::OwnVotes;
+use crate::restart::seating::Seating::{self, Keyless, Seated, Unseated};
 use crate::voting::OpenHeight;
 use crate::{Action, Standing};
 
