@@ -90,8 +90,8 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} does not prune, since no peer says that it keeps that history"
-          description: Its disk fills. Give it an `archive`, or add to `peers` an upgraded node that keeps all bodies and signatures or has an archive.
+          summary: "{{ $labels.instance }} does not prune, since no keeper says that it keeps that history"
+          description: Its disk fills. Give it an `archive`, or name in `keepers` a node that you trust, and that keeps all bodies and signatures or has an archive.
       - alert: KeyturnBusy
         expr: rate(keyturn_http_responses_total{status="429"}[2m]) > 0
         for: 5m

@@ -54,12 +54,14 @@ def archivers(nodes: Sequence[int]) -> list[int]:
     return [node for node in nodes if node % 4 == 2]
 
 
-def history(validator: int, prune: bool, keeper: str) -> str:
+def history(validator: int, prune: bool, keeper_p2p: str, keeper_api: str) -> str:
     """The end of its `config.toml`. Of each four nodes, the third has an archive."""
     lines = ["[retention]"]
     if archivers([validator]):
-        copies = [f'mend_from = ["http://{keeper}"]'] if prune else []
+        copies = [f'mend_from = ["http://{keeper_api}"]'] if prune else []
         lines = [f'archive = "{store.ARCHIVE}"', *copies, *lines]
+    if prune and validator % 4 == 3:
+        lines.insert(0, f'keepers = ["{keeper_p2p}"]')
     if prune and validator % 4 >= 2:
         lines.append(f"body_blocks = {EPOCH_BLOCKS}")
     if not prune or validator % 4 != 3:
@@ -227,7 +229,7 @@ class Network:
         # Announced addresses would lead around the relays.
         discover = self.hosts.peer(0, 1) == self.hosts.p2p(1)
         text = config(validator, *own, [*peers, *strangers], discover)
-        text += history(validator, self._prune, self.hosts.api(0))
+        text += history(validator, self._prune, self.hosts.peer(node, 0), self.hosts.api(0))
         (self.home(node) / "config.toml").write_text(text)
 
 

@@ -55,6 +55,8 @@ pub struct Board {
     pub unusable_key: Mutex<bool>,
     /// To the mesh, when it has changed: the operator's list of peers.
     pub configured: Mutex<Option<Vec<PeerAddress>>>,
+    /// To the mesh: those of the peers on whose word the operator lets this node delete history.
+    pub keepers: Mutex<Vec<PeerAddress>>,
     /// To the mesh, after each block: the keys that the pending proposal would seat.
     pub new_seats: Mutex<Option<BTreeMap<ValidatorId, Keys>>>,
 }

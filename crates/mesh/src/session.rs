@@ -104,10 +104,9 @@ impl Mesh {
         let is_linked = self.routes.contains_key(&peer);
         match incoming {
             Incoming::Message(mut message, cargo, bytes) => {
-                // Anyone may link as a guest, and this node deletes history on that promise.
+                // This node deletes history on that promise, and nothing proves it.
                 if let Some(promise) = message.kept_for_good_mut()
-                    && matches!(peer, Peer::Guest(_))
-                    && !self.dialer.is_configured(session.instance)
+                    && !self.dialer.answered_at(session.instance, &self.board.keepers.lock())
                 {
                     *promise = Default::default();
                 }

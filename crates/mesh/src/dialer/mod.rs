@@ -143,6 +143,12 @@ impl Dialer {
         self.was_found_at(instance, Origin::Configured)
     }
 
+    /// Whether `instance` answered a call to one of `addresses`.
+    pub fn answered_at(&self, instance: Instance, addresses: &[PeerAddress]) -> bool {
+        let mut named = self.targets.values().filter(|it| addresses.contains(&it.address));
+        named.any(|target| target.found == Found::Process(instance))
+    }
+
     pub fn was_found_at(&self, instance: Instance, origin: Origin) -> bool {
         let mut listed = self.targets.values().filter(|it| it.origin == origin);
         listed.any(|target| target.found == Found::Process(instance))

@@ -1,13 +1,12 @@
 //! Tells the node's own archive from any other place: a bare mount point, an export, an older copy.
 
-use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use keyturn_archive::{Archive, ArchiveId, Location, is_loss};
+use keyturn_archive::{Archive, ArchiveId, is_loss};
 use keyturn_chain::Genesis;
-use keyturn_crypto::{Hash, ProtocolVersion};
+use keyturn_crypto::Hash;
 use keyturn_files::files;
 
 use super::roots;
@@ -40,8 +39,6 @@ pub struct Identity {
     id: Option<ArchiveId>,
     /// From when on it may make up an id. The first claim decides that.
     names_at: Option<Instant>,
-    /// The directory, if it is locked against release 0.2.
-    lock: Option<File>,
 }
 
 impl Identity {
@@ -51,7 +48,7 @@ impl Identity {
             true => Some(files::read_json(&path, "archive's id").map_err(io::Error::other)?),
             false => None,
         };
-        Ok(Self { path, id, names_at: None, lock: None })
+        Ok(Self { path, id, names_at: None })
     }
 
     pub fn is_known(&self) -> bool {
@@ -108,7 +105,6 @@ impl Identity {
             files::write_json(&self.path, &id)?;
             self.id = Some(id);
         }
-        self.shut_out_release_0_2(archive.bucket().location(), genesis);
         Ok(())
     }
 
@@ -121,17 +117,6 @@ impl Identity {
             self.names_at = Some(Instant::now() + wait);
         }
         Ok(self.names_at <= Some(Instant::now()))
-    }
-
-    /// An export of release 0.2 cuts a file off at a damaged frame, in place. It refuses a locked
-    /// directory, and a genesis file of a later protocol version than its own.
-    fn shut_out_release_0_2(&mut self, location: &Location, genesis: &Genesis) {
-        if let Location::Directory(dir) = location
-            && genesis.version <= ProtocolVersion::V3
-            && self.lock.is_none()
-        {
-            self.lock = File::open(dir).ok().filter(|dir| dir.try_lock_shared().is_ok());
-        }
     }
 }
 

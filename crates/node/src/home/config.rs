@@ -29,6 +29,10 @@ pub struct Config {
     pub admin: Option<SocketAddr>,
     /// The nodes that it dials. The list may name this node too, and is read again when it changes.
     pub peers: Vec<PeerAddress>,
+    /// The nodes whose word it takes that they keep history for good. With no archive, it prunes only
+    /// on that word. It dials them as it does `peers`, and reads the list again when it changes.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub keepers: Vec<PeerAddress>,
     /// The address that a validator announces, if others cannot reach it where it listens.
     pub advertise: Option<PeerAddress>,
     /// Whether a validator announces its address, and dials those that others announce.
@@ -63,7 +67,7 @@ pub struct Retention {
     /// disk where lattice accounts sign singly. It is off because an audit at depth `transfers`
     /// needs them: set it where another node keeps them (journal/bulks.md).
     pub signature_blocks: Option<u64>,
-    /// With no archive, prune also what no peer says that it keeps for good. It is off because that
+    /// With no archive, prune also what no keeper says that it keeps for good. It is off because that
     /// history is then lost to everyone: set it on test networks (journal/bug-last-copy-pruned.md).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub discard_last_copy: bool,
@@ -78,6 +82,7 @@ impl Default for Config {
             api: (Ipv4Addr::LOCALHOST, 7601).into(),
             admin: None,
             peers: Vec::new(),
+            keepers: Vec::new(),
             advertise: None,
             discover: true,
             workers: available_parallelism().unwrap_or(NonZeroUsize::MIN).min(USUAL_WORKERS),
@@ -91,6 +96,11 @@ impl Default for Config {
 }
 
 impl Config {
+    /// Every address that the operator has it dial.
+    pub fn dialled(&self) -> Vec<PeerAddress> {
+        [&self.peers[..], &self.keepers].concat()
+    }
+
     /// The rate of sync, which leaves most of the uplink to consensus.
     pub fn sync_rate(&self) -> NonZeroU32 {
         let third = |uplink: NonZeroU32| uplink.div_ceil(const { NonZeroU32::new(3).unwrap() });

@@ -111,7 +111,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     );
     let committee = credentials.newest().number;
     let mut mesh =
-        Mesh::new(p2p, &config.peers, genesis.clone(), credentials, counters.mesh.clone())?;
+        Mesh::new(p2p, &config.dialled(), genesis.clone(), credentials, counters.mesh.clone())?;
     mesh.set_uplink(config.uplink_mbit_s);
     if config.discover {
         mesh.discover(config.advertise.clone(), home.learned_addresses());

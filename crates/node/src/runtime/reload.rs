@@ -18,6 +18,7 @@ pub struct Reload {
 
 impl Reload {
     pub fn new(home: Home, config: Config, board: Arc<Board>) -> Self {
+        board.keepers.lock().clone_from(&config.keepers);
         Self { home, board, config, stamp: None }
     }
 
@@ -47,13 +48,17 @@ impl Reload {
             Ok(config) => config,
             Err(error) => return tracing::warn!(%error, "keeping the settings that are in force"),
         };
-        if config.peers != self.config.peers {
+        if (&config.peers, &config.keepers) != (&self.config.peers, &self.config.keepers) {
             tracing::info!(peers = config.peers.len(), "the list of peers changed");
             self.config.peers.clone_from(&config.peers);
-            *self.board.configured.lock() = Some(config.peers.clone());
+            self.config.keepers.clone_from(&config.keepers);
+            self.board.keepers.lock().clone_from(&config.keepers);
+            *self.board.configured.lock() = Some(config.dialled());
         }
         if config != self.config {
-            tracing::warn!("config.toml has changes that take a restart; only `peers` does not");
+            tracing::warn!(
+                "config.toml has changes that take a restart; only `peers` and `keepers` do not"
+            );
         }
     }
 }

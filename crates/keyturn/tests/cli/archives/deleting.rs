@@ -1,8 +1,6 @@
 //! A node deletes history only once that is safe elsewhere.
 
-use std::fs::{self, File};
-
-use keyturn_crypto::ProtocolVersion;
+use std::fs;
 
 use super::*;
 use crate::history::copy;
@@ -129,8 +127,8 @@ fn with_no_archive_a_node_prunes_only_once_a_peer_keeps_all_for_good() {
     let keeper = follower(&sandbox, &net, "keeper", |_| ());
     let list = |names: &[&str]| {
         let address = |name: &&str| Home::new(sandbox.path(name)).config().unwrap().p2p.into();
-        let peers = names.iter().map(address).collect();
-        net.home(0).write_config(&Config { peers, ..net.home(0).config().unwrap() }).unwrap();
+        let keepers = names.iter().map(address).collect();
+        net.home(0).write_config(&Config { keepers, ..net.home(0).config().unwrap() }).unwrap();
     };
     // The keeper is linked too, but as a stranger.
     list(&["pruner", "stripper"]);
@@ -149,12 +147,21 @@ fn with_no_archive_a_node_prunes_only_once_a_peer_keeps_all_for_good() {
 }
 
 #[test]
-fn a_node_takes_the_lock_that_an_export_of_release_0_2_needs() {
+fn the_word_of_a_validator_lets_a_node_prune_only_if_its_operator_names_it_as_a_keeper() {
     let sandbox = Sandbox::new();
-    let protocol_version = Some(ProtocolVersion::V3.min(ProtocolVersion::newest()));
-    let net = sandbox.network(&Init { protocol_version, ..pruning(1, directory(&sandbox)) });
-    await_status(&net.node(0).unwrap(), "it has begun", |now| now.archived > Some(Height(1)));
-    assert!(File::open(sandbox.path("history")).unwrap().try_lock().is_err());
+    let net = sandbox.network(&Init { window_blocks: Some(40), ..quick(1) });
+    let wary = follower(&sandbox, &net, "wary", |config| config.retention.body_blocks = Some(1));
+    let trusting = follower(&sandbox, &net, "trusting", |config| {
+        (config.retention.body_blocks, config.keepers) = (Some(1), config.peers.clone());
+    });
+    wait_blocks(&net, 0, 40);
+    load_until_a_snapshot(&sandbox, &net);
+    await_pruning(&trusting, Height(30));
+    wait_blocks(&net, 0, 60);
+    until("the other would prune", || {
+        assert_eq!(status(&wary).unwrap().earliest.local_bodies, Height(1));
+        metric(&wary, "epochs_without_keeper") > 2.0
+    });
 }
 
 #[test]
@@ -162,7 +169,9 @@ fn a_node_whose_archive_is_gone_lets_no_peer_prune() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
     let node = net.node(0).unwrap();
-    let peer = follower(&sandbox, &net, "peer", |config| config.retention.body_blocks = Some(1));
+    let peer = follower(&sandbox, &net, "peer", |config| {
+        (config.retention.body_blocks, config.keepers) = (Some(1), config.peers.clone());
+    });
     await_status(&node, "it has begun", |now| now.archived > Some(Height(50)));
     fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
     await_status(&node, "it shows the loss", is_troubled("is not the one"));
@@ -184,8 +193,8 @@ fn beside_a_keeper(sandbox: &Sandbox, change: impl FnOnce(&mut Config)) -> (Loca
 }
 
 fn rely_on_the_keeper(sandbox: &Sandbox, net: &Localnet) {
-    let peers = vec![Home::new(sandbox.path("keeper")).config().unwrap().p2p.into()];
-    net.home(0).write_config(&Config { peers, ..net.home(0).config().unwrap() }).unwrap();
+    let keepers = vec![Home::new(sandbox.path("keeper")).config().unwrap().p2p.into()];
+    net.home(0).write_config(&Config { keepers, ..net.home(0).config().unwrap() }).unwrap();
 }
 
 #[test]
