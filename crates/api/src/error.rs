@@ -62,8 +62,8 @@ pub enum ErrorCode {
     NeedsVersion3,
     /// A joint account, a long order or a signature on a digest came before protocol version 4.
     NeedsVersion4,
-    /// The long order is not its sender's next: it has its outcome already, another has voided it,
-    /// or the one before it has not settled.
+    /// The long order is not its sender's next: another has voided it, or the one before it has
+    /// not settled. It has had no outcome.
     OutOfTurn,
 }
 

@@ -106,7 +106,7 @@ class Submission:
                 raise undecided()
             require_keys(draft, account)
             if refusal and count == len(self._results):
-                if refusal.code != "out_of_turn":
+                if draft.after is None or refusal.code not in ("out_of_turn", "pruned"):
                     raise refusal
                 # That node has not seen the block of the order before.
                 deadline.sleep(self._queries.trust.block_s)

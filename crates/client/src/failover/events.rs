@@ -122,15 +122,13 @@ impl<T: Clone> Failover<T> {
                 self.nodes[node].busy_until = now + BUSY_PAUSE;
                 Setback::Busy
             }
-            // This is about the transfer's age, and says nothing against the node.
-            Failure::Code(ErrorCode::Pruned) => Setback::Failure,
             Failure::Code(ErrorCode::Undecided) => {
                 if !self.nodes[node].health.was_struck_since(sent) {
                     self.strike(now, node);
                 }
                 Setback::Failure
             }
-            Failure::Code(code) if !code.is_transient() && code != ErrorCode::NotFound => {
+            Failure::Code(code) if is_about_the_transfer(code) => {
                 return tickets.iter().for_each(|&ticket| self.refused(now, id, ticket));
             }
             Failure::Code(_) => {
@@ -210,4 +208,9 @@ impl<T: Clone> Failover<T> {
         let request = self.requests.remove(&id).expect("a request is forgotten once");
         assert_eq!(request.owned, 0, "a request's transfers are handed on before it ends");
     }
+}
+
+/// Whether the node would answer the same transfer so again, which says nothing against that node.
+fn is_about_the_transfer(code: ErrorCode) -> bool {
+    code == ErrorCode::Pruned || !(code.is_transient() || code == ErrorCode::NotFound)
 }

@@ -217,7 +217,8 @@ enum Ending {
     Conflict(Record),
     /// Nodes say that it needs a new signature.
     Outdated,
-    /// Nodes say that it must wait for another order, or that one has voided it.
+    /// Nodes say that it must wait for another order, or that one has voided it. Those that prune
+    /// cannot tell that from its having had an outcome.
     OutOfTurn,
     Refused(Error),
 }
@@ -252,7 +253,7 @@ async fn conclude(mut pending: Pending, valid: RangeInclusive<Height>) -> Ending
             Some(ErrorCode::Expired | ErrorCode::Stale | ErrorCode::NeedsVersion3) => {
                 Ending::Outdated
             }
-            Some(ErrorCode::OutOfTurn) => Ending::OutOfTurn,
+            Some(ErrorCode::OutOfTurn | ErrorCode::Pruned) => Ending::OutOfTurn,
             _ => Ending::Refused(error),
         },
     }

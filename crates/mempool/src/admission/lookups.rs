@@ -69,12 +69,6 @@ impl Lookups {
         {
             match (place, denial) {
                 (Ok((height, position)), _) => self.at(height).answers.push((member, position)),
-                // That error leaves open whether the order has an outcome, so a node that prunes may give it.
-                (Err(miss), Denial::Refused(error))
-                    if (miss.code, error.code) == (ErrorCode::Pruned, ErrorCode::OutOfTurn) =>
-                {
-                    refused.push((member, error));
-                }
                 (Err(error), _) if error.code != ErrorCode::NotFound => {
                     refused.push((member, error))
                 }

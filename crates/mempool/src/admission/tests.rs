@@ -329,7 +329,7 @@ fn blocks_that_void_a_verdict_do_not_void_its_confirmation() {
 }
 
 #[test]
-fn a_long_order_whose_search_failed_is_out_of_turn_only_if_the_node_lacks_its_block() {
+fn a_long_order_is_out_of_turn_only_if_a_whole_search_finds_no_outcome() {
     use ErrorCode::{Busy, CatchingUp, NotFound, OutOfTurn, Pruned, Undecided};
     let answers = [NotFound, Pruned, Busy, CatchingUp, Undecided].map(|failure| {
         let (mut entry, mut long) = (Entry::new(), pay(1, 5));
@@ -343,7 +343,7 @@ fn a_long_order_whose_search_failed_is_out_of_turn_only_if_the_node_lacks_its_bl
         lookups.found(&mut entry.admission, vec![Err(failure.because("the search ended"))]);
         entry.results(call).remove(0).1.unwrap_err()
     });
-    assert_eq!(answers, [OutOfTurn, OutOfTurn, Busy, CatchingUp, Undecided]);
+    assert_eq!(answers, [OutOfTurn, Pruned, Busy, CatchingUp, Undecided]);
 }
 
 /// A long order that is out of turn, whose search has outlasted three blocks with its sender.

@@ -139,7 +139,7 @@ fn many_transfers_are_copied_to_an_unproven_node_only_once_theirs_is_known_to_be
 
 #[test]
 fn refusals_end_a_transfer_only_once_every_usable_node_has_had_it() {
-    for seed in 0..20 {
+    for (seed, code) in itertools::iproduct!(0..20, [ErrorCode::Forged, ErrorCode::Pruned]) {
         let mut failover = Failover::new(5, Duration::from_millis(10), seed);
         failover.submit(Duration::ZERO, (), Size { bytes: 140, payments: 1 }, None);
         let (mut asked, mut is_refused) = (BTreeSet::new(), false);
@@ -148,7 +148,7 @@ fn refusals_end_a_transfer_only_once_every_usable_node_has_had_it() {
                 is_refused |= output == Output::Refused(());
                 if let Output::Send { request, node, .. } = output {
                     asked.insert(node);
-                    failover.ended(now, request, Some(Failure::Code(ErrorCode::Forged)));
+                    failover.ended(now, request, Some(Failure::Code(code)));
                 }
             }
         }
