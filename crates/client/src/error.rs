@@ -74,6 +74,8 @@ pub enum Error {
          references anew, which leaves that one out"
     )]
     Repeats,
+    #[error("the nodes were too busy to take it, and it is no longer sent")]
+    Withdrawn,
     #[error(
         "the proof would be longer than 1 GiB, which no verifier reads; give a recent checkpoint"
     )]
@@ -113,7 +115,7 @@ impl Error {
 
     /// Whether the same request may succeed later or elsewhere.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unreachable { .. } | Self::Mixed { .. })
+        matches!(self, Self::Unreachable { .. } | Self::Mixed { .. } | Self::Withdrawn)
             || self.api_code().is_some_and(ErrorCode::is_transient)
     }
 
@@ -215,7 +217,7 @@ impl Error {
             Self::Api { .. } | Self::Reused { .. } | Self::Stale { .. } => 4,
             Self::SinceAboveTip { .. } | Self::File(_) | Self::MissingKey(_) => 4,
             Self::Expired { .. } | Self::SignedBefore { .. } | Self::OtherCursor => 4,
-            Self::Voided | Self::NotYet { .. } | Self::Repeats => 4,
+            Self::Voided | Self::NotYet { .. } | Self::Repeats | Self::Withdrawn => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
             Self::Mixed { wrong, .. } => wrong.gravity(),
             Self::LoneDenial { cause, .. } => cause.gravity(),
@@ -237,6 +239,7 @@ impl Error {
             Self::Unreachable { .. } | Self::LoneDenial { .. } => "unreachable",
             Self::Unauthorized { .. } => "unauthorized",
             Self::Repeats => "conflict",
+            Self::Withdrawn => "busy",
             Self::BadAnswer { .. } => "bad_answer",
             Self::Mixed { transient, is_lone: true, .. } => return transient.code(),
             Self::Mixed { wrong, .. } => return wrong.code(),

@@ -200,6 +200,10 @@ impl Node {
                 let message = &error.message;
                 self.lacks(error.code, &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)])
             }
+            // A proxy may also say this if it has lost the node after passing the request on.
+            (Err(_), StatusCode::SERVICE_UNAVAILABLE) if method == Method::POST => {
+                self.lacks(ErrorCode::Undecided, format_args!("a proxy gave the status {status}"))
+            }
             // These are how a proxy limits its clients' rates.
             (Err(_), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => {
                 self.lacks(ErrorCode::Busy, format_args!("a proxy gave the status {status}"))

@@ -28,9 +28,6 @@ impl<T: Clone> Failover<T> {
         let health = &mut self.nodes[request.node].health;
         health.delay.note(now - request.sent);
         health.heard = now;
-        for ticket in &request.tickets {
-            self.tickets.get_mut(ticket).into_iter().for_each(|ticket| ticket.holders += 1);
-        }
     }
 
     /// The request brought verified receipts of the block at `height`, which finish `answered`.
@@ -64,10 +61,6 @@ impl<T: Clone> Failover<T> {
         tickets: &[TicketId],
         code: ErrorCode,
     ) {
-        for ticket in tickets {
-            let ticket = self.tickets.get_mut(ticket);
-            ticket.into_iter().for_each(|ticket| ticket.holders = ticket.holders.saturating_sub(1));
-        }
         self.fail(now, id, tickets, Failure::Code(code));
     }
 
@@ -120,6 +113,11 @@ impl<T: Clone> Failover<T> {
         let setback = match failure {
             Failure::Code(ErrorCode::Busy) => {
                 self.nodes[node].busy_until = now + BUSY_PAUSE;
+                for ticket in tickets {
+                    if let Some(ticket) = self.tickets.get_mut(ticket) {
+                        ticket.carriers.retain(|&carrier| carrier != id);
+                    }
+                }
                 Setback::Busy
             }
             Failure::Code(ErrorCode::Undecided) => {

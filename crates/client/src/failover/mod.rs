@@ -224,9 +224,18 @@ impl<T: Clone> Failover<T> {
         self.nodes.iter().map(|entry| &entry.health)
     }
 
-    /// Whether "busy" has been the transfer's only answer, so that no node is known to hold it.
+    /// Whether the transfer waits for a busy node, and every send of it was answered with "busy".
     pub fn only_busy(&self, ticket: TicketId) -> bool {
         self.tickets.get(&ticket).is_some_and(Ticket::only_busy)
+    }
+
+    /// Closes the transfer if it is [`Self::only_busy`], and says whether it did.
+    pub fn withdraw_if_busy(&mut self, ticket: TicketId) -> bool {
+        let is_busy = self.only_busy(ticket);
+        if is_busy {
+            self.close(ticket);
+        }
+        is_busy
     }
 
     /// Payments that were sent again, counted each time.

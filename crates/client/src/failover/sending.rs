@@ -166,6 +166,7 @@ impl<T: Clone> Failover<T> {
         let own = |&ticket_id: &TicketId| {
             let ticket = self.tickets.get_mut(&ticket_id).expect("closed ones were left out");
             ticket.owner = Some(id);
+            ticket.carriers.push(id);
             (payments, tries) = (payments + ticket.size.payments, tries.max(ticket.tries));
             (ticket_id, ticket.cargo.clone())
         };

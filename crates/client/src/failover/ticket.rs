@@ -36,37 +36,34 @@ pub(super) struct Ticket<T> {
     pub lone_refuser: Option<usize>,
     /// The nodes that have said so, or were asked before it is given up.
     pub asked: Vec<usize>,
-    /// Nodes that have taken it and have not answered.
-    pub holders: u32,
+    /// The requests that have carried it, from the moment each leaves. Only "busy" takes one out: after
+    /// silence or any other error, its node may have passed the transfer on.
+    pub carriers: Vec<RequestId>,
     pub heard_busy: bool,
-    heard_other: bool,
 }
 
 impl<T> Ticket<T> {
     pub fn new(cargo: T, size: Size) -> Self {
-        let (tries, refusals, holders) = (0, 0, 0);
         Self {
             cargo,
             size,
             owner: None,
-            tries,
-            refusals,
+            tries: 0,
+            refusals: 0,
             lone_refuser: None,
             asked: Vec::new(),
-            holders,
+            carriers: Vec::new(),
             heard_busy: false,
-            heard_other: false,
         }
     }
 
     pub fn only_busy(&self) -> bool {
-        self.heard_busy && !self.heard_other && self.holders == 0
+        self.heard_busy && self.carriers.is_empty()
     }
 
     /// Counts a failed try, and returns the longest pause before the next.
     pub fn note_setback(&mut self, setback: Setback) -> Duration {
         self.heard_busy |= setback == Setback::Busy;
-        self.heard_other |= setback == Setback::Failure;
         self.tries = self.tries.saturating_add(1);
         let (quick, most) = match setback {
             Setback::Busy => (1, MAX_BUSY_BACKOFF),

@@ -35,6 +35,7 @@ struct Waiting {
     senders: Vec<Option<oneshot::Sender<Answer>>>,
     open: usize,
     last_error: Option<Box<Error>>,
+    is_withdrawn: bool,
 }
 
 impl Submitted {
@@ -42,7 +43,7 @@ impl Submitted {
         let open = transfer.order.member_count();
         let channels = std::iter::repeat_with(oneshot::channel).take(open);
         let (senders, receivers) = channels.map(|(to, from)| (Some(to), from)).unzip();
-        let waiting = Mutex::new(Waiting { senders, open, last_error: None });
+        let waiting = Mutex::new(Waiting { senders, open, last_error: None, is_withdrawn: false });
         (Arc::new(Self { transfer, waiting }), receivers)
     }
 
@@ -64,8 +65,12 @@ impl Submitted {
     /// Answers each payment that still waits with the last error.
     pub fn refuse(&self) {
         let error = self.waiting.lock().last_error.clone().expect("a refusal follows an error");
+        self.refuse_with(&error);
+    }
+
+    fn refuse_with(&self, error: &Error) {
         for member in 0..self.transfer.order.member_count() {
-            self.finish(member, Some(Answer::Refused(Error::clone(&error))));
+            self.finish(member, Some(Answer::Refused(error.clone())));
         }
     }
 }
@@ -93,9 +98,21 @@ impl Pending {
         answer.expect("only this can give up the wait")
     }
 
-    /// Whether "busy" has been the only answer so far, so that no node is known to hold it.
+    /// Whether every send so far was answered with "busy", so that no honest node has taken it. The
+    /// client may send it again at any moment: give it up with [`Self::withdraw_if_busy`].
     pub fn only_busy(&self) -> bool {
         self.driver.failover.lock().only_busy(self.ticket)
+    }
+
+    /// Stops sending the transfer if it is [`Self::only_busy`], and says whether it is withdrawn. Each
+    /// of its payments is then refused with [`Error::Withdrawn`].
+    pub fn withdraw_if_busy(&self) -> bool {
+        let mut failover = self.driver.failover.lock();
+        if failover.withdraw_if_busy(self.ticket) {
+            self.submitted.waiting.lock().is_withdrawn = true;
+            self.submitted.refuse_with(&Error::Withdrawn);
+        }
+        self.submitted.waiting.lock().is_withdrawn
     }
 }
 

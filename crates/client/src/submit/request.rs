@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use itertools::Itertools;
 use keyturn_api::{ApiError, ErrorCode, JointProgress, JointReceipts, Receipts};
 use keyturn_chain::{Contents, Header, Receipt, Transfer};
 
@@ -143,18 +144,27 @@ impl Request {
 
     fn take_back(&self, errors: &[(u32, ApiError)]) -> Result<()> {
         for alike in errors.chunk_by(|(_, one), (_, next)| one == next) {
-            let (code, mut tickets) = (alike[0].1.code, Vec::new());
+            let code = alike[0].1.code;
             let error =
                 Error::Api { node: self.node().url().to_owned(), error: alike[0].1.clone() };
-            for &(place, _) in alike {
-                let (ticket, submitted, _) = self.payment(place)?;
-                if tickets.last() != Some(&ticket) {
-                    submitted.note_error(&error);
-                    tickets.push(ticket);
+            let payments: Vec<_> = alike.iter().map(|it| self.payment(it.0)).try_collect()?;
+            let (mut returned, mut partly_taken) = (Vec::new(), Vec::new());
+            for members in payments.chunk_by(|one, next| one.0 == next.0) {
+                let (ticket, submitted, _) = members[0];
+                submitted.note_error(&error);
+                // One signature covers a bulk, so a node that has taken any member can commit all.
+                let is_part = members.len() < submitted.transfer.order.member_count();
+                match code {
+                    ErrorCode::Busy if is_part => partly_taken.push(ticket),
+                    _ => returned.push(ticket),
                 }
             }
             self.driver.note_failure(self.node, &error);
-            self.driver.report(|failover, now| failover.returned(now, self.id, &tickets, code));
+            for (tickets, code) in [(returned, code), (partly_taken, ErrorCode::Undecided)] {
+                if !tickets.is_empty() {
+                    self.driver.report(|it, now| it.returned(now, self.id, &tickets, code));
+                }
+            }
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ const WINDOW_MS: f64 = 10_000.0;
 pub enum Fate {
     Settled,
     Rejected,
-    /// No receipt came, and "busy" was the only answer.
+    /// Every send was answered with "busy", so no node has taken it.
     Busy,
     /// Nodes said that the ledger drops it, as it does for a frozen sender.
     Refused,

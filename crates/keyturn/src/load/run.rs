@@ -139,13 +139,14 @@ impl Run {
             };
             let mut is_open = is_open.into_iter();
             rows.retain(|row| {
-                let is_open = is_open.next() == Some(true);
-                let fate = if row.pending.only_busy() { Fate::Busy } else { Fate::Unanswered };
-                let gives_up = is_open && (is_over || fate == Fate::Busy);
-                if gives_up {
-                    self.record(row, Err(fate));
+                if is_open.next() != Some(true) {
+                    return false;
                 }
-                is_open && !gives_up
+                let is_withdrawn = row.pending.withdraw_if_busy();
+                if is_withdrawn || is_over {
+                    self.record(row, Err(if is_withdrawn { Fate::Busy } else { Fate::Unanswered }));
+                }
+                !(is_withdrawn || is_over)
             });
         }
     }

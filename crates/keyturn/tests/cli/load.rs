@@ -109,6 +109,22 @@ fn rows_that_hear_only_busy_are_given_up_long_before_the_timeout() {
 }
 
 #[test]
+fn a_row_whose_resend_is_paid_with_no_answer_is_not_reported_as_busy() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let mute = Relay::new(&net.network.validators[0].api, paths::TRANSFERS, Fault::Mute);
+    let busy_once = Fault::Times(1, Fault::Refuse(ErrorCode::Busy).into());
+    let relay = Relay::new(&mute.url, paths::TRANSFERS, busy_once);
+    copy_network(&sandbox, &net, &relay.url);
+    let summary = sandbox.ok("load --network copy/network.json --rate 1 --seconds 1 --timeout 5");
+    let was_passed_on = !mute.requests(paths::TRANSFERS).is_empty();
+    assert_eq!(
+        (was_passed_on, &summary["busy"], &summary["unanswered"]),
+        (true, &json!(0), &json!(1))
+    );
+}
+
+#[test]
 fn accounts_of_other_suites_are_opened_and_pay() {
     let sandbox = Sandbox::new();
     sandbox.network(&quick(1));

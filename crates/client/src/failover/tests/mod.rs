@@ -155,3 +155,23 @@ fn refusals_end_a_transfer_only_once_every_usable_node_has_had_it() {
         assert_eq!((asked.len(), is_refused), (5, true));
     }
 }
+
+#[test]
+fn a_transfer_is_only_busy_while_every_send_of_it_was_answered_so() {
+    let busy = Failure::Code(ErrorCode::Busy);
+    for second in [None, Some(Failure::Broken), Some(Failure::Silent), Some(busy)] {
+        let (mut failover, now) =
+            (Failover::new(3, Duration::from_millis(BLOCK_MS), 7), Duration::ZERO);
+        let (_, request, tickets) = offer(&mut failover, 0, 0, 1).unwrap();
+        failover.ended(now, request, Some(busy));
+        assert!(failover.only_busy(tickets[0]));
+        let (_, resend, _) = offer(&mut failover, 0, 0, 0).unwrap();
+        if second.is_some() {
+            failover.ended(now, resend, second);
+        }
+        assert_eq!(failover.withdraw_if_busy(tickets[0]), second == Some(busy), "{second:?}");
+        if second == Some(busy) {
+            assert_eq!(offer(&mut failover, 5000, 0, 0), None);
+        }
+    }
+}

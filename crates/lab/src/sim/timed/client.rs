@@ -164,8 +164,7 @@ impl<'a> Client<'a> {
 
     fn give_up(&mut self) {
         while let Some((_, ticket, row)) = self.impatient.pop_front_if(|(at, ..)| *at <= self.now) {
-            if self.failover.only_busy(ticket) {
-                self.failover.close(ticket);
+            if self.failover.withdraw_if_busy(ticket) {
                 self.end_rows(row);
             } else if self.load.rows[row].done.is_none() {
                 self.impatient.push_back((self.now + BUSY_PATIENCE, ticket, row));
