@@ -1,9 +1,13 @@
 //! `keyturn receipt`.
 
+use std::fmt::Display;
 use std::path::PathBuf;
 
 use keyturn_api::{OutcomeKind, TransferSummary};
-use keyturn_chain::{Action, Checkpoint, Height, Outcome, Receipt, Subject, Support, TransferId};
+use keyturn_chain::{
+    AccountId, Action, Amount, Checkpoint, Height, Order, Outcome, Receipt, Subject, Support,
+    TransferId,
+};
 use keyturn_client::{Light, Lookup, Paid, Record, ReferenceText};
 use serde_json::{Value, json};
 
@@ -43,6 +47,8 @@ pub struct Get {
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     #[command(flatten)]
+    expected: Expected,
+    #[command(flatten)]
     source: Source,
 }
 
@@ -53,8 +59,42 @@ pub struct Verify {
     /// Fail unless the receipt is of a transfer with this reference
     #[arg(long, value_name = "TEXT")]
     reference: Option<ReferenceText>,
+    /// Fail unless this account sent it
+    #[arg(long, value_name = "ACCOUNT")]
+    from: Option<Party>,
+    #[command(flatten)]
+    expected: Expected,
     #[command(flatten)]
     pub roots: Roots,
+}
+
+/// What a receipt must say. A true receipt may be of any payment, since the payer chooses the reference.
+#[derive(Debug, clap::Args)]
+struct Expected {
+    /// Fail unless it pays this account
+    #[arg(long, value_name = "ACCOUNT")]
+    to: Option<Party>,
+    /// Fail unless it pays exactly this amount
+    #[arg(long)]
+    amount: Option<Amount>,
+    /// Exit with 0 also if the ledger rejected the transfer, so that no money moved
+    #[arg(long)]
+    allow_rejected: bool,
+}
+
+impl Expected {
+    /// Fails if `subject` is of another payment, and otherwise says whether its outcome will do.
+    fn judge(&self, subject: &Subject, roots: &Roots) -> Result<bool> {
+        if let Some(to) = &self.to {
+            require_same("receiver", payment_of(subject)?.0, to.id(roots)?)?;
+        }
+        if let Some(amount) = self.amount {
+            require_same("amount", payment_of(subject)?.1, amount)?;
+        }
+        let is_rejected =
+            matches!(subject, Subject::Transfer(it) if it.outcome != Outcome::Settled);
+        Ok(self.allow_rejected || !is_rejected)
+    }
 }
 
 impl Command {
@@ -72,13 +112,15 @@ impl Get {
         self.source.run("the receipt", async |light| {
             let Some((sender, text)) = self.from.as_ref().zip(self.reference.as_ref()) else {
                 let receipt = light.receipt(self.id.expect("clap requires an id or a sender"));
-                return report_receipt(&light, receipt.await?, out.as_ref()).await;
+                let subject = Subject::Transfer(receipt.await?.into());
+                let ok = self.expected.judge(&subject, &self.source.roots)?;
+                return Ok(report_subject(&light, subject, out.as_ref()).await?.ok_if(ok));
             };
             let references = [vec![text.reference()], light.former(text)].concat();
             let (id, search) = (sender.id(&self.source.roots)?, sender.search(self.since)?);
             match light.outcomes(id, &references, &search).await.map_err(explain_pruned)? {
                 (Lookup::Found(receipt), all) => {
-                    Self::report(&light, receipt, all, out.as_ref()).await
+                    self.report(&light, receipt, all, out.as_ref()).await
                 }
                 (Lookup::Absent { through }, _) => {
                     let time = format_time(light.time(through).await?);
@@ -92,6 +134,7 @@ impl Get {
 
     /// A reference can be used again once its hold has lapsed, so one receipt may not be all.
     async fn report(
+        &self,
         light: &Light,
         receipt: Box<Receipt>,
         all: Option<Vec<Record>>,
@@ -99,8 +142,9 @@ impl Get {
     ) -> Result<Report> {
         let (id, height, outcome) =
             (receipt.transfer.order.id(), receipt.header.height, receipt.outcome);
-        let (mut fields, mut text) =
-            describe_and_write(light, Subject::Transfer(receipt), out).await?;
+        let subject = Subject::Transfer(receipt);
+        let ok = self.expected.judge(&subject, &self.source.roots)?;
+        let (mut fields, mut text) = describe_and_write(light, subject, out).await?;
         fields["complete"] = json!(all.is_some());
         if all.is_none() {
             text +=
@@ -127,7 +171,7 @@ impl Get {
             }
         }
         fields["outcomes"] = outcomes.into();
-        Ok(verified_report(light.checkpoint(), fields, text))
+        Ok(verified_report(light.checkpoint(), fields, text).ok_if(ok))
     }
 }
 
@@ -141,6 +185,10 @@ impl Verify {
             fields["reference_text"] = json!(expected.as_str());
             text += &format!("\nthe reference is that of {:?}", expected.as_str());
         }
+        if let Some(from) = &self.from {
+            require_same("sender", order_of(&proof.subject)?.sender, from.id(&self.roots)?)?;
+        }
+        let ok = self.expected.judge(&proof.subject, &self.roots)?;
         let (proved_by, how) = match proof.support {
             Support::Checkpoint(_) => ("hashes", "by hashes alone".to_owned()),
             Support::Certificate { .. } => {
@@ -151,16 +199,39 @@ impl Verify {
                 ("certificate", format!("by a certificate under {suite}"))
             }
         };
-        (fields["ok"], fields["proved_by"]) = (json!(true), json!(proved_by));
-        Ok(verified_report(trust.checkpoint(), fields, format_args!("{text}\nverified {how}")))
+        (fields["ok"], fields["proved_by"]) = (json!(ok), json!(proved_by));
+        Ok(verified_report(trust.checkpoint(), fields, format_args!("{text}\nverified {how}"))
+            .ok_if(ok))
     }
 }
 
+fn order_of(subject: &Subject) -> Result<&Order> {
+    match subject {
+        Subject::Transfer(receipt) => Ok(&receipt.transfer.order),
+        Subject::Block(_) => Err(failure("invalid", "the file proves a block, and no transfer")),
+    }
+}
+
+/// The receiver and the amount.
+fn payment_of(subject: &Subject) -> Result<(AccountId, Amount)> {
+    let order = order_of(subject)?;
+    if !matches!(order.action, Action::Pay { .. } | Action::Open { .. }) {
+        return Err(failure("invalid", "the receipt is of an order that pays nobody"));
+    }
+    let (_, receiver, amount) = order.effect();
+    Ok((receiver, amount))
+}
+
+fn require_same<T: PartialEq + Display>(name: &str, found: T, expected: T) -> Result<()> {
+    if found != expected {
+        let cause = format_args!("the receipt has the {name} {found}, not {expected}");
+        return Err(failure("invalid", cause));
+    }
+    Ok(())
+}
+
 fn require_reference(subject: &Subject, expected: &ReferenceText) -> Result<()> {
-    let Subject::Transfer(receipt) = subject else {
-        return Err(failure("invalid", "the file proves a block, which has no reference"));
-    };
-    let (found, text) = (receipt.transfer.order.reference, expected.as_str());
+    let (found, text) = (order_of(subject)?.reference, expected.as_str());
     let mut former = expected.former().into_iter().chain(expected.in_columns());
     if found != expected.reference() && !former.any(|it| it == found) {
         let cause = format_args!("the receipt has the reference {found}, not that of {text:?}");

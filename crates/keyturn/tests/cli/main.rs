@@ -36,6 +36,7 @@ mod peer;
 mod proxied;
 mod purposes;
 mod readiness;
+mod receipts;
 mod relay;
 mod replaced_keys;
 mod restarts;
