@@ -101,6 +101,7 @@ pub enum ActionKind {
     Open,
     Rekey,
     Claim,
+    Cancel,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -127,11 +128,12 @@ impl TransferSummary {
             Action::Pay { receiver, amount } | Action::Bulk { receiver, amount, .. } => {
                 (ActionKind::Pay, Some(*receiver), Some(*amount))
             }
-            Action::Open { keys, amount } => {
-                (ActionKind::Open, Some(AccountId::of_owner(keys)), Some(*amount))
+            Action::Open { keys, amount, kind } => {
+                (ActionKind::Open, Some(AccountId::of_kind(*kind, keys)), Some(*amount))
             }
             Action::Rekey { .. } => (ActionKind::Rekey, None, None),
             Action::Claim { .. } => (ActionKind::Claim, None, None),
+            Action::Cancel => (ActionKind::Cancel, None, None),
         };
         let (outcome, reason) = OutcomeKind::split(outcome);
         let (id, sender, reference) = (order.id(), order.sender, order.reference);

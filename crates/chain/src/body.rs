@@ -8,7 +8,8 @@ use keyturn_crypto::{Domain, Hash};
 use crate::control::{Control, Ruling};
 use crate::merkle::{self, Levels};
 use crate::{
-    AccountId, Amount, Header, Outcome, Rejection, Transfer, Witnesses, read_marked, write_marked,
+    AccountId, Amount, Header, Height, Outcome, Rejection, Transfer, Witnesses, read_marked,
+    write_marked,
 };
 
 /// An account as a block leaves it. These anchor statements at any height, with no old state kept.
@@ -34,6 +35,13 @@ pub struct Body {
     pub transfers: Vec<(Transfer, Outcome)>,
     /// One for each account that got an entry, in order of first entry.
     pub postings: Vec<Posting>,
+}
+
+/// Where a transfer is in the chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Place {
+    pub height: Height,
+    pub position: u32,
 }
 
 /// The size and root of a Merkle tree.

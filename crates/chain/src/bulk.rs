@@ -1,24 +1,29 @@
 //! Bulks: many payments of one sender under one signature.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::{AccountId, Action, Amount, Height, Order, Reference};
+use crate::{AccountId, Action, Amount, Details, Height, Order, Reference};
 
 /// One member of a bulk, less the sender and the last valid height that all share.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Payment {
     pub reference: Reference,
     pub receiver: AccountId,
     pub amount: Amount,
+    pub details: Details,
 }
 
 impl Payment {
+    /// A payment with no details.
+    #[inline]
+    pub fn new(reference: Reference, receiver: AccountId, amount: Amount) -> Self {
+        Self { reference, receiver, amount, details: Details::NONE }
+    }
+
     /// The ordinary order that makes this payment.
     #[inline]
     pub fn order(self, sender: AccountId, last_valid: Height) -> Order {
-        let Self { reference, receiver, amount } = self;
+        let Self { reference, receiver, amount, details } = self;
         let action = Action::Pay { receiver, amount };
-        Order { sender, reference, last_valid, after: None, action }
+        Order { details, ..Order::new(sender, reference, last_valid, action) }
     }
 }
 
@@ -29,14 +34,14 @@ impl Order {
     /// The order whose members are `payments`, or `None` if there are none. A lone payment gives its
     /// ordinary order, which every protocol version takes.
     ///
-    /// `last_valid` must be at most a window above a height up to which *every* payment is known
-    /// to have had no outcome. Otherwise the bulk outlives the hold on a reference, and anyone can
-    /// send it again to have that payment made twice.
+    /// Before version 5, `last_valid` must be at most a window above a height up to which *every*
+    /// payment is known to have had no outcome. Otherwise the bulk outlives the hold on a reference,
+    /// and anyone can send it again to have that payment made twice.
     pub fn bulk(sender: AccountId, last_valid: Height, payments: &[Payment]) -> Option<Self> {
-        let (&first, rest) = payments.split_first()?;
+        let (first, rest) = payments.split_first()?;
         let order = match rest {
-            [] => first.order(sender, last_valid),
-            _ => Self::bulk_of(sender, last_valid, first, rest),
+            [] => first.clone().order(sender, last_valid),
+            _ => Self::bulk_of(sender, last_valid, first.clone(), rest),
         };
         Some(order)
     }
@@ -44,11 +49,11 @@ impl Order {
     pub(crate) fn bulk_of(
         sender: AccountId,
         last_valid: Height,
-        Payment { reference, receiver, amount }: Payment,
+        Payment { reference, receiver, amount, details }: Payment,
         rest: &[Payment],
     ) -> Self {
         let action = Action::Bulk { receiver, amount, rest: rest.into() };
-        Self { sender, reference, last_valid, after: None, action }
+        Self { details, ..Self::new(sender, reference, last_valid, action) }
     }
 
     /// The orders that get ids, outcomes and receipts: a bulk's payments, or else this order alone.
@@ -71,15 +76,17 @@ impl Order {
             }
             (0, _) => self.clone(),
             _ => {
-                let Payment { reference, receiver, amount } = self.rest()[index - 1];
-                Self { reference, ..self.with_action(Action::Pay { receiver, amount }) }
+                let Payment { reference, receiver, amount, details } =
+                    self.rest()[index - 1].clone();
+                let (action, life) = (Action::Pay { receiver, amount }, self.life.clone());
+                Self { reference, life, details, action, ..*self }
             }
         }
     }
 
     #[inline]
     pub(crate) fn with_action(&self, action: Action) -> Self {
-        Self { action, after: self.after.clone(), ..*self }
+        Self { action, life: self.life.clone(), details: self.details.clone(), ..*self }
     }
 
     /// The reference of each member.
@@ -88,11 +95,18 @@ impl Order {
         std::iter::once(self.reference).chain(self.rest().iter().map(|payment| payment.reference))
     }
 
+    /// The reference and the `created` of each member, which with the sender name its payment.
+    #[inline]
+    pub fn names(&self) -> impl Iterator<Item = (Reference, Option<u64>)> + Clone {
+        let rest = self.rest().iter().map(|payment| (payment.reference, payment.details.created));
+        std::iter::once((self.reference, self.details.created)).chain(rest)
+    }
+
     /// `None` unless its action is `Pay`.
     #[inline]
     pub fn payment(&self) -> Option<Payment> {
         let Action::Pay { receiver, amount } = self.action else { return None };
-        Some(Payment { reference: self.reference, receiver, amount })
+        Some(Payment { reference: self.reference, receiver, amount, details: self.details.clone() })
     }
 
     #[inline]

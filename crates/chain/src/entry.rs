@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AccountId, Action, Amount, Body, Height, Order, Outcome, Posting, Reference, Transfer,
+    AccountId, Action, Amount, Body, Details, Height, Order, Outcome, Posting, Reference, Transfer,
     TransferId,
 };
 
@@ -32,17 +32,20 @@ pub enum Role {
     Rekeyer,
     /// It was paid, or opened, by the counterparty.
     Receiver,
+    /// It used up one of its references. The amount is zero.
+    Canceller,
 }
 
 /// A sender gets an entry for every outcome, and a receiver for a settled one. So a payment to
 /// oneself gives two.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Entry {
     pub height: Height,
     /// The transfer's place in its block.
     pub position: u32,
     pub transfer: TransferId,
     pub reference: Reference,
+    pub details: Details,
     pub role: Role,
     pub counterparty: AccountId,
     /// As ordered. It moved only if the transfer settled.
@@ -70,13 +73,14 @@ impl Entry {
             position,
             transfer,
             reference,
+            details: order.details.clone(),
             role,
             counterparty,
             amount,
             outcome,
             balance,
         };
-        let received = Self { role: Role::Receiver, counterparty: order.sender, ..sent };
+        let received = Self { role: Role::Receiver, counterparty: order.sender, ..sent.clone() };
         let count = 1 + usize::from(outcome == Outcome::Settled && role != Role::Rekeyer);
         [(order.sender, sent), (counterparty, received)].into_iter().take(count)
     }
@@ -155,8 +159,11 @@ impl Order {
             Action::Pay { receiver, amount } | Action::Bulk { receiver, amount, .. } => {
                 (Role::Payer, *receiver, *amount)
             }
-            Action::Open { keys, amount } => (Role::Opener, AccountId::of_owner(keys), *amount),
+            Action::Open { keys, amount, kind } => {
+                (Role::Opener, AccountId::of_kind(*kind, keys), *amount)
+            }
             Action::Rekey { .. } | Action::Claim { .. } => (Role::Rekeyer, self.sender, Amount(0)),
+            Action::Cancel => (Role::Canceller, self.sender, Amount(0)),
         }
     }
 }

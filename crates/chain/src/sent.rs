@@ -5,8 +5,9 @@ use keyturn_crypto::{Domain, Hash};
 
 use crate::{Entry, Height, Outcome, Posting, Reference, Role, TransferId};
 
-/// An account's commitment to its own orders, which others' payments do not change.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// An account's commitment to its own orders, which others' payments do not change. Protocol
+/// version 5 freezes it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Sent {
     /// Its entries before protocol version 4, and its orders since.
     pub count: u64,
@@ -26,9 +27,6 @@ pub struct SentOrder {
 }
 
 impl Sent {
-    /// Comes before it in an account's encoding. No keys start with this.
-    pub const MARK: [u8; 1] = [0xfe];
-
     /// The record of an account that has had no entry under version 4. It covers all that the account
     /// did before, so a wallet that has missed any of that does not match.
     #[inline]

@@ -5,27 +5,34 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash, Owner, Suite};
 
-use crate::{Header, Height, Posting, Rejection, Sent, Tree, read_marked, write_marked};
+use crate::{
+    Header, Height, LogSummary, Posting, Profile, Rejection, Sent, Standing, Tree, read_marked,
+    write_marked,
+};
 
 /// One leaf of the tree of accounts, unless its [`ShortAccount`] stands there.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Account {
     pub posting: Posting,
-    /// `None` until its first entry under protocol version 4. [`Self::sent`] reads either.
-    pub sent: Option<Sent>,
+    pub standing: Standing,
     pub keys: Owner,
 }
 
 impl Account {
     pub fn sent(&self) -> Sent {
-        self.sent.unwrap_or(Sent::start(&self.posting))
+        self.standing.sent(&self.posting)
+    }
+
+    /// It is final only in a state of protocol version 5, which is one with a log.
+    pub fn profile(&self) -> Profile {
+        self.standing.profile(&self.posting)
     }
 }
 
 impl BorshSerialize for Account {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.posting.serialize(writer)?;
-        write_marked(writer, Sent::MARK, self.sent)?;
+        self.standing.serialize(writer)?;
         self.keys.serialize(writer)
     }
 }
@@ -33,8 +40,8 @@ impl BorshSerialize for Account {
 impl BorshDeserialize for Account {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let posting = Posting::deserialize_reader(reader)?;
-        let (sent, keys) = read_marked(reader, Sent::MARK)?;
-        Ok(Self { posting, sent, keys })
+        let (standing, keys) = Standing::read_before(reader)?;
+        Ok(Self { posting, standing, keys })
     }
 }
 
@@ -43,7 +50,7 @@ impl BorshDeserialize for Account {
 #[derive(Debug, Clone, Copy)]
 pub struct ShortAccount<'a> {
     pub posting: &'a Posting,
-    pub sent: Option<&'a Sent>,
+    pub standing: &'a Standing,
     pub suite: Suite,
     pub fingerprint: &'a Hash,
 }
@@ -54,14 +61,16 @@ impl BorshSerialize for ShortAccount<'_> {
         /// No keys start with this, so no leaf has both forms.
         const TAG: u8 = 0xff;
         self.posting.serialize(writer)?;
-        write_marked(writer, Sent::MARK, self.sent)?;
+        self.standing.serialize(writer)?;
         (TAG, self.suite, self.fingerprint).serialize(writer)
     }
 }
 
 /// The state after a block, with each part replaced by a hash. The header holds its hash.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct StateSummary {
+    /// `None` until a block of protocol version 5 has been executed.
+    pub log: Option<LogSummary>,
     pub height: Height,
     /// Every account, in order of opening.
     pub accounts: Tree,
@@ -76,7 +85,26 @@ pub struct StateSummary {
     pub clock: Hash,
 }
 
+impl BorshSerialize for StateSummary {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { log, height, accounts, key_widths, references, governance, clock } = self;
+        write_marked(writer, Self::LOG_MARK, log.as_ref())?;
+        (height, accounts, key_widths, references, governance, clock).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for StateSummary {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (log, (height, accounts, key_widths, references, governance, clock)) =
+            read_marked(reader, Self::LOG_MARK)?;
+        Ok(Self { log, height, accounts, key_widths, references, governance, clock })
+    }
+}
+
 impl StateSummary {
+    /// Comes before the log. A state with none has its height there, which is never this.
+    pub const LOG_MARK: [u8; 8] = [0xff; 8];
+
     pub fn root(&self) -> Hash {
         Hash::of(Domain::new("keyturn/1/state"), self)
     }
@@ -97,11 +125,11 @@ impl AccountProof {
         if self.state.root() != header.state {
             return Err(Rejection::State);
         }
-        let Self { account: account @ Account { posting, sent, keys }, position, path, state } =
+        let Self { account: account @ Account { posting, standing, keys }, position, path, state } =
             self;
         state.accounts.check(account, *position, path).or_else(|rejection| {
             let (suite, fingerprint) = (keys.suite().ok_or(rejection)?, &keys.fingerprint());
-            let short = ShortAccount { posting, sent: sent.as_ref(), suite, fingerprint };
+            let short = ShortAccount { posting, standing, suite, fingerprint };
             state.accounts.check(&short, *position, path)
         })
     }

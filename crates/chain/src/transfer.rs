@@ -4,7 +4,6 @@ use std::borrow::Borrow;
 use std::io;
 use std::sync::Arc;
 
-use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{
     Domain, Hash, Keys, Owner, ProtocolVersion, Rule, Signable, Signatures, Signer, hex_bytes,
@@ -13,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::control::GrantPath;
+use crate::forms::Form;
 use crate::long::life_blocks;
-use crate::{Amount, Height, Payment, write_marked};
+use crate::{AccountKind, Amount, Details, Height, Life, Payment};
 
 hex_bytes!(
     /// Names an account. It comes from the account's first keys, and outlives them.
@@ -38,8 +38,18 @@ impl AccountId {
         Self::of_owner(&first_keys.clone().into())
     }
 
+    /// The id of a lasting account.
     pub fn of_owner(first_keys: &Owner) -> Self {
-        Self(Hash::of(Domain::new("keyturn/1/account"), first_keys).0)
+        Self::of_kind(AccountKind::Lasting, first_keys)
+    }
+
+    /// The id covers the kind, so whoever opens an account for others cannot choose that.
+    pub fn of_kind(kind: AccountKind, first_keys: &Owner) -> Self {
+        let domain = match kind {
+            AccountKind::Lasting => Domain::new("keyturn/1/account"),
+            AccountKind::Dated => Domain::new("keyturn/1/dated-account"),
+        };
+        Self(Hash::of(domain, first_keys).0)
     }
 }
 
@@ -65,7 +75,7 @@ impl TransferId {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Action {
     Pay {
         receiver: AccountId,
@@ -75,6 +85,7 @@ pub enum Action {
     Open {
         keys: Owner,
         amount: Amount,
+        kind: AccountKind,
     },
     /// Replaces the sender's keys from the next block on. `proof` is the new keys' [`Rekeying`].
     Rekey {
@@ -93,9 +104,17 @@ pub enum Action {
         keys: Owner,
         grant: GrantPath,
     },
+    /// Uses up the reference, so that no other order with it takes effect. Its outcome is always the
+    /// rejection [`Reason::Cancelled`], which nobody can mistake for a payment.
+    Cancel,
 }
 
 impl Action {
+    /// Opens a lasting account.
+    pub fn open(keys: impl Into<Owner>, amount: Amount) -> Self {
+        Self::Open { keys: keys.into(), amount, kind: AccountKind::Lasting }
+    }
+
     /// The keys that it gives to an account.
     #[inline]
     pub fn keys(&self) -> Option<&Owner> {
@@ -110,7 +129,7 @@ impl Action {
     pub fn new_keys(&self) -> Option<&Owner> {
         match self {
             Self::Rekey { keys, .. } | Self::Claim { keys, .. } => Some(keys),
-            Self::Pay { .. } | Self::Open { .. } | Self::Bulk { .. } => None,
+            Self::Pay { .. } | Self::Open { .. } | Self::Bulk { .. } | Self::Cancel => None,
         }
     }
 }
@@ -133,38 +152,10 @@ pub struct Order {
     pub sender: AccountId,
     pub reference: Reference,
     pub last_valid: Height,
-    /// Makes it a *long* order, which can wait for many windows. It is valid only while this is the
-    /// hash of its sender's [`Sent`](crate::Sent) record, so any other order of that sender voids it.
-    pub after: Option<Arc<Hash>>,
+    pub life: Life,
+    /// In a bulk, those of its first member.
+    pub details: Details,
     pub action: Action,
-}
-
-/// Comes before a long order's `after`. Any other order has the kind of its action there.
-const LONG_MARK: u8 = 0xff;
-
-impl BorshSerialize for Order {
-    #[inline]
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        BorshSerialize::serialize(&(self.sender, self.reference, self.last_valid), writer)?;
-        write_marked(writer, [LONG_MARK], self.after.as_deref())?;
-        self.action.serialize(writer)
-    }
-}
-
-impl BorshDeserialize for Order {
-    #[inline]
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (sender, reference, last_valid, kind) = BorshDeserialize::deserialize_reader(reader)?;
-        let (after, kind) = match kind {
-            LONG_MARK => {
-                let (after, kind) = <(Hash, u8)>::deserialize_reader(reader)?;
-                (Some(Arc::new(after)), kind)
-            }
-            kind => (None, kind),
-        };
-        let action = Action::deserialize_variant(reader, kind)?;
-        Ok(Self { sender, reference, last_valid, after, action })
-    }
 }
 
 impl Signable for Order {
@@ -173,6 +164,17 @@ impl Signable for Order {
 
 impl Order {
     const ID_DOMAIN: Domain = Domain::new("keyturn/1/transfer-id");
+
+    /// An order that lives for a window at most, and has no details.
+    #[inline]
+    pub fn new(
+        sender: AccountId,
+        reference: Reference,
+        last_valid: Height,
+        action: Action,
+    ) -> Self {
+        Self { sender, reference, last_valid, life: Life::Window, details: Details::NONE, action }
+    }
 
     /// A bulk has none of use: take those of its [members](Self::members).
     pub fn id(&self) -> TransferId {
@@ -189,7 +191,7 @@ impl Order {
 
     #[inline]
     fn id_from(&self, Hash(mut id): Hash) -> TransferId {
-        let mark = if self.after.is_some() { TransferId::LONG } else { 0 };
+        let mark = if self.life.is_long() { TransferId::LONG } else { 0 };
         id[..8].copy_from_slice(&(self.last_valid.0 | mark).to_be_bytes());
         TransferId(id)
     }
@@ -201,7 +203,9 @@ impl Order {
             | (Action::Claim { keys, .. }, Action::Claim { keys: others, .. }) => keys == others,
             (action, others) => action == others,
         };
-        same_action && (self.sender, self.reference) == (other.sender, other.reference)
+        same_action
+            && self.details == other.details
+            && (self.sender, self.reference) == (other.sender, other.reference)
     }
 
     /// The first protocol version that has this kind of order. A node that knows no later version
@@ -209,7 +213,8 @@ impl Order {
     #[inline]
     pub fn since(&self) -> ProtocolVersion {
         let rule = match &self.action {
-            _ if self.after.is_some() => Rule::LongOrders,
+            _ if self.form() == Form::V5 => Rule::LastingReferences,
+            _ if self.after().is_some() => Rule::LongOrders,
             action if matches!(action.keys(), Some(Owner::Joint(_))) => Rule::JointAccounts,
             Action::Bulk { .. } => Rule::Bulks,
             Action::Claim { .. } => Rule::Grants,
@@ -330,4 +335,6 @@ pub enum Reason {
     TooManyAccounts,
     #[error("the common room for new accounts is used up, and the sender has no quota left")]
     NoQuota,
+    #[error("the sender has cancelled the reference")]
+    Cancelled,
 }

@@ -1,6 +1,5 @@
 //! The signatures of a block's transfers, which from protocol version 3 stand apart from them.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::Signatures;
 
 use crate::{Action, Body, Order, Payment, Transfer, Tree};
@@ -18,7 +17,7 @@ pub enum Witnesses {
 }
 
 /// What a signed transfer has beyond those of its members that a block lists.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Witness {
     Single(Signatures),
     Rekey {
@@ -77,13 +76,13 @@ impl Witness {
                 let mut listed = std::iter::once(first).chain(listed);
                 let mut dropped = dropped.iter().peekable();
                 let member = |place| match dropped.next_if(|(at, _)| *at == place) {
-                    Some((_, payment)) => Some(*payment),
+                    Some((_, payment)) => Some(payment.clone()),
                     None => listed.next()?.payment(),
                 };
                 let payments: Vec<_> = (0..*members).map(member).collect::<Option<_>>()?;
-                let (&head, rest) = payments.split_first()?;
-                let bulk = Order::bulk_of(first.sender, first.last_valid, head, rest);
-                Order { after: first.after.clone(), ..bulk }
+                let (head, rest) = payments.split_first()?;
+                let bulk = Order::bulk_of(first.sender, first.last_valid, head.clone(), rest);
+                Order { life: first.life.clone(), ..bulk }
             }
         };
         Some(Transfer { order, signatures: self.signatures().clone() })

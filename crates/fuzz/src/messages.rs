@@ -49,8 +49,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let (genesis, validator) = (&NETWORK.0, ValidatorId(0));
     let (network, sender) = (genesis.hash(), AccountId::of(&keys().keys()));
     let action = Action::Pay { receiver: sender, amount: Amount(5) };
-    let order =
-        Order { sender, reference: Reference([2; 16]), last_valid: Height(9), after: None, action };
+    let order = Order::new(sender, Reference([2; 16]), Height(9), action);
     let change = Change::Parameters(vec![Parameter::BlockMs(250)]);
     let proposal = Proposal::new(change, genesis.epochs().start(1), genesis.epochs());
     let author = Author { network, validator, sequence: 0, suite: genesis.suite, signer: keys() };

@@ -117,9 +117,8 @@ impl Node {
         let open = |number: u32| {
             let reference = Reference(u128::from(number).to_le_bytes());
             let (sender, keys) = (AccountId::of(&signer.keys()), keys(number));
-            let action = Action::Open { keys: keys.into(), amount: Amount(0) };
-            Order { sender, reference, last_valid: height, after: None, action }
-                .sign(&network, &signer)
+            let action = Action::open(keys, Amount(0));
+            Order::new(sender, reference, height, action).sign(&network, &signer)
         };
         let bundle = Bundle { controls: Vec::new(), transfers: opened.map(open).collect() };
         let batches = vec![Arc::new(Batch::new(ValidatorId(0), height, bundle))];

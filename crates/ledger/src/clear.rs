@@ -1,9 +1,8 @@
 //! Prepares payments for settlement, once the gate and the signature checks have passed them.
 
-use keyturn_chain::{AccountId, Action, Order, TransferId};
+use keyturn_chain::{AccountId, Action, LogKey, Order, TransferId};
 
 use crate::gate::Gated;
-use crate::references::Held;
 use crate::{State, parallel};
 
 /// Ids are hashed in groups of this many, whose orders still fit in the processor's cache.
@@ -14,7 +13,7 @@ const CLEARED_AT_A_TIME: usize = 256;
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Cleared {
     pub id: TransferId,
-    pub held: Held,
+    pub held: LogKey,
     /// Most likely the number of a payment's receiver. Settlement checks that, since it has to
     /// fetch the account anyway.
     pub receiver: Option<u32>,
@@ -48,7 +47,7 @@ impl State {
                     *place = None;
                     continue;
                 };
-                let held = Held { sender: sender.number, reference };
+                let held = LogKey { sender: sender.number, reference };
                 if let Some(known) = place {
                     (known.held, known.proved) = (held, proved);
                     continue;

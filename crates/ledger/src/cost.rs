@@ -22,7 +22,7 @@ const SIGNER_CHECK: Duration = micros(100);
 pub fn of_transfer(transfer: &Transfer) -> Duration {
     let signatures = micros(6) + Duration::from_nanos(20 * transfer.signatures.0.len() as u64);
     match transfer.order.action {
-        Action::Pay { .. } => signatures,
+        Action::Pay { .. } | Action::Cancel => signatures,
         Action::Bulk { ref rest, .. } => signatures + micros(rest.len() as u64),
         Action::Open { .. } | Action::Claim { .. } => signatures + micros(20),
         Action::Rekey { .. } => signatures + SIGNER_CHECK,

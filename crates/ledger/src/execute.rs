@@ -234,6 +234,7 @@ impl State {
         let controls = governance.run(round, controls);
         let clock = self.clock.after(clock_ms);
         let summary = StateSummary {
+            log: None,
             height,
             accounts: accounts.tree(),
             key_widths: accounts.widths.digest(),

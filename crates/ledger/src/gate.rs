@@ -1,12 +1,11 @@
 //! The gate: every check of a transfer against the state before its block, except of its signatures.
 
 use keyturn_chain::control::{Grant, GrantPath, Holder};
-use keyturn_chain::{Action, Height, Order, Transfer};
+use keyturn_chain::{Action, Height, LogKey, Order, Transfer};
 use keyturn_crypto::{Owner, ProtocolVersion, Rule, SignatureError};
 
 use crate::accounts::{AccountKeys, Record};
 use crate::parallel::{self, ITEMS_A_JOB};
-use crate::references::Held;
 use crate::rules::{Rules, is_classical};
 use crate::{Admissibility, Place, State};
 
@@ -59,8 +58,8 @@ pub(crate) struct Sender {
 impl Sender {
     /// The reference of the first member of its `transfer`.
     #[inline]
-    pub fn first_held(&self, transfer: &Transfer) -> Held {
-        Held { sender: self.number, reference: transfer.order.reference }
+    pub fn first_held(&self, transfer: &Transfer) -> LogKey {
+        LogKey { sender: self.number, reference: transfer.order.reference }
     }
 }
 
@@ -95,7 +94,7 @@ impl State {
         let mut held = Vec::with_capacity(transfers.len());
         for (transfer, number) in transfers.iter().zip(&numbers) {
             let Some(sender) = *number else { continue };
-            held.extend(transfer.order.references().map(|reference| Held { sender, reference }));
+            held.extend(transfer.order.references().map(|reference| LogKey { sender, reference }));
         }
         let mut places = self.references.find_each(&held);
         let judge = |(transfer, number): (&&Transfer, Option<u32>)| {
@@ -143,7 +142,7 @@ impl State {
             Err(Refusal::TooManyPayments(order.member_count()))
         } else if is_longer_than(transfer, max_bytes) {
             Err(Refusal::TooLarge(max_bytes))
-        } else if order.after.as_deref().is_some_and(|after| *after != account.sent().hash) {
+        } else if order.after().is_some_and(|after| *after != account.sent().hash) {
             Err(Refusal::OutOfTurn)
         } else if let Action::Claim { keys, grant } = &order.action {
             self.granted(rules, account, keys, grant).ok_or(Refusal::NotGranted)

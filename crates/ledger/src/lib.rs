@@ -40,9 +40,9 @@ pub use block::{BatchRef, Block};
 pub use clock::{Clock, MAX_STEP_MS, RECENT_CLOCKS};
 pub use execute::Execution;
 pub use gate::Refusal;
+pub use keyturn_chain::Place;
 pub use pre_verify::{PreVerified, Verdicts, Verifying};
 pub use redo::Redo;
-pub use references::Place;
 pub use replay::{Audited, Mismatch, Unaudited};
 pub use rules::Capacity;
 pub use snapshot::{

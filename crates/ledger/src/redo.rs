@@ -1,12 +1,11 @@
 //! Brings a state past committed blocks without executing them, by what their bodies record.
 
 use keyturn_chain::{
-    AccountId, Action, Amount, Body, Header, Height, Order, Outcome, Round, SentOrder,
+    AccountId, Action, Amount, Body, Header, Height, LogKey, Order, Outcome, Round, SentOrder,
 };
 use keyturn_crypto::Rule;
 
 use crate::accounts::{AccountKeys, Accounts, GROUP_ACCOUNTS, Record, group_roots};
-use crate::references::Held;
 use crate::state::summarize;
 use crate::{Mismatch, State, StateSize};
 
@@ -75,7 +74,7 @@ impl Redo {
         }
         let State { references, governance, clock, window_blocks, .. } = &mut self.state;
         let used = body.transfers.iter().zip(senders).filter_map(|((transfer, _), sender)| {
-            Some(Held { sender: sender?, reference: transfer.order.reference })
+            Some(LogKey { sender: sender?, reference: transfer.order.reference })
         });
         let used: Vec<_> = used.collect();
         references.apply(references.change(self.height, *window_blocks, &used));
@@ -112,7 +111,8 @@ impl Redo {
         for ((transfer, outcome), sender) in body.transfers.iter().zip(senders) {
             let accounts = &self.state.accounts;
             let new = match (&transfer.order.action, outcome) {
-                (Action::Pay { .. } | Action::Bulk { .. }, _) | (_, Outcome::Rejected(_)) => None,
+                (Action::Pay { .. } | Action::Bulk { .. } | Action::Cancel, _)
+                | (_, Outcome::Rejected(_)) => None,
                 (Action::Open { keys, .. }, Outcome::Settled) => {
                     sender.iter().for_each(|&opener| quotas.charge(opener, accounts.records.len()));
                     AccountKeys::new(keys).map(|new| {

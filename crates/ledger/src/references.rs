@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Height, Reference};
+use keyturn_chain::{Height, LogKey, Place};
 use keyturn_crypto::{Domain, Hash};
 
 use crate::index::Index;
@@ -13,39 +13,6 @@ use crate::snapshot::encode_sized;
 
 /// The most references in one run, and in one chunk of a snapshot.
 pub const MAX_RUN: usize = 32_768;
-
-/// Where a transfer is in the chain.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Place {
-    pub height: Height,
-    pub position: u32,
-}
-
-/// A reference, and the number of the account that used it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshDeserialize)]
-pub struct Held {
-    pub sender: u32,
-    pub reference: Reference,
-}
-
-/// As it would be derived, but in one write. A snapshot is mostly these when traffic is heavy.
-impl BorshSerialize for Held {
-    #[inline]
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let mut bytes = [0; 20];
-        bytes[..4].copy_from_slice(&self.sender.to_le_bytes());
-        bytes[4..].copy_from_slice(&self.reference.0);
-        writer.write_all(&bytes)
-    }
-}
-
-/// Words hash several times faster than bytes do.
-impl std::hash::Hash for Held {
-    #[inline]
-    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
-        (self.sender, u128::from_le_bytes(self.reference.0)).hash(hasher);
-    }
-}
 
 /// Stands for the references of consecutive transfers of one block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,7 +25,7 @@ pub struct RunDigest {
 #[derive(Debug, Clone)]
 pub struct Run {
     pub digest: RunDigest,
-    pub held: Arc<[Held]>,
+    pub held: Arc<[LogKey]>,
 }
 
 /// An encoding that is ready, which hashes twice as fast as it does piece by piece.
@@ -71,7 +38,7 @@ impl BorshSerialize for InOnePiece<'_> {
 }
 
 impl Run {
-    pub fn new(first: Place, held: &[Held]) -> Self {
+    pub fn new(first: Place, held: &[LogKey]) -> Self {
         let hash = Hash::of(Domain::new("keyturn/1/run"), &InOnePiece(&encode_sized(held)));
         Self { digest: RunDigest { first, count: held.len() as u32, hash }, held: held.into() }
     }
@@ -152,7 +119,7 @@ impl References {
 
     /// The transfer that used `held`.
     #[inline]
-    pub fn find(&self, held: &Held) -> Option<Place> {
+    pub fn find(&self, held: &LogKey) -> Option<Place> {
         let holds_it = |serial| {
             let (run, offset) = self.locate(serial);
             run.held[offset as usize] == *held
@@ -162,13 +129,13 @@ impl References {
     }
 
     /// [`Self::find`] of each, in loops so short that their cache misses overlap.
-    pub fn find_each(&self, all: &[Held]) -> impl Iterator<Item = Option<Place>> {
+    pub fn find_each(&self, all: &[LogKey]) -> impl Iterator<Item = Option<Place>> {
         let guesses = self.index.guesses(all.iter());
         all.iter().zip(guesses).map(|(held, guess)| guess.and_then(|_| self.find(held)))
     }
 
     /// The change by a block at `height` whose transfers use `used`, in order.
-    pub fn change(&self, height: Height, window_blocks: u64, used: &[Held]) -> Change {
+    pub fn change(&self, height: Height, window_blocks: u64, used: &[LogKey]) -> Change {
         let digests = self.runs().map(|run| &run.digest);
         let released = digests.take_while(|run| run.first.height + window_blocks <= height);
         let run = |(position, held)| Run::new(Place { height, position }, held);

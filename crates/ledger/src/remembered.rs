@@ -3,11 +3,10 @@
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use hashbrown::HashMap;
-use keyturn_chain::Transfer;
+use keyturn_chain::{LogKey, Transfer};
 use keyturn_crypto::{Domain, Hash};
 
 use crate::gate::Sender;
-use crate::references::Held;
 
 /// A node remembers the last this many, or up to twice as many. A copy comes within a few blocks.
 const REMEMBERED: usize = 32_768;
@@ -28,8 +27,8 @@ pub(crate) struct Remembered(Mutex<Digests>);
 /// look-ups are.
 #[derive(Debug, Default)]
 struct Digests {
-    newer: HashMap<Held, Hash>,
-    older: HashMap<Held, Hash>,
+    newer: HashMap<LogKey, Hash>,
+    older: HashMap<LogKey, Hash>,
 }
 
 fn digests<'a>(each: impl Iterator<Item = &'a Signed<'a>>) -> Vec<Hash> {

@@ -182,7 +182,7 @@ impl<'a> Settlement<'a> {
     #[inline]
     fn settle(&mut self, member: Member<'a>, slots: Slots, first_claimant: u32) -> Option<Outcome> {
         let order = &member.order();
-        if (order.after.is_some() && !self.takes_long(member, slots))
+        if (order.after().is_some() && !self.takes_long(member, slots))
             || !self.has_room_for(order, member.cleared)
             || std::mem::replace(&mut self.is_used[first_claimant as usize], true)
         {
@@ -247,9 +247,9 @@ impl<'a> Settlement<'a> {
                 require(*amount <= balance, Reason::InsufficientFunds)?;
                 Ok(Some((receiver, *amount)))
             }
-            Action::Open { keys, amount } => {
+            Action::Open { keys, amount, kind } => {
                 require(self.rules.lets_open(&order.sender), Reason::NotAnOpener)?;
-                let (id, keys) = (AccountId::of_owner(keys), self.usable(keys)?);
+                let (id, keys) = (AccountId::of_kind(*kind, keys), self.usable(keys)?);
                 require(self.rules.is_open_to(keys.suite()), Reason::ClassicalClosed)?;
                 let exists = self.before.number(&id).is_some() || self.opened.contains_key(&id);
                 require(!exists, Reason::AccountExists)?;
@@ -277,6 +277,7 @@ impl<'a> Settlement<'a> {
                 self.claimed.insert(member.held.sender);
                 Ok(None)
             }
+            Action::Cancel => Err(Reason::Cancelled),
             Action::Bulk { .. } => unreachable!("a bulk comes here as its members"),
         }
     }

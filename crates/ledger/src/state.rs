@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use keyturn_chain::control::Request;
 use keyturn_chain::{
-    Account, AccountId, AccountProof, Amount, Committee, Genesis, Height, Reference, StateSummary,
+    Account, AccountId, AccountProof, Amount, Committee, Genesis, Height, LogKey, Reference,
+    StateSummary,
 };
 use keyturn_crypto::{Hash, Keys, Suite};
 use keyturn_governance::{Governance, Leaders, Overbooked};
 
 use crate::accounts::Accounts;
 use crate::clock::Clock;
-use crate::references::{Held, References};
+use crate::references::References;
 use crate::verify::Verifier;
 use crate::{AllocationError, Holding, Place};
 
@@ -114,7 +115,8 @@ impl State {
 
     /// The transfer that used `reference`, for as long as that is held.
     pub fn find(&self, sender: &AccountId, reference: &Reference) -> Option<Place> {
-        self.references.find(&Held { sender: self.accounts.number(sender)?, reference: *reference })
+        self.references
+            .find(&LogKey { sender: self.accounts.number(sender)?, reference: *reference })
     }
 
     /// Whether `request` proposes or approves quotas for which the present accounts leave no room.
@@ -136,6 +138,7 @@ pub(crate) fn summarize(
     clock: &Clock,
 ) -> StateSummary {
     StateSummary {
+        log: None,
         height,
         accounts: accounts.summary(),
         key_widths: accounts.widths.digest(),

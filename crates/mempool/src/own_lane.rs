@@ -206,7 +206,7 @@ mod tests {
     fn payments(sender: u8, count: usize) -> Bundle {
         let (sender, reference) = (AccountId([sender; 32]), Reference([2; 16]));
         let action = Action::Pay { receiver: sender, amount: Amount(1) };
-        let order = Order { sender, reference, last_valid: Height(9), after: None, action };
+        let order = Order::new(sender, reference, Height(9), action);
         let transfer = Transfer { order, signatures: Signatures(vec![0; 64]) };
         Bundle { controls: Vec::new(), transfers: vec![transfer; count] }
     }

@@ -118,7 +118,7 @@ mod tests {
     fn payment(number: u8) -> Transfer {
         let (sender, reference) = (AccountId([1; 32]), Reference([number; 16]));
         let action = Action::Pay { receiver: sender, amount: Amount(1) };
-        let order = Order { sender, reference, last_valid: Height(9), after: None, action };
+        let order = Order::new(sender, reference, Height(9), action);
         Transfer { order, signatures: Signatures::default() }
     }
 

@@ -116,7 +116,7 @@ fn vote_of(bytes: usize) -> Message {
 fn batch_of(bytes: usize) -> Message {
     let (sender, reference) = (AccountId([1; 32]), Reference([2; 16]));
     let action = Action::Pay { receiver: sender, amount: Amount(1) };
-    let order = Order { sender, reference, last_valid: Height(1), after: None, action };
+    let order = Order::new(sender, reference, Height(1), action);
     let transfers = vec![Transfer { order, signatures: Signatures(vec![7; bytes]) }];
     Message::Consensus(Consensus::Forward(Bundle { controls: Vec::new(), transfers }))
 }

@@ -5,8 +5,8 @@ use std::io;
 use keyturn_archive::index::{Direction, EpochKeys, Finder, Key, Root, Span, Trusted};
 use keyturn_archive::{Kind, Tables};
 use keyturn_chain::{
-    AccountId, Action, Amount, Body, Entry, Height, Order, Outcome, Posting, Reference, Transfer,
-    Tree, Witnesses, encode,
+    AccountId, Action, Amount, Body, Entry, Height, Life, Order, Outcome, Posting, Reference,
+    Transfer, Tree, Witnesses, encode,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -33,7 +33,14 @@ fn body(rng: &mut StdRng) -> Body {
         let action = Action::Pay { receiver, amount: Amount(1) };
         let (reference, after) =
             (Reference(rng.random()), rng.random_bool(0.3).then(Default::default));
-        let order = Order { sender, reference, last_valid: Height(30), after, action };
+        let order = Order {
+            sender,
+            reference,
+            last_valid: Height(30),
+            life: Life::after(after),
+            details: Default::default(),
+            action,
+        };
         (Transfer::bare(order), Outcome::Settled)
     };
     let transfers = Vec::from_iter((0..60).map(payment));

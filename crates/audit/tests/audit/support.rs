@@ -55,7 +55,7 @@ impl Network {
         let block = |height: Height| {
             let reference = Reference(u128::from(height.0).to_le_bytes());
             let action = Action::Pay { receiver, amount: Amount(amount.into()) };
-            let order = Order { sender, reference, last_valid: height, after: None, action };
+            let order = Order::new(sender, reference, height, action);
             let bundle =
                 Bundle { transfers: vec![order.sign(&network, &payer)], controls: Vec::new() };
             let batch = Arc::new(Batch::new(ValidatorId(0), height, bundle));

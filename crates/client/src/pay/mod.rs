@@ -279,12 +279,6 @@ impl Payment {
     }
 
     fn order(&self, sender: AccountId, last_valid: Height) -> Order {
-        Order {
-            sender,
-            reference: self.reference,
-            last_valid,
-            after: None,
-            action: self.action.clone(),
-        }
+        Order::new(sender, self.reference, last_valid, self.action.clone())
     }
 }

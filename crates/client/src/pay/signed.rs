@@ -100,7 +100,7 @@ impl Client {
         run.tally.unsearched_through = (!is_searched).then_some(start);
         let (mut short, mut places, mut row) = (Vec::new(), 0..0, Vec::new());
         for transfer in transfers {
-            row.extend(transfer.order.after.as_deref());
+            row.extend(transfer.order.after());
             places = places.end..places.end + transfer.order.member_count();
             let last_valid = transfer.order.last_valid;
             if is_searched && last_valid <= start {
@@ -112,7 +112,7 @@ impl Client {
                 continue;
             }
             // Sending it could only fetch its receipts, and would wait for them without end.
-            if transfer.order.after.is_none()
+            if transfer.order.after().is_none()
                 && last_valid <= start
                 && let Some(open) = places.clone().position(|place| run.tally.is_open(place))
                 && let Err(error) = light.receipt(transfer.order.member(open).id()).await
@@ -120,7 +120,7 @@ impl Client {
             {
                 return Err(error);
             }
-            match transfer.order.after {
+            match transfer.order.after() {
                 Some(_) => run.send_long(transfer, places.clone(), &row, drafted).await?,
                 None => short.push((transfer, places.clone())),
             }
@@ -162,7 +162,7 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             }
             _ => None,
         });
-        used.min().is_some_and(|used| order.after.is_some() || used + window < order.last_valid)
+        used.min().is_some_and(|used| order.after().is_some() || used + window < order.last_valid)
     }
 
     /// Submits `transfer`. Each ending comes with its place among `places`, and its last valid height.
@@ -174,7 +174,7 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
         let (last_valid, window) =
             (transfer.order.last_valid, self.client.light().genesis().window_blocks);
         // A long order outlives the hold on its reference, so no rival's receipt settles its fate.
-        let first = match transfer.order.after {
+        let first = match transfer.order.after() {
             Some(_) => last_valid.next(),
             None => last_valid.back(window),
         };

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Height, Order, Outcome, Reference};
+use keyturn_chain::{AccountId, Height, Life, Order, Outcome, Reference};
 use keyturn_crypto::{Hash, Rule};
 use keyturn_files::FileError;
 use tokio::time::Instant;
@@ -292,7 +292,8 @@ impl<'a> Tally<'a> {
                         .map_err(|error| used_by_long_order(error, place, sent))?
                         .transfer
                         .order
-                        .after;
+                        .after()
+                        .map(|after| Arc::new(*after));
                     paid = self.judge(place, sent, after.clone());
                     afters.insert(record.height, after);
                 }
@@ -322,7 +323,9 @@ impl<'a> Tally<'a> {
         after: Option<Arc<Hash>>,
     ) -> Paid {
         let own = self.payments.list[place].order(self.sender, record.id.last_valid());
-        match (Order { reference, after, ..own }).id() == record.id {
+        match (Order { reference, life: after.map_or(Life::Window, Life::After), ..own }).id()
+            == record.id
+        {
             true => self.own(place, record),
             false => Paid::Conflict(record),
         }

@@ -15,7 +15,7 @@ const DIR: &str = "afters";
 
 /// Adds that of `order`, if it has one, to the record in `top`.
 pub(crate) fn keep(top: &Path, order: &Order) -> io::Result<()> {
-    let Some(after) = &order.after else { return Ok(()) };
+    let Some(after) = order.after() else { return Ok(()) };
     let dir = top.join(DIR).join(order.last_valid.to_string());
     files::create_directory(&dir, 0o700)?;
     File::create(dir.join(after.to_string()))?;

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{
-    Account, AccountId, AccountProof, Entry, Height, ProofFile, Reference, SentOrder, Subject,
-    Trust,
+    Account, AccountId, AccountProof, Entry, Height, ProofFile, Reference, SentOrder, Standing,
+    Subject, Trust,
 };
 use keyturn_crypto::Hash;
 
@@ -103,7 +103,7 @@ impl Light {
             return Ok(None);
         }
         // Such an account has had no entry under version 4, which may not be in force yet.
-        if account.sent.is_none() && account.posting.entries > 0 {
+        if account.standing == Standing::Unrecorded && account.posting.entries > 0 {
             return self.history_if_version_3_ended(account, height).await;
         }
         if let Some(orders) = self.listed_path(account, ORIGIN).await {

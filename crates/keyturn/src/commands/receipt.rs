@@ -291,6 +291,7 @@ fn describe(subject: &Subject) -> (Value, String) {
         Action::Pay { .. } | Action::Bulk { .. } => {
             format!("to         {other}\namount     {amount}")
         }
+        Action::Cancel => "cancels    its reference".to_owned(),
         Action::Open { .. } => format!("opens      {other}\namount     {amount}"),
         Action::Rekey { keys, .. } | Action::Claim { keys, .. } => {
             format!(

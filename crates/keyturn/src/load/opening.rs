@@ -29,14 +29,8 @@ pub(super) async fn open(
             let (funder, keys) =
                 (accounts.signer(index), accounts.signer_of_suite(index, suite).keys());
             let (sender, reference) = (AccountId::of(&funder.keys()), Reference(rand::random()));
-            Order {
-                sender,
-                reference,
-                last_valid,
-                after: None,
-                action: Action::Open { keys: keys.into(), amount },
-            }
-            .sign(&network, &funder)
+            Order::new(sender, reference, last_valid, Action::open(keys, amount))
+                .sign(&network, &funder)
         };
         let indexes = first..accounts.count.min(first + ACCOUNTS_AT_ONCE);
         let submit = |index| client.submit(sign(index), None);

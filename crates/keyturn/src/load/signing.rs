@@ -106,10 +106,8 @@ impl Signing {
 
     fn sign(&self, network: &Hash, rows: &[Planned], last_valid: Height) -> Signed {
         // A reference never comes from the seed, so that runs with one seed do not collide.
-        let payment = |Planned { payment, .. }: &Planned| Payment {
-            reference: Reference(rand::random()),
-            receiver: self.id(payment.to),
-            amount: payment.amount,
+        let payment = |Planned { payment, .. }: &Planned| {
+            Payment::new(Reference(rand::random()), self.id(payment.to), payment.amount)
         };
         let (sender, payments) = (self.holder(rows[0].payment.from), rows.iter().map(payment));
         let order = Order::bulk(sender.id, last_valid, &payments.collect::<Vec<_>>());

@@ -103,7 +103,7 @@ async fn conflicts_with_a_long_transfer_are_counted_before_they_take_memory() {
     // No such key exists, so the opening is rejected. Its outcome holds the reference all the same.
     let key = [&1u32.to_le_bytes()[..], &encode(&Scheme::ED25519), &encode(&vec![0u8; 60_000])];
     let keys: Keys = decode(&key.concat()).unwrap();
-    let action = Action::Open { keys: keys.into(), amount: Amount(0) };
+    let action = Action::open(keys, Amount(0));
     net.settle(0, &[net.sign(0, Order { action, ..pay.clone() })]).await;
     let payments = vec![pay.payment().unwrap(); Order::MAX_MEMBERS];
     let bulk = net.sign(0, Order::bulk(pay.sender, pay.last_valid, &payments).unwrap());

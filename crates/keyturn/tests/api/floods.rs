@@ -37,7 +37,7 @@ fn bulks(net: &Net, first: u128) -> Vec<Transfer> {
 fn opening(net: &Net, sender: u64, number: u128) -> Transfer {
     let seed = [number.to_le_bytes(), [sender as u8; 16]].concat().try_into().unwrap();
     let keys = Signer::from(SecretKey::from_seed(Scheme::ED25519, &seed)).keys();
-    let action = Action::Open { keys: keys.into(), amount: Amount(0) };
+    let action = Action::open(keys, Amount(0));
     net.sign(sender, Order { action, ..net.order(sender, 1, 0, number) })
 }
 

@@ -126,13 +126,12 @@ impl Net {
 
     /// An order that is valid for the rest of any test that keeps the default window.
     pub fn order(&self, from: u64, to: u64, amount: u64, reference: u128) -> Order {
-        Order {
-            sender: self.accounts.id(from),
-            reference: Reference(reference.to_be_bytes()),
-            last_valid: Height(self.genesis.window_blocks),
-            after: None,
-            action: Action::Pay { receiver: self.accounts.id(to), amount: Amount(amount) },
-        }
+        Order::new(
+            self.accounts.id(from),
+            Reference(reference.to_be_bytes()),
+            Height(self.genesis.window_blocks),
+            Action::Pay { receiver: self.accounts.id(to), amount: Amount(amount) },
+        )
     }
 
     pub fn sign(&self, account: u64, order: Order) -> Transfer {

@@ -3,7 +3,7 @@
 use keyturn::localnet::Init;
 use keyturn::operator::Terms;
 use keyturn_api::paths;
-use keyturn_chain::{Height, Order};
+use keyturn_chain::{Height, Life, Order};
 use keyturn_crypto::{Hash, ProtocolVersion, Suite};
 
 use crate::harness::{BALANCE, Net, settings};
@@ -31,9 +31,9 @@ async fn orders_from_before_a_change_of_committee_are_listed_after_a_restart() {
 async fn a_long_order_that_is_sent_again_after_the_window_gets_its_receipt() {
     let net = Net::up(&Init { window_blocks: Some(20), ..version_4() }).await;
     let sender = net.node(0).account(net.accounts.id(0)).await.unwrap().proof.0.account;
-    let (after, last_valid) = (Some(sender.sent().hash.into()), Height(1500));
+    let (life, last_valid) = (Life::After(sender.sent().hash.into()), Height(1500));
     let long = |reference| {
-        net.sign(0, Order { after: after.clone(), last_valid, ..net.order(0, 1, 1, reference) })
+        net.sign(0, Order { life: life.clone(), last_valid, ..net.order(0, 1, 1, reference) })
     };
     let first = net.submit(0, &long(1)).await.ok();
     net.reach(0, Height(first["height"].as_u64().unwrap() + 45)).await;
@@ -46,8 +46,8 @@ async fn a_long_order_that_may_yet_come_into_turn_gets_no_earlier_attempts_rejec
     let net = Net::up(&Init { window_blocks: Some(20), ..version_4() }).await;
     let sender = net.node(0).account(net.accounts.id(0)).await.unwrap().proof.0.account;
     let overdraft = |after: Hash| {
-        let (after, last_valid) = (Some(after.into()), Height(1500));
-        net.sign(0, Order { after, last_valid, ..net.order(0, 1, BALANCE + 1, 1) })
+        let (life, last_valid) = (Life::After(after.into()), Height(1500));
+        net.sign(0, Order { life, last_valid, ..net.order(0, 1, BALANCE + 1, 1) })
     };
     let first = net.submit(0, &overdraft(sender.sent().hash)).await.ok();
     assert_eq!(first["outcome"], "rejected");
@@ -62,8 +62,8 @@ async fn a_long_order_that_may_settle_after_the_hold_gets_no_earlier_attempts_re
     let turn =
         async || net.node(0).account(net.accounts.id(0)).await.unwrap().proof.0.account.sent().hash;
     let overdraft = |after: Hash, last_valid| {
-        let (after, last_valid) = (Some(after.into()), Height(last_valid));
-        net.sign(0, Order { after, last_valid, ..net.order(0, 1, BALANCE + 1, 1) })
+        let (life, last_valid) = (Life::After(after.into()), Height(last_valid));
+        net.sign(0, Order { life, last_valid, ..net.order(0, 1, BALANCE + 1, 1) })
     };
     let before = turn().await;
     let first = net.submit(0, &overdraft(before, 20_000)).await.ok();

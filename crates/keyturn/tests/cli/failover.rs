@@ -37,8 +37,7 @@ fn with_client<T>(
             let (reference, last_valid) =
                 (Reference(rand::random()), light.last_valid(light.height()));
             let action = Action::Pay { receiver, amount: Amount(1) };
-            Order { sender, reference, last_valid, after: None, action }
-                .sign(&light.network(), &signer)
+            Order::new(sender, reference, last_valid, action).sign(&light.network(), &signer)
         };
         Ok(story(&client, &payment).await)
     };

@@ -77,7 +77,7 @@ fn forgeries(net: &Localnet, bytes: usize, last_valid: Height) -> Bundle {
     let forgery = |number: u128| {
         let reference = Reference(number.to_le_bytes());
         let action = Action::Pay { receiver: account, amount: Amount(1) };
-        let order = Order { sender: account, reference, last_valid, after: None, action };
+        let order = Order::new(account, reference, last_valid, action);
         keyturn_chain::Transfer { order, signatures: Signatures(vec![1; 64]) }
     };
     let each = keyturn_chain::encode(&forgery(0)).len();

@@ -227,10 +227,8 @@ impl Bench {
             (0..self.args.transfers).map(|_| (draw(rng), draw(rng), rng.random())).collect();
         let (network, open) = (self.genesis.hash(), state.height().next());
         let signer = |index| self.accounts.signer_of_suite(index, self.args.suite);
-        let payment = |&(_, receiver, reference): &(u64, u64, _)| Payment {
-            reference: Reference(reference),
-            receiver: self.ids[receiver as usize],
-            amount: Amount(1),
+        let payment = |&(_, receiver, reference): &(u64, u64, _)| {
+            Payment::new(Reference(reference), self.ids[receiver as usize], Amount(1))
         };
         let transfer = |drawn: &[(u64, u64, _)]| {
             let (signer, payments) =

@@ -103,7 +103,7 @@ impl Version4 {
         Self {
             upgrades: (had_3 && judge.committee().version > ProtocolVersion::V3).into(),
             policies: policies.filter(|keys| keys.sole().is_none()).count() as u64,
-            long_orders: orders.filter(|order| order.after.is_some()).count() as u64,
+            long_orders: orders.filter(|order| order.after().is_some()).count() as u64,
             thefts_in_freeze: world.clients.thefts_in_freeze,
             vetoes: world.agenda.vetoes,
         }

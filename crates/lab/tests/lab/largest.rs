@@ -31,8 +31,7 @@ fn full_batch(genesis: &Genesis, payer: &Signer) -> Batch {
     let payment = |number: usize| {
         let action = Action::Pay { receiver: account, amount: Amount(1) };
         let reference = Reference((number as u128).to_le_bytes());
-        Order { sender: account, reference, last_valid: FIRST, after: None, action }
-            .sign(&network, payer)
+        Order::new(account, reference, FIRST, action).sign(&network, payer)
     };
     let count = (genesis.max_block_bytes as usize - 32) / encode(&payment(0)).len();
     let transfers = (0..count).into_par_iter().map(payment).collect();

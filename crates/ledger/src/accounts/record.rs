@@ -3,9 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{
-    Account, AccountId, Amount, Posting, Sent, ShortAccount, read_marked, write_marked,
-};
+use keyturn_chain::{Account, AccountId, Amount, Posting, Sent, ShortAccount, Standing};
 
 use super::AccountKeys;
 
@@ -13,7 +11,7 @@ use super::AccountKeys;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Record {
     pub posting: Posting,
-    pub sent: Option<Sent>,
+    pub standing: Standing,
     pub keys: AccountKeys,
 }
 
@@ -27,19 +25,23 @@ pub struct Leaf<'a> {
 
 impl Record {
     pub fn new(id: AccountId, keys: AccountKeys, balance: Amount) -> Self {
-        Self { posting: Posting::opening(id, balance), sent: None, keys }
+        Self { posting: Posting::opening(id, balance), standing: Standing::Unrecorded, keys }
     }
 
     /// As [`Account::sent`].
     pub fn sent(&self) -> Sent {
-        self.sent.unwrap_or(Sent::start(&self.posting))
+        self.standing.sent(&self.posting)
     }
 
     /// Its sent record, which is fixed at its start if it has none yet. Under protocol version 4,
     /// call this before the account gets any entry.
     #[inline]
     pub fn start_sent(&mut self) -> &mut Sent {
-        self.sent.get_or_insert_with(|| Sent::start(&self.posting))
+        if !matches!(self.standing, Standing::V4(_)) {
+            self.standing = Standing::V4(self.sent());
+        }
+        let Standing::V4(sent) = &mut self.standing else { unreachable!("it was just set") };
+        sent
     }
 
     /// Fills the unused end of a page.
@@ -57,15 +59,13 @@ impl Record {
     /// The same of the parts that an entry changes.
     #[inline]
     pub fn warm_hashes(&self) {
-        std::hint::black_box(
-            self.sent.as_ref().map(|sent| (sent.count, sent.height, sent.hash.0[0])),
-        );
+        std::hint::black_box(self.standing);
         let Posting { account, entries, entries_hash, .. } = &self.posting;
         std::hint::black_box([account.0[0], entries_hash.0[31], *entries as u8]);
     }
 
     pub fn expand(&self) -> Account {
-        Account { posting: self.posting, sent: self.sent, keys: self.keys.expand() }
+        Account { posting: self.posting, standing: self.standing, keys: self.keys.expand() }
     }
 }
 
@@ -73,7 +73,7 @@ impl BorshSerialize for Record {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.posting.serialize(writer)?;
-        write_marked(writer, Sent::MARK, self.sent.as_ref())?;
+        self.standing.serialize(writer)?;
         self.keys.serialize(writer)
     }
 }
@@ -82,8 +82,8 @@ impl BorshDeserialize for Record {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let posting = Posting::deserialize_reader(reader)?;
-        let (sent, keys) = read_marked(reader, Sent::MARK)?;
-        Ok(Self { posting, sent, keys })
+        let (standing, keys) = Standing::read_before(reader)?;
+        Ok(Self { posting, standing, keys })
     }
 }
 
@@ -92,8 +92,8 @@ impl BorshSerialize for Leaf<'_> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match &self.record.keys {
             AccountKeys::Long(suite, long) if self.is_converted => {
-                let (posting, sent) = (&self.record.posting, self.record.sent.as_ref());
-                ShortAccount { posting, sent, suite: *suite, fingerprint: &long.fingerprint }
+                let Record { posting, standing, .. } = self.record;
+                ShortAccount { posting, standing, suite: *suite, fingerprint: &long.fingerprint }
                     .serialize(writer)
             }
             _ => self.record.serialize(writer),

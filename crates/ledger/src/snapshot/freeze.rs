@@ -1,12 +1,12 @@
 //! Taking a snapshot.
 
-use keyturn_chain::{Format, encode};
+use keyturn_chain::{Format, LogKey, encode};
 use keyturn_crypto::Hash;
 
 use super::{Manifest, encode_accounts, encode_sized};
 use crate::State;
 use crate::accounts::{Pages, Written};
-use crate::references::{Held, Run};
+use crate::references::Run;
 
 /// A state as it was at one height. It shares its memory with the live state, which copies each page
 /// that it changes meanwhile, so turn it into chunks soon.
@@ -30,7 +30,7 @@ impl State {
     pub fn size(&self) -> StateSize {
         /// The length of an account that has an Ed25519 key.
         const ACCOUNT_BYTES: u64 = 121;
-        let references = u64::from(self.references.count()) * size_of::<Held>() as u64;
+        let references = u64::from(self.references.count()) * size_of::<LogKey>() as u64;
         let keys = u64::from(self.governance.used_keys.count()) * size_of::<Hash>() as u64;
         let accounts = u64::from(self.accounts.records.len()) * ACCOUNT_BYTES;
         let long_key_bytes = self.accounts.holdings.long_key_bytes;

@@ -8,9 +8,7 @@ use std::collections::VecDeque;
 use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{
-    Genesis, Header, Height, Posting, Sent, decode, encode, read_marked, write_marked,
-};
+use keyturn_chain::{Genesis, Header, Height, LogKey, Posting, Standing, decode, encode};
 
 use super::{
     EndsWithKeys, Frozen, ListReader, Manifest, Part, Restore, SnapshotError, encode_accounts,
@@ -18,12 +16,11 @@ use super::{
 };
 use crate::Redo;
 use crate::accounts::{AccountKeys, Pages, Record, Written};
-use crate::references::Held;
 
 pub(super) struct Logged {
     number: u32,
     posting: Posting,
-    sent: Option<Sent>,
+    standing: Standing,
     /// `None` if they are the base's.
     keys: Option<AccountKeys>,
 }
@@ -31,7 +28,7 @@ pub(super) struct Logged {
 impl BorshSerialize for Logged {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.number, self.posting).serialize(writer)?;
-        write_marked(writer, Sent::MARK, self.sent)?;
+        self.standing.serialize(writer)?;
         self.keys.serialize(writer)
     }
 }
@@ -39,8 +36,8 @@ impl BorshSerialize for Logged {
 impl BorshDeserialize for Logged {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (number, posting) = BorshDeserialize::deserialize_reader(reader)?;
-        let (sent, keys) = read_marked(reader, Sent::MARK)?;
-        Ok(Self { number, posting, sent, keys })
+        let (standing, keys) = Standing::read_before(reader)?;
+        Ok(Self { number, posting, standing, keys })
     }
 }
 
@@ -61,9 +58,9 @@ impl Frozen {
             records.split(lengths.into_iter()).zip(chunks).map(move |(records, numbers)| {
                 let changed =
                     numbers.zip(records.iter()).filter(|(at, _)| written.postings.contains(*at));
-                let log = |(number, Record { posting, sent, keys }): (u32, &Record)| {
+                let log = |(number, Record { posting, standing, keys }): (u32, &Record)| {
                     let keys = written.keys.contains(number).then(|| keys.clone());
-                    Logged { number, posting: *posting, sent: *sent, keys }
+                    Logged { number, posting: *posting, standing: *standing, keys }
                 };
                 encode_accounts(&changed.map(log).collect::<Vec<_>>(), |it| it.keys.as_ref())
             });
@@ -86,7 +83,7 @@ pub struct Rebuild {
     run_chunks: VecDeque<(u32, usize)>,
     /// What has been read of the base, and not used yet.
     records: Pages,
-    runs: VecDeque<Vec<Held>>,
+    runs: VecDeque<Vec<LogKey>>,
     written: Written,
 }
 
@@ -197,11 +194,11 @@ fn overlay(
     log: Vec<Logged>,
     written: &mut Written,
 ) -> Option<Pages> {
-    for Logged { number, posting, sent, keys } in log {
+    for Logged { number, posting, standing, keys } in log {
         let at = number.checked_sub(first).filter(|at| *at <= records.len())?;
         written.note(number, keys.is_some());
         let keys = keys.or_else(|| Some(records.get(at)?.keys.clone()))?;
-        records.set(at, Record { posting, sent, keys });
+        records.set(at, Record { posting, standing, keys });
     }
     Some(records)
 }

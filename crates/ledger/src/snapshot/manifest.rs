@@ -118,6 +118,7 @@ impl Manifest {
         let stretches = chunks.chunk_by(|a, b| stretch(a) == stretch(b));
         let root = merkle::root(stretches.map(|of| merkle::root(subtrees.by_ref().take(of.len()))));
         Some(StateSummary {
+            log: None,
             height: self.height,
             accounts: Tree { size: self.accounts, root },
             key_widths: self.key_widths.digest(),
@@ -129,8 +130,10 @@ impl Manifest {
 }
 
 fn is_of_genesis(summary: &StateSummary, genesis: &Genesis) -> bool {
-    let StateSummary { height, accounts, key_widths, references, governance, clock } = *summary;
+    let StateSummary { log, height, accounts, key_widths, references, governance, clock } =
+        *summary;
     height == Height::GENESIS
+        && log.is_none()
         && u64::from(accounts.size) == genesis.accounts.count
         && allocation_root(accounts.root, key_widths) == genesis.accounts.root
         && references == Span::default().digest()

@@ -11,7 +11,7 @@ mod transplant;
 use borsh::BorshSerialize;
 pub use freeze::{Frozen, StateSize};
 pub use increment::Rebuild;
-use keyturn_chain::{Rejection, Sent};
+use keyturn_chain::{Rejection, Standing};
 pub use manifest::Manifest;
 pub(crate) use outline::KeyPlace;
 pub use outline::Outliner;
@@ -51,7 +51,7 @@ fn encode_accounts<T: BorshSerialize>(
     items: &[T],
     keys: impl Fn(&T) -> Option<&AccountKeys>,
 ) -> Vec<u8> {
-    let overhead = ACCOUNT_OVERHEAD_BYTES as usize + size_of::<Sent>();
+    let overhead = ACCOUNT_OVERHEAD_BYTES as usize + size_of::<Standing>();
     let about = |item| overhead + keys(item).map_or(0, AccountKeys::width) as usize;
     let mut bytes = Vec::with_capacity(items.iter().map(about).sum());
     items.serialize(&mut bytes).expect("a vector takes every write");

@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use keyturn_chain::merkle::Levels;
-use keyturn_chain::{Genesis, Header, decode};
+use keyturn_chain::{Genesis, Header, LogKey, decode};
 use keyturn_crypto::Hash;
 use keyturn_governance::{KeyChunk, UsedKeys};
 
 use super::{ListReader, Manifest, Part, PartFile, SnapshotError};
 use crate::accounts::{Accounts, GROUP_ACCOUNTS, Pages, Subtree, Written, group_roots};
-use crate::references::{Held, References, Run};
+use crate::references::{References, Run};
 use crate::{AllocationError, Redo, State};
 
 /// A manifest that was checked, and the chunks so far. A bad chunk costs nothing but itself.
@@ -163,7 +163,7 @@ impl Restore {
         is_right
     }
 
-    pub(super) fn add_references(&mut self, at: usize, lists: Vec<Vec<Held>>) -> bool {
+    pub(super) fn add_references(&mut self, at: usize, lists: Vec<Vec<LogKey>>) -> bool {
         let (range, kept @ None) = &mut self.references[at] else { return true };
         let digests = &self.manifest.runs[range.clone()];
         let runs = digests.iter().zip(&lists).map(|(digest, held)| Run::new(digest.first, held));

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use keyturn_chain::control::{Author, Change, Control, Proposal, Request};
 use keyturn_chain::{
-    AccountId, Action, Amount, Body, Founder, Genesis, Header, Height, History, Order, Outcome,
-    Payment, Reference, Rekeying, Round, Transfer, ValidatorId, Weight, decode, encode,
+    AccountId, Action, Amount, Body, Founder, Genesis, Header, Height, History, Life, Order,
+    Outcome, Payment, Reference, Rekeying, Round, Transfer, ValidatorId, Weight, decode, encode,
 };
 use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, SecretKey, Signer, Suite};
 use keyturn_governance::Reporter;
@@ -37,11 +37,11 @@ pub fn pay(receiver: u32, amount: u64) -> Action {
 }
 
 pub fn payment(number: u32, receiver: u32, amount: u64) -> Payment {
-    Payment { reference: reference(number), receiver: id(receiver), amount: Amount(amount) }
+    Payment::new(reference(number), id(receiver), Amount(amount))
 }
 
 pub fn open(signer: &Signer, amount: u64) -> Action {
-    Action::Open { keys: signer.keys().into(), amount: Amount(amount) }
+    Action::open(signer.keys(), Amount(amount))
 }
 
 pub fn batch(transfers: &[Transfer]) -> Arc<Batch> {
@@ -95,13 +95,13 @@ impl Bank {
     /// An order that is valid for as long as a client that knows the tip can make it.
     pub fn order(&self, sender: u32, number: u32, action: Action) -> Order {
         let last_valid = self.state.height() + WINDOW;
-        Order { sender: id(sender), reference: reference(number), last_valid, after: None, action }
+        Order::new(id(sender), reference(number), last_valid, action)
     }
 
     /// `order` as a long one that follows what its sender has sent so far.
     pub fn long(&self, order: Order) -> Order {
         let sent = self.state.account(&order.sender).unwrap().sent();
-        Order { after: Some(sent.hash.into()), ..order }
+        Order { life: Life::After(sent.hash.into()), ..order }
     }
 
     pub fn sign(&self, order: Order, signer: &Signer) -> Transfer {

@@ -56,8 +56,8 @@ fn members_whose_references_are_used_drop_singly() {
 fn attempts_that_keep_the_rule_pay_once_however_they_are_grouped_and_replayed() {
     for first_sent in 0..=WINDOW {
         let mut bank = bank();
-        let [a, b, c] = [payment(1, 1, 1), payment(2, 1, 10), payment(3, 1, 20)];
-        let attempts = [&[a][..], &[b, a], &[c, b, a]].map(|some| bank.bulk(0, some));
+        let all = [payment(3, 1, 20), payment(2, 1, 10), payment(1, 1, 1)];
+        let attempts = [2, 1, 0].map(|first| bank.bulk(0, &all[first..]));
         bank.commit(&attempts[..1]);
         bank.idle(first_sent);
         (0..2 * WINDOW).for_each(|_| drop(bank.commit(&attempts)));

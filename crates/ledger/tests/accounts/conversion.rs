@@ -19,8 +19,12 @@ fn is_short(bank: &Bank, state: &State, id: &AccountId) -> bool {
     proof.check(bank.tip().unwrap()).unwrap();
     let (account, tree) = (&proof.account, proof.state.accounts);
     let (suite, fingerprint) = (account.keys.suite().unwrap(), account.keys.fingerprint());
-    let short =
-        ShortAccount { posting: &account.posting, sent: None, suite, fingerprint: &fingerprint };
+    let short = ShortAccount {
+        posting: &account.posting,
+        standing: &keyturn_chain::Standing::Unrecorded,
+        suite,
+        fingerprint: &fingerprint,
+    };
     tree.check(&short, proof.position, &proof.path).is_ok()
 }
 

@@ -43,7 +43,7 @@ impl Board {
     }
 
     fn opening(&self) -> Action {
-        Action::Open { keys: self.owner.clone(), amount: Amount(10) }
+        Action::open(self.owner.clone(), Amount(10))
     }
 
     /// The order that gives account 0 to this board.
@@ -175,7 +175,7 @@ fn a_board_that_is_too_large_or_has_a_bad_key_gets_no_account() {
     ];
     let mut bank = Bank::of_version_4(funded(1));
     for (number, keys) in (1..).zip(owners) {
-        let opening = bank.transfer(0, number, Action::Open { keys, amount: Amount(1) });
+        let opening = bank.transfer(0, number, Action::open(keys, Amount(1)));
         assert_eq!(bank.commit(&[opening]), [Rejected(Reason::BadKeys)]);
     }
 }

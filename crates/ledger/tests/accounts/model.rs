@@ -81,7 +81,9 @@ impl Model {
                 self.people[sender].keys = keys.clone();
                 return Ok(());
             }
-            Action::Bulk { .. } | Action::Claim { .. } => unreachable!("no member is one"),
+            Action::Bulk { .. } | Action::Claim { .. } | Action::Cancel => {
+                unreachable!("no member is one")
+            }
         };
         let left = self.people[sender].balance.checked_sub(amount);
         self.people[sender].balance = left.ok_or(Reason::InsufficientFunds)?;

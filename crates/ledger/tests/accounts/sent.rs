@@ -1,7 +1,7 @@
 //! The record of what an account has sent.
 
 use keyturn_chain::control::Change;
-use keyturn_chain::{Entry, Height, Sent, SentOrder, encode};
+use keyturn_chain::{Entry, Height, Sent, SentOrder, Standing, encode};
 use keyturn_crypto::{Hash, ProtocolVersion, Suite};
 use keyturn_ledger::{Part, Rebuild, SnapshotError};
 
@@ -28,7 +28,7 @@ fn the_record_starts_from_all_earlier_entries_and_strangers_never_move_it() {
     let mut bank = upgraded();
     let before = bank.state.account(&id(0)).unwrap();
     let start = Sent { count: 2, hash: before.posting.entries_hash, height: Height(0) };
-    assert_eq!((before.sent, sent(&bank, 0)), (None, start));
+    assert_eq!((before.standing, sent(&bank, 0)), (Standing::Unrecorded, start));
     assert_ne!(start.hash, Hash::default(), "a wallet that knows nothing does not match");
     for number in 10..13 {
         bank.commit(&[bank.transfer(1, number, pay(0, 1)), bank.transfer(2, number, pay(0, 1))]);
@@ -108,8 +108,8 @@ fn a_proof_with_another_record_or_none_is_refused() {
     bank.commit(&[bank.transfer(0, 3, pay(1, 1))]);
     let mut proof = bank.state.prove_account(&id(0)).unwrap();
     let older = Sent { height: Height(0), ..proof.account.sent() };
-    for sent in [None, Some(older)] {
-        proof.account.sent = sent;
+    for standing in [Standing::Unrecorded, Standing::V4(older)] {
+        proof.account.standing = standing;
         assert!(proof.check(bank.tip().unwrap()).is_err());
     }
 }

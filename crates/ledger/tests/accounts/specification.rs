@@ -39,7 +39,7 @@ fn example() -> (String, Vec<(&'static str, String)>) {
         checkpoint_header: None,
     };
     file.verify(&mut Trust::new(&bank.genesis, None).unwrap()).unwrap();
-    let entry = Entry::of_account(&id(0), header.height, &execution.body)[0];
+    let entry = Entry::of_account(&id(0), header.height, &execution.body).remove(0);
     let values = vec![
         ("genesis hash", network.to_string()),
         ("committee hash", header.committee.to_string()),
@@ -61,7 +61,7 @@ fn example_of_version_4() -> Vec<(&'static str, String)> {
     let (network, holders) = (bank.genesis.hash(), [0, 1, 2].map(signer));
     let owner = Owner::from(Joint::new(2, holders.iter().map(|it| it.keys())).unwrap());
     let sender = AccountId::of_owner(&owner);
-    bank.commit(&[bank.transfer(0, 1, Action::Open { keys: owner.clone(), amount: Amount(50) })]);
+    bank.commit(&[bank.transfer(0, 1, Action::open(owner.clone(), Amount(50)))]);
     let bulk = Order::bulk(sender, Height(1000), &[payment(1, 0, 10), payment(2, 1, 20)]).unwrap();
     let order = bank.long(bulk);
     let approvals = [0, 1].map(|at| holders[at].approve(&owner, &network, &order).unwrap());

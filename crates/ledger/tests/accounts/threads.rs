@@ -20,10 +20,12 @@ fn mixed_block(bank: &Bank, block: u32) -> Vec<Transfer> {
     let ids = Vec::from_iter((0..ACCOUNTS + 200).map(id));
     let transfer = |at: u32| {
         let (sender, first) = (draw(at, 0), 20_000 * block + 16 * at);
-        let payment = |number| Payment {
-            reference: reference(number - number % 50 / 49),
-            receiver: ids[draw(number, 1) as usize],
-            amount: Amount((number % 7).into()),
+        let payment = |number| {
+            Payment::new(
+                reference(number - number % 50 / 49),
+                ids[draw(number, 1) as usize],
+                Amount((number % 7).into()),
+            )
         };
         let single = |action: Action| bank.transfer(sender, first, action);
         match at % 20 {

@@ -39,7 +39,7 @@ fn a_settled_payment_has_a_receipt_and_provable_balances() {
 fn each_rejection_is_final_and_moves_no_money() {
     let mut bank = Bank::new(2);
     let keys = |scheme, bytes| Keys::from(PublicKey { scheme, bytes });
-    let bad = |keys| Action::Open { keys, amount: Amount(1) };
+    let bad = |keys: keyturn_crypto::Owner| Action::open(keys, Amount(1));
     let cases = [
         (pay(1, BALANCE + 1), Reason::InsufficientFunds),
         (pay(1, u64::MAX), Reason::InsufficientFunds),
@@ -74,10 +74,7 @@ fn an_unfit_transfer_is_refused_by_name_and_leaves_no_trace() {
         (bank.transfer(9, 1, pay(1, 1)), Refusal::UnknownSender),
         (until(1), Refusal::Expired { last_valid: Height(1), open: Height(2) }),
         (until(13), Refusal::TooFarAhead { last_valid: Height(13), most: Height(12) }),
-        (
-            bank.transfer(0, 1, Action::Open { keys: huge.into(), amount: Amount(1) }),
-            Refusal::TooLarge(32_768),
-        ),
+        (bank.transfer(0, 1, Action::open(huge, Amount(1))), Refusal::TooLarge(32_768)),
         (bank.sign(good.order.clone(), &signer(1)), forged),
         (good.order.clone().sign(&Hash::raw(b"another network"), &signer(0)), forged),
         (

@@ -63,7 +63,7 @@ fn the_header_commits_to_the_witnesses_and_an_audit_finds_any_that_a_quorum_fals
         (|body| bulk(body).1.clear(), Mismatch::Listing),
         (
             |body| {
-                let extra = (9, bulk(body).1[0].1);
+                let extra = (9, bulk(body).1[0].1.clone());
                 bulk(body).1.push(extra)
             },
             Mismatch::Listing,

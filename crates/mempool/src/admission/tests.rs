@@ -3,8 +3,8 @@ use std::sync::Arc;
 
 use keyturn_api::{Progress, Receipts};
 use keyturn_chain::{
-    AccountId, Amount, Body, Epochs, Height, History, Order, Outcome, Payment, Reason, Reference,
-    Round, StoredHeader,
+    AccountId, Amount, Body, Epochs, Height, History, Life, Order, Outcome, Payment, Reason,
+    Reference, Round, StoredHeader,
 };
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, SignatureError, Signatures};
 use keyturn_ledger::Bundle;
@@ -53,7 +53,7 @@ fn client() -> Client {
 
 fn opening(number: u128) -> Transfer {
     let mut opening = pay(0, 0);
-    opening.order.action = Action::Open { keys: Keys::default().into(), amount: Amount(0) };
+    opening.order.action = Action::open(Keys::default(), Amount(0));
     (opening.order.reference, opening.order.last_valid) =
         (Reference(number.to_le_bytes()), Height(9999));
     opening
@@ -62,7 +62,7 @@ fn opening(number: u128) -> Transfer {
 fn pay(reference: u8, amount: u64) -> Transfer {
     let action = Action::Pay { receiver: AccountId([2; 32]), amount: Amount(amount) };
     let (sender, reference) = (AccountId([1; 32]), Reference([reference; 16]));
-    let order = Order { sender, reference, last_valid: Height(10), after: None, action };
+    let order = Order::new(sender, reference, Height(10), action);
     Transfer { order, signatures: Signatures(vec![7; 64]) }
 }
 
@@ -315,7 +315,7 @@ fn a_confirmation_serves_no_resend_that_came_after_it_was_asked_for() {
 #[test]
 fn blocks_that_void_a_verdict_do_not_void_its_confirmation() {
     let (mut entry, mut long) = (Entry::new(), pay(1, 5));
-    long.order.after = Some(Arc::default());
+    long.order.life = Life::After(Arc::default());
     let (call, out_of_turn) = (entry.send(&[&long]), Admissibility::Refused(Refusal::OutOfTurn));
     for other in 2..5 {
         let check = entry.unchecked();
@@ -333,7 +333,7 @@ fn a_long_order_is_out_of_turn_only_if_a_whole_search_finds_no_outcome() {
     use ErrorCode::{Busy, CatchingUp, NotFound, OutOfTurn, Pruned, Undecided};
     let answers = [NotFound, Pruned, Busy, CatchingUp, Undecided].map(|failure| {
         let (mut entry, mut long) = (Entry::new(), pay(1, 5));
-        long.order.after = Some(Arc::default());
+        long.order.life = Life::After(Arc::default());
         let (call, verdict) = (entry.send(&[&long]), Admissibility::Refused(Refusal::OutOfTurn));
         let check = entry.unchecked();
         entry.judge(check, vec![verdict]);
@@ -349,7 +349,7 @@ fn a_long_order_is_out_of_turn_only_if_a_whole_search_finds_no_outcome() {
 /// A long order that is out of turn, whose search has outlasted three blocks with its sender.
 fn with_a_slow_search() -> (Entry, RequestId, Member) {
     let (mut entry, mut long) = (Entry::new(), pay(1, 5));
-    long.order.after = Some(Arc::default());
+    long.order.life = Life::After(Arc::default());
     let (call, out_of_turn) = (entry.send(&[&long]), Admissibility::Refused(Refusal::OutOfTurn));
     let check = entry.unchecked();
     entry.judge(check, vec![out_of_turn]);

@@ -381,8 +381,8 @@ impl Waiting {
     fn may_follow(&self, member: Member, rejected: &Order, height: Height) -> bool {
         let Some(attempt) = self.attempts.get(&member.ticket.attempt) else { return false };
         let own = &attempt.transfer.order;
-        own.after.is_some()
-            && own.after != rejected.after
+        own.after().is_some()
+            && own.life != rejected.life
             && own.last_valid > height + self.window_blocks
             && own.member(member.place as usize).is_same_payment(rejected)
     }
@@ -391,7 +391,7 @@ impl Waiting {
     fn is_decided_by(&self, member: Member, (listed, outcome): &(Transfer, Outcome)) -> bool {
         let Some(attempt) = self.attempts.get(&member.ticket.attempt) else { return false };
         let (own, listed) = (attempt.transfer.order.member(member.place as usize), &listed.order);
-        let is_same_attempt = (own.last_valid, &own.after) == (listed.last_valid, &listed.after);
+        let is_same_attempt = (own.last_valid, &own.life) == (listed.last_valid, &listed.life);
         own.is_same_payment(listed) && (is_same_attempt || *outcome == Outcome::Settled)
     }
 
@@ -426,7 +426,7 @@ impl Waiting {
             let order = &attempt.transfer.order;
             let has_expired = attempt.offered_at.is_some() && order.last_valid <= height;
             // Any other order of its sender voids a long one, which may not expire for days.
-            let may_be_void = order.after.is_some() && senders.contains(&order.sender);
+            let may_be_void = order.after().is_some() && senders.contains(&order.sender);
             doubts_all
                 || has_expired
                 || displaced.contains(&id)

@@ -20,7 +20,7 @@ const STATEMENT: Statement =
 
 fn transfer(action: Action) -> Transfer {
     let (sender, reference) = (AccountId([1; 32]), Reference([2; 16]));
-    let order = Order { sender, reference, last_valid: Height(40), after: None, action };
+    let order = Order::new(sender, reference, Height(40), action);
     order.sign(&genesis("test").hash(), &signer(0, Suite::CLASSICAL))
 }
 
@@ -47,8 +47,7 @@ pub fn certificate(signers: u32, suite: Suite) -> Certificate {
 
 fn messages() -> Vec<Message> {
     let keys = signer(1, Suite::CLASSICAL).keys();
-    let transfers =
-        vec![payment(), transfer(Action::Open { keys: keys.into(), amount: Amount(1) })];
+    let transfers = vec![payment(), transfer(Action::open(keys, Amount(1)))];
     let want = Want::Certificates { height: Height(2), prepared: vec![Round(0)], skipped: vec![] };
     let report = Report {
         inquiry: Inquiry { nonce: [6; 16], attempt: 1, about: Some(ValidatorId(1)) },

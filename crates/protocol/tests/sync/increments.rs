@@ -20,7 +20,7 @@ fn open_an_account(network: &mut Network) {
     let sender: Signer =
         secret(Scheme::ED25519, "idle", height.0 as u32 * 31 % IDLE_ACCOUNTS).into();
     let keys = Signer::from(secret(Scheme::ML_DSA_65, "opened", height.0 as u32)).keys();
-    let action = Action::Open { keys: keys.into(), amount: Amount(5) };
+    let action = Action::open(keys, Amount(5));
     let order = Order { sender: AccountId::of(&sender.keys()), action, ..usual };
     let transfers = vec![order.sign(&network.genesis.hash(), &sender), network.transfer()];
     let bundle = Bundle { controls: Vec::new(), transfers };

@@ -90,13 +90,12 @@ impl Network {
         self.references += 1;
         let sender = self.references as u32;
         let receiver = AccountId::of(&account(sender + 1).keys());
-        let order = Order {
-            sender: AccountId::of(&account(sender).keys()),
-            reference: Reference(self.references.to_le_bytes()),
-            last_valid: self.height() + 5,
-            after: None,
-            action: Action::Pay { receiver, amount: Amount(1) },
-        };
+        let order = Order::new(
+            AccountId::of(&account(sender).keys()),
+            Reference(self.references.to_le_bytes()),
+            self.height() + 5,
+            Action::Pay { receiver, amount: Amount(1) },
+        );
         order.sign(&self.genesis.hash(), &account(sender))
     }
 

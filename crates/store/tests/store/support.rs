@@ -34,13 +34,12 @@ pub fn account(number: u64) -> AccountId {
 /// account 0, and account 1 + `height` % 7.
 pub fn body(height: u64) -> Body {
     let transfer = |position: u64| {
-        let order = Order {
-            sender: account(position),
-            reference: Reference(u128::from(height % 20).to_le_bytes()),
-            last_valid: Height(height + position * WINDOW_BLOCKS),
-            after: None,
-            action: Action::Pay { receiver: account(9), amount: Amount(height) },
-        };
+        let order = Order::new(
+            account(position),
+            Reference(u128::from(height % 20).to_le_bytes()),
+            Height(height + position * WINDOW_BLOCKS),
+            Action::Pay { receiver: account(9), amount: Amount(height) },
+        );
         (Transfer { order, signatures: Signatures::default() }, Outcome::Settled)
     };
     let posting = |number| Posting {

@@ -168,13 +168,7 @@ async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) 
     let send = async {
         loop {
             let (Payment { reference, action }, height) = (change.clone(), light.height());
-            let order = Order {
-                sender: wallet.id,
-                reference,
-                last_valid: light.last_valid(height),
-                after: None,
-                action,
-            };
+            let order = Order::new(wallet.id, reference, light.last_valid(height), action);
             let transfer = signed(|| order.sign(&light.network(), signer))?;
             match client
                 .pay_signed_from(Some(wallet), vec![transfer], payments, |_, _| ())

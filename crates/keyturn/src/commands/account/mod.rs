@@ -129,7 +129,7 @@ impl Open {
                 Ok(checked?)
             })?;
         }
-        self.sending.run(&self.source, &self.from, Action::Open { keys, amount: self.amount })
+        self.sending.run(&self.source, &self.from, Action::open(keys, self.amount))
     }
 }
 

@@ -130,7 +130,7 @@ impl Args {
                 debits -= entry.change().min(0);
                 match &mut csv {
                     Some(csv) => csv.write(&describe_entry(entry, format_time(time).into()))?,
-                    None => kept.push((*entry, time)),
+                    None => kept.push((entry.clone(), time)),
                 }
             }
             let Some(next) = next else { break };

@@ -29,8 +29,7 @@ pub async fn move_and_freeze(localnet: &Localnet) -> Result<Accounts> {
     let (network, client) = (light.network(), Client::start(light));
     let send = async |index, keys: Signer, reference, action| {
         let last_valid = client.light().last_valid(client.height().await);
-        let order =
-            Order { sender: accounts.id(index), reference, last_valid, after: None, action };
+        let order = Order::new(accounts.id(index), reference, last_valid, action);
         client.submit(order.sign(&network, &keys), None).answer().await
     };
     let lattice = |index| accounts.signer_of_suite(index, Suite::LATTICE);

@@ -51,7 +51,7 @@ fn a_look_up_names_every_outcome_and_money_that_moved_counts_most() {
         let receiver = AccountId::of(&accounts.signer(1).keys());
         let (signer, action) = (accounts.signer(0), Action::Pay { receiver, amount: Amount(15) });
         let (sender, reference) = (AccountId::of(&signer.keys()), text.reference());
-        let order = Order { sender, reference, last_valid, after: None, action };
+        let order = Order::new(sender, reference, last_valid, action);
         let send = async {
             let client = Client::start(sandbox.light(&net));
             let sent_at =

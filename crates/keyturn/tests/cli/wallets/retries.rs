@@ -110,7 +110,7 @@ fn known_limit_the_chain_refuses_a_reference_that_a_program_signs_again_after_th
         let signer = wallet.payer(light).await?.signer;
         let (reference, last_valid) = (Reference([7; 16]), light.last_valid(light.height()));
         let action = Action::Pay { receiver: sender, amount: Amount(1) };
-        let order = Order { sender, reference, last_valid, after: None, action };
+        let order = Order::new(sender, reference, last_valid, action);
         Ok(client.submit(order.sign(&light.network(), &signer), None).answer().await)
     };
     let first = block_on(sign_and_submit()).unwrap();

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use keyturn::localnet::Localnet;
 use keyturn_api::{ErrorCode, paths};
-use keyturn_chain::{Action, Amount, Order, Outcome, SentOrder};
+use keyturn_chain::{Action, Amount, Life, Order, Outcome, SentOrder};
 use keyturn_client::ReferenceText;
 use keyturn_crypto::Hash;
 use parking_lot::Mutex;
@@ -27,7 +27,8 @@ fn hash_after(draft: &Value) -> Hash {
         sender: from_value(draft["sender"].clone()).unwrap(),
         reference: text.reference(),
         last_valid: from_value(draft["last_valid"].clone()).unwrap(),
-        after: Some(Arc::new(after)),
+        life: Life::After(Arc::new(after)),
+        details: Default::default(),
         action: Action::Pay {
             receiver: from_value(line["to"].clone()).unwrap(),
             amount: Amount(1),

@@ -101,8 +101,7 @@ impl ClientArgs {
             (Wallet::create(path, Suite::LATTICE)?, Client::start(light.clone()));
         let funder = Payer { account: funded.id(0), signer: funded.signer(0) };
         let amount = Amount(self.entries + 1);
-        pay(&client, &funder, [Action::Open { keys: AccountFile::read(path)?.keys, amount }])
-            .await?;
+        pay(&client, &funder, [Action::open(AccountFile::read(path)?.keys, amount)]).await?;
         let (payer, receiver): (_, AccountId) = (wallet.payer(light).await?, funder.account);
         for done in (0..self.entries).step_by(FILL_PAYMENTS as usize) {
             progress(format_args!("{done} of {} entries made", self.entries));

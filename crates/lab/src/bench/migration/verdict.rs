@@ -86,7 +86,7 @@ impl Verdict {
 impl Reconciliation<'_> {
     fn read(&mut self, height: Height, body: &Body) {
         for (transfer, outcome) in &body.transfers {
-            if let Action::Open { keys, amount } = &transfer.order.action {
+            if let Action::Open { keys, amount, .. } = &transfer.order.action {
                 // A load opens its accounts of other suites, which had nothing in genesis.
                 if *outcome == Outcome::Settled {
                     let amount = i128::from(amount.0);

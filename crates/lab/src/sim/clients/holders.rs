@@ -21,7 +21,7 @@ impl Simulation {
         let (keys, secrets) = self.new_joint(threshold, suites);
         self.clients.owners.push(Person::new((keys.clone(), secrets)));
         let (reference, amount) = (Reference(self.clients.rng.bytes()), Amount(100));
-        self.order_at(machine, owner, reference, Action::Open { keys, amount })
+        self.order_at(machine, owner, reference, Action::open(keys, amount))
     }
 
     /// Has `owner` ask `machine` to hand its account to new holders of these `suites`.

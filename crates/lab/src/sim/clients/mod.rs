@@ -148,7 +148,7 @@ impl Simulation {
         Payment {
             owner,
             first_signed,
-            order: Order { sender, reference, last_valid, after: None, action },
+            order: Order::new(sender, reference, last_valid, action),
             attempts: 0,
             retry_at: self.now + PATIENCE,
             retry_height: first_signed + PATIENCE_BLOCKS,

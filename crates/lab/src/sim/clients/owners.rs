@@ -81,7 +81,7 @@ impl Simulation {
             if self.clients.owners.len() < MAX_OWNERS {
                 self.clients.owners.push(Person::new(new));
             }
-            return Action::Open { keys, amount: Amount(self.rng.number(0..=BALANCE.0 / 4)) };
+            return Action::open(keys, Amount(self.rng.number(0..=BALANCE.0 / 4)));
         }
         self.rekeying(owner, reference, new)
     }

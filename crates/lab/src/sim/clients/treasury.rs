@@ -90,7 +90,7 @@ impl Simulation {
 
     /// Whether `order` is long, and the next block must take it.
     fn has_its_turn(&self, order: &Order) -> bool {
-        order.after.as_deref() == Some(&self.judge.sent.hash_of(&order.sender))
+        order.after() == Some(&self.judge.sent.hash_of(&order.sender))
             && order.last_valid > self.judge.height()
             && self.judge.committee().version.has(Rule::LongOrders)
             && !self.is_frozen(&order.sender)
@@ -125,11 +125,11 @@ impl Simulation {
             let receiver = self.clients.owners[rng.index(ACCOUNTS)].account;
             // One of nothing is rejected, which voids the rest of its row.
             let (reference, amount) = (Reference(rng.bytes()), Amount(rng.number(0..=9)));
-            treasury.invoices.push(Payment { reference, receiver, amount });
+            treasury.invoices.push(Payment::new(reference, receiver, amount));
         }
         let is_unpaid =
-            |invoice: &Payment| !treasury.record.references.contains(&invoice.reference);
-        let mut unpaid = rng.shuffled(treasury.invoices.iter().copied().filter(is_unpaid));
+            |invoice: &&Payment| !treasury.record.references.contains(&invoice.reference);
+        let mut unpaid = rng.shuffled(treasury.invoices.iter().filter(is_unpaid).cloned());
         unpaid.truncate(1 + rng.index(6));
 
         let has_long_orders = self.judge.committee().version.has(Rule::LongOrders);
@@ -150,7 +150,7 @@ impl Simulation {
                 let (reference, keys) = (self.clients.rng.bytes(), self.draw_joint(TREASURER));
                 let reference = Reference(reference);
                 let action = self.rekeying(TREASURER, reference, keys);
-                row.push(Order { sender, reference, last_valid, after: None, action });
+                row.push(Order::new(sender, reference, last_valid, action));
             }
             for order in Order::in_a_row(hash, row) {
                 treasury.signed.push_back(self.sign_order(TREASURER, order));

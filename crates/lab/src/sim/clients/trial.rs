@@ -61,6 +61,6 @@ impl Simulation {
         // A node that is a block or two behind must not find it too far ahead.
         let last_valid = self.judge.height() + (self.genesis.window_blocks - 2);
         let action = Action::Pay { receiver: sender, amount: Amount(0) };
-        Order { sender, reference, last_valid, after: None, action }
+        Order::new(sender, reference, last_valid, action)
     }
 }

@@ -130,8 +130,8 @@ impl Books {
                     && self.accounts.contains_key(&receiver);
                 settles && self.pay(order.sender, receiver, amount)
             }
-            Action::Open { keys, amount } => {
-                let id = AccountId::of_owner(keys);
+            Action::Open { keys, amount, kind } => {
+                let id = AccountId::of_kind(*kind, keys);
                 let is_allowed = rules.is_none_or(|rules| {
                     rules.openers.as_ref().is_none_or(|openers| openers.contains(&order.sender))
                         && (rules.classical == ClassicalAccounts::Open || !is_classical(keys))
@@ -154,7 +154,7 @@ impl Books {
                 }
                 settles
             }
-            Action::Bulk { .. } => false,
+            Action::Bulk { .. } | Action::Cancel => false,
         }
     }
 

@@ -39,13 +39,13 @@ impl SentRecords {
         signed: &[Transfer],
     ) -> Verdict {
         let mut senders = BTreeSet::new();
-        for Order { sender, reference, last_valid, after, .. } in signed.iter().map(|it| &it.order)
-        {
+        for order in signed.iter().map(|it| &it.order) {
+            let (Order { sender, reference, last_valid, .. }, after) = (order, order.after());
             let life = self.window_blocks * if after.is_some() { LONG_WINDOWS } else { 1 };
             let is_near = *last_valid <= height + life;
             require!(is_near, ExactlyOnce, "{reference} is valid for too long after {height}")?;
             let has_turn = senders.insert(sender) && version >= ProtocolVersion::V4;
-            let is_due = after.as_deref().is_none_or(|it| has_turn && *it == self.hash_of(sender));
+            let is_due = after.is_none_or(|it| has_turn && *it == self.hash_of(sender));
             require!(is_due, ExactlyOnce, "block {height} holds the void long order {reference}")?;
         }
         if version < ProtocolVersion::V4 {
@@ -77,6 +77,6 @@ impl SentRecords {
 fn id_of(order: &Order) -> [u8; 32] {
     let Hash(mut id) = Hash::of(Domain::new("keyturn/1/transfer-id"), order);
     id[..8].copy_from_slice(&order.last_valid.0.to_be_bytes());
-    id[0] |= u8::from(order.after.is_some()) << 7;
+    id[0] |= u8::from(order.after().is_some()) << 7;
     id
 }

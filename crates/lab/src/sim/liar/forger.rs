@@ -331,7 +331,7 @@ impl Simulation {
             },
         };
         let last_valid = self.judge.height() + self.genesis.window_blocks;
-        Some(Order { sender, reference, last_valid, after: None, action }.sign(&network, &signer))
+        Some(Order::new(sender, reference, last_valid, action).sign(&network, &signer))
     }
 
     /// Owners never go back to keys that they had before.

@@ -141,13 +141,12 @@ impl Simulation {
             bundle.controls.extend(body.controls.iter().map(|(control, _)| control.clone()));
         }
         let account = self.clients.accounts().next().expect("genesis has accounts");
-        let order = Order {
-            sender: account,
-            reference: Reference(self.rng.bytes()),
-            last_valid: batch.height() + 5,
-            after: None,
-            action: Action::Pay { receiver: account, amount: Amount(1) },
-        };
+        let order = Order::new(
+            account,
+            Reference(self.rng.bytes()),
+            batch.height() + 5,
+            Action::Pay { receiver: account, amount: Amount(1) },
+        );
         let stolen = bundle.transfers.first().map(|transfer| transfer.signatures.clone());
         bundle
             .transfers

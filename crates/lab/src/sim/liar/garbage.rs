@@ -126,10 +126,8 @@ impl Spammer<'_> {
         let sender = self.accounts[rng.index(self.accounts.len())];
         let action = Action::Pay { receiver: sender, amount: Amount(1) };
         let reference = Reference(rng.bytes());
-        let (order, keys) = (
-            Order { sender, reference, last_valid, after: None, action },
-            self.state.account(&sender)?.keys,
-        );
+        let (order, keys) =
+            (Order::new(sender, reference, last_valid, action), self.state.account(&sender)?.keys);
         if let Some(keys) = keys.sole() {
             return Some(order.sign(&self.network, &impostor(keys)?));
         }

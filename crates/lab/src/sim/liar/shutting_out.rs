@@ -85,8 +85,7 @@ impl Simulation {
     fn stuffing(&mut self) -> Bundle {
         let action = Action::Rekey { keys: Keys::default().into(), proof: Signatures::default() };
         let (sender, reference) = (AccountId(self.rng.bytes()), Reference([0; 16]));
-        let order =
-            Order { sender, reference, last_valid: self.height().next(), after: None, action };
+        let order = Order::new(sender, reference, self.height().next(), action);
         let transfer = Transfer { order, signatures: Signatures::default() };
         let count = (self.limits().batch() - 64) / wire_length(&transfer);
         Bundle { controls: Vec::new(), transfers: vec![transfer; count] }

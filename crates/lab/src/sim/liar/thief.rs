@@ -3,7 +3,7 @@
 //! The thief has the secrets of one holder fewer than an account needs, and of all its former ones.
 //! From a frozen account it also takes every holder that the forger can sign for.
 
-use keyturn_chain::{Action, Amount, Order, Reference, Transfer};
+use keyturn_chain::{Action, Amount, Life, Order, Reference, Transfer};
 use keyturn_crypto::{Digest, Joint, Owner, Signatures, Signer};
 
 use crate::sim::Simulation;
@@ -30,7 +30,8 @@ impl Simulation {
             sender,
             reference: Reference(rng.bytes()),
             last_valid: self.judge.height() + self.genesis.window_blocks / 2,
-            after: rng.percent(50).then(|| self.judge.sent.hash_of(&sender).into()),
+            life: Life::after(rng.percent(50).then(|| self.judge.sent.hash_of(&sender))),
+            details: Default::default(),
             action: Action::Pay { receiver: sender, amount: Amount(1) },
         };
         let former = self.judge.books.former_keys_of(&sender).filter(|_| rng.percent(20)).cloned();

@@ -50,10 +50,12 @@ impl<'a> Load<'a> {
         }
         let mut account = || self.rng.sample(self.ranks) as usize - 1;
         let sender = account();
-        let payment = |row: usize| Payment {
-            reference: Reference((row as u128).to_le_bytes()),
-            receiver: stage.account_ids[account()],
-            amount: Amount(1),
+        let payment = |row: usize| {
+            Payment::new(
+                Reference((row as u128).to_le_bytes()),
+                stage.account_ids[account()],
+                Amount(1),
+            )
         };
         let payments: Vec<_> = (first..first + stage.scenario.bulk).map(payment).collect();
         let last_valid = height + (stage.genesis.window_blocks - 10);

@@ -1,0 +1,73 @@
+//! What an order may say of itself from protocol version 5: when it was created, and a memo.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// They are signed and public, and show in receipts and statements.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Details {
+    /// Milliseconds since 1970. With the sender and the reference, it names a dated account's
+    /// payment, so every attempt at that payment must have the same.
+    pub created: Option<u64>,
+    pub memo: Memo,
+}
+
+impl Details {
+    pub const NONE: Self = Self { created: None, memo: Memo(None) };
+
+    #[inline]
+    pub fn is_none(&self) -> bool {
+        self.created.is_none() && self.memo.is_empty()
+    }
+}
+
+/// Up to [`Self::MAX_BYTES`] bytes that mean nothing to the chain. They need not be text.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Memo(Option<Arc<[u8]>>);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("the memo has {0} bytes, and may have at most {most}", most = Memo::MAX_BYTES)]
+pub struct MemoTooLong(pub usize);
+
+impl Memo {
+    pub const MAX_BYTES: usize = 140;
+
+    #[inline]
+    pub fn new(bytes: &[u8]) -> Result<Self, MemoTooLong> {
+        match bytes.len() {
+            0 => Ok(Self(None)),
+            1..=Self::MAX_BYTES => Ok(Self(Some(bytes.into()))),
+            len => Err(MemoTooLong(len)),
+        }
+    }
+
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_deref().unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+}
+
+/// Its length takes one byte, since every member of a bulk has one.
+impl BorshSerialize for Memo {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&[self.as_bytes().len() as u8])?;
+        writer.write_all(self.as_bytes())
+    }
+}
+
+impl BorshDeserialize for Memo {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = vec![0; u8::deserialize_reader(reader)?.into()];
+        reader.read_exact(&mut bytes)?;
+        Self::new(&bytes).map_err(io::Error::other)
+    }
+}
