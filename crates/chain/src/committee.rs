@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Rule, Suite};
 
 use crate::control::BlockSettings;
-use crate::{Epochs, Height, Rejection, ValidatorId, Weight};
+use crate::{Epochs, Height, Lineage, Rejection, ValidatorId, Weight};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Member {
@@ -30,7 +30,7 @@ impl Member {
 }
 
 /// The fields of a committee.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Roster {
     /// 0 at genesis, and one more at each change.
     pub number: u32,
@@ -56,11 +56,22 @@ pub struct Terms {
 /// Stands in place of the version, to announce that [`Terms`] come before the real one.
 const HAS_TERMS: ProtocolVersion = ProtocolVersion(0);
 
-/// A [`Roster`] and any [`Terms`], with their hash and the total weight worked out.
+/// Stands in place of the number, to announce the form of protocol version 5.
+const HAS_LINEAGE: u32 = u32::MAX;
+
+/// What a committee has beside its roster. The protocol version of the committee before it decides.
+#[derive(Debug, Clone, PartialEq, Eq)]
+enum Form {
+    Version1,
+    Version3(Terms),
+    Version5(Terms, Lineage),
+}
+
+/// A [`Roster`] and any [`Terms`] and [`Lineage`], with their hash and the total weight worked out.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Committee {
     roster: Roster,
-    terms: Option<Terms>,
+    form: Form,
     hash: Hash,
     total: Weight,
 }
@@ -75,29 +86,58 @@ impl Committee {
     }
 
     pub fn with_terms(roster: Roster, terms: Option<Terms>) -> Self {
+        Self::of(roster, terms.map_or(Form::Version1, Form::Version3))
+    }
+
+    /// A committee in the form that follows one of protocol version `before`. That form may have no
+    /// room for `terms` or `lineage`.
+    pub fn after(before: ProtocolVersion, roster: Roster, terms: Terms, lineage: Lineage) -> Self {
+        if before.has(Rule::Lineage) {
+            Self::of(roster, Form::Version5(terms, lineage))
+        } else {
+            Self::with_terms(roster, before.has(Rule::LateKeyWindow).then_some(terms))
+        }
+    }
+
+    /// This committee with another roster.
+    pub fn with_roster(&self, roster: Roster) -> Self {
+        Self::of(roster, self.form.clone())
+    }
+
+    fn of(roster: Roster, form: Form) -> Self {
         let total = roster.members.iter().map(|member| member.weight).sum();
-        let unhashed = Self { roster, terms, hash: Hash::default(), total };
+        let unhashed = Self { roster, form, hash: Hash::default(), total };
         Self { hash: Hash::of(Domain::new("keyturn/1/committee"), &unhashed), ..unhashed }
     }
 
     pub fn terms(&self) -> Option<Terms> {
-        self.terms
+        match self.form {
+            Form::Version1 => None,
+            Form::Version3(terms) | Form::Version5(terms, _) => Some(terms),
+        }
+    }
+
+    pub fn lineage(&self) -> Option<&Lineage> {
+        match &self.form {
+            Form::Version1 | Form::Version3(_) => None,
+            Form::Version5(_, lineage) => Some(lineage),
+        }
     }
 
     /// The block time and size at its heights, on a network that started with `first`.
     pub fn block_settings(&self, first: BlockSettings) -> BlockSettings {
-        self.terms.map_or(first, |terms| terms.blocks)
+        self.terms().map_or(first, |terms| terms.blocks)
     }
 
     /// Whether keys of an earlier suite still count for anything: always before protocol version 3,
     /// and from then on while a late-key window is open.
     pub fn trusts_old_keys(&self) -> bool {
-        self.terms.is_none_or(|terms| terms.late_keys_until.is_some())
+        self.terms().is_none_or(|terms| terms.late_keys_until.is_some())
     }
 
     /// The height at which the open late-key window ends. Before version 3 there is no such end.
     pub fn late_keys_until(&self, epochs: Epochs) -> Option<Height> {
-        match self.terms {
+        match self.terms() {
             Some(terms) => terms.late_keys_until,
             None => self
                 .version
@@ -180,9 +220,13 @@ impl Committee {
         require(self.suite.usable_in(self.version), "its suite is outside its protocol version")?;
         require(self.members.len() <= Self::MAX_MEMBERS, "it has more than 1,024 members")?;
         require(self.members.is_sorted_by(|a, b| a.id < b.id), "its members are out of order")?;
-        if let Some(terms) = self.terms {
+        if let Some(terms) = self.terms() {
             require(self.version.has(Rule::LateKeyWindow), "it has terms before version 3")?;
             require(terms.blocks.is_in_range(), "its block time or size is out of range")?;
+        }
+        if let Some(lineage) = self.lineage() {
+            require(self.version.has(Rule::Lineage), "it has a lineage before version 5")?;
+            lineage.check(self.first_height)?;
         }
         let mut seen = HashSet::new();
         for member in &self.members {
@@ -207,8 +251,15 @@ impl Committee {
         if self.version < old.version {
             return Err(Rejection::Handover("the protocol version falls"));
         }
-        if self.terms.is_some() != old.version.has(Rule::LateKeyWindow) {
+        if self.terms().is_some() != old.version.has(Rule::LateKeyWindow) {
             return Err(Rejection::Handover("terms follow version 3, always and only"));
+        }
+        if self.lineage().is_some() != old.version.has(Rule::Lineage) {
+            return Err(Rejection::Handover("a lineage follows version 5, always and only"));
+        }
+        if let Some(lineage) = self.lineage() {
+            lineage
+                .check_succeeds(old.lineage().unwrap_or(&Lineage::default()), self.first_height)?;
         }
         self.check()?;
         if self.suite == old.suite { Ok(()) } else { check_ratchet(old.suite, self.suite) }
@@ -237,15 +288,27 @@ impl Deref for Committee {
 
 impl BorshSerialize for Committee {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Some(terms) = self.terms else { return self.roster.serialize(writer) };
         let Roster { number, first_height, version, suite, members } = &self.roster;
-        (number, first_height, HAS_TERMS, terms, version, suite, members).serialize(writer)
+        match &self.form {
+            Form::Version1 => self.roster.serialize(writer),
+            Form::Version3(terms) => {
+                (number, first_height, HAS_TERMS, terms, version, suite, members).serialize(writer)
+            }
+            Form::Version5(terms, lineage) => {
+                (HAS_LINEAGE, &self.roster, terms, lineage).serialize(writer)
+            }
+        }
     }
 }
 
 impl BorshDeserialize for Committee {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (number, first_height, version) = BorshDeserialize::deserialize_reader(reader)?;
+        let number = u32::deserialize_reader(reader)?;
+        if number == HAS_LINEAGE {
+            let (roster, terms, lineage) = BorshDeserialize::deserialize_reader(reader)?;
+            return Ok(Self::of(roster, Form::Version5(terms, lineage)));
+        }
+        let (first_height, version) = BorshDeserialize::deserialize_reader(reader)?;
         let (terms, version) = match version {
             HAS_TERMS => (
                 Some(Terms::deserialize_reader(reader)?),

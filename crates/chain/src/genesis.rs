@@ -3,15 +3,14 @@
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{
-    Domain, Hash, Keys, ProtocolVersion, Rule, Signable, Signatures, Signer, Suite,
-};
+use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, Signable, Signatures, Signer, Suite};
 use serde::{Deserialize, Serialize};
 
 use crate::committee::Terms;
 use crate::control::BlockSettings;
 use crate::{
-    Amount, Committee, Epochs, Format, Height, Member, Rejection, Roster, ValidatorId, Weight,
+    Amount, Committee, Epochs, Format, Height, Lineage, Member, Rejection, Roster, ValidatorId,
+    Weight,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -132,7 +131,7 @@ impl Genesis {
             members: (0..).zip(&self.validators).map(member).collect(),
         };
         let terms = Terms { blocks: self.first_block_settings(), late_keys_until: None };
-        Committee::with_terms(roster, self.version.has(Rule::LateKeyWindow).then_some(terms))
+        Committee::after(self.version, roster, terms, Lineage::default())
     }
 
     pub fn check(&self) -> Result<(), Rejection> {

@@ -32,7 +32,7 @@ impl Handover {
         changed.members.retain(|member| old.member(member.id) != Some(member));
         let ids = old.members.iter().map(|member| member.id);
         let removed = ids.filter(|&id| committee.member(id).is_none()).collect();
-        let changed = Committee::with_terms(changed, committee.terms());
+        let changed = committee.with_roster(changed);
         HandoverDiff { header: header.clone(), seal: seal.clone(), changed, removed }
     }
 }
@@ -49,6 +49,6 @@ impl HandoverDiff {
         let gone: BTreeSet<_> = removed.into_iter().chain(replaced).collect();
         roster.members.extend(old.members.iter().filter(|old| !gone.contains(&old.id)).cloned());
         roster.members.sort_by_key(|member| member.id);
-        Handover { header, seal, committee: Committee::with_terms(roster, changed.terms()) }
+        Handover { header, seal, committee: changed.with_roster(roster) }
     }
 }

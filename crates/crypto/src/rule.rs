@@ -49,6 +49,8 @@ pub enum Rule {
     Seats,
     /// A committee takes over only once a quorum of it has accepted.
     AcceptedHandovers,
+    /// Committees list the retired schemes, and the heights at which the time was set back.
+    Lineage,
     /// A block's time is its proposer's clock, or its parent's time if that is later.
     ProposerTime,
 }
@@ -77,6 +79,7 @@ impl Rule {
             Self::LastingReferences
             | Self::Seats
             | Self::AcceptedHandovers
+            | Self::Lineage
             | Self::ProposerTime => ProtocolVersion::V5,
         }
     }

@@ -91,12 +91,13 @@ impl Governance {
         let first_height = self.epochs.next_open_start(self.height);
         let terms = self.planned_terms(slot.map(Slot::change), first_height);
         for unkeyed in members.iter_mut().filter(|member| member.keys.suite() != Some(suite)) {
-            if terms.is_some_and(|terms| !self.may_register_late(unkeyed, suite, terms)) {
+            if self.has(Rule::LateKeyWindow) && !self.may_register_late(unkeyed, suite, terms) {
                 unkeyed.keys = Keys::default();
             }
         }
         let roster = Roster { number: old.number + 1, first_height, version, suite, members };
-        Committee::with_terms(roster, terms)
+        let lineage = old.lineage().cloned().unwrap_or_default();
+        Committee::after(self.committee.version, roster, terms, lineage)
     }
 
     /// `validator`'s keys in the next committee, with or without an approved proposal. A rotated key

@@ -1,20 +1,63 @@
-//! Governance in a snapshot's manifest, which leaves a large set of used keys to chunks.
+//! Governance as bytes: its digest, and its form in a snapshot's manifest, which leaves a large set
+//! of used keys to chunks.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::Epochs;
+use keyturn_crypto::{Domain, Hash, Rule};
 
 use crate::Governance;
 
-/// Stands in place of the epoch's length, to announce that a policy comes before the real one. A
-/// state with no policy so has the bytes that it had before protocol version 3.
+/// Each of these stands in place of the epoch's length, and announces what comes before the real
+/// one. A state so keeps the bytes of an earlier protocol version for as long as it can.
 const HAS_POLICY: Epochs = Epochs(0);
+const VERSION_5: Epochs = Epochs(1);
+
+impl Governance {
+    /// Whether genesis or a block was of protocol version 5. The state after the last block of
+    /// version 4 keeps that version's form, since builds without version 5 derive it too.
+    fn has_form_5(&self) -> bool {
+        self.committee.lineage().is_some()
+            || (self.has(Rule::Lineage) && self.height >= self.committee.first_height)
+    }
+
+    /// Covers every field that genesis does not fix.
+    pub fn digest(&self) -> Hash {
+        let Self {
+            network,
+            epochs,
+            origin: _,
+            height,
+            committee,
+            successor,
+            records,
+            agenda,
+            used_keys,
+            bench,
+            policy,
+        } = self;
+        let committees = (committee.hash(), successor.as_ref().map(|next| next.hash()));
+        let parts = [records.hash(), agenda.hash(), used_keys.hash(), bench.hash()];
+        let fields = (network, epochs, height, committees, parts);
+        let policy = policy.as_ref().map(|policy| policy.hash());
+        if self.has_form_5() {
+            return Hash::of(Domain::new("keyturn/1/governance-5"), &(fields, policy));
+        }
+        let domain = Domain::new("keyturn/1/governance");
+        match policy {
+            Some(policy) => Hash::of(domain, &(fields, policy)),
+            None => Hash::of(domain, &fields),
+        }
+    }
+}
 
 impl BorshSerialize for Governance {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.network.serialize(writer)?;
-        if let Some(policy) = &self.policy {
+        if self.has_form_5() {
+            (VERSION_5, &self.policy).serialize(writer)?;
+        } else if let Some(policy) = &self.policy {
             (HAS_POLICY, policy).serialize(writer)?;
         }
         (self.epochs, self.height, &self.committee, &self.successor).serialize(writer)?;
@@ -24,14 +67,16 @@ impl BorshSerialize for Governance {
 
 impl BorshDeserialize for Governance {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let network = read(reader)?;
-        let (policy, epochs) = match read(reader)? {
-            HAS_POLICY => (Some(read(reader)?), read(reader)?),
-            epochs => (None, epochs),
-        };
-        Ok(Self {
+        let (network, form) = read(reader)?;
+        let mut policy = None;
+        match form {
+            VERSION_5 => policy = read(reader)?,
+            HAS_POLICY => policy = Some(read(reader)?),
+            _ => {}
+        }
+        let decoded = Self {
             network,
-            epochs,
+            epochs: if matches!(form, VERSION_5 | HAS_POLICY) { read(reader)? } else { form },
             origin: None,
             policy,
             height: read(reader)?,
@@ -41,7 +86,12 @@ impl BorshDeserialize for Governance {
             agenda: read(reader)?,
             used_keys: read(reader)?,
             bench: read(reader)?,
-        })
+        };
+        // The digest of an earlier form does not cover version 5's fields.
+        if decoded.has_form_5() != (form == VERSION_5) {
+            return Err(io::Error::other("governance is not in its protocol version's form"));
+        }
+        Ok(decoded)
     }
 }
 

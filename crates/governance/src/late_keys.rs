@@ -41,11 +41,7 @@ impl Governance {
     }
 
     /// The terms of the committee that would start at `first_height`, with or without `change`.
-    pub(crate) fn planned_terms(
-        &self,
-        change: Option<&Change>,
-        first_height: Height,
-    ) -> Option<Terms> {
+    pub(crate) fn planned_terms(&self, change: Option<&Change>, first_height: Height) -> Terms {
         let after = |epochs: u16| Some(first_height + self.epochs.start(epochs.into()).0);
         let until = match change {
             Some(Change::SuiteWithWindow(_, epochs)) => after(*epochs),
@@ -55,10 +51,10 @@ impl Governance {
             Some(Change::Suite(_)) => None,
             _ => self.upcoming().late_keys_until(self.epochs),
         };
-        self.has(Rule::LateKeyWindow).then(|| Terms {
+        Terms {
             blocks: self.parameters_after(change).1,
             late_keys_until: until.filter(|&until| first_height < until),
-        })
+        }
     }
 
     pub(crate) fn adds_a_scheme(&self, suite: Suite) -> bool {

@@ -8,6 +8,7 @@ mod encoding;
 mod forecast;
 mod late_keys;
 mod leaders;
+mod notices;
 mod parameters;
 mod proposals;
 mod quotas;
@@ -24,7 +25,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use dead_end::DeadEnd;
 use keyturn_chain::control::{BlockSettings, Change, Control, Dropped, Refusal, Request, Ruling};
 use keyturn_chain::{Committee, Epochs, Genesis, Height, Round, ValidatorId};
-use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Rule, Scheme};
+use keyturn_crypto::{Hash, Keys, ProtocolVersion, PublicKey, Rule, Scheme};
 pub use late_keys::ErasedClaim;
 pub use leaders::Leaders;
 pub use quotas::{Overbooked, Quotas};
@@ -171,31 +172,6 @@ impl Governance {
         versions.max()
     }
 
-    /// Covers every field that genesis does not fix.
-    pub fn digest(&self) -> Hash {
-        let Self {
-            network,
-            epochs,
-            origin: _,
-            height,
-            committee,
-            successor,
-            records,
-            agenda,
-            used_keys,
-            bench,
-            policy,
-        } = self;
-        let committees = (committee.hash(), successor.as_ref().map(|next| next.hash()));
-        let parts = [records.hash(), agenda.hash(), used_keys.hash(), bench.hash()];
-        let fields = (network, epochs, height, committees, parts);
-        let domain = Domain::new("keyturn/1/governance");
-        match policy {
-            Some(policy) => Hash::of(domain, &(fields, policy.hash())),
-            None => Hash::of(domain, &fields),
-        }
-    }
-
     /// Runs the next block, whose header records `round`, and returns the control messages that it
     /// includes. Running only those gives the same result, which is how a body is replayed.
     pub fn run<'a>(
@@ -205,17 +181,19 @@ impl Governance {
     ) -> Vec<(Control, Ruling)> {
         self.open_block();
         let mut included = Vec::new();
-        let mut counts: BTreeMap<ValidatorId, usize> = BTreeMap::new();
+        let mut counts = BTreeMap::new();
         let mut bytes = 0;
         for control in controls {
             let is_full = self.has(Rule::BoundedBlocks)
                 && (included.len() >= Control::FULL_BLOCK || bytes >= Control::FULL_BLOCK_BYTES);
-            let room = if is_full { 1 } else { Control::MAX_A_BLOCK };
-            if counts.get(&control.validator).is_none_or(|&count| count < room)
+            // Notices count apart, so that a validator's old keys cannot crowd out its new ones.
+            let topic = control.notice().map(|notice| notice.topic());
+            let room = if is_full || topic.is_some() { 1 } else { Control::MAX_A_BLOCK };
+            if counts.get(&(control.validator, topic)).is_none_or(|&count| count < room)
                 && let Ok(ruling) = self.judge(control)
             {
                 bytes += borsh::object_length(control).expect("a judged message has a length");
-                *counts.entry(control.validator).or_default() += 1;
+                *counts.entry((control.validator, topic)).or_insert(0) += 1;
                 included.push((control.clone(), ruling));
             }
         }
@@ -234,6 +212,18 @@ impl Governance {
     }
 
     fn judge(&mut self, control: &Control) -> Result<Ruling, Dropped> {
+        if borsh::object_length(control).is_ok_and(|bytes| bytes > Control::MAX_BYTES) {
+            return Err(Dropped::Oversized);
+        }
+        if control.request.since() > self.committee.version {
+            return Err(Dropped::NeedsVersion(control.request.since()));
+        }
+        if control.suite != self.committee.suite {
+            return Err(Dropped::StaleSuite);
+        }
+        if let Some(notice) = control.notice() {
+            return self.take_notice(control, notice).map(|()| Ruling::Applied);
+        }
         self.authorize(control)?;
         let Control { validator, sequence, .. } = *control;
         self.record_mut(validator).sequence += 1;
@@ -244,25 +234,20 @@ impl Governance {
             Request::Cancel(id) => self.cancel(validator, *id),
             Request::Ready(readiness) => self.report_ready(validator, readiness),
             Request::Claim(keys, _) => self.claim(validator, keys),
+            Request::Notice(_) => unreachable!("a notice has been taken above"),
         };
         Ok(judgement.unwrap_or_else(Ruling::Refused))
     }
 
     fn authorize(&self, control: &Control) -> Result<(), Dropped> {
-        if borsh::object_length(control).is_ok_and(|bytes| bytes > Control::MAX_BYTES) {
-            return Err(Dropped::Oversized);
-        }
-        if control.request.since() > self.committee.version {
-            return Err(Dropped::NeedsVersion3);
-        }
-        if control.suite != self.committee.suite {
-            return Err(Dropped::StaleSuite);
-        }
         let expected = self.sequence(control.validator);
         if control.sequence != expected {
             return Err(Dropped::OutOfSequence(expected));
         }
-        let keys = self.authority(control)?;
+        self.check_signed(control, self.authority(control)?)
+    }
+
+    fn check_signed(&self, control: &Control, keys: &Keys) -> Result<(), Dropped> {
         control
             .verify(self.committee.version, &self.network, keys)
             .map_err(|_| Dropped::BadSignature)

@@ -104,11 +104,13 @@ impl OwnLane {
         self.passed.take(&mut self.passed.bytes().saturating_sub(bytes));
     }
 
-    /// Of a validator's messages with one sequence number a block takes one, so copies cannot crowd
-    /// out the others.
+    /// Of a validator's messages on one topic a block takes one, so copies cannot crowd out the
+    /// others. A later notice replaces an earlier one.
     fn queue_controls(&mut self, controls: Vec<Control>, limits: Limits) {
         for control in controls {
-            let place = |it: &Control| (it.validator, it.sequence);
+            let place = |it: &Control| (it.validator, it.topic());
+            let age = |it: &Control| it.notice().map(|notice| notice.after);
+            self.controls.retain(|it| place(it) != place(&control) || age(it) >= age(&control));
             if self.controls.iter().all(|queued| place(queued) != place(&control)) {
                 self.controls.extend([control], limits.block / 4);
             }

@@ -4,6 +4,7 @@
 //! version brings is dropped until then, so no block holds what an older binary cannot decode.
 
 mod grant;
+mod notice;
 mod parameters;
 mod proposal;
 mod ruling;
@@ -15,6 +16,7 @@ use keyturn_crypto::{
     Domain, Hash, Keys, Owner, ProtocolVersion, PublicKey, Rule, SecretKey, Signable,
     SignatureError, Signatures, Signer, Suite, try_signing,
 };
+pub use notice::{Notice, Topic, UnsignedNotice, Word};
 pub use parameters::{AccountRules, BlockSettings, ClassicalAccounts, Parameter};
 pub use proposal::{
     Applicant, Change, Membership, Proposal, ProposalId, Replacement, Share, ShareError,
@@ -29,6 +31,7 @@ use crate::{Height, ValidatorId};
 pub struct Control {
     pub validator: ValidatorId,
     /// The number of this validator's control messages in earlier blocks, or earlier in this one.
+    /// Notices do not count, and have 0 here.
     pub sequence: u64,
     /// The suite in force at the height that includes it.
     pub suite: Suite,
@@ -48,6 +51,7 @@ pub enum Request {
     Ready(Readiness),
     /// Takes up the keys that a proposal has granted. They sign the message themselves.
     Claim(Keys, GrantPath),
+    Notice(Notice),
 }
 
 impl Request {
@@ -56,6 +60,7 @@ impl Request {
         match self {
             Self::Propose(proposal) => proposal.change.since(),
             Self::Claim(..) => Rule::Grants.since(),
+            Self::Notice(_) => Rule::AcceptedHandovers.since(),
             Self::Register(_) | Self::Approve(_) | Self::Cancel(_) | Self::Ready(_) => {
                 ProtocolVersion::FIRST
             }
@@ -85,10 +90,18 @@ impl Control {
         Hash::of(Domain::new("keyturn/1/control-id"), &self.authorization())
     }
 
+    pub fn notice(&self) -> Option<Notice> {
+        if let Request::Notice(notice) = self.request { Some(notice) } else { None }
+    }
+
+    pub fn topic(&self) -> Topic {
+        self.notice().map_or(Topic::Sequence(self.sequence), |notice| notice.topic())
+    }
+
     /// The proposal that this message opens, approves, cancels or reports ready for.
     pub fn proposal(&self) -> Option<ProposalId> {
         match &self.request {
-            Request::Register(_) | Request::Claim(..) => None,
+            Request::Register(_) | Request::Claim(..) | Request::Notice(_) => None,
             Request::Propose(proposal) => Some(proposal.id(self.validator, self.sequence)),
             Request::Approve(id) | Request::Cancel(id) => Some(*id),
             Request::Ready(readiness) => readiness.proposal,
@@ -102,7 +115,9 @@ impl Control {
         network: &Hash,
         keys: &Keys,
     ) -> Result<(), SignatureError> {
-        if version.has(Rule::SignedDigests) {
+        if let Self { validator, suite, request: Request::Notice(notice), .. } = *self {
+            keys.verify(network, &UnsignedNotice { validator, suite, notice }, &self.signatures)
+        } else if version.has(Rule::SignedDigests) {
             Owner::from(keys.clone()).verify(network, &self.authorization(), &self.signatures)
         } else {
             keys.verify(network, &self.authorization(), &self.signatures)

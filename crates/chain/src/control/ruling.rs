@@ -1,6 +1,7 @@
 //! What becomes of a control message.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::ProtocolVersion;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -120,8 +121,10 @@ pub enum Dropped {
     Unkeyed,
     #[error("the control message is not signed by the validator's keys in the committee")]
     BadSignature,
-    #[error("this request needs protocol version 3, which is not in force yet")]
-    NeedsVersion3,
+    #[error("this request needs protocol version {0}, which is not in force yet")]
+    NeedsVersion(ProtocolVersion),
     #[error("the list of grants in force does not give this validator these keys, or it has keys")]
     NotGranted,
+    #[error("the notice has expired, or would change nothing")]
+    StaleNotice,
 }

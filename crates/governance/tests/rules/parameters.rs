@@ -24,7 +24,10 @@ fn what_version_3_brings_is_dropped_until_it_is_in_force() {
     for change in [set(Parameter::BlockMs(250)), Change::SuiteWithWindow(Suite::HYBRID, 1), grants]
     {
         let control = chain.author(0).sign(Request::Propose(chain.terms(change)));
-        assert_eq!(chain.governance.dry_run(&control), Err(Dropped::NeedsVersion3));
+        assert_eq!(
+            chain.governance.dry_run(&control),
+            Err(Dropped::NeedsVersion(keyturn_crypto::ProtocolVersion::V3))
+        );
     }
 }
 

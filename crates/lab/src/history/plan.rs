@@ -141,7 +141,7 @@ fn committees(
         let nearest_epoch = (2 * number * shape.head.0 + span) / (2 * span);
         let first_height = genesis.epochs().start(nearest_epoch.max(number));
         let roster = Roster { number: number as u32, first_height, suite, ..roster };
-        all.push(Arc::new(Committee::with_terms(roster, all[0].terms())));
+        all.push(Arc::new(all[0].with_roster(roster)));
     }
     all
 }

@@ -30,6 +30,7 @@ pub fn describe_block(header: &Header, body: &Body) -> String {
             Request::Claim(..) => "claims granted keys".to_owned(),
             Request::Cancel(_) => "cancels".to_owned(),
             Request::Ready(readiness) => format!("is ready for {}", readiness.activation),
+            Request::Notice(notice) => format!("gives notice {:?}", notice.word),
         };
         words += &format!("; {} {request} ({ruling:?})", control.validator);
     }

@@ -123,11 +123,11 @@ async fn dry_run(
 fn explain(dropped: Dropped) -> ApiError {
     let code = match dropped {
         Dropped::Oversized => ErrorCode::TooLarge,
-        Dropped::OutOfSequence(_) | Dropped::StaleSuite => ErrorCode::Stale,
+        Dropped::OutOfSequence(_) | Dropped::StaleSuite | Dropped::StaleNotice => ErrorCode::Stale,
         Dropped::BadSignature => ErrorCode::Forged,
         Dropped::UnknownValidator
         | Dropped::Unkeyed
-        | Dropped::NeedsVersion3
+        | Dropped::NeedsVersion(_)
         | Dropped::NotGranted => ErrorCode::Refused,
     };
     code.because(dropped)

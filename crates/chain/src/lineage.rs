@@ -1,0 +1,40 @@
+//! What each committee hands on to all later ones, from protocol version 5 on.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::Scheme;
+
+use crate::{Height, Rejection};
+
+/// Facts about the whole chain so far. They only grow, so the newest committee tells them all.
+///
+/// The committee that activates version 5 on a running network has none, which counts as empty.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lineage {
+    /// The schemes that are retired for good. No proposal retires one, so it is empty.
+    pub retired: BTreeSet<Scheme>,
+    /// The heights at which a proposal has set the time back. Each is a committee's first.
+    pub time_set_backs: BTreeSet<Height>,
+}
+
+impl Lineage {
+    /// The rules for the lineage of any committee that starts at `first_height`.
+    pub(crate) fn check(&self, first_height: Height) -> Result<(), Rejection> {
+        if !self.retired.is_empty() {
+            return Err(Rejection::Committee("it retires a scheme"));
+        }
+        if self.time_set_backs.last().is_some_and(|last| *last > first_height) {
+            return Err(Rejection::Committee("it sets the time back after its first height"));
+        }
+        Ok(())
+    }
+
+    /// The further rules for one that follows `old`.
+    pub(crate) fn check_succeeds(&self, old: &Self, first_height: Height) -> Result<(), Rejection> {
+        if self.time_set_backs.range(..first_height).ne(&old.time_set_backs) {
+            return Err(Rejection::Handover("it alters where the time was set back before"));
+        }
+        Ok(())
+    }
+}

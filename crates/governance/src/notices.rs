@@ -1,0 +1,21 @@
+//! Notices: the control messages that nodes send by themselves. Each applies, or is dropped.
+
+use keyturn_chain::control::{Control, Dropped, Notice, Word};
+
+use crate::Governance;
+
+impl Governance {
+    pub(crate) fn take_notice(&mut self, control: &Control, notice: Notice) -> Result<(), Dropped> {
+        if control.sequence != 0 {
+            return Err(Dropped::OutOfSequence(0));
+        }
+        if !notice.is_live_at(self.height) {
+            return Err(Dropped::StaleNotice);
+        }
+        match notice.word {
+            Word::Seat { .. } => Err(Dropped::StaleNotice),
+
+            Word::Accept { .. } | Word::Decline { .. } => Err(Dropped::StaleNotice),
+        }
+    }
+}
