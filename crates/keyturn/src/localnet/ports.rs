@@ -1,10 +1,14 @@
 //! Choosing loopback ports for nodes that have not started yet.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::ops::Range;
-use std::sync::LazyLock;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixDatagram};
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{LazyLock, Mutex};
 
 use anyhow::{Context, bail};
 use socket2::{Domain, Socket, Type};
@@ -13,9 +17,11 @@ use crate::failure::Result;
 
 /// Below the ephemeral range, so no outgoing connection can take a port while its node is down.
 const PORTS: Range<u16> = 10_000..32_768;
+/// Processes reserve ports in stretches of this many.
+const STRETCH: u16 = 32;
 
 /// The first of `count` free loopback ports in a row. Other callers, in any process, avoid them
-/// for about a minute.
+/// while this process runs, and for at least a minute.
 pub fn free_ports(count: u16) -> Result<u16> {
     // A node may be down for longer than a claim lasts, so one process hands ports out in turn.
     static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| u32::from(rand::random::<u16>()).into());
@@ -36,7 +42,18 @@ pub fn free_ports(count: u16) -> Result<u16> {
 /// It looks first, so that a row which is partly taken uses up no ports.
 fn claim_all(mut ports: Range<u16>) -> io::Result<()> {
     ports.clone().try_for_each(|port| bind(port).map(drop))?;
+    (ports.start / STRETCH..ports.end.div_ceil(STRETCH)).try_for_each(reserve)?;
     ports.try_for_each(claim)
+}
+
+/// Keeps other processes out of a stretch of ports until this one ends, however long its nodes are down.
+fn reserve(stretch: u16) -> io::Result<()> {
+    static HELD: Mutex<BTreeMap<u16, UnixDatagram>> = Mutex::new(BTreeMap::new());
+    if let Entry::Vacant(place) = HELD.lock().expect("no holder panics").entry(stretch) {
+        let name = net::SocketAddr::from_abstract_name(format!("keyturn-ports-{stretch}"))?;
+        place.insert(UnixDatagram::bind_addr(&name)?);
+    }
+    Ok(())
 }
 
 /// Leaves a closed connection on `port`, in `TIME_WAIT`. That refuses the next claim, which binds

@@ -257,10 +257,10 @@ async fn a_standby_with_one_peer_serves_clients_and_raises_no_alert() {
     }
 }
 
-/// Such a validator cannot be asked how far the chain has got. Without that release, this build stands in.
+/// Without release 0.3, this build stands in.
 #[tokio::test]
 async fn a_follower_of_an_earlier_release_gives_no_state_once_its_peer_is_cut_off() {
-    let build = env::var("KEYTURN_RELEASE_0_2").unwrap_or(env!("CARGO_BIN_EXE_keyturn").into());
+    let build = env::var("KEYTURN_RELEASE_0_3").unwrap_or(env!("CARGO_BIN_EXE_keyturn").into());
     let mut net =
         Net::stopped(&Init { protocol_version: Some(ProtocolVersion::V3), ..settings(4) });
     net.localnet.0 = net.localnet.clone().with_binary(build);

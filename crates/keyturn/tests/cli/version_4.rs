@@ -11,8 +11,8 @@ use keyturn::localnet::Localnet;
 use crate::operators::{api, get, pass};
 use crate::support::{BINARY, DEADLINE, Sandbox, height, until, wait_blocks};
 
-/// Names the `keyturn` of release 0.2. Without it, this build stands in for that.
-const OLD_BUILD: &str = "KEYTURN_RELEASE_0_2";
+/// Names the `keyturn` of release 0.3. Without it, this build stands in for that.
+const OLD_BUILD: &str = "KEYTURN_RELEASE_0_3";
 const BALANCE: i128 = 1_000_000_000;
 
 fn invoice(wallet: &str, number: u64) -> String {
