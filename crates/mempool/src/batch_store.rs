@@ -106,8 +106,6 @@ impl BatchStore {
         let is_later = height > lane.cut;
         lane.cut = lane.cut.max(height);
         if batch.transfers.is_empty() && batch.controls.is_empty() {
-            // A leader of release 0.2 names it. A lane has only one such batch a height.
-            self.hold(batch.clone(), height + BATCH_LIFE);
             return is_later;
         }
         if self.held.contains_key(&batch.hash()) {

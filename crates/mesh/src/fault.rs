@@ -23,7 +23,7 @@ pub enum Fault {
     Tls(#[from] rustls::Error),
     #[error("the peer has another genesis, with the hash {0}")]
     OtherGenesis(Hash),
-    #[error("the peer names no protocol: if it runs release 0.1, upgrade it to 0.2 first")]
+    #[error("the peer names no protocol, so it runs no release from 0.3 on")]
     NoDialect,
     #[error("{0}")]
     Rejected(#[from] Rejection),

@@ -14,7 +14,7 @@ use super::fault::Fault;
 use super::heights::Question;
 use super::identity::Proof;
 use super::limits::{Allowance, MAX_SIGNAL_BYTES, PIECE_BYTES};
-use super::process::{Dialect, ProcessProof};
+use super::process::ProcessProof;
 
 pub const HEAD_BYTES: usize = 5;
 
@@ -37,7 +37,6 @@ pub enum Signal {
     WantAddresses(Vec<(ValidatorId, u64)>) = 8,
     /// The sender, which was loading its state at its hello, now wants votes and batches.
     Loaded = 9,
-    /// The rest are from [`Dialect::Fourth`] on.
     AskHeight(Question) = 10,
     Height {
         nonce: u64,
@@ -109,8 +108,6 @@ impl Precedence {
 pub struct Encoded {
     pub(super) bytes: Bytes,
     pub(super) precedence: Precedence,
-    /// A link of an earlier dialect goes without it.
-    pub(super) dialect: Dialect,
     /// Whether its answer may be long.
     pub(super) is_request: bool,
 }
@@ -131,17 +128,12 @@ impl Encoded {
             }
             _ => Precedence::InTurn,
         };
-        let dialect = match message {
-            _ if !message.is_understood_by_release_3() => Dialect::Fourth,
-            _ if !message.is_understood_by_release_2() => Dialect::Third,
-            _ => Dialect::Second,
-        };
         let is_request = matches!(
             message,
             Message::Request(_)
                 | Message::Consensus(Consensus::Want(Want::Block(..) | Want::Batches(_)))
         );
-        Self { is_request, ..Self::with(message, precedence) }.needing(dialect)
+        Self { is_request, ..Self::with(message, precedence) }
     }
 
     /// Sends `value` in a message's place, whether or not it is one.
@@ -160,12 +152,7 @@ impl Encoded {
     pub(super) fn with(value: &impl BorshSerialize, precedence: Precedence) -> Self {
         let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("it has a length"));
         value.serialize(&mut bytes).expect("a vector takes every write");
-        Self { bytes: bytes.into(), precedence, dialect: Dialect::OLDEST, is_request: false }
-    }
-
-    /// Keeps the message from links that do not understand `dialect`.
-    pub(super) fn needing(self, dialect: Dialect) -> Self {
-        Self { dialect, ..self }
+        Self { bytes: bytes.into(), precedence, is_request: false }
     }
 
     pub fn bytes(&self) -> usize {

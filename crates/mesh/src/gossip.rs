@@ -7,6 +7,7 @@ use keyturn_chain::ValidatorId;
 use keyturn_protocol::Peer;
 use rand::seq::IteratorRandom;
 
+use super::Mesh;
 use super::dialer::Origin;
 use super::directory::{Announcement, Directory, Source, Whereabouts};
 use super::fault::Fault;
@@ -14,7 +15,6 @@ use super::frame::Signal;
 use super::identity::Proof;
 use super::limits::{ASK_TICKS, SIGNATURE_COST_BYTES};
 use super::link::LinkId;
-use super::{Dialect, Mesh};
 use crate::PeerAddress;
 
 /// Present on a validator that announces its address and dials those that others announce.
@@ -127,9 +127,8 @@ impl Mesh {
     }
 
     fn ask_as_new_seat(&mut self, wanted: &[(ValidatorId, u64)]) {
-        let understands = |id: &LinkId| self.links[id].dialect() >= Dialect::Fourth;
         if let Some(prover) = self.credentials.new_seat_prover()
-            && let Some(id) = self.validator_links().filter(understands).choose(&mut rand::rng())
+            && let Some(id) = self.validator_links().choose(&mut rand::rng())
             && let Some(session) = &self.links[&id].session
             && let Some(proof) = prover.prove(session.own_end)
         {

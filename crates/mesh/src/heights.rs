@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Height, ValidatorId};
-use keyturn_protocol::{Consensus, Message, Peer, To, Want};
+use keyturn_protocol::{Peer, To};
 
+use super::Mesh;
 use super::frame::{Encoded, Signal};
-use super::{Dialect, Mesh};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Question {
@@ -27,40 +27,18 @@ pub enum Bound {
 pub enum HeightNews {
     Asked(Peer, Question),
     Answered(ValidatorId, u64, Height),
-    /// The validator's release knows no questions. But all that it had sent on this link when the
-    /// one with this nonce was put has now arrived.
-    Drained(ValidatorId, u64),
 }
 
 impl Mesh {
-    /// Puts `question` to each process of `validator`, or pings one that would not understand it.
+    /// Puts `question` to each process of `validator`.
     pub fn ask_height(&mut self, validator: ValidatorId, question: Question) {
-        let mut was_pinged = false;
+        let ask = Signal::AskHeight(question);
         for id in self.routes.get(&Peer::Validator(validator)).cloned().unwrap_or_default() {
-            self.step(id, |mesh, id| {
-                let link = mesh.link(id)?;
-                match link.dialect() >= Dialect::Fourth {
-                    true => link.signal(&Signal::AskHeight(question)),
-                    false => {
-                        link.ping(Some(question.nonce));
-                        was_pinged = true;
-                    }
-                }
-                Ok(())
-            });
-        }
-        // Its votes may go by relays, so the link need not show its height. Every release tells that to
-        // one who wants an old height's certificates, and to its guests with each block.
-        if was_pinged && question.wanted == Bound::OwnCommits {
-            let (prepared, skipped) = Default::default();
-            let want = Want::Certificates { height: Height::GENESIS, prepared, skipped };
-            let message = Encoded::new(&Message::Consensus(Consensus::Want(want)));
-            self.send(To::One(Peer::Validator(validator)), &message);
+            self.step(id, |mesh, id| mesh.link(id).map(|link| link.signal(&ask)));
         }
     }
 
     pub fn tell_height(&mut self, peer: Peer, nonce: u64, height: Height) {
-        let answer = Encoded::signal(&Signal::Height { nonce, height });
-        self.send(To::One(peer), &answer.needing(Dialect::Fourth));
+        self.send(To::One(peer), &Encoded::signal(&Signal::Height { nonce, height }));
     }
 }

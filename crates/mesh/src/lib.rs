@@ -7,6 +7,7 @@ mod accepting;
 mod address;
 mod board;
 mod channel;
+mod counters;
 pub mod descriptors;
 mod dialer;
 mod directory;
@@ -30,7 +31,6 @@ mod session;
 #[cfg(test)]
 mod tests;
 mod tls;
-mod traffic;
 mod upkeep;
 mod uplink;
 
@@ -44,6 +44,7 @@ use std::{io, mem};
 
 pub use address::{AddressError, PeerAddress};
 pub use board::{Board, Condition, Contact};
+pub use counters::Counters;
 use descriptors::Descriptors;
 use dialer::{Dialer, FIRST_TARGET, Linked, TargetId};
 use directory::Directory;
@@ -62,10 +63,8 @@ use limits::{COSTLY_STEPS_A_TURN, MESSAGE_BYTES_A_TURN, READ_BYTES, WRITE_BYTES}
 use link::{Link, LinkId};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
-pub use process::Dialect;
 use process::ProcessKey;
 use tls::Tls;
-pub use traffic::Traffic;
 use uplink::Uplink;
 
 const LISTENER: Token = Token(usize::MAX);
@@ -103,7 +102,7 @@ pub struct Mesh {
     genesis: Arc<Genesis>,
     credentials: Credentials,
     prover: Option<Prover>,
-    counters: Arc<Traffic>,
+    counters: Arc<Counters>,
 
     links: BTreeMap<LinkId, Box<Link>>,
     last_link: LinkId,
@@ -143,7 +142,7 @@ impl Mesh {
         peers: &[PeerAddress],
         genesis: Arc<Genesis>,
         credentials: Credentials,
-        counters: Arc<Traffic>,
+        counters: Arc<Counters>,
     ) -> io::Result<Self> {
         let (poll, address) = (Poll::new()?, listener.local_addr()?);
         let is_local = address.ip().is_loopback() || peers.iter().any(PeerAddress::is_loopback);
@@ -156,7 +155,7 @@ impl Mesh {
             poll,
             address,
             listener,
-            tls: Tls::new(tls::names(Dialect::NEWEST)).map_err(io::Error::other)?,
+            tls: Tls::new(tls::dialects()).map_err(io::Error::other)?,
             process_key: ProcessKey::generate(),
             genesis,
             prover: credentials.prover(),
@@ -199,12 +198,6 @@ impl Mesh {
 
     pub fn board(&self) -> Arc<Board> {
         self.board.clone()
-    }
-
-    /// What every linked process of `peer` understands, if it has a link.
-    #[cfg(test)]
-    fn dialect(&self, peer: Peer) -> Option<Dialect> {
-        self.routes.get(&peer)?.iter().map(|id| self.links[id].dialect()).min()
     }
 
     pub fn set_uplink(&mut self, mbit_s: Option<NonZeroU32>) {

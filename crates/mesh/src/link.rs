@@ -1,7 +1,6 @@
 //! One link: its channel, and all that is known of its far end.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Instant;
 
@@ -20,7 +19,7 @@ use super::frame::{Encoded, Signal};
 use super::identity::{Credentials, End, Identity, Prover, Side};
 use super::limits::{Allowance, HANDSHAKE_TICKS, RETELL_TICKS, TICKS_A_SECOND};
 use super::loading::Loaders;
-use super::process::{Dialect, Instance};
+use super::process::Instance;
 use super::pulse::Pulse;
 use super::ration::Ration;
 use super::tls::Tls;
@@ -59,13 +58,10 @@ pub struct Link {
 pub struct Session {
     /// Its lattice key comes with the peer's hello.
     pub instance: Instance,
-    pub dialect: Dialect,
     pub own_end: End,
     /// The fingerprint of the keys that this node last proved itself with.
     pub own_keys: Option<Hash>,
     pub pulse: Pulse,
-    /// The pings that await their pongs, oldest first. One that stands for a question has its nonce.
-    pub pings: VecDeque<Option<u64>>,
     pub identity: Identity,
     pub loaders: Loaders,
     /// Set by the peer's hello.
@@ -125,10 +121,6 @@ impl Link {
         Some(session.identity.validator().map_or(guest, Peer::Validator))
     }
 
-    pub fn dialect(&self) -> Dialect {
-        self.session.as_ref().map_or(Dialect::OLDEST, |session| session.dialect)
-    }
-
     /// Far peers come first, as near ones have time to spare. Peers alike come in random order, or
     /// all validators' votes would meet on one peer's link at a time.
     pub fn place_in_broadcast(&self) -> impl Ord + use<> {
@@ -150,13 +142,6 @@ impl Link {
         if self.session.as_ref().is_some_and(|session| !session.done_sent) {
             // Signals get room beyond the messages', but a peer that never reads can fill that too.
             self.channel.outbox.push(&Encoded::signal(signal), 2 * self.allowance.queue_bytes);
-        }
-    }
-
-    pub fn ping(&mut self, nonce: Option<u64>) {
-        if let Some(session) = &mut self.session {
-            session.pings.push_back(nonce);
-            self.signal(&Signal::Ping);
         }
     }
 
@@ -184,7 +169,7 @@ impl Link {
             session.pulse.excuse();
         }
         if session.pulse.tick(!session.loaders.any())? {
-            self.ping(None);
+            self.signal(&Signal::Ping);
         }
         Ok(())
     }
@@ -217,8 +202,7 @@ impl Link {
 
     /// Says which validator's key this node lacks, if that has changed.
     pub fn tell_keyless(&mut self, own: Option<ValidatorId>) {
-        let is_heard = self.is_routed && self.dialect() >= Dialect::Fourth;
-        if is_heard && std::mem::replace(&mut self.told_keyless, own) != own {
+        if self.is_routed && std::mem::replace(&mut self.told_keyless, own) != own {
             self.signal(&Signal::LacksKey(own));
         }
     }

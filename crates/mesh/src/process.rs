@@ -1,4 +1,4 @@
-//! How one run of a node is told from another, and which build's messages it understands.
+//! How one run of a node is told from another.
 //!
 //! Links to one process share a route, and an address whose process is linked is not dialled. So
 //! whoever could pass for a process could take its messages or keep it from being dialled. The TLS
@@ -9,23 +9,6 @@ use keyturn_crypto::{Domain, Hash, Keys, Scheme, SecretKey, Signable, Signatures
 
 use super::fault::Fault;
 use super::identity::End;
-
-/// The set of messages that both ends of a link understand. TLS negotiates it, by ALPN.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Dialect {
-    /// That of release 0.2.
-    Second,
-    Third,
-    Fourth,
-}
-
-impl Dialect {
-    pub const OLDEST: Self = Self::Second;
-    pub const NEWEST: Self = Self::Fourth;
-    /// The newest comes first, since the acceptor takes the first of its own that the dialer offers.
-    pub(super) const NAMES: [(Self, &[u8]); 3] =
-        [(Self::Fourth, b"keyturn/4"), (Self::Third, b"keyturn/3"), (Self::Second, b"keyturn/2")];
-}
 
 /// Names one run of one process.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -1,6 +1,5 @@
 //! What the mesh does with the bytes that a link brings.
 
-use std::collections::VecDeque;
 use std::mem;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
@@ -62,16 +61,14 @@ impl Mesh {
             return Err(Fault::Redundant);
         }
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
-        let (own_end, dialect) =
-            (End { exporter, side: link.side }, tls::dialect(&link.channel.tls)?);
+        tls::require_dialect(&link.channel.tls)?;
+        let own_end = End { exporter, side: link.side };
         let proof = self.prover.as_ref().and_then(|prover| prover.prove(own_end));
         link.session = Some(Session {
             instance: Instance { tls: key, lattice: None },
-            dialect,
             own_end,
             own_keys: proof.as_ref().map(|proof| proof.keys),
             pulse: Pulse::new(link.first_write.map(|at| at.elapsed()).unwrap_or_default()),
-            pings: VecDeque::new(),
             identity: Identity::default(),
             loaders: Loaders::new(self.is_loading),
             greeting: None,
@@ -119,17 +116,11 @@ impl Mesh {
             Incoming::Signal(Signal::Loaded) => link.on_peer_loaded()?,
             Incoming::Signal(Signal::LacksKey(validator)) => link.heard_keyless = validator,
             Incoming::Signal(Signal::Ping) => link.signal(&Signal::Pong),
-            Incoming::Signal(Signal::Pong) => match (session.pings.pop_front().flatten(), peer) {
-                (None, _) => {
-                    if session.pulse.ponged() && is_linked {
-                        self.news.push(News::Linked(peer, session.pulse.round_trip()));
-                    }
+            Incoming::Signal(Signal::Pong) => {
+                if session.pulse.ponged() && is_linked {
+                    self.news.push(News::Linked(peer, session.pulse.round_trip()));
                 }
-                (Some(nonce), Peer::Validator(from)) => {
-                    self.news.push(News::Height(HeightNews::Drained(from, nonce)));
-                }
-                (Some(_), Peer::Guest(_)) => {}
-            },
+            }
             Incoming::Signal(Signal::AskHeight(question)) => {
                 self.news.push(News::Height(HeightNews::Asked(peer, question)));
             }

@@ -5,14 +5,14 @@ use rustls::{Connection, Error};
 
 use super::fault::Fault;
 use super::identity::Side;
-use super::process::Dialect;
 
 pub use keyturn_tls::Tls;
 
-/// The names by which a process that speaks `dialect` says so in the handshake.
-pub fn names(dialect: Dialect) -> Vec<Vec<u8>> {
-    let spoken = Dialect::NAMES.into_iter().filter(|(it, _)| *it <= dialect);
-    spoken.map(|(_, name)| name.to_vec()).collect()
+/// Names the set of messages that both ends of a link understand. TLS negotiates it, by ALPN.
+const DIALECT: &[u8] = b"keyturn/4";
+
+pub fn dialects() -> Vec<Vec<u8>> {
+    vec![DIALECT.to_vec()]
 }
 
 pub fn begin(tls: &Tls, side: Side) -> Result<Connection, Error> {
@@ -32,7 +32,6 @@ pub fn session(connection: &Connection) -> Result<(Hash, [u8; 32]), Error> {
     Ok((key, connection.export_keying_material([0; 32], b"EXPORTER-keyturn-link", None)?))
 }
 
-pub fn dialect(connection: &Connection) -> Result<Dialect, Fault> {
-    let agreed = Dialect::NAMES.into_iter().find(|it| Some(it.1) == connection.alpn_protocol());
-    agreed.map(|(dialect, _)| dialect).ok_or(Fault::NoDialect)
+pub fn require_dialect(connection: &Connection) -> Result<(), Fault> {
+    (connection.alpn_protocol() == Some(DIALECT)).then_some(()).ok_or(Fault::NoDialect)
 }

@@ -30,7 +30,7 @@ pub struct View {
 /// Figures of the mesh and the threads, for metrics.
 #[derive(Debug, Default)]
 pub struct Counters {
-    pub mesh: Arc<keyturn_mesh::Traffic>,
+    pub mesh: Arc<keyturn_mesh::Counters>,
     /// Syncs of the signing record, and the time that they took.
     pub log_syncs: AtomicU64,
     pub log_sync_micros: AtomicU64,

@@ -37,43 +37,40 @@ pub enum Message {
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Consensus {
-    Vote(Vote),
-    Proposal(Proposal),
+    Vote(Vote) = 0,
+    Proposal(Proposal) = 1,
     /// Pushed by its own lane, or sent by anyone in answer to a [`Want`].
-    Batch(Arc<Batch>),
+    Batch(Arc<Batch>) = 2,
     /// Asks the receiver to put these in its own lane.
-    Forward(Bundle),
+    Forward(Bundle) = 3,
     /// Tells a leader which batches the sender holds, by the first bytes of their hashes.
     Holding {
         height: Height,
         batches: Vec<u64>,
-    },
-    Want(Want),
-    Certificate(Arc<Certificate>),
-    Block(Arc<Block>),
-    Inquiry(Inquiry),
-    Answer(Box<Answer>),
+    } = 4,
+    Want(Want) = 5,
+    Certificate(Arc<Certificate>) = 6,
+    Block(Arc<Block>) = 7,
+    Inquiry(Inquiry) = 8,
+    Answer(Box<Answer>) = 9,
     /// The sender's last committed height, and whether it votes. A clean stop's goodbye is one.
     Presence {
         height: Height,
         voting: bool,
-    },
-    Draft(Draft),
-    /// Release 0.2 sends these two about slow validators. They are ignored.
-    Complaint,
-    Limping {
-        from: Height,
-    },
-    Feed(Feed),
+    } = 10,
+    Draft(Draft) = 11,
+    Feed(Feed) = 14,
     /// Items of the sender's column, all of one kind.
-    Relayed(Arc<Vec<Item>>),
+    Relayed(Arc<Vec<Item>>) = 15,
     /// Tells a coming leader which batches wait in the sender's lane, by the first bytes of their hashes.
-    Vouch(Vec<u64>),
+    Vouch(Vec<u64>) = 16,
     /// The sender's wall clock, in milliseconds since 1970.
     Clock {
         wall_ms: u64,
-    },
+    } = 17,
 }
 
 impl Consensus {
@@ -90,20 +87,20 @@ impl Consensus {
 
 /// Which items the sender wants from the receiver, from now on.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Feed {
-    /// Release 0.2 opens a link with this. It hears no feed in return, so it sends everything directly.
-    Release2,
     /// As `Own`, on a new link. It also says that the sender can relay.
-    Start,
+    Start = 1,
     /// The receiver's own, with the votes that it has cast at its open height and its last commit.
-    Own,
+    Own = 2,
     /// As `Own`, but with no batches: a relay brings those, or the sender is behind.
-    Votes,
+    Votes = 3,
     /// Those of the receiver's whole column, its own among them, for the block at `from` and later
     /// ones. The sender holds the batches `but` already.
-    Column { from: Height, but: Vec<u64> },
+    Column { from: Height, but: Vec<u64> } = 4,
     /// None, since a relay brings them.
-    Nothing,
+    Nothing = 5,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -157,26 +154,6 @@ impl Cargo {
 }
 
 impl Message {
-    /// A release closes a link on a message that it does not know, so its links go without those.
-    pub fn is_understood_by_release_2(&self) -> bool {
-        use Consensus::{Clock, Feed, Relayed, Vouch};
-        let Self::Consensus(message) = self else { return true };
-        !matches!(
-            message,
-            Feed(_) | Relayed(_) | Vouch(_) | Consensus::Want(Want::Drafted(_)) | Clock { .. }
-        )
-    }
-
-    /// The same for the links of dialect 3. An answer goes only to a peer that knew the request.
-    pub fn is_understood_by_release_3(&self) -> bool {
-        use sync::Ask::{AnyBodies, Promise, Stock};
-        !matches!(
-            self,
-            Self::Request(sync::Request { ask: Stock | AnyBodies { .. } | Promise { .. }, .. })
-                | Self::Consensus(Consensus::Clock { .. })
-        )
-    }
-
     /// What its sender says that it keeps for good, if it says so.
     pub fn kept_for_good_mut(&mut self) -> Option<&mut keyturn_storage::Stock> {
         let Self::Response(response) = self else { return None };

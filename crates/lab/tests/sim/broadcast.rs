@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Height, Reference, Round};
 use keyturn_lab::sim::{Effect, Group, Kind, Rule, Setup, Simulation, Tactic};
-use keyturn_protocol::{Consensus, Feed, Item, Message, Tuning};
+use keyturn_protocol::{Consensus, Item, Message, Tuning};
 
 use crate::relays::{FAULTY, VALIDATORS, column, relaying};
 use crate::{ALL, items_in, running_with, seconds, tap};
@@ -165,27 +165,6 @@ fn validators_with_no_near_peer_take_every_column_directly_and_pass_to_far_ones(
     let sent = sent.take();
     assert!(sent.iter().all(|message| items_in(message).is_empty()));
     assert!(sent.iter().any(|it| matches!(it, Message::Consensus(Consensus::Forward(_)))));
-}
-
-#[test]
-fn a_peer_of_the_second_release_gets_and_sends_every_batch_directly() {
-    let (mut network, old) = (relaying(7), 0..20);
-    let greeting = Message::Consensus(Consensus::Feed(Feed::Release2));
-    network.kill(old.clone());
-    network.impose(Rule::lose(old.clone(), ALL).both_ways().only(|message| {
-        let is_greeting = matches!(message, Message::Consensus(Consensus::Feed(Feed::Release2)));
-        !message.is_understood_by_release_2() && !is_greeting
-    }));
-    network.start(old.clone());
-    network.wait_until_voting(0..VALIDATORS);
-    network.run_for(seconds(3));
-    old.clone().for_each(|node| network.transmit(node, old.end..VALIDATORS, &greeting));
-    network.run_until(network.height() + 40);
-
-    let (sent, before) = (tap(&mut network), network.counts());
-    assert_eq!(pay_for(&mut network, (0..VALIDATORS).into(), 6), (0, 0));
-    assert_eq!(network.counts(), before);
-    assert!(sent.take().iter().any(is_relayed_batch));
 }
 
 #[test]

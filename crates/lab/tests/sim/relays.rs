@@ -204,13 +204,22 @@ fn a_relay_that_forges_votes_gets_no_honest_signer_blamed() {
 }
 
 #[test]
-fn a_peer_of_release_0_2_gets_and_sends_every_vote_directly() {
+fn a_peer_that_asks_for_no_feed_gets_and_sends_every_vote_directly() {
     let mut network = relaying(5);
     network.kill(FAULTY);
     let old = FAULTY.end..FAULTY.end + 10;
     network.kill(old.clone());
-    let is_new = |message: &Message| !message.is_understood_by_release_2();
-    network.impose(Rule::lose(old.clone(), ALL).both_ways().only(is_new));
+    let is_of_relays = |message: &Message| {
+        let Message::Consensus(message) = message else { return false };
+        matches!(
+            message,
+            Consensus::Feed(_)
+                | Consensus::Relayed(_)
+                | Consensus::Vouch(_)
+                | Consensus::Want(keyturn_protocol::Want::Drafted(_))
+        )
+    };
+    network.impose(Rule::lose(old.clone(), ALL).both_ways().only(is_of_relays));
     network.start(old.clone());
     network.wait_until_voting(old);
     network.run_until(network.height() + 5);

@@ -109,10 +109,9 @@ fn a_node_two_eras_behind_is_a_guest_among_guests_until_it_learns_the_schedule()
 
 /// Validators 0 and 1 in the lattice era, and as the third node a forger of Ed25519. It holds
 /// validator 1's retired genesis key, and the TLS key that its process shows to every caller.
-fn with_a_forger(dialect: Dialect) -> Vec<TestNode> {
+fn with_a_forger() -> Vec<TestNode> {
     let mut nodes = unlinked_mesh(&[0, 1]);
     for node in &mut nodes {
-        node.mesh.tls = Tls::new(tls::names(dialect)).unwrap();
         node.mesh.extend_schedule([committee(1, Suite::HYBRID), committee(2, Suite::LATTICE)]);
     }
     let mut forger = TestNode::dialing(Some(1), &[nodes[0].address]);
@@ -131,57 +130,33 @@ fn with_a_forger(dialect: Dialect) -> Vec<TestNode> {
 
 #[test]
 fn a_forger_of_ed25519_gets_none_of_a_validators_messages() {
-    for dialect in [Dialect::Second, Dialect::Third] {
-        let mut nodes = with_a_forger(dialect);
-        for number in 0..40 {
-            nodes[0].mesh.send(To::One(validator(1)), &Encoded::new(&numbered(number)));
-        }
-        run_until(&mut nodes, |nodes| nodes[1].heard.len() + nodes[2].heard.len() >= 40);
-        assert_eq!([1, 2].map(|at| nodes[at].heard.len()), [40, 0], "{dialect:?}");
+    let mut nodes = with_a_forger();
+    for number in 0..40 {
+        nodes[0].mesh.send(To::One(validator(1)), &Encoded::new(&numbered(number)));
     }
+    run_until(&mut nodes, |nodes| nodes[1].heard.len() + nodes[2].heard.len() >= 40);
+    assert_eq!([1, 2].map(|at| nodes[at].heard.len()), [40, 0]);
 }
 
 #[test]
 fn a_forger_of_a_tls_key_does_not_keep_its_process_from_being_dialled() {
-    let mut nodes = with_a_forger(Dialect::Second);
+    let mut nodes = with_a_forger();
     nodes[1].mesh.dialer.set_addresses([].into());
     nodes[0].mesh.disconnect(validator(1), "the test cuts the link");
     run_until(&mut nodes, |nodes| nodes[0].unlinks > 0 && nodes[0].peers.contains(&validator(1)));
 }
 
 #[test]
-fn a_message_is_kept_from_peers_of_an_earlier_dialect() {
-    let mut nodes = unlinked_mesh(&[0, 1, 2]);
-    nodes[1].mesh.tls = Tls::new(tls::names(Dialect::Second)).unwrap();
+fn a_question_about_the_height_and_its_answer_arrive() {
+    let mut nodes = unlinked_mesh(&[0, 1]);
     run_until(&mut nodes, |nodes| {
-        nodes.iter().all(|it| (routed(it), it.mesh.links.len()) == (2, 2))
-    });
-    let dialects = [1, 2].map(|id| nodes[0].mesh.dialect(validator(id)));
-    assert_eq!(dialects, [Dialect::Second, Dialect::NEWEST].map(Some));
-    nodes[0].mesh.send(EVERYONE, &Encoded::new(&numbered(2)).needing(Dialect::Third));
-    nodes[0].mesh.send(EVERYONE, &Encoded::new(&numbered(1)));
-    run_until(&mut nodes, |nodes| nodes[1..].iter().all(|node| node.heard.contains(&Some(1))));
-    let heard = [1, 2].map(|id| Vec::from_iter(nodes[id].heard.iter().flatten().copied()));
-    assert_eq!(heard, [vec![1], vec![2, 1]]);
-}
-
-#[test]
-fn a_peer_of_an_earlier_dialect_is_pinged_in_place_of_a_question() {
-    let mut nodes = unlinked_mesh(&[0, 1, 2]);
-    nodes[1].mesh.tls = Tls::new(tls::names(Dialect::Third)).unwrap();
-    run_until(&mut nodes, |nodes| {
-        nodes.iter().all(|it| (routed(it), it.mesh.links.len()) == (2, 2))
+        nodes.iter().all(|it| (routed(it), it.mesh.links.len()) == (1, 1))
     });
     let question = Question { nonce: 7, wanted: Bound::OwnCommits };
-    (1..=2).for_each(|id| nodes[0].mesh.ask_height(ValidatorId(id), question));
-    run_until(&mut nodes, |nodes| !nodes[0].heights.is_empty() && !nodes[2].heights.is_empty());
-    nodes[2].mesh.tell_height(validator(0), 7, Height(5));
-    run_until(&mut nodes, |nodes| nodes[0].heights.len() == 2);
-    let answers = [
-        HeightNews::Drained(ValidatorId(1), 7),
-        HeightNews::Answered(ValidatorId(2), 7, Height(5)),
-    ];
-    assert_eq!(nodes[0].heights, answers);
-    assert_eq!(nodes[1].heights, []);
-    assert_eq!(nodes[2].heights, [HeightNews::Asked(validator(0), question)]);
+    nodes[0].mesh.ask_height(ValidatorId(1), question);
+    run_until(&mut nodes, |nodes| !nodes[1].heights.is_empty());
+    nodes[1].mesh.tell_height(validator(0), 7, Height(5));
+    run_until(&mut nodes, |nodes| !nodes[0].heights.is_empty());
+    assert_eq!(nodes[0].heights, [HeightNews::Answered(ValidatorId(1), 7, Height(5))]);
+    assert_eq!(nodes[1].heights, [HeightNews::Asked(validator(0), question)]);
 }

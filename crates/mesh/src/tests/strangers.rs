@@ -17,7 +17,7 @@ fn a_classical_key_exchange_is_refused() {
     let mut nodes = vec![TestNode::dialing(Some(0), &[])];
     let kx_groups = vec![rustls::crypto::aws_lc_rs::kx_group::X25519];
     nodes.push(TestNode::dialing(Some(1), &[nodes[0].address]));
-    nodes[1].mesh.tls = Tls::with_key_exchange(tls::names(Dialect::NEWEST), kx_groups).unwrap();
+    nodes[1].mesh.tls = Tls::with_key_exchange(tls::dialects(), kx_groups).unwrap();
     run_until(&mut nodes, |nodes| nodes[0].refused() > 0);
     assert!(nodes[0].peers.is_empty() && nodes[0].unlinks == 0);
 }

@@ -9,9 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use keyturn_mesh::{Bound, Encoded, HeightNews, Mesh, News};
 use keyturn_protocol::wiring::{self, LinkNotice, Mail};
-use keyturn_protocol::{
-    Consensus, Event, Input, Message, Outgoing, Peer, Replica, Standing, executor,
-};
+use keyturn_protocol::{Consensus, Event, Input, Message, Outgoing, Replica, Standing, executor};
 use tokio::sync::watch;
 
 use super::barrier::{Barrier, Word};
@@ -89,8 +87,6 @@ impl Net {
             }
             News::Height(news) => self.hear_of_height(now, news),
             News::Message(peer, message, bytes) => {
-                let tells_height =
-                    matches!(message, Message::Consensus(Consensus::Presence { .. }));
                 wiring::route_message(peer, message, |mail| match mail {
                     Mail::Executor(input) => {
                         let is_taken = self.post.offer_executor(input, bytes);
@@ -98,11 +94,6 @@ impl Net {
                     }
                     mail => self.carry(now, mail),
                 });
-                if let (true, Peer::Validator(from)) = (tells_height, peer)
-                    && let Some(bound) = self.replica.presumed_bound(from)
-                {
-                    self.barrier.presume_answer(from, bound);
-                }
             }
         }
     }
@@ -120,7 +111,6 @@ impl Net {
             HeightNews::Answered(from, nonce, bound) => {
                 self.barrier.note_answer(from, nonce, bound)
             }
-            HeightNews::Drained(from, nonce) => self.barrier.note_drained(from, nonce),
         }
     }
 

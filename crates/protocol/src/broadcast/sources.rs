@@ -97,12 +97,10 @@ impl Sources {
     /// Whoever asks for a feed can also give one. A peer that starts anew has forgotten what it was
     /// asked for, so it is asked again at the next height.
     pub fn on_feed(&mut self, peer: ValidatorId, feed: &Feed, fx: &mut Effects) {
-        if matches!(feed, Feed::Start | Feed::Release2) {
+        if *feed == Feed::Start {
             self.on_unlinked(peer, fx);
         }
-        if *feed != Feed::Release2 {
-            self.asked.entry(peer).or_insert(Feed::Start);
-        }
+        self.asked.entry(peer).or_insert(Feed::Start);
         if self.is_behind && *feed == Feed::Start {
             self.ask_for_plan(|_| true, fx);
         }

@@ -82,7 +82,7 @@ impl Subscribers {
             }
             Feed::Votes => drop(self.of_votes.insert(peer)),
             Feed::Nothing => drop(self.of_nothing.insert(peer)),
-            Feed::Release2 | Feed::Start | Feed::Own | Feed::Column { .. } => {}
+            Feed::Start | Feed::Own | Feed::Column { .. } => {}
         }
     }
 

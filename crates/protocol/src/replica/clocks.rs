@@ -41,7 +41,7 @@ pub struct Clocks {
     /// Those of the linked validators.
     peers: BTreeMap<ValidatorId, Reading>,
     common: Option<Reading>,
-    /// Whether the clocks heard are no quorum, as on a follower or among nodes of earlier releases.
+    /// Whether the clocks heard are no quorum, as on a follower.
     hears_few: bool,
     lag: TimeLag,
     /// The number of the committee that `common` is of, unless a clock has changed since.

@@ -38,12 +38,4 @@ impl Replica {
         let bound = if has_signed { core.height() } else { core.height().back(1) };
         (core.is_voting() && core.is_caught_up()).then_some(bound)
     }
-
-    /// Stands in for the answer of a voter whose release cannot be asked: the first block that
-    /// neither it nor this node has. It may have signed commit for that one, and if it is cut off
-    /// from the others, that block never comes from it.
-    pub fn presumed_bound(&self, validator: ValidatorId) -> Option<Height> {
-        let (link, open) = (self.cx.peers.validator(validator)?, &self.rounds.as_ref()?.vote_set);
-        link.voting_since.map(|_| open.height.max(Height(link.claimed.0.saturating_add(1))))
-    }
 }

@@ -6,7 +6,7 @@
 //! the question, since its signers would share an honest member with that quorum. A node that is no
 //! validator has too few links for that, and asks its peers for the results of their own barriers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
@@ -44,10 +44,6 @@ struct Inquiry {
     waiters: Waiters,
     /// The lowest that each validator has named. Any of its answers would do.
     bounds: BTreeMap<ValidatorId, Height>,
-    /// Those that cannot answer, and all of whose messages from before the question have arrived.
-    drained: BTreeSet<ValidatorId>,
-    /// Those whose bounds this node has only presumed. They have run no barrier of their own.
-    presumed: BTreeSet<ValidatorId>,
     asks_at: Duration,
 }
 
@@ -72,22 +68,6 @@ impl Barrier {
     pub fn note_answer(&mut self, from: ValidatorId, nonce: u64, bound: Height) {
         if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.question.nonce == nonce) {
             inquiry.note(from, bound);
-        }
-    }
-
-    /// A validator whose release cannot answer has returned the ping that stood for the question.
-    pub fn note_drained(&mut self, from: ValidatorId, nonce: u64) {
-        if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.question.nonce == nonce) {
-            inquiry.drained.insert(from);
-        }
-    }
-
-    /// Takes the bound that follows from a height which a validator has just told. That stands in for
-    /// its answer if it was told after the question, and counts only toward a quorum.
-    pub fn presume_answer(&mut self, from: ValidatorId, bound: Height) {
-        if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.drained.contains(&from)) {
-            inquiry.note(from, bound);
-            inquiry.presumed.insert(from);
         }
     }
 
@@ -134,8 +114,7 @@ impl Inquiry {
     fn new(waiters: Waiters, outlook: &Outlook<'_>, now: Duration) -> Self {
         let wanted = if outlook.validator.is_some() { Bound::OwnCommits } else { Bound::Chain };
         let question = Question { nonce: rand::random(), wanted };
-        let (bounds, drained, presumed) = Default::default();
-        Self { question, waiters, bounds, drained, presumed, asks_at: now }
+        Self { question, waiters, bounds: BTreeMap::new(), asks_at: now }
     }
 
     fn note(&mut self, from: ValidatorId, bound: Height) {
@@ -144,16 +123,13 @@ impl Inquiry {
 
     fn has_passed(&self, Outlook { tip, committee, linked, .. }: &Outlook<'_>) -> bool {
         let reached = self.bounds.iter().filter(|(_, bound)| *bound <= tip).map(|(id, _)| *id);
-        let has_quorum = committee.is_quorum(committee.weight_of(reached.clone()));
-        let confirmed = reached.filter(|id| !self.presumed.contains(id));
-        let (count, weight) = (confirmed.clone().count(), committee.weight_of(confirmed));
+        let (count, weight) = (reached.clone().count(), committee.weight_of(reached));
         match self.question.wanted {
-            Bound::OwnCommits => has_quorum,
+            Bound::OwnCommits => committee.is_quorum(weight),
             // A third of the weight includes an honest validator. A node that is linked to less
             // has only its peers' word for anything.
             Bound::Chain => {
-                has_quorum
-                    || !weight.is_under_a_third_of(committee.total_weight())
+                !weight.is_under_a_third_of(committee.total_weight())
                     || (count > 0 && 2 * count >= linked.len())
             }
         }

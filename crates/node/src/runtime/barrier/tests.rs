@@ -126,38 +126,3 @@ fn it_stops_asking_once_nobody_waits() {
     asker.now += FORGET_PEER_AFTER;
     assert_eq!((asker.act(), asker.barrier.wake_at()), (vec![], None));
 }
-
-#[test]
-fn peers_that_cannot_answer_confirm_a_followers_read_only_as_a_quorum() {
-    for (peers, passes) in [(1, false), (4, false), (5, true)] {
-        let mut follower = Asker::new(None, peers);
-        let mut read = follower.read();
-        let (asked, question) = follower.asks();
-        for id in asked {
-            follower.barrier.note_drained(ValidatorId(id), question.nonce);
-            follower.barrier.presume_answer(ValidatorId(id), Height(11));
-        }
-        follower.act();
-        assert!(read.try_recv().is_err());
-        follower.tip = Height(11);
-        follower.act();
-        assert_eq!(read.try_recv().is_ok(), passes, "{peers} peers");
-    }
-}
-
-#[test]
-fn a_peer_that_cannot_answer_counts_only_by_a_height_that_it_tells_after_the_question() {
-    let mut asker = Asker::validator();
-    let mut read = asker.read();
-    let (asked, question) = asker.asks();
-    for id in asked.into_iter().map(ValidatorId) {
-        asker.barrier.presume_answer(id, Height(11));
-        asker.barrier.note_drained(id, question.nonce);
-        asker.barrier.presume_answer(id, Height(14));
-    }
-    for tip in 11..=14 {
-        asker.tip = Height(tip);
-        asker.act();
-        assert_eq!(read.try_recv().is_ok(), tip == 14);
-    }
-}

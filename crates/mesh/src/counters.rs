@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 
 #[derive(Debug, Default)]
-pub struct Traffic {
+pub struct Counters {
     /// Bytes written to and read from peers' sockets, TLS included.
     pub sent_bytes: AtomicU64,
     pub received_bytes: AtomicU64,
