@@ -1,9 +1,11 @@
 //! The bytes that every file shares: a preamble, and then checksummed frames.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use fs_err::os::unix::fs::FileExt;
 use keyturn_chain::{FORMAT_VERSION, Rejection, encode};
 use keyturn_crypto::Hash;
 
@@ -201,6 +203,21 @@ impl Framing {
         let len = bytes.get(size_of::<u64>()..).and_then(<[u8]>::first_chunk);
         let fits = |len| Head::BYTES + u32::from_le_bytes(len) as usize <= bytes.len();
         len.copied().is_some_and(fits) && self.head(bytes).is_some()
+    }
+
+    /// The value of the frame with this `key`, which lies within the `bytes` of `file` and starts them.
+    pub(crate) fn read<T: BorshDeserialize>(
+        self,
+        file: &fs_err::File,
+        bytes: Range<u64>,
+        key: u64,
+    ) -> io::Result<T> {
+        let mut read = vec![0; (bytes.end - bytes.start) as usize];
+        file.read_exact_at(&mut read, bytes.start)?;
+        let frame = self.split(&read).filter(|(head, _)| head.key == key);
+        let cause =
+            || damaged(file.path(), format!("the frame at byte {} is damaged", bytes.start));
+        frame.and_then(|(_, payload)| borsh::from_slice(payload).ok()).ok_or_else(cause)
     }
 
     /// The head and payload with which `bytes` start, if both are intact.

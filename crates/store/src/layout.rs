@@ -91,3 +91,5 @@ pub(crate) const INCREMENTS: (&str, Kind) = ("increments", *b"incr");
 pub(crate) const HANDOVERS: (&str, Kind) = ("handovers", *b"hand");
 pub(crate) const SEALED: (&str, Kind) = ("sealed", *b"seal");
 pub(crate) const INDEX: (&str, Kind) = ("index", *b"indx");
+/// One file for each run of the table, named by the index in the log of its first entry.
+pub(crate) const REFERENCE_INDEX: (&str, Kind) = ("reference-index", *b"rfix");

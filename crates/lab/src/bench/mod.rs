@@ -7,6 +7,7 @@ mod capacity;
 mod homes;
 mod ledger;
 pub(crate) mod migration;
+mod references;
 mod regions;
 mod rejoin;
 mod signer;
@@ -29,6 +30,8 @@ pub enum Command {
     Capacity(capacity::Args),
     /// Times each step of the ledger on Zipf traffic, with no network and no disk.
     Ledger(ledger::Args),
+    /// Times look-ups, inserts and a restart of the index of references, with no page cache.
+    References(references::Args),
     /// Times a killed or wiped validator from its start to its first vote, under load.
     Rejoin(rejoin::Args),
     /// Has real nodes continue an old chain under load, and times restarts and joins on it.
@@ -52,6 +55,7 @@ impl Command {
             Self::Apart(command) => command.run(),
             Self::Capacity(args) => args.run(),
             Self::Ledger(args) => args.run(),
+            Self::References(args) => args.run(),
             Self::Rejoin(args) => args.run(),
             Self::Aged(args) => args.run(),
             Self::Archive(args) => args.run(),

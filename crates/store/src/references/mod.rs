@@ -1,0 +1,5 @@
+//! The index of lasting references.
+
+mod table;
+
+pub use table::{KeyTable, TableSizes};
