@@ -5,7 +5,6 @@
 
 mod measure;
 mod own;
-mod rivals;
 
 use std::path::PathBuf;
 
@@ -14,22 +13,10 @@ use keyturn::output::Report;
 use keyturn_store::KeyTable;
 
 use self::measure::{Keys, run};
-use self::rivals::{Fjall, Redb};
-
-#[derive(Debug, Clone, Copy, clap::ValueEnum)]
-enum Store {
-    Own,
-    FjallPinned,
-    FjallCached,
-    Redb,
-}
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// What holds the references
-    #[arg(long, value_enum, default_value_t = Store::Own)]
-    store: Store,
-    /// How many it holds before the first block. Each takes 15 bytes of disk, and twice that in a merge
+    /// How many the index holds before the first block. Each takes 15 bytes of disk, and twice that in a merge
     #[arg(long, value_name = "N", default_value_t = 300_000_000, value_parser = clap::value_parser!(u64).range(1..1 << 39))]
     references: u64,
     /// Payments a second, in two blocks a second. One in a hundred is sent again
@@ -51,12 +38,6 @@ impl Args {
     pub fn run(self) -> Result<Report> {
         let scratch = super::scratch(self.dir.as_deref())?;
         let keys = Keys { held: self.references, seed: self.seed };
-        let run = match self.store {
-            Store::Own => run::<KeyTable>,
-            Store::FjallPinned => run::<Fjall<true>>,
-            Store::FjallCached => run::<Fjall<false>>,
-            Store::Redb => run::<Redb>,
-        };
-        super::table(&run(scratch.path(), keys, &self.rate, self.blocks)?)
+        super::table(&run::<KeyTable>(scratch.path(), keys, &self.rate, self.blocks)?)
     }
 }
