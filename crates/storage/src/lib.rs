@@ -8,6 +8,7 @@ mod gap;
 mod memory;
 mod proofs;
 mod record;
+mod references;
 mod stock;
 
 use std::io;
@@ -24,10 +25,13 @@ use keyturn_chain::{
 };
 use keyturn_crypto::Hash;
 pub use keyturn_ledger::{Outliner, Part, PartFile};
-pub use memory::{MemoryChain, Pool, Traffic};
+pub use memory::{MemoryChain, MemoryLog, Pool, Traffic};
 pub use proofs::{KeptBlocks, Missing, Proofs, receipt_at};
 use rangemap::RangeSet;
 pub use record::{Log, Record, Recovered};
+pub use references::{
+    Confirmed, LOG_PAGE_ENTRIES, LogSegment, Logged, ReferenceLog, Uses, frontier_by,
+};
 pub use stock::{Stock, within, without};
 
 /// How much of the chain a store holds.
@@ -162,6 +166,9 @@ pub trait ChainReader {
     fn snapshots(&self) -> Vec<Height>;
 
     fn snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>>;
+
+    /// The log of lasting references, which snapshots name and do not hold.
+    fn references(&self) -> Arc<dyn ReferenceLog>;
 }
 
 /// Writes the chain. Only the executor does, and any error stops the node.
@@ -280,7 +287,7 @@ pub trait SnapshotDraft: Send {
     /// Adds the next part, from index 0.
     fn append(&mut self, part: &[u8]) -> io::Result<()>;
 
-    /// Makes it durable, and then visible.
+    /// Makes the log of references and then the snapshot durable, and then makes that visible.
     fn finish(self: Box<Self>) -> io::Result<()>;
 }
 

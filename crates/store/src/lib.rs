@@ -28,7 +28,7 @@ pub use known_keys::KnownKeys;
 pub use label::{Coverage, Label};
 pub use probe::DiskProbe;
 pub use record::{Found, Keeper, SigningRecord};
-pub use references::{KeyTable, TableSizes};
+pub use references::{KeyTable, References, TableSizes};
 pub use room::DiskRoom;
 pub use small_files::ValueFile;
 pub use snapshots::{link_genesis_accounts, write_genesis_accounts};

@@ -1,6 +1,7 @@
 //! A chain store in memory, for tests and the simulator.
 
 mod reader;
+mod references;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,8 @@ use keyturn_chain::{
 use keyturn_crypto::Hash;
 use parking_lot::{Mutex, MutexGuard};
 
+use self::references::Entries;
+pub use self::references::MemoryLog;
 use crate::{Gap, Stock};
 
 /// A handle on one disk: clones share it, and [`Self::backup`] copies it.
@@ -40,6 +43,7 @@ struct Disk {
     stock: Stock,
     snapshots: BTreeMap<Height, Arc<[Vec<u8>]>>,
     increment: Option<(Height, Arc<[Vec<u8>]>)>,
+    log: Arc<MemoryLog>,
     unsynced: Vec<Write>,
     /// How many more writes succeed, if the disk is about to fail.
     writes_left: Option<usize>,
@@ -63,6 +67,7 @@ pub struct Pool(Arc<Mutex<Pooled>>);
 
 #[derive(Debug, Default)]
 struct Pooled {
+    log: Arc<Mutex<Entries>>,
     bodies: BTreeMap<Height, Arc<[u8]>>,
     /// Also by their number of signers, or the first disk to store one would decide its size for all.
     certificates: BTreeMap<(Height, usize), Arc<Certificate>>,
@@ -95,6 +100,7 @@ impl MemoryChain {
             stock: Stock::default(),
             snapshots: BTreeMap::new(),
             increment: None,
+            log: Arc::default(),
             unsynced: Vec::new(),
             writes_left: None,
             traffic: Traffic::default(),
@@ -105,6 +111,12 @@ impl MemoryChain {
     /// From now on, a body or certificate is stored as the first disk of `pool` stored that height's.
     pub fn join(&self, pool: &Pool) {
         self.0.lock().pool = Some(pool.clone());
+        self.log().share(&pool.0.lock().log);
+    }
+
+    /// Its log of references, to which faults can be done.
+    pub fn log(&self) -> Arc<MemoryLog> {
+        self.0.lock().log.clone()
     }
 
     /// The traffic since the last call.
@@ -132,6 +144,7 @@ impl MemoryChain {
     /// A copy of all that is synced, on a disk of its own.
     pub fn backup(&self) -> Self {
         let copy = Self(Arc::new(Mutex::new(self.0.lock().clone())));
+        copy.0.lock().log = self.log().copy().into();
         copy.crash(0);
         copy
     }
@@ -140,6 +153,7 @@ impl MemoryChain {
     pub fn crash(&self, survivors: usize) {
         let disk = &mut *self.0.lock();
         disk.writes_left = None;
+        disk.log.cut(u64::MAX);
         for write in std::mem::take(&mut disk.unsynced).into_iter().skip(survivors) {
             match write {
                 Write::HeadersAfter(height) => {

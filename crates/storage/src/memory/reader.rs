@@ -2,17 +2,22 @@
 
 use std::io;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use keyturn_chain::{Certificate, Committee, Epochs, Era, Handover, Header, Height, StoredHeader};
 use keyturn_crypto::Hash;
 use rangemap::RangeSet;
 
 use super::MemoryChain;
-use crate::{ChainReader, Damage, EpochStart, EpochTree, Extent, Gap, Stock, within};
+use crate::{ChainReader, Damage, EpochStart, EpochTree, Extent, Gap, ReferenceLog, Stock, within};
 
 impl ChainReader for MemoryChain {
     fn epochs(&self) -> Epochs {
         self.0.lock().epochs
+    }
+
+    fn references(&self) -> Arc<dyn ReferenceLog> {
+        self.log()
     }
 
     fn extent(&self) -> Extent {

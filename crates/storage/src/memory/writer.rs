@@ -173,6 +173,7 @@ impl SnapshotDraft for MemorySnapshot {
     }
 
     fn finish(self: Box<Self>) -> io::Result<()> {
+        self.chain.references().sync()?;
         if self.is_increment {
             self.chain.0.lock().increment = Some((self.height, self.parts.into()));
         } else {

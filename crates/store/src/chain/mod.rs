@@ -32,7 +32,7 @@ use keyturn_crypto::Hash;
 use keyturn_files::AnchorFile;
 use keyturn_storage::{
     Append, ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, GapWriter, Part,
-    SnapshotDraft, Stock, within,
+    ReferenceLog, SnapshotDraft, Stock, within,
 };
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -54,6 +54,7 @@ use self::upkeep::Pruning;
 use crate::durable;
 use crate::index::Index;
 use crate::layout::{Folder, INCREMENTS, SNAPSHOTS};
+use crate::references::{References, TableSizes};
 use crate::room::{DiskRoom, RoomWatch};
 use crate::snapshots::Snapshots;
 
@@ -83,6 +84,7 @@ pub(crate) struct Parts {
     promises: Mutex<Promises>,
     disk: RoomWatch,
     pub index: Index,
+    references: Arc<References>,
     _lock: std::fs::File,
 }
 
@@ -155,6 +157,7 @@ impl ChainStore {
             promises: Mutex::default(),
             disk: RoomWatch::new(data),
             index: Index::open(data, network)?,
+            references: References::open(data, network, TableSizes::default())?.into(),
             home: home.to_owned(),
             anchor: Anchor::new(AnchorFile::new(home, network)),
             data: data.to_owned(),
@@ -304,6 +307,10 @@ impl ChainReader for ChainStore {
     fn snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
         self.0.snapshots.part(height, index)
     }
+
+    fn references(&self) -> Arc<dyn ReferenceLog> {
+        self.0.references.clone()
+    }
 }
 
 impl ChainWriter for ChainStore {
@@ -384,7 +391,10 @@ impl ChainWriter for ChainStore {
     }
 
     fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>> {
-        Ok(Box::new(self.0.snapshots.draft(height, self.0.bodies.is_busy())?))
+        Ok(self
+            .0
+            .references
+            .synced_before(self.0.snapshots.draft(height, self.0.bodies.is_busy())?))
     }
 
     fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
@@ -408,7 +418,10 @@ impl ChainWriter for ChainStore {
     }
 
     fn draft_increment(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>> {
-        Ok(Box::new(self.0.increments.draft(height, self.0.bodies.is_busy())?))
+        Ok(self
+            .0
+            .references
+            .synced_before(self.0.increments.draft(height, self.0.bodies.is_busy())?))
     }
 
     fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Part>> {

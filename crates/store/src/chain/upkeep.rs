@@ -179,6 +179,7 @@ impl ChainStore {
         self.read_back_some();
         let is_pruning =
             self.0.signatures.advance(bodies, &due.signatures, &released, take_release)?;
-        Ok(is_pruning | headers.survey_certificates() | index.advance(bodies)?)
+        let is_indexing = self.0.references.maintain()? | index.advance(bodies)?;
+        Ok(is_pruning | headers.survey_certificates() | is_indexing)
     }
 }

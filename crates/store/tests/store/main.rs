@@ -6,6 +6,7 @@ mod damage;
 mod gap;
 mod index;
 mod record;
+mod references;
 mod retention;
 mod signatures;
 mod staging;
