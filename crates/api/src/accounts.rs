@@ -1,8 +1,8 @@
 //! Accounts and their statements.
 
 use keyturn_chain::{
-    AccountId, AccountProof, Amount, Entry, Header, Height, Reason, Reference, Role, StatementPage,
-    TransferId,
+    AccountId, AccountKind, AccountProof, Amount, Entry, Header, Height, Reason, Reference, Role,
+    StatementPage, TransferId,
 };
 use keyturn_crypto::{Hash, Suite};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,13 @@ pub struct AccountRecord {
     /// Whether the chain drops what those keys sign, since none is post-quantum. It still receives.
     #[serde(default)]
     pub frozen: bool,
+    /// How the chain refuses a repeat from protocol version 5 on.
+    #[serde(default)]
+    pub kind: AccountKind,
+    /// For a dated account: the next block drops each payment that was created at or before this
+    /// time, in milliseconds since 1970.
+    #[serde(default)]
+    pub floor: Option<u64>,
     /// The number of entries in its statement.
     pub entries: u64,
     #[schema(value_type = String)]

@@ -65,6 +65,21 @@ pub enum ErrorCode {
     /// The long order is not its sender's next: another has voided it, or the one before it has
     /// not settled. It has had no outcome.
     OutOfTurn,
+    /// A long life, a `created`, a memo, a cancellation or a dated account came before protocol version 5.
+    NeedsVersion5,
+    /// The order has an `after`, so no block takes it from protocol version 5 on.
+    AfterRetired,
+    /// A dated account's payment has no `created`.
+    NeedsCreated,
+    /// The order has a `created`, and is no payment of a dated account.
+    NotDated,
+    /// The payment was created at or below its sender's floor, so no attempt at it takes effect any
+    /// more. An earlier one may have.
+    TooOld,
+    /// The payment's `created` is too far ahead of the blocks' time. It may be sent again later.
+    CreatedAhead,
+    /// The sender has used as many lasting references as it may in this epoch.
+    LastingLimit,
 }
 
 impl ErrorCode {
@@ -81,12 +96,18 @@ impl ErrorCode {
             | Self::NotGranted
             | Self::NeedsVersion3
             | Self::NeedsVersion4
-            | Self::OutOfTurn => 400,
+            | Self::OutOfTurn
+            | Self::NeedsVersion5
+            | Self::AfterRetired
+            | Self::NeedsCreated
+            | Self::NotDated
+            | Self::CreatedAhead
+            | Self::LastingLimit => 400,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::Timeout => 408,
             Self::Conflict | Self::Stale => 409,
-            Self::Pruned => 410,
+            Self::Pruned | Self::TooOld => 410,
             Self::TooLarge => 413,
             Self::Busy => 429,
             Self::Internal => 500,

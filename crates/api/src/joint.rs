@@ -9,15 +9,16 @@ use keyturn_chain::merkle::{self, Levels};
 use keyturn_chain::{Contents, Header, Outcome, Receipt, Rejection, Transfer, Tree};
 use keyturn_crypto::Hash;
 
-use crate::{ApiError, Receipts};
+use crate::{ApiError, LogProofs, Receipts};
 
-/// A frame of the answer to a submission with `?joint_proofs=true`. The first two kinds are those of
-/// [`Progress`](crate::Progress), which a node of release 0.1 sends all the same.
+/// A frame of the answer to a submission with `?joint_proofs=true`. All kinds but `Joint` are those
+/// of [`Progress`](crate::Progress).
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum JointProgress {
     Committed(Box<Receipts>),
     Failed(Vec<(u32, ApiError)>),
     Joint(Box<JointReceipts>),
+    Logged(Box<LogProofs>),
 }
 
 /// As [`Receipts`], with one proof in place of the paths.

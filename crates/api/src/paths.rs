@@ -22,6 +22,8 @@ pub const STANDINGS: &str = "/v1/accounts";
 /// [`TransferRecord`](crate::TransferRecord) of the sender's newest transfer with this
 /// reference. It takes a [`ReferenceQuery`](crate::ReferenceQuery).
 pub const REFERENCE: &str = "/v1/accounts/{id}/references/{reference}";
+/// [`LogRecord`](crate::LogRecord) of a lasting reference. It needs no body.
+pub const LOG_ENTRY: &str = "/v1/accounts/{id}/references/{reference}/entry";
 /// [`StatementQuery`](crate::StatementQuery) gives a [`StatementRecord`](crate::StatementRecord).
 pub const STATEMENT: &str = "/v1/accounts/{id}/statement";
 /// [`SentQuery`](crate::SentQuery) gives a [`SentPage`](crate::SentPage), in either form.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Contents, Header, Outcome, Receipt, Transfer};
 use keyturn_crypto::Hash;
 
-use crate::ApiError;
+use crate::{ApiError, LogProofs};
 
 /// One frame of the binary answer to a submission.
 ///
@@ -12,9 +12,14 @@ use crate::ApiError;
 /// in, until each payment has had exactly one. An index is a payment's place in the request, where
 /// each member of a bulk counts.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Progress {
     Committed(Box<Receipts>),
     Failed(Vec<(u32, ApiError)>),
+    /// These payments' references were used in blocks that the node lacks. Only from protocol
+    /// version 5.
+    Logged(Box<LogProofs>) = 3,
 }
 
 /// Receipts of one block, less what they share and what the client has already.

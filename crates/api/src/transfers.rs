@@ -6,7 +6,7 @@ use keyturn_chain::{
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, Encoded};
+use crate::{ApiError, Encoded, LogRecord};
 
 /// Signed transfers, each as the hex of its encoding. Give exactly one of the two fields.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -36,9 +36,18 @@ pub enum TransferResult {
         error: ApiError,
         /// With the code `conflict`: the payment that holds the reference.
         #[serde(skip_serializing_if = "Option::is_none")]
-        first: Option<Box<TransferRecord>>,
+        first: Option<Proved>,
     },
-    Committed(Box<TransferRecord>),
+    Committed(Proved),
+}
+
+/// The transfer that has used a reference. Both forms have its `id`, `outcome` and `height`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum Proved {
+    ByReceipt(Box<TransferRecord>),
+    /// From protocol version 5, if the node lacks the block.
+    ByLog(Box<LogRecord>),
 }
 
 /// The answer to a [`Submission`].

@@ -60,6 +60,9 @@ impl Request {
                     self.confirm(&receipts.header).await?;
                     self.deliver(self.check_each(*receipts)?)?;
                 }
+                JointProgress::Logged(_) => {
+                    return Err(self.node().lacks(ErrorCode::Pruned, "it lacks a receipt's block"));
+                }
                 JointProgress::Failed(errors) => self.take_back(&errors)?,
             }
         }

@@ -186,6 +186,7 @@ impl Call {
             Progress::Failed(errors) => {
                 self.results.extend(errors.into_iter().map(|(at, error)| (at, Err(error.code))));
             }
+            Progress::Logged(_) => panic!("these tests hold every block"),
             Progress::Committed(receipts) => {
                 let Receipts { header, contents, inclusions } = *receipts;
                 for (at, inclusion) in inclusions {

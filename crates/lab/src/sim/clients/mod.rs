@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use keyturn_api::{ErrorCode, Progress, Receipts};
+use keyturn_api::{ErrorCode, LogProofs, Progress, Receipts};
 use keyturn_chain::{AccountId, Action, Height, Order, Outcome, Reference, Transfer};
 use keyturn_crypto::{Keys, ProtocolVersion, Suite};
 use keyturn_ledger::Bundle;
@@ -284,6 +284,7 @@ impl Simulation {
         }
         let verdict = match progress {
             Progress::Committed(receipts) => self.take_receipts(&transfer, *receipts),
+            Progress::Logged(proofs) => self.take_log_proofs(&transfer, *proofs),
             Progress::Failed(errors) => errors.into_iter().try_for_each(|(member, error)| {
                 let order = transfer.order.member(member as usize);
                 trace!(self, Messages, "m{machine} refuses {}: {:?}", order.reference, error.code);
@@ -318,18 +319,39 @@ impl Simulation {
             let is_valid = receipt.check_inclusion().is_ok()
                 && receipt.transfer.order.is_same_payment(&own.order);
             require!(is_valid, Durability, "the receipt of {reference} does not prove it")?;
-            self.clients.acknowledged.push((reference, header.height, receipt.outcome));
             if own.order.sender == self.clients.owners[TREASURER].account {
                 self.clients.treasury.iter_mut().for_each(|it| it.note_receipt(&receipt));
             }
-            // The answer is sometimes lost on its way, and then the client pays again.
-            if self.rng.percent(85) {
-                let Clients { waiting, answered, .. } = &mut self.clients;
-                answered.extend(waiting.extract_if(.., |it| it.order.reference == reference));
-                answered.drain(..answered.len().saturating_sub(REMEMBERED));
-            }
+            self.acknowledge(reference, header.height, receipt.outcome);
         }
         Ok(())
+    }
+
+    fn take_log_proofs(&mut self, transfer: &Transfer, proofs: LogProofs) -> Verdict {
+        let LogProofs { header, sender, inclusions } = proofs;
+        self.judge.agrees(header.height, header.hash())?;
+        for (member, inclusion) in inclusions {
+            let (order, proof) = (transfer.order.member(member as usize), inclusion.proof(&sender));
+            let is_valid = proof.check(&header).is_ok() && proof.entry.is_of(&order);
+            require!(
+                is_valid,
+                Durability,
+                "the log's entry of {} does not prove it",
+                order.reference
+            )?;
+            self.acknowledge(order.reference, proof.entry.height, proof.entry.outcome);
+        }
+        Ok(())
+    }
+
+    fn acknowledge(&mut self, reference: Reference, height: Height, outcome: Outcome) {
+        self.clients.acknowledged.push((reference, height, outcome));
+        // The answer is sometimes lost on its way, and then the client pays again.
+        if self.rng.percent(85) {
+            let Clients { waiting, answered, .. } = &mut self.clients;
+            answered.extend(waiting.extract_if(.., |it| it.order.reference == reference));
+            answered.drain(..answered.len().saturating_sub(REMEMBERED));
+        }
     }
 
     /// The check of P2: where the disk of `machine` has bodies, it has what clients were told.

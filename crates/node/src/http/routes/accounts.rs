@@ -40,6 +40,8 @@ pub async fn account(
         time: header.as_ref().map_or(app.handle.genesis.time_ms, |header| header.time_ms),
         suite,
         frozen: is_frozen(classical, suite),
+        kind: proof.account.standing.kind(),
+        floor: proof.account.standing.floor().map(|floor| floor.at(proof.state.height.next())),
         entries: proof.account.posting.entries,
         proof: Encoded(proof),
         header: header.map(Encoded),

@@ -12,12 +12,10 @@ use futures_util::stream;
 use keyturn_api::frames::frame;
 use keyturn_api::limits::{MAX_JSON_PAYMENTS, MAX_TRANSFERS};
 use keyturn_api::{
-    ApiError, BINARY, ErrorCode, Progress, Receipts, ReferenceQuery, Submission, SubmissionAnswer,
-    SubmissionQuery, TransferRecord, TransferResult, paths,
+    ApiError, BINARY, ErrorCode, LogProofs, LogRecord, Progress, Proved, Receipts, ReferenceQuery,
+    Submission, SubmissionAnswer, SubmissionQuery, TransferRecord, TransferResult, paths,
 };
-use keyturn_chain::{
-    AccountId, Action, Height, Order, Receipt, Reference, Transfer, TransferId, decode,
-};
+use keyturn_chain::{AccountId, Action, Height, Order, Reference, Transfer, TransferId, decode};
 use keyturn_storage::receipt_at;
 use tokio::sync::mpsc::unbounded_channel;
 
@@ -146,7 +144,19 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
                 for (at, inclusion) in inclusions {
                     let sent = parsed[at as usize].as_ref().expect("only those were submitted");
                     let receipt = inclusion.receipt(sent, &header, &contents);
-                    results[at as usize] = Some(judge(sent, receipt));
+                    let is_own = sent.order.is_same_payment(&receipt.transfer.order);
+                    let first = Proved::ByReceipt(Box::new(receipt.into()));
+                    results[at as usize] = Some(result(is_own, header.height, first));
+                }
+            }
+            Progress::Logged(proofs) => {
+                let LogProofs { header, sender, inclusions } = *proofs;
+                for (at, inclusion) in inclusions {
+                    let sent = parsed[at as usize].as_ref().expect("only those were submitted");
+                    let (entry, proof) = (inclusion.entry, inclusion.proof(&sender));
+                    let first = Proved::ByLog(Box::new(LogRecord::new(proof, header.clone())));
+                    results[at as usize] =
+                        Some(result(entry.is_of(&sent.order), entry.height, first));
                 }
             }
         }
@@ -169,14 +179,13 @@ fn parse(text: &str) -> Result<Transfer, ApiError> {
     decode(&bytes).map_err(|error| malformed(error.to_string()))
 }
 
-fn judge(sent: &Transfer, receipt: Receipt) -> TransferResult {
-    let is_resend = sent.order.is_same_payment(&receipt.transfer.order);
-    let record = Box::new(TransferRecord::from(receipt));
-    if is_resend {
-        return TransferResult::Committed(record);
+/// `first` has used a payment's reference at `height`, and `is_own` if it is that very payment.
+fn result(is_own: bool, height: Height, first: Proved) -> TransferResult {
+    if is_own {
+        return TransferResult::Committed(first);
     }
-    let message = format!("another payment, at height {}, holds this reference", record.height);
-    TransferResult::Failed { error: ErrorCode::Conflict.because(message), first: Some(record) }
+    let message = format!("another payment, at height {height}, holds this reference");
+    TransferResult::Failed { error: ErrorCode::Conflict.because(message), first: Some(first) }
 }
 
 /// A committed transfer, with its receipt.

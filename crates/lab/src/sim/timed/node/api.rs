@@ -104,6 +104,17 @@ impl Node<'_> {
                     let codes = errors.into_iter().map(|(at, error)| (at, error.code));
                     replies.push(Reply::Returned(request, codes.collect()));
                 }
+                Outcome::Reply((request, _), Progress::Logged(proofs)) => {
+                    bytes += FRAME_BYTES + RECEIPT_BYTES * proofs.inclusions.len();
+                    for (at, inclusion) in proofs.inclusions {
+                        replies.push(Reply::Receipts(
+                            request,
+                            inclusion.entry.height,
+                            vec![at],
+                            None,
+                        ));
+                    }
+                }
                 Outcome::Finished((request, _)) => replies.push(Reply::Finished(request)),
             }
         }
