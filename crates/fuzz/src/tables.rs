@@ -1,13 +1,12 @@
 //! A table gives a clear error, or rows that stand on their own lines whatever those end with.
 
-use keyturn::failure::{BAD_INPUT, code_of};
-use keyturn::table::{self, Columns};
+use keyturn_payments::csv::table::{self, Columns};
 
 /// Each row's line and amount.
 fn read(text: &str) -> Option<Vec<(u64, u64)>> {
     let columns = Columns { required: &["to", "amount"], quantity: Some("amount") };
     let rows = table::from_text(text, columns, |row| Ok((row.line, row.get("amount")?)));
-    rows.inspect_err(|error| assert_eq!(code_of(error), BAD_INPUT, "{error:#}")).ok()
+    rows.inspect_err(|error| assert_eq!(error.code(), "bad_input", "{error:#}")).ok()
 }
 
 pub fn check(input: &[u8]) {

@@ -41,6 +41,8 @@ pub fn code_of(error: &anyhow::Error) -> String {
         coded.code.clone()
     } else if let Some(error) = error.downcast_ref::<keyturn_client::Error>() {
         error.code()
+    } else if let Some(error) = error.downcast_ref::<keyturn_payments::Error>() {
+        error.code()
     } else if error.is::<Rejection>() || error.is::<Distrust>() {
         "invalid".to_owned()
     } else if error.is::<std::io::Error>() {

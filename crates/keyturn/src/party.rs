@@ -9,6 +9,7 @@ use keyturn_chain::{AccountId, Height};
 use keyturn_client::{AccountFile, Light, NextPayment, Payer, Search, Wallet};
 use keyturn_crypto::{Keyring, Signer};
 use keyturn_files::files::directory_of;
+use keyturn_payments::Error;
 
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::source::Roots;
@@ -61,17 +62,18 @@ impl Party {
     /// The account with its current keys.
     pub async fn payer(&self, roots: &Roots, light: &Light) -> Result<Payer> {
         if let Self::Path(wallet) = self {
-            return Wallet::open(wallet)?.payer(light).await.map_err(about_sender);
+            return Ok(Wallet::open(wallet)?.payer(light).await.map_err(Error::of_sender)?);
         }
         let keyring = self.keyring(roots)?;
-        Payer::with_current_keys(light, self.id(roots)?, &keyring).await.map_err(about_sender)
+        let payer = Payer::with_current_keys(light, self.id(roots)?, &keyring).await;
+        Ok(payer.map_err(Error::of_sender)?)
     }
 
     /// As [`Self::payer`], for a single payment.
     pub async fn next_payment(&self, roots: &Roots, light: &Light) -> Result<NextPayment> {
         match self {
             Self::Path(wallet) => {
-                Wallet::open(wallet)?.next_payment(light).await.map_err(about_sender)
+                Ok(Wallet::open(wallet)?.next_payment(light).await.map_err(Error::of_sender)?)
             }
             _ => Ok(NextPayment::new(light, self.payer(roots, light).await?)),
         }
@@ -95,13 +97,6 @@ impl Party {
 /// Another user's record may be closed to this one, and what this one writes there to its owner.
 fn is_own_directory(path: &Path) -> bool {
     path.metadata().is_ok_and(|it| it.is_dir() && it.uid() == rustix::process::geteuid().as_raw())
-}
-
-pub fn about_sender(error: keyturn_client::Error) -> anyhow::Error {
-    match error {
-        keyturn_client::Error::MissingKey(_) | keyturn_client::Error::File(_) => error.into(),
-        _ => anyhow::Error::from(error).context("cannot look up the sender"),
-    }
 }
 
 fn test_signer(roots: &Roots, index: u64) -> Result<Signer> {

@@ -5,14 +5,9 @@ use std::ops::Range;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
+pub use keyturn_payments::format_time;
 
 use crate::failure::{BAD_INPUT, Result, WithCode};
-
-/// A block's time, in UTC.
-pub fn format_time(time_ms: u64) -> String {
-    let time = i64::try_from(time_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
-    time.map_or_else(|| format!("{time_ms} ms"), |time| format!("{time:.3}"))
-}
 
 /// A whole day, or one moment.
 #[derive(Debug, Clone, Copy)]

@@ -9,10 +9,9 @@ use keyturn_chain::{
     TransferId,
 };
 use keyturn_client::{Light, Lookup, Paid, Record, ReferenceText};
+use keyturn_payments::judge;
 use serde_json::{Value, json};
 
-use super::pay::results::judge;
-use super::transfer::explain_pruned;
 use crate::destination::Destination;
 use crate::failure::{Result, failure};
 use crate::files;
@@ -118,7 +117,11 @@ impl Get {
             };
             let references = [vec![text.reference()], light.former(text)].concat();
             let (id, search) = (sender.id(&self.source.roots)?, sender.search(self.since)?);
-            match light.outcomes(id, &references, &search).await.map_err(explain_pruned)? {
+            match light
+                .outcomes(id, &references, &search)
+                .await
+                .map_err(keyturn_payments::Error::of_search)?
+            {
                 (Lookup::Found(receipt), all) => {
                     self.report(&light, receipt, all, out.as_ref()).await
                 }

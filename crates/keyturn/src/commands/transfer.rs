@@ -5,17 +5,18 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::FutureExt;
-use keyturn_chain::{AccountId, Action, Amount, Height, Outcome};
+use keyturn_chain::{Action, Amount, Height, Outcome};
 use keyturn_client::{Drawn, Light, Paid, Payment, Record, ReferenceText, Standing, Wallet};
+use keyturn_payments::{Error, judge};
 
 use super::interruptible;
-use super::pay::results::judge;
 use super::receipt::report_receipt;
 use super::unfinished::Unfinished;
 use crate::destination::Destination;
 use crate::failure::{Result, code_of, failure};
 use crate::output::{Report, progress};
 use crate::party::Party;
+use crate::paying::warn_of_frozen;
 use crate::source::Source;
 
 /// A warning is not worth a longer wait than this.
@@ -92,7 +93,7 @@ impl Sending {
                     next.send_new(drawn, action).await
                 }
             };
-            let paid = paid.map_err(explain_pruned)?;
+            let paid = paid.map_err(Error::of_search)?;
             let is_finished_by_name = named.is_some() && !matches!(paid, Paid::Refused(_));
             let report = report_paid(&light, paid, out.as_ref()).await;
             let end = move || {
@@ -149,12 +150,6 @@ async fn check_receiver(light: &Light, action: &Action) {
     }
 }
 
-pub fn warn_of_frozen(receiver: AccountId) {
-    progress(format_args!(
-        "warning: the receiver {receiver} is frozen, and cannot spend this until it is granted new keys"
-    ));
-}
-
 /// Reports the receipt of a single order, and writes it to `out`.
 pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Destination>) -> Result<Report> {
     let record = match paid {
@@ -181,14 +176,4 @@ pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Destination>) -
         )
     };
     Ok(report.await.with_context(committed)?.ok_if(record.outcome == Outcome::Settled))
-}
-
-/// Says what to do when no node has the old part of a statement.
-pub fn explain_pruned(error: keyturn_client::Error) -> anyhow::Error {
-    if !error.is_pruned() {
-        return error.into();
-    }
-    let advice =
-        "cannot search for earlier attempts; name a node that keeps all bodies, or has an archive";
-    anyhow::Error::from(error).context(advice)
 }

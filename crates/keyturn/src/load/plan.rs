@@ -7,6 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use keyturn_chain::Amount;
+use keyturn_payments::csv::table;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -14,7 +15,6 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 
 use crate::failure::{BAD_INPUT, Result, failure};
-use crate::table;
 
 /// The most rows in a run. Each keeps its wait in memory.
 const MAX_ROWS: f64 = 1e9;

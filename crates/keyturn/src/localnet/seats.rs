@@ -7,10 +7,11 @@ use std::path::Path;
 use anyhow::Context;
 use keyturn_chain::{Committee, Member, Weight};
 use keyturn_mesh::PeerAddress;
+use keyturn_payments::csv::table;
 
 use super::{Init, free_ports};
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
-use crate::{files, table};
+use crate::files;
 
 const DEFAULT_VALIDATORS: usize = 4;
 /// With this base, even the largest committee stays below every system's ephemeral ports.

@@ -14,8 +14,9 @@ use keyturn_store::SigningRecord;
 
 use super::Descriptor;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
-use crate::{files, table};
+use crate::files;
 use keyturn_client::AccountFile;
+use keyturn_payments::csv::table;
 
 /// A would-be validator.
 #[derive(Debug, clap::Args)]

@@ -9,10 +9,10 @@ use keyturn_chain::control::view::{GovernanceView, KeyState, ProposalView};
 use keyturn_chain::control::{Author, Grant, GrantPath, Grants, Holder, Request};
 use keyturn_chain::{Epochs, Height};
 use keyturn_crypto::{Hash, Keyring, SecretKey, Signer};
+use keyturn_payments::csv::table::{self, Columns, Row};
 
 use super::{OperatorClient, Outcome, REFUSED, signed};
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
-use crate::table::{self, Columns, Row};
 
 /// More than a control message takes from a node's API to a block, even past faulty leaders.
 const APPROVALS_LAND_WITHIN_BLOCKS: u64 = 20;
@@ -32,7 +32,7 @@ pub fn read(path: &Path) -> Result<Grants> {
     Ok(Grants::new(grants))
 }
 
-fn grant_of(row: &Row) -> Result<Grant> {
+fn grant_of(row: &Row) -> keyturn_payments::Result<Grant> {
     let new = row.get("new_keys")?;
     if row.text("holder").len() == 2 * size_of::<Hash>() {
         let holder = Holder::Account(row.get("holder")?);

@@ -11,17 +11,16 @@ use keyturn_client::{
     AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, RESTART, Record, Wallet,
 };
 use keyturn_crypto::{Owner, Signer, Suite};
+use keyturn_payments::may_be_frozen;
 use keyturn_signer::{KeyStore, local_store};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::may_be_frozen;
 use crate::commands::interruptible;
 use crate::commands::transfer::report_paid;
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::operator::{grants, signed};
 use crate::output::{Report, progress};
-use crate::party::about_sender;
 use crate::source::Source;
 
 #[derive(Debug, clap::Args)]
@@ -66,8 +65,10 @@ impl Rekey {
         let (account, keyring) = (wallet.id, store.keyring().code(BAD_INPUT)?);
         self.source.run("a receipt", async |light| {
             let payer = Payer::with_current_keys(&light, account, &keyring).await;
-            let (old, new) =
-                (payer.map_err(about_sender)?.signer, add_keys(&*store, &self.wallet, self.suite)?);
+            let (old, new) = (
+                payer.map_err(keyturn_payments::Error::of_sender)?.signer,
+                add_keys(&*store, &self.wallet, self.suite)?,
+            );
             let (reference, keys) = (Reference(rand::random()), new.keys().into());
             let rekeying = Rekeying { account, reference, keys: &keys };
             let proof = signed(|| new.sign(&light.network(), &rekeying))?;

@@ -10,9 +10,10 @@ mod stream;
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use keyturn_chain::{Account, Action, Amount};
-use keyturn_client::{AccountFile, Light, Wallet};
+use keyturn_chain::{Action, Amount};
+use keyturn_client::{AccountFile, Wallet};
 use keyturn_crypto::Suite;
+use keyturn_payments::{is_classical, is_frozen};
 use serde_json::json;
 
 pub(super) use self::keys::report_change_of_keys;
@@ -131,20 +132,6 @@ impl Open {
         }
         self.sending.run(&self.source, &self.from, Action::open(keys, self.amount))
     }
-}
-
-/// A freeze catches only classical keys, which are proved. That one is in force is the nodes' word.
-pub async fn is_frozen(light: &Light, account: &Account) -> Result<bool> {
-    Ok(is_classical(account) && light.is_said_to_be_frozen(account.posting.account).await?)
-}
-
-/// As [`is_frozen`], for a command that needs the account to be frozen.
-pub async fn may_be_frozen(light: &Light, account: &Account) -> Result<bool> {
-    Ok(is_classical(account) && light.may_be_frozen(account.posting.account).await?)
-}
-
-fn is_classical(account: &Account) -> bool {
-    account.keys.suite().is_some_and(|suite| suite.strength() == 0)
 }
 
 fn show(account: &Party, source: &Source) -> Result<Report> {

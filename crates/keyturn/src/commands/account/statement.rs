@@ -7,6 +7,7 @@ use jiff::tz::TimeZone;
 use keyturn_api::EntryRecord;
 use keyturn_chain::{AccountId, Entry, Height, Outcome};
 use keyturn_client::Light;
+use keyturn_payments::csv::table;
 use serde_json::{Value, json};
 
 use crate::destination::Destination;
@@ -15,7 +16,6 @@ use crate::output::{List, Report};
 use crate::party::Party;
 use crate::period::{When, format_time, time_zone};
 use crate::source::{Source, verified_report};
-use crate::table;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -112,7 +112,10 @@ impl Args {
 
     async fn read(&self, light: &Light, id: AccountId, csv: Option<Destination>) -> Result<Report> {
         let Heights { from, to, is_closed } = self.heights(light).await?;
-        let mut csv = csv.map(|to| table::Writer::create(&to, COLUMNS)).transpose()?;
+        let mut csv = match csv {
+            Some(to) => Some((table::Writer::new(to.start()?, COLUMNS)?, to)),
+            None => None,
+        };
         let (mut kept, mut count, mut credits, mut debits) = (Vec::new(), 0, 0, 0);
         let mut page = light.statement_page(id, from, to).await?;
         let opening = page.opening_balance;
@@ -129,14 +132,16 @@ impl Args {
                 credits += entry.change().max(0);
                 debits -= entry.change().min(0);
                 match &mut csv {
-                    Some(csv) => csv.write(&describe_entry(entry, format_time(time).into()))?,
+                    Some((csv, to)) => {
+                        to.blame(csv.write(&describe_entry(entry, format_time(time).into())))?
+                    }
                     None => kept.push((entry.clone(), time)),
                 }
             }
             let Some(next) = next else { break };
             page = next;
         }
-        csv.map(table::Writer::finish).transpose()?;
+        csv.map(|(csv, to)| to.blame(csv.finish())?.finish()).transpose()?;
         let (closing, from_time, time) =
             (page.closing_balance, light.time(from).await?, light.time(to).await?);
         let fields = json!({

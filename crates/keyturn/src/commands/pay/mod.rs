@@ -1,22 +1,17 @@
 //! `keyturn pay`: a CSV file of payments. The chain says what was paid, so it is safe to run again.
 
-pub mod columns;
-pub mod file;
-pub mod forecast;
-mod kept;
-pub mod results;
+mod dry_run;
 
 use std::path::PathBuf;
 
 use keyturn_chain::Height;
+use keyturn_payments::{Forecast, Purpose, Run, Sending, csv};
 
-use self::file::{Expected, Payroll};
-use self::forecast::{Forecast, Purpose, dry_run};
-use self::results::Results;
-use super::transfer::explain_pruned;
+use self::dry_run::dry_run;
 use crate::failure::Result;
 use crate::output::Report;
 use crate::party::Party;
+use crate::paying::{Expected, Results, notices};
 use crate::source::Source;
 
 #[derive(Debug, clap::Args)]
@@ -44,12 +39,19 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<Report> {
         let (source, sender) = (&self.source, self.from.id(&self.source.roots)?);
-        let (payroll, search) = (Payroll::read(&self.file, sender)?, self.from.search(self.since)?);
-        self.expected.check(&payroll)?;
+        let (payroll, search) = (csv::read(&self.file, sender)?, self.from.search(self.since)?);
+        self.expected.figures().check(&payroll)?;
         if self.dry_run {
             let ask = async |light| {
-                let forecast =
-                    Forecast::ask(&light, &payroll, sender, &search, Purpose::Sign, source).await?;
+                let forecast = Forecast::ask(
+                    &light,
+                    &payroll,
+                    sender,
+                    &search,
+                    Purpose::Sign,
+                    &notices(source),
+                )
+                .await?;
                 // An id or an account file asks only about the file.
                 if forecast.earlier.contains(&None) && self.from.is_wallet() {
                     self.from.payer(&source.roots, &light).await?;
@@ -59,20 +61,9 @@ impl Args {
             let forecast = source.has_nodes().then(|| source.run("the nodes", ask)).transpose()?;
             return Ok(dry_run(payroll, forecast));
         }
-        let results = Results::new(sender, &self.file, self.results.as_deref())?;
-        results.run(
-            payroll,
-            &search,
-            Some(&self.from),
-            source,
-            async |client, payer, payroll, note| {
-                let payer = payer.expect("a sender was given");
-                let columns = |used| payroll.new_columns(used);
-                client
-                    .pay_all_with_columns(&payer, payroll.payments(&search), columns, note)
-                    .await
-                    .map_err(explain_pruned)
-            },
-        )
+        let run = Run::new(payroll, sender, search);
+        Results::new(run, &self.file, self.results.as_deref())?.run(source, async |light| {
+            Ok(Sending::Sign(self.from.payer(&source.roots, light).await?.into()))
+        })
     }
 }

@@ -1,39 +1,27 @@
 //! `keyturn payment`: paying with keys that are never on a machine with a network, or that several
 //! holders keep.
 
-mod check;
-mod document;
-mod holders;
 mod sign;
 mod summary;
 
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use keyturn_api::Encoded;
-use keyturn_chain::control::{GrantPath, Holder};
-use keyturn_chain::{Account, Amount, Format, Height, Order, Reference, Transfer};
-use keyturn_client::{AccountFile, Client, History, Light, Payments, ReferenceText, Search};
-use keyturn_crypto::{Owner, Rule};
+use keyturn_chain::{Amount, Height, Reference};
+use keyturn_client::{AccountFile, Light, ReferenceText};
+use keyturn_payments::drafts::{Document, Drafted, NewKeys, Request};
+use keyturn_payments::{Payroll, Row, Run, Sending, csv};
 use serde_json::json;
 
-use self::document::{Claim, Document, Line, Rekey};
-use self::holders::Approvals;
 use self::summary::VOIDING;
-use super::account::{is_frozen, may_be_frozen, report_change_of_keys};
-use super::pay::file::{Expected, Payroll, Row};
-use super::pay::forecast::{Forecast, Purpose};
-use super::pay::results::Results;
-use super::transfer::explain_pruned;
+use super::account::report_change_of_keys;
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::operator::grants;
 use crate::output::{Report, progress};
 use crate::party::Party;
+use crate::paying::{Expected, Results, notices};
 use crate::source::{Source, verified_report};
-
-/// How long the holders of a joint account have to sign, unless the draft says otherwise.
-const JOINT_HOURS: u32 = 24;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -113,7 +101,7 @@ impl Draft {
         let (mut payroll, mut out) = (Payroll::default(), Destination::new(&self.out)?);
         if let Some(path) = &self.file {
             out = out.apart_from(path)?;
-            payroll = Payroll::read(path, self.from.id(&self.source.roots)?)?;
+            payroll = csv::read(path, self.from.id(&self.source.roots)?)?;
         }
         if let (Some(to), Some(amount)) = (&self.to, self.amount) {
             if amount == Amount(0) {
@@ -129,80 +117,36 @@ impl Draft {
                 padded: Vec::new(),
             });
         }
-        self.expected.check(&payroll)?;
+        self.expected.figures().check(&payroll)?;
         self.source.run("the nodes", async |light| self.write(&light, &payroll, &out).await)
     }
 
     async fn write(&self, light: &Light, payroll: &Payroll, out: &Destination) -> Result<Report> {
         let (sender, search) = (self.from.id(&self.source.roots)?, self.from.search(self.since)?);
-        let is_named = self.file.is_some() || self.reference.is_some();
-        let purpose = if is_named { Purpose::Sign } else { Purpose::SignNew };
-        let forecast =
-            Forecast::ask(light, payroll, sender, &search, purpose, &self.source).await?;
-        if let Some((code, cause)) = forecast.obstacle(payroll) {
-            return Err(failure(code, cause));
-        }
-        let (earlier, account) = (forecast.ended(), &forecast.account);
-        let open = payroll.rows.iter().zip(&forecast.earlier).filter(|(_, paid)| paid.is_none());
-        let mut payments: Vec<_> = open.map(|(row, _)| Line::of(row)).collect();
-        let (mut keys, mut rekey, mut claim) = (account.keys.clone(), None, None);
-        if let Some(new) = self.new_keys(light, account).await? {
-            let reference = Reference(rand::random());
-            match self.grant(account, &new)? {
-                Some(grant) => (keys, claim) = (new, Some(Claim { reference, grant })),
-                None => rekey = Some(Rekey { reference, keys: new, proofs: Approvals::default() }),
-            }
-        }
-        let long_blocks = self.long_blocks(light, &keys, is_named)?;
-        let after = long_blocks.map(|_| account.sent().hash);
-        let (unpaid_through, last_valid) = match long_blocks {
-            Some(blocks) => (forecast.height, forecast.height + blocks),
-            None => (forecast.through, light.last_valid(forecast.through)),
+        let request = Request {
+            sender,
+            search: &search,
+            payroll,
+            is_named: self.file.is_some() || self.reference.is_some(),
+            new_keys: self.new_keys()?,
+            valid_hours: self.valid_hours,
         };
-        let (mut history, mut proof) = (None, None);
-        match (after, &mut payments[..]) {
-            (_, []) => {}
-            (Some(after), [only]) if !is_named => {
-                only.reference = History::fresh_reference(after).to_string();
-            }
-            _ => {
-                (history, proof) = match after {
-                    Some(_) => (light.history(account, forecast.height).await?, None),
-                    None => light.proved_history(sender).await?.unzip(),
-                };
-                if history.is_none() {
-                    progress(
-                        "warning: the account's history is pruned or too long for a draft, so \
-                         its signers must name nodes",
-                    );
-                }
-            }
+        let Drafted { document, earlier, needs_nodes } =
+            request.draft(light, &notices(&self.source)).await?;
+        let Document { payments, last_valid, after, .. } = &document;
+        if needs_nodes {
+            progress(
+                "warning: the account's history is pruned or too long for a draft, so its \
+                 signers must name nodes",
+            );
         }
         let rows = payments.len();
         let total: u128 = payments.iter().map(|line| u128::from(line.amount.0)).sum();
-        let document = Document {
-            format: Format,
-            network: light.network(),
-            sender,
-            since: Height::GENESIS,
-            unpaid_through,
-            last_valid,
-            after,
-            bulk_size: light.bulk_size(),
-            payments,
-            rekey,
-            claim,
-            approvals: Approvals::default(),
-            keys,
-            signatures: Vec::new(),
-            history: history.map(Encoded),
-            proof: proof.map(Encoded),
-        };
         out.write_json(&document)?;
         let seconds = light.block_time().mul_f64(last_valid.since(light.height()) as f64).as_secs();
         let fields = json!({
             "rows": rows, "total": total.to_string(), "earlier": earlier,
-            "last_valid": last_valid, "seconds_left": seconds, "long": long_blocks.is_some(),
+            "last_valid": last_valid, "seconds_left": seconds, "long": after.is_some(),
         });
         let out = self.out.display();
         let mut text = match self.new_keys {
@@ -216,74 +160,19 @@ impl Draft {
         } else {
             let span = summary::span(seconds);
             write!(text, "sign and submit them by height {last_valid}, in about {span}")?;
-            text.extend(long_blocks.map(|_| VOIDING));
+            text.extend(after.map(|_| VOIDING));
         }
         Ok(verified_report(light.checkpoint(), fields, text))
     }
 
-    /// The keys of `--new-keys`, if `account` can get them.
-    async fn new_keys(&self, light: &Light, account: &Account) -> Result<Option<Owner>> {
+    fn new_keys(&self) -> Result<Option<NewKeys>> {
         let Some(path) = &self.new_keys else { return Ok(None) };
         let keys = AccountFile::read_for_new_use(path)?.keys;
-        keyturn_client::require_unreplaced(light, &keys).await?;
-        if keys.sole().is_none() {
-            require(light, Rule::JointAccounts, "an account of several holders")?;
-        }
-        let strength = |owner: &Owner| owner.suite().map(|suite| suite.strength());
-        if strength(&keys) < strength(&account.keys) {
-            let cause = "an account is as strong as its weakest holder, and may not get weaker";
-            return Err(failure("rejected", cause));
-        }
-        match self.grant_keys {
-            None if is_frozen(light, account).await? => {
-                let remedy = "`account replace --new-keys` starts its recovery";
-                Err(failure("frozen", format!("the account is frozen; {remedy}")))
-            }
-            Some(_) if !may_be_frozen(light, account).await? => {
-                Err(failure("refused", "the account is not frozen, so it needs no grant"))
-            }
-            _ => Ok(Some(keys)),
-        }
+        Ok(Some(NewKeys {
+            keys,
+            grants: self.grant_keys.as_deref().map(grants::read).transpose()?,
+        }))
     }
-
-    /// The path of the grant of `keys` to `account`, if a list is given.
-    fn grant(&self, account: &Account, keys: &Owner) -> Result<Option<Encoded<GrantPath>>> {
-        let Some(list) = &self.grant_keys else { return Ok(None) };
-        let holder = Holder::Account(account.posting.account);
-        let (grant, path) = grants::find(&grants::read(list)?, holder)?;
-        if (grant.old, grant.new) != (account.keys.fingerprint(), keys.fingerprint()) {
-            return Err(failure(BAD_INPUT, "the list's row for this account names other keys"));
-        }
-        Ok(Some(Encoded(path)))
-    }
-
-    /// For how many blocks the orders are valid, if they are long.
-    fn long_blocks(&self, light: &Light, owner: &Owner, is_named: bool) -> Result<Option<u64>> {
-        let is_long =
-            owner.sole().is_none() || (!is_named && light.version().has(Rule::LongOrders));
-        let Some(hours) = self.valid_hours.or(is_long.then_some(JOINT_HOURS)) else {
-            return Ok(None);
-        };
-        require(light, Rule::LongOrders, "--valid-hours")?;
-        let blocks = (f64::from(hours) * 3600.0 / light.block_time().as_secs_f64()) as u64;
-        // One window is left, so that a node that lags a little accepts them too.
-        Ok(Some(blocks.min((Order::LONG_WINDOWS - 1) * light.genesis().window_blocks)))
-    }
-}
-
-fn require(light: &Light, rule: Rule, what: &str) -> Result<()> {
-    let cause = format!("{what} needs protocol version {}, which is not in force", rule.since());
-    if light.version().has(rule) { Ok(()) } else { Err(failure("refused", cause)) }
-}
-
-/// A holder may have replaced its keys since it signed. A change that is past gives them nothing new.
-async fn check_new_holders(light: &Light, document: &Document) -> Result<()> {
-    let Some(new) = document.new_keys() else { return Ok(()) };
-    let present = light.account(document.sender).await?.0.keys;
-    if present != *new && (document.claim.is_some() || present == document.keys) {
-        keyturn_client::require_unreplaced(light, new).await?;
-    }
-    Ok(())
 }
 
 impl Submit {
@@ -292,38 +181,15 @@ impl Submit {
         let genesis = self.source.roots.genesis()?;
         document.require_network(genesis.hash())?;
         let transfers = document.transfers(&payroll)?;
-        // Where nodes have pruned, a search of the orders' lives will do, unless the drafter's own
-        // search was short. No signature covers `unpaid_through`, so it may only lengthen that.
-        let first_valid = |it: &Transfer| it.order.id().first_valid(genesis.window_blocks);
-        let since =
-            transfers.iter().map(first_valid).fold(document.unpaid_through.next(), Height::min);
-        let search = match document.since {
-            Height::GENESIS => {
-                Search { after: document.start(), ..Search::since(since.max(Height(1))) }
-            }
-            _ => Search::default(),
-        };
         if let Some(change) = document.change_of_keys()? {
-            let payments = Payments {
-                list: std::slice::from_ref(&change),
-                former: &[],
-                search: Some(&search),
-            };
             return self.source.run("a receipt", async |light| {
-                check_new_holders(&light, &document).await?;
-                let client = Client::start_briefly(light.clone());
-                let paid = client.pay_signed(transfers, payments, |_, _| ()).await;
-                let paid = paid.map_err(explain_pruned)?.remove(0);
+                let paid = document.change_keys(&light, transfers).await?;
                 report_change_of_keys(&light, document.sender, &change.action, paid).await
             });
         }
-        let results = Results::new(document.sender, &self.file, self.results.as_deref())?;
-        let results = results.of_signed(&transfers);
-        results.run(payroll, &search, None, &self.source, async |client, _, payroll, note| {
-            client
-                .pay_signed(transfers, payroll.payments(&search), note)
-                .await
-                .map_err(explain_pruned)
-        })
+        let search = document.search(&transfers, genesis.window_blocks);
+        let run = Run::new(payroll, document.sender, search).of_signed(&transfers);
+        let results = Results::new(run, &self.file, self.results.as_deref())?;
+        results.run(&self.source, async |_| Ok(Sending::Signed(transfers)))
     }
 }

@@ -6,17 +6,15 @@ use keyturn_chain::AccountId;
 use keyturn_client::{AccountFile, Wallet};
 use keyturn_crypto::Keyring;
 use keyturn_files::KeyFile;
+use keyturn_payments::drafts::{Check, Document};
 use keyturn_signer::{has_known_owner, local_store};
 
-use super::check::Check;
-use super::document::Document;
 use super::summary::Summary;
-use crate::commands::pay::file::Expected;
-use crate::commands::pay::results::LISTED_ROWS;
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::output::Report;
 use crate::party::Party;
+use crate::paying::{Expected, LISTED_ROWS};
 use crate::source::Source;
 
 #[derive(Debug, clap::Args)]
@@ -45,7 +43,7 @@ impl Sign {
     pub fn run(self) -> Result<Report> {
         let (out, roots) = (Destination::new(&self.out)?, &self.source.roots);
         let (mut document, payroll) = Document::read(&self.file)?;
-        document.check_expected(&self.expected, &payroll)?;
+        document.check_expected(&self.expected.figures(), &payroll)?;
         let (genesis, sender) = (roots.genesis()?, document.sender);
         document.require_network(genesis.hash())?;
         let is_sole = document.keys.sole().is_some() && document.new_keys().is_none();
@@ -53,18 +51,6 @@ impl Sign {
         if is_sole && ![sender, AccountId::of_owner(&document.keys)].contains(&self.from.id(roots)?)
         {
             let cause = format!("the payments are from another account, {sender}");
-            return Err(failure(BAD_INPUT, cause));
-        }
-        if document.after.is_none() && document.keys.sole().is_none() {
-            // Its drafter could date it so that it wakes after the payment was made another way.
-            let cause = "a draft of a joint account must be long, and this one has no `after`";
-            return Err(failure(BAD_INPUT, cause));
-        }
-        if document.after.is_none()
-            && document.last_valid > document.unpaid_through + genesis.window_blocks
-        {
-            let cause =
-                "they would be valid for longer than a reference is held, and could be paid twice";
             return Err(failure(BAD_INPUT, cause));
         }
         let keyring = match &self.from {
@@ -85,9 +71,9 @@ impl Sign {
         let own = wallet.as_ref().filter(|wallet| wallet.id == sender);
         let check = Check { document: &document, payroll, window, signed, own };
         let cleared = if self.offline || !self.source.has_nodes() {
-            check.offline(roots)?
+            check.offline(&mut roots.trust()?)?
         } else {
-            self.source.run("the account", async |light| check.online(&light).await)?
+            self.source.run("the account", async |light| Ok(check.online(&light).await?))?
         };
         document.sign(payroll, &keyring, cleared)?;
         Check { document: &document, payroll, window, signed, own }.record()?;

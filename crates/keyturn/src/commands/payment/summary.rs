@@ -4,13 +4,11 @@ use std::fmt::Write;
 use std::path::PathBuf;
 
 use keyturn_crypto::Owner;
+use keyturn_payments::drafts::{Approvals, Cleared, Document, Rekey};
+use keyturn_payments::{Payroll, Row};
 use serde_json::json;
 
-use super::check::Cleared;
-use super::document::{Document, Rekey};
-use super::holders::Approvals;
 use crate::commands::account::joint;
-use crate::commands::pay::file::{Payroll, Row};
 use crate::failure::Result;
 use crate::output::Report;
 use crate::source::Roots;

@@ -11,15 +11,13 @@ use keyturn_chain::{
 };
 use keyturn_client::{History, Payment, Point, ProvedState, ReferenceText};
 use keyturn_crypto::{Hash, Keyring, Owner, Signatures};
+use keyturn_files::files;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::check::Cleared;
-use super::holders::{Approvals, Signing};
-use crate::commands::pay::file::{Expected, Payroll, Row};
-use crate::failure::{BAD_INPUT, Result, WithCode, failure};
-use crate::files;
-use crate::operator::signed;
+use super::holders::{Approvals, Signing, signed};
+use crate::{Error, Expected, Payroll, Result, Row};
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "kind", rename = "keyturn-payments")]
@@ -100,7 +98,7 @@ impl Document {
     /// The document, and its payments.
     pub fn read(path: &Path) -> Result<(Self, Payroll)> {
         let document: Self = files::read_json(path, "a file from `payment draft`")?;
-        let bad = |cause: &str| failure(BAD_INPUT, format_args!("{}: {cause}", path.display()));
+        let bad = |cause: &str| Error::bad_input(format_args!("{}: {cause}", path.display()));
         if !(1..=Order::MAX_MEMBERS).contains(&document.bulk_size) {
             return Err(bad("bulk_size must be from 1 to 256"));
         }
@@ -171,7 +169,7 @@ impl Document {
     pub fn check_expected(&self, expected: &Expected, payroll: &Payroll) -> Result<()> {
         if self.new_keys().is_some() && expected.is_given() {
             let cause = "payments are expected, and the file gives the account to other keys";
-            return Err(failure(BAD_INPUT, cause));
+            return Err(Error::bad_input(cause));
         }
         expected.check(payroll)
     }
@@ -210,7 +208,7 @@ impl Document {
             has_signed = Signing { owner: keys, network, statements }.sign(proofs, keyring)?;
             if !has_signed {
                 let cause = "the new holders sign first, and this wallet is none of them";
-                return Err(failure("missing_key", cause));
+                return Err(Error::MissingKey(cause.into()));
             } else if proofs.lacking(keys) > 0 {
                 return Ok(());
             }
@@ -219,7 +217,7 @@ impl Document {
         match self.keys.sole().map(|keys| keyring.signer(keys)) {
             Some(Err(_)) if has_signed => {}
             Some(signer) => {
-                let signer = signer.code("missing_key")?;
+                let signer = signer.map_err(|error| Error::MissingKey(error.to_string()))?;
                 let sign =
                     |it: &Order| signed(|| Encoded(it.clone().sign(&network, &signer).signatures));
                 self.signatures = statements.par_iter().map(sign).collect::<Result<_>>()?;
@@ -227,7 +225,9 @@ impl Document {
             None => {
                 let signing = Signing { owner: &self.keys, network, statements };
                 if !signing.sign(&mut self.approvals, keyring)? && !has_signed {
-                    return Err(failure("missing_key", "this wallet is no holder of the account"));
+                    return Err(Error::MissingKey(
+                        "this wallet is no holder of the account".into(),
+                    ));
                 }
             }
         }
@@ -243,7 +243,7 @@ impl Document {
             let is_signed = orders.len() == signatures.len()
                 && orders.par_iter().zip(&signatures).all(is_valid);
             is_signed.then_some(signatures).ok_or_else(|| {
-                failure(BAD_INPUT, "the file is not signed, or was changed afterwards")
+                Error::bad_input("the file is not signed, or was changed afterwards")
             })?
         } else {
             Signing { owner: &self.keys, network, statements: &orders }.join(&self.approvals)?
@@ -252,8 +252,23 @@ impl Document {
         Ok(signed.map(|(order, signatures)| Transfer { order, signatures }).collect())
     }
 
+    /// Fails if its orders could outlive the hold on their references, which lasts for `window`.
+    pub(super) fn require_safe_life(&self, window: u64) -> Result<()> {
+        if self.after.is_none() && self.keys.sole().is_none() {
+            // Its drafter could date it so that it wakes after the payment was made another way.
+            let cause = "a draft of a joint account must be long, and this one has no `after`";
+            return Err(Error::bad_input(cause));
+        }
+        if self.after.is_none() && self.last_valid > self.unpaid_through + window {
+            let cause =
+                "they would be valid for longer than a reference is held, and could be paid twice";
+            return Err(Error::bad_input(cause));
+        }
+        Ok(())
+    }
+
     pub fn require_network(&self, network: Hash) -> Result<()> {
         let other = format!("the payments are for another network, {}", self.network);
-        if self.network == network { Ok(()) } else { Err(failure(BAD_INPUT, other)) }
+        if self.network == network { Ok(()) } else { Err(Error::bad_input(other)) }
     }
 }

@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 
 use super::{Columns, RawRow, at_line, records};
-use crate::failure::Result;
+use crate::Result;
 
 /// A cell with this many hex digits and nothing else is taken for an id.
 const ID_DIGITS: usize = 48;

@@ -1,16 +1,15 @@
 //! Reading a file of payments.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::path::Path;
-use std::sync::OnceLock;
 use std::time::UNIX_EPOCH;
 
-use keyturn_chain::{AccountId, Action, Amount, Reference};
-use keyturn_client::{Payment, Payments, ReferenceText, Search};
-use parking_lot::Mutex;
+use keyturn_chain::{AccountId, Amount, Reference};
+use keyturn_client::ReferenceText;
 
-use crate::failure::{BAD_INPUT, Result, failure};
-use crate::table;
+use super::table;
+use crate::payroll::FORMER_SEPARATOR;
+use crate::{Payroll, Result, Row};
 
 /// Columns that say who pays. They must agree with `--from`. Names are letters and digits alone,
 /// and may end in `id`.
@@ -27,125 +26,37 @@ const DUE_WORDS: &str =
 /// The same, for a column that may also hold other things than days, such as an amount that is due.
 const MAYBE_DUE_WORDS: &str = "due schedule execut exctn payon payat payday dateofpay paymentday";
 
-/// Figures from outside the file. Only these show that a file was cut off at the end of a line.
-#[derive(Debug, clap::Args)]
-pub struct Expected {
-    /// Refuse the file unless it has this many payments
-    #[arg(long, value_name = "N")]
-    expect_rows: Option<usize>,
-    /// Refuse the file unless its amounts add up to this
-    #[arg(long, value_name = "AMOUNT")]
-    expect_total: Option<u128>,
-}
-
-/// A whole file. Its rows and its payments are in the same order.
-#[derive(Default)]
-pub struct Payroll {
-    pub rows: Vec<Row>,
-    pub payments: Vec<Payment>,
-    pub former: Vec<(Reference, u32)>,
-    /// Takes the place of `former` if a search has found [more](super::columns).
-    pub former_with_columns: OnceLock<Vec<(Reference, u32)>>,
-    /// The account's references that the rows' columns have been compared with.
-    pub compared: Mutex<HashSet<Reference>>,
-    pub total: u128,
-}
-
-/// A payment, as the user wrote it.
-pub struct Row {
-    pub line: u64,
-    pub reference: ReferenceText,
-    pub to: AccountId,
-    pub amount: Amount,
-    /// Its former references that hashed white space which the text may since have lost.
-    pub padded: Vec<Reference>,
-}
-
-/// Stands between the references in a cell of `former_hex`.
-const FORMER_SEPARATOR: &str = "_";
-
-impl Row {
-    pub fn former_hex(&self) -> Option<String> {
-        let each = Vec::from_iter(self.padded.iter().map(Reference::to_string));
-        (!each.is_empty()).then(|| each.join(FORMER_SEPARATOR))
-    }
-}
-
-impl Payroll {
-    pub fn payments<'a>(&'a self, search: &'a Search) -> Payments<'a> {
-        let former = self.former_with_columns.get().unwrap_or(&self.former);
-        Payments { list: &self.payments, former, search: Some(search) }
-    }
-
-    pub fn push(&mut self, row: Row) {
-        let place = self.rows.len() as u32;
-        let mut former = row.reference.former();
-        for &padded in &row.padded {
-            if !former.contains(&padded) && padded != row.reference.reference() {
-                former.push(padded);
+/// Reads the whole file first, so that a bad row stops it before anything is paid.
+pub fn read(path: &Path, sender: AccountId) -> Result<Payroll> {
+    let (mut payroll, mut seen) = (Payroll::default(), HashMap::new());
+    let required = &["to", "amount", "reference"];
+    table::read(path, table::Columns { required, quantity: Some("amount") }, |row| {
+        // Hex or an id that is cut in part is refused as it stands.
+        row.require_uncut(|column| match column {
+            "amount" | "reference" => true,
+            "reference_hex" => row.text(column).is_empty(),
+            "former_hex" => !row.text(column).contains(FORMER_SEPARATOR),
+            _ => {
+                row.text(column).parse::<AccountId>().is_err()
+                    && broken_rule(column, "", sender).is_some()
             }
-        }
-        self.former.extend(former.into_iter().map(|former| (former, place)));
-        let action = Action::Pay { receiver: row.to, amount: row.amount };
-        self.payments.push(Payment { reference: row.reference.reference(), action });
-        self.total += u128::from(row.amount.0);
-        self.rows.push(row);
-    }
-
-    /// Reads the whole file first, so that a bad row stops it before anything is paid.
-    pub fn read(path: &Path, sender: AccountId) -> Result<Self> {
-        let (mut payroll, mut seen) = (Self::default(), HashMap::new());
-        let required = &["to", "amount", "reference"];
-        table::read(path, table::Columns { required, quantity: Some("amount") }, |row| {
-            // Hex or an id that is cut in part is refused as it stands.
-            row.require_uncut(|column| match column {
-                "amount" | "reference" => true,
-                "reference_hex" => row.text(column).is_empty(),
-                "former_hex" => !row.text(column).contains(FORMER_SEPARATOR),
-                _ => {
-                    row.text(column).parse::<AccountId>().is_err()
-                        && broken_rule(column, "", sender).is_some()
-                }
-            })?;
-            check_other_columns(row, sender)?;
-            let (to, amount, reference): (_, Amount, _) =
-                (row.get("to")?, row.get("amount")?, reference_of(row)?);
-            check_shift(row)?;
-            let text = reference.as_str();
-            if amount == Amount(0) {
-                return Err(row.error("the amount is zero"));
-            }
-            if let Some(first) = seen.insert(reference.reference(), row.line) {
-                return Err(
-                    row.error(format_args!("line {first} has the same reference, {text:?}"))
-                );
-            }
-            let padded = padded_of(row, &reference)?;
-            payroll.push(Row { line: row.line, reference, to, amount, padded });
-            Ok(())
         })?;
-        Ok(payroll)
-    }
-}
-
-impl Expected {
-    pub fn is_given(&self) -> bool {
-        self.expect_rows.is_some() || self.expect_total.is_some()
-    }
-
-    pub fn check(&self, payroll: &Payroll) -> Result<()> {
-        let (rows, total) = (payroll.rows.len(), payroll.total);
-        if self.expect_rows.is_some_and(|it| it != rows)
-            || self.expect_total.is_some_and(|it| it != total)
-        {
-            let found = format!("{rows} payments, {total} in all");
-            return Err(failure(
-                BAD_INPUT,
-                format!("the file has {found}, which is not as expected"),
-            ));
+        check_other_columns(row, sender)?;
+        let (to, amount, reference): (_, Amount, _) =
+            (row.get("to")?, row.get("amount")?, reference_of(row)?);
+        check_shift(row)?;
+        let text = reference.as_str();
+        if amount == Amount(0) {
+            return Err(row.error("the amount is zero"));
         }
+        if let Some(first) = seen.insert(reference.reference(), row.line) {
+            return Err(row.error(format_args!("line {first} has the same reference, {text:?}")));
+        }
+        let padded = padded_of(row, &reference)?;
+        payroll.push(Row { line: row.line, reference, to, amount, padded });
         Ok(())
-    }
+    })?;
+    Ok(payroll)
 }
 
 fn padded_of(row: &table::Row, reference: &ReferenceText) -> Result<Vec<Reference>> {

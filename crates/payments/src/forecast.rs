@@ -1,20 +1,15 @@
 //! What the chain says of a file before anything is sent. A rejected payment uses up its reference,
-//! so whatever `--dry-run` foresees also stops a real run.
+//! so whatever a dry run foresees also stops a real run.
 
 use std::collections::HashSet;
 
 use keyturn_chain::{Account, AccountId, Height, Reason};
 use keyturn_client::{Light, Paid, Search, Standing};
-use serde_json::{Value, json};
 
-use super::file::Payroll;
-use super::results::{LISTED_ROWS, judge};
-use crate::commands::account::is_frozen;
-use crate::commands::transfer::{explain_pruned, warn_of_frozen};
-use crate::failure::Result;
-use crate::output::{List, Report};
-use crate::party::about_sender;
-use crate::source::Source;
+use crate::{Error, Notice, Notify, Payroll, Result, judge};
+
+/// The most frozen receivers that a caller is told of.
+const MAX_WARNINGS: usize = 20;
 
 pub struct Forecast {
     /// Each row's outcome up to the height `through`, if it has one.
@@ -27,8 +22,9 @@ pub struct Forecast {
     pub height: Height,
     /// The rows that would not be paid, by their places, each with its cause.
     pub problems: Vec<(usize, String)>,
-    due: u128,
-    is_frozen: bool,
+    /// The sum of the rows that are still to be paid.
+    pub due: u128,
+    pub is_frozen: bool,
 }
 
 /// What the rows are looked up for.
@@ -41,9 +37,6 @@ pub enum Purpose {
     Submit,
 }
 
-/// The file, and its forecast if nodes were named.
-struct DryRun(Payroll, Option<Forecast>);
-
 impl Forecast {
     pub async fn ask(
         light: &Light,
@@ -51,11 +44,11 @@ impl Forecast {
         sender: AccountId,
         search: &Search,
         purpose: Purpose,
-        source: &Source,
+        notify: Notify<'_>,
     ) -> Result<Self> {
         light.recall_record(sender, search);
         // The balance comes first, so a row that another run pays meanwhile is never counted twice.
-        let (account, height) = light.account(sender).await.map_err(about_sender)?;
+        let (account, height) = light.account(sender).await.map_err(Error::of_sender)?;
         let earlier = match purpose {
             Purpose::Sign => {
                 let found = payroll.earlier_attempts(light, sender, search).await;
@@ -64,14 +57,14 @@ impl Forecast {
             Purpose::SignNew => Ok((vec![None; payroll.rows.len()], height, true)),
             Purpose::Submit => payroll.known_attempts(light, sender, search).await,
         };
-        let (earlier, through, is_whole) = earlier.map_err(explain_pruned)?;
+        let (earlier, through, is_whole) = earlier.map_err(Error::of_search)?;
         assert!(height <= through, "a long order must follow only orders that were searched");
         let open = || payroll.rows.iter().zip(&earlier).filter(|(_, paid)| paid.is_none());
         let receivers: HashSet<_> = open().map(|(row, _)| row.to).collect();
         let standings =
-            light.said_standings(&Vec::from_iter(receivers), || source.note_progress()).await?;
+            light.said_standings(&Vec::from_iter(receivers), || notify(Notice::Progress)).await?;
         let to_frozen = open().filter(|(row, _)| standings[&row.to] == Standing::Frozen);
-        to_frozen.take(LISTED_ROWS).for_each(|(row, _)| warn_of_frozen(row.to));
+        to_frozen.take(MAX_WARNINGS).for_each(|(row, _)| notify(Notice::FrozenReceiver(row.to)));
         let payable = open().filter(|(row, _)| standings[&row.to] != Standing::Unknown);
         let due = payable.map(|(row, _)| u128::from(row.amount.0)).sum();
         let problem = |place: usize| match &earlier[place] {
@@ -99,64 +92,37 @@ impl Forecast {
         self.earlier.iter().filter(|paid| matches!(paid, Some(Paid::Before(_)))).count()
     }
 
-    /// Why the file must not be sent, as an error's code and a sentence with the remedy.
-    pub fn obstacle(&self, payroll: &Payroll) -> Option<(&'static str, String)> {
+    /// Why the file must not be sent, with the remedy.
+    pub fn obstacle(&self, payroll: &Payroll) -> Option<Error> {
         if self.is_frozen {
             let remedy = "`account replace` starts its recovery";
-            return Some(("frozen", format!("the sender's account is frozen; {remedy}")));
+            return Some(Error::Frozen(format!("the sender's account is frozen; {remedy}")));
         }
         if let Some((place, problem)) = self.problems.first() {
-            let code = self.earlier[*place].as_ref().map_or("rejected", |paid| judge(paid).0);
+            let kind = match self.earlier[*place] {
+                Some(Paid::Conflict(_)) => Error::Conflict,
+                _ => Error::Rejected,
+            };
             let (count, line) = (self.problems.len(), payroll.rows[*place].line);
             let cause = format!("{count} would not be paid, first line {line}: {problem}");
-            return Some((code, format!("{cause}; correct those rows, or leave them out")));
+            return Some(kind(format!("{cause}; correct those rows, or leave them out")));
         }
         let (shortfall, due) = (self.shortfall(), self.due);
         let cause = format!("the balance is {shortfall} short of the {due} that is due");
-        (shortfall > 0).then(|| ("rejected", format!("{cause}; fund the account first")))
+        (shortfall > 0).then(|| Error::Rejected(format!("{cause}; fund the account first")))
     }
 }
 
-pub(super) fn dry_run(payroll: Payroll, forecast: Option<Forecast>) -> Report {
-    let (rows, total) = (&payroll.rows, payroll.total);
-    let mut text = format!("{} payments, {total} in all; nothing was sent\n", rows.len());
-    let Some(known) = &forecast else {
-        text += "no node was named, so receivers, references and the balance are not checked";
-        let fields = json!({"rows": rows.len(), "total": total.to_string(), "checked": false});
-        return Report::new(&fields, text).with_list(DryRun(payroll, None));
-    };
-    let (earlier, Forecast { due, problems, .. }) = (known.ended(), known);
-    let balance = known.account.posting.balance;
-    text +=
-        &format!("{earlier} have their outcome already; {due} is due, of a balance of {balance}");
-    let obstacle = known.obstacle(&payroll);
-    text.extend(obstacle.iter().map(|(_, cause)| format!("\n{cause}")));
-    for (place, problem) in problems.iter().take(LISTED_ROWS) {
-        text += &format!("\nline {}: {problem}", rows[*place].line);
-    }
-    let fields = json!({
-        "rows": rows.len(), "total": total.to_string(), "checked": true, "earlier": earlier,
-        "problems": problems.len(), "due": due.to_string(), "balance": balance,
-        "shortfall": known.shortfall().to_string(), "frozen": known.is_frozen,
-    });
-    Report::new(&fields, text).with_list(DryRun(payroll, forecast)).ok_if(obstacle.is_none())
+/// A freeze catches only classical keys, which are proved. That one is in force is the nodes' word.
+pub async fn is_frozen(light: &Light, account: &Account) -> Result<bool> {
+    Ok(is_classical(account) && light.is_said_to_be_frozen(account.posting.account).await?)
 }
 
-impl List for DryRun {
-    fn name(&self) -> &'static str {
-        "payments"
-    }
+/// As [`is_frozen`], for a command that needs the account to be frozen.
+pub async fn may_be_frozen(light: &Light, account: &Account) -> Result<bool> {
+    Ok(is_classical(account) && light.may_be_frozen(account.posting.account).await?)
+}
 
-    fn items(&self) -> Box<dyn Iterator<Item = Value> + '_> {
-        Box::new(self.0.rows.iter().zip(&self.0.payments).zip(0..).map(
-            |((row, payment), place)| {
-                let mut item =
-                    json!({"to": row.to, "amount": row.amount, "reference": payment.reference});
-                if let Some(problem) = self.1.as_ref().and_then(|it| it.problem(place)) {
-                    (item["line"], item["problem"]) = (row.line.into(), problem.into());
-                }
-                item
-            },
-        ))
-    }
+pub fn is_classical(account: &Account) -> bool {
+    account.keys.suite().is_some_and(|suite| suite.strength() == 0)
 }

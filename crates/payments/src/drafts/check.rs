@@ -4,18 +4,11 @@
 use std::collections::HashMap;
 use std::fmt::Display;
 
-use keyturn_chain::{Height, Order, Reference};
+use keyturn_chain::{Height, Order, Reference, Trust};
 use keyturn_client::{History, Light, Search, Signed, Wallet, require_unreplaced};
 
 use super::document::Document;
-use crate::commands::pay::columns;
-use crate::commands::pay::file::Payroll;
-use crate::commands::transfer::explain_pruned;
-use crate::failure::{BAD_INPUT, Result, WithCode, failure};
-use crate::source::Roots;
-
-/// The code of a draft that this signer cannot show to be unpaid.
-const UNCHECKED: &str = "unchecked";
+use crate::{Error, Payroll, Result, spellings};
 
 /// Why a draft may be signed. Only the checks of this module make one.
 #[derive(Clone, Copy)]
@@ -55,6 +48,7 @@ impl Check<'_> {
     pub async fn online(&self, light: &Light) -> Result<Cleared> {
         let search = &self.own.map_or_else(Search::default, |it| it.search(Height::GENESIS));
         let (document, payroll) = (self.document, self.payroll);
+        document.require_safe_life(self.window)?;
         light.recall_record(document.sender, search);
         let height = self.require_live(light).await?;
         if let Some(keys) = document.new_keys() {
@@ -66,7 +60,7 @@ impl Check<'_> {
                 Err(error) if error.is_pruned() && document.has_own_history() => {
                     self.search_history()?;
                 }
-                Err(error) => return Err(explain_pruned(error)),
+                Err(error) => return Err(Error::of_search(error)),
             }
         }
         if let Some(signed) = self.signed_alone() {
@@ -77,15 +71,16 @@ impl Check<'_> {
     }
 
     /// Has the draft itself prove that it is unpaid.
-    pub fn offline(&self, roots: &Roots) -> Result<Cleared> {
+    pub fn offline(&self, trust: &mut Trust) -> Result<Cleared> {
         let Self { document, payroll, window, .. } = *self;
+        document.require_safe_life(window)?;
         if payroll.rows.is_empty() {
             return Ok(Cleared(Ground::NoPayments));
         }
         let earliest = if document.has_own_history() || document.is_fresh(payroll) {
             document.last_valid.back(Order::LONG_WINDOWS * window)
         } else {
-            self.end_of_history(roots)?
+            self.end_of_history(trust)?
         };
         self.search_history()?;
         // The history shows what has taken effect. A short signature may still be waiting to.
@@ -95,31 +90,28 @@ impl Check<'_> {
 
     /// The proved height of a short draft's history. A payment that is made after it holds its
     /// reference for as long as the draft lives.
-    fn end_of_history(&self, roots: &Roots) -> Result<Height> {
+    fn end_of_history(&self, trust: &mut Trust) -> Result<Height> {
         let document = self.document;
         let (None, Some(history), Some(proof)) =
             (document.after, &document.history, &document.proof)
         else {
             let cause = "it has no history, so its payments may have been made. Name nodes that \
                          check it, or draft it anew through nodes that keep all bodies";
-            return Err(self.to_draft_anew(UNCHECKED, cause));
+            return Err(self.to_draft_anew(Error::Unchecked, cause));
         };
-        let (account, height) = proof.0.verify(&mut roots.trust()?).map_err(|error| {
+        let (account, height) = proof.0.verify(trust).map_err(|error| {
             let remedy = "Give the drafter's --checkpoint, or draft it with --valid-hours";
             self.to_draft_anew(
-                UNCHECKED,
+                Error::Unchecked,
                 format_args!("its history is not proved: {error}. {remedy}"),
             )
         })?;
         if (account.posting.account, account.sent().hash) != (document.sender, history.0.hash()) {
-            return Err(failure(
-                BAD_INPUT,
-                "the file was changed: its history is not the sender's",
-            ));
+            return Err(Error::bad_input("the file was changed: its history is not the sender's"));
         }
         if document.last_valid > height + self.window {
             let cause = format!("its history ends at height {height}, which is too early for it");
-            return Err(self.to_draft_anew(UNCHECKED, cause));
+            return Err(self.to_draft_anew(Error::Unchecked, cause));
         }
         Ok(height)
     }
@@ -129,7 +121,7 @@ impl Check<'_> {
     pub fn record(&self) -> Result<()> {
         let Some(signed) = self.signed else { return Ok(()) };
         let references = self.payroll.payments.iter().map(|payment| payment.reference);
-        signed.add(references, Height::GENESIS).map(drop).code(BAD_INPUT)
+        signed.add(references, Height::GENESIS).map(drop).map_err(Error::bad_input)
     }
 
     /// Returns a proved height at which the draft can take effect.
@@ -146,26 +138,26 @@ impl Check<'_> {
             return Err(if light.has_sent_after(&account, start).await? {
                 let cause = "it is void or paid: the account has sent another order since this \
                              draft, or this very one";
-                self.to_draft_anew("voided", cause)
+                self.to_draft_anew(Error::Voided, cause)
             } else {
                 let cause = format!(
                     "it does not follow the account's orders as of height {height}, so it may have \
                      been paid in a pruned block, or may still take effect. Sign it again later"
                 );
-                self.to_draft_anew("undecided", cause)
+                self.to_draft_anew(Error::Undecided, cause)
             });
         }
         if document.claim.is_none() && document.keys != account.keys {
-            return Err(failure(BAD_INPUT, "the account has other keys or holders than it names"));
+            return Err(Error::bad_input("the account has other keys or holders than it names"));
         }
         if last_valid <= height {
             let cause = format!("it was valid through height {last_valid}, and may have been paid");
-            return Err(self.to_draft_anew("expired", cause));
+            return Err(self.to_draft_anew(Error::Expired, cause));
         }
         let windows = if after.is_some() { Order::LONG_WINDOWS } else { 1 };
         if last_valid > height + windows * self.window {
             let cause = "it is dated so far ahead that it would lie dormant, and wake later";
-            return Err(failure(BAD_INPUT, cause));
+            return Err(Error::bad_input(cause));
         }
         Ok(height)
     }
@@ -176,21 +168,21 @@ impl Check<'_> {
         let used = self.document.history.iter().flat_map(|it| History::references(&it.0));
         self.refuse_used(used.filter_map(|reference| places.get(&reference).copied()).min())?;
         let early = self.document.history.iter().flat_map(|it| it.0.early_references()).collect();
-        self.refuse_used(columns::used_by(&self.payroll.rows, &early).first().map(|it| it.1))
+        self.refuse_used(spellings::used_by(&self.payroll.rows, &early).first().map(|it| it.1))
     }
 
     fn refuse_used(&self, place: Option<usize>) -> Result<()> {
         let Some(place) = place else { return Ok(()) };
         let reference = self.payroll.rows[place].reference.as_str();
         let cause = format!("the account has used the reference {reference:?} already");
-        Err(failure("conflict", format_args!("{cause}, so it would be paid twice")))
+        Err(Error::Conflict(format!("{cause}, so it would be paid twice")))
     }
 
     /// Fails if a sole owner has given a signature for one of the references that wakes above `height`.
     fn refuse_signed_above(&self, height: Height) -> Result<()> {
         let Some(signed) = self.signed_alone() else { return Ok(()) };
         let places = self.references();
-        let attempts = signed.attempts(places.keys().copied()).code(BAD_INPUT)?;
+        let attempts = signed.attempts(places.keys().copied()).map_err(Error::bad_input)?;
         let Some(attempt) = attempts.into_iter().find(|it| it.after > height) else {
             return Ok(());
         };
@@ -199,20 +191,20 @@ impl Check<'_> {
             "this wallet has signed the reference {reference:?} in a draft that may still take \
              effect. Name nodes that check this one, or draft it anew once that one has expired"
         );
-        Err(self.to_draft_anew(UNCHECKED, cause))
+        Err(self.to_draft_anew(Error::Unchecked, cause))
     }
 
     /// A refusal that leads to a new draft. The command that made this one may have drawn its
     /// reference, and would then draw another.
-    fn to_draft_anew(&self, code: &str, cause: impl Display) -> anyhow::Error {
+    fn to_draft_anew(&self, kind: fn(String) -> Error, cause: impl Display) -> Error {
         let same = match &self.payroll.rows[..] {
-            [] => return failure(code, cause),
+            [] => return kind(cause.to_string()),
             [only] if only.reference.as_str().parse::<Reference>().is_ok() => {
                 format!("--reference {}", only.reference.as_str())
             }
             _ => "the same references".to_owned(),
         };
-        failure(code, format_args!("{cause}. A new draft leaves out what is paid only with {same}"))
+        kind(format!("{cause}. A new draft leaves out what is paid only with {same}"))
     }
 
     /// Holders of a joint account sign only long orders that are checked, and those never lie dormant.
@@ -235,7 +227,6 @@ mod tests {
     use std::path::Path;
 
     use super::*;
-    use crate::destination::Destination;
 
     #[test]
     fn the_draft_of_release_0_2_is_signed_to_the_same_bytes() {
@@ -250,7 +241,7 @@ mod tests {
         let (mut document, payroll) = Document::read(&golden.join("draft.json")).unwrap();
         document.sign(&payroll, &keyring, Cleared(Ground::History)).unwrap();
         let again = copy.path().join("again.json");
-        Destination::new(&again).unwrap().write_json(&document).unwrap();
+        keyturn_files::files::write_json(&again, &document).unwrap();
         assert_eq!(fs::read(again).unwrap(), fs::read(golden.join("signed.json")).unwrap());
     }
 }

@@ -1,16 +1,14 @@
 //! Writes CSV a row at a time.
 
+use std::io::{Result, Write};
+
 use serde_json::Value;
 
 use super::spreadsheet::FORMULA_STARTS;
-use crate::destination::{Destination, Writing};
-use crate::failure::Result;
 
-/// A CSV file that appears, whole, once it is finished.
-pub struct Writer {
-    to: Destination,
+pub struct Writer<W: Write> {
     columns: &'static [&'static str],
-    csv: csv::Writer<Writing>,
+    csv: csv::Writer<W>,
 }
 
 /// The text for which a [`Writer`] writes `cell`, if that may be another text than `cell` itself.
@@ -18,11 +16,11 @@ pub fn unescaped(cell: &str) -> Option<&str> {
     cell.strip_prefix('\'').filter(|text| text.starts_with(FORMULA_STARTS))
 }
 
-impl Writer {
-    pub fn create(to: &Destination, columns: &'static [&'static str]) -> Result<Self> {
-        let mut csv = csv::Writer::from_writer(to.start()?);
+impl<W: Write> Writer<W> {
+    pub fn new(to: W, columns: &'static [&'static str]) -> Result<Self> {
+        let mut csv = csv::Writer::from_writer(to);
         csv.write_record(columns)?;
-        Ok(Self { to: to.clone(), columns, csv })
+        Ok(Self { columns, csv })
     }
 
     /// Writes those fields of the object `row` that are columns. A formula gets a `'` in front.
@@ -35,11 +33,10 @@ impl Writer {
             Value::String(text) => text.clone(),
             other => other.to_string(),
         });
-        self.to.blame(self.csv.write_record(cells).map_err(Into::into))
+        Ok(self.csv.write_record(cells)?)
     }
 
-    pub fn finish(self) -> Result<()> {
-        let file = self.csv.into_inner().map_err(csv::IntoInnerError::into_error);
-        self.to.blame(file)?.finish()
+    pub fn finish(self) -> Result<W> {
+        self.csv.into_inner().map_err(csv::IntoInnerError::into_error)
     }
 }

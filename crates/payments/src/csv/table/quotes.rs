@@ -1,7 +1,7 @@
 //! The CSV library reads any use of quotes without complaint. These uses lose rows or digits.
 
 use super::{MAX_LINE_BYTES, at_line, line_of};
-use crate::failure::Result;
+use crate::Result;
 
 /// Checks that each quoted value is closed, and closed by a quote that was meant to close it.
 pub(super) fn check(text: &str, delimiter: u8) -> Result<()> {

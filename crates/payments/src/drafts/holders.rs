@@ -8,8 +8,7 @@ use keyturn_crypto::{Approval, Hash, Keyring, Owner, Signable, Signatures};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::failure::{BAD_INPUT, Result, failure};
-use crate::operator::signed;
+use crate::{Error, Result};
 
 /// By a holder's number, its signature on each of some statements.
 #[derive(Default, Serialize, Deserialize)]
@@ -21,6 +20,11 @@ pub struct Signing<'a, S> {
     pub owner: &'a Owner,
     pub network: Hash,
     pub statements: &'a [S],
+}
+
+/// Runs `work`, which signs with keys that may be in a token.
+pub fn signed<T>(work: impl FnOnce() -> T) -> Result<T> {
+    keyturn_crypto::try_signing(work).map_err(|error| Error::Unsigned(error.to_string()))
 }
 
 impl Approvals {
@@ -79,11 +83,11 @@ impl<S: Signable + Sync> Signing<'_, S> {
             let remedy = "another adds theirs with `keyturn payment sign`";
             let cause =
                 format!("{signed} of the {needed} holders that it takes have signed; {remedy}");
-            return Err(failure("too_few_signatures", cause));
+            return Err(Error::TooFewSignatures(cause));
         }
         let join = |mut all: Vec<Approval>| match self.owner {
             Owner::Sole(_) => Ok(all.remove(0).signatures),
-            Owner::Joint(_) => Ok(self.owner.join(&all)?),
+            Owner::Joint(_) => self.owner.join(&all).map_err(Error::bad_input),
         };
         each.into_iter().map(join).collect()
     }
@@ -98,6 +102,6 @@ impl<S: Signable + Sync> Signing<'_, S> {
             approvals.of(place).filter(|all| all.iter().all(is_valid))
         };
         let each: Option<_> = self.statements.par_iter().enumerate().map(valid).collect();
-        each.ok_or_else(|| failure(BAD_INPUT, "the file was changed after a holder signed it"))
+        each.ok_or_else(|| Error::bad_input("the file was changed after a holder signed it"))
     }
 }

@@ -8,7 +8,7 @@ use keyturn_chain::{AccountId, Height, Reference};
 use keyturn_client::{Error, Light, Paid, Result, Search};
 use rayon::prelude::*;
 
-use super::file::{Payroll, Row};
+use crate::{Payroll, Row};
 
 /// Between this many rows, an interrupt or a timeout is noticed.
 const ROWS_AT_ONCE: usize = 1 << 14;

@@ -19,14 +19,14 @@ use std::num::{IntErrorKind, ParseIntError};
 use std::path::Path;
 use std::str::FromStr;
 
-use anyhow::Context;
 use csv::{ReaderBuilder, StringRecord};
+use keyturn_files::{FileError, files};
 
 use self::layout::Layout;
 pub(crate) use self::spreadsheet::outlasts_a_spreadsheet;
-pub(crate) use self::write::{Writer, unescaped};
-use crate::failure::{BAD_INPUT, Result, failure};
-use crate::files;
+pub use self::write::Writer;
+pub(crate) use self::write::unescaped;
+use crate::{Error, Result};
 
 /// How many rows may come before the header.
 const MAX_TITLE_ROWS: usize = 20;
@@ -57,7 +57,7 @@ pub fn read<T>(
     columns: Columns,
     parse: impl FnMut(&Row) -> Result<T>,
 ) -> Result<Vec<T>> {
-    from_text(&files::read_text(path)?, columns, parse).with_context(|| path.display().to_string())
+    Ok(from_text(&files::read_text(path)?, columns, parse).map_err(FileError::at(path))?)
 }
 
 /// As [`read`], for the text of a file.
@@ -116,7 +116,7 @@ fn records(text: &str, delimiter: u8) -> impl Iterator<Item = Result<RawRow<'_>>
         let mut padded = StringRecord::new();
         loop {
             match reader.read_record(&mut padded) {
-                Err(error) => return Some(Err(failure(BAD_INPUT, error))),
+                Err(error) => return Some(Err(Error::bad_input(error))),
                 Ok(false) => return None,
                 Ok(true) if padded.iter().all(|cell| cell.trim().is_empty()) => {}
                 Ok(true) => break,
@@ -143,7 +143,7 @@ fn find_header<'a>(text: &'a str, columns: Columns) -> Result<Layout<'a>> {
                 let mut names: Vec<_> = header.iter().filter(|name| !name.is_empty()).collect();
                 names.sort();
                 if let Some([name, _]) = names.array_windows().find(|[a, b]| a == b) {
-                    return Err(failure(BAD_INPUT, format!("two columns are named {name:?}")));
+                    return Err(Error::bad_input(format!("two columns are named {name:?}")));
                 }
                 return Ok(Layout::new(text, delimiter, titles, header, columns));
             }
@@ -155,15 +155,15 @@ fn find_header<'a>(text: &'a str, columns: Columns) -> Result<Layout<'a>> {
     // An open quote above the header swallows it.
     quotes::check(text, b',')?;
     let (all, missing) = (columns.required.join(","), fewest_missing.join(", "));
-    Err(failure(BAD_INPUT, format!("expected a header row with {all}; missing: {missing}")))
+    Err(Error::bad_input(format!("expected a header row with {all}; missing: {missing}")))
 }
 
 fn line_of(text: &str, byte: usize) -> u64 {
     1 + text.as_bytes()[..byte].iter().filter(|&&byte| byte == b'\n').count() as u64
 }
 
-fn at_line(line: u64, message: impl Display) -> anyhow::Error {
-    failure(BAD_INPUT, format_args!("line {line}: {message}"))
+fn at_line(line: u64, message: impl Display) -> Error {
+    Error::bad_input(format_args!("line {line}: {message}"))
 }
 
 impl Row<'_> {
@@ -222,7 +222,7 @@ impl Row<'_> {
     }
 
     /// An error about this row.
-    pub fn error(&self, message: impl Display) -> anyhow::Error {
+    pub fn error(&self, message: impl Display) -> Error {
         at_line(self.line, message)
     }
 }

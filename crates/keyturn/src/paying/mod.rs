@@ -1,0 +1,9 @@
+//! What the commands that pay share: their options, their progress and their reports.
+
+mod notices;
+mod options;
+mod results;
+
+pub use notices::{notices, warn_of_frozen};
+pub use options::Expected;
+pub use results::{LISTED_ROWS, Results};

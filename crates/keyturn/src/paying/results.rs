@@ -1,0 +1,119 @@
+//! Drives a run of payments, and reports it on standard output and in `--results`.
+
+use std::path::Path;
+
+use keyturn_chain::Checkpoint;
+use keyturn_client::Light;
+use keyturn_payments::csv::write_results;
+use keyturn_payments::{Run, Sending, format_time};
+use serde_json::{Value, json};
+
+use super::notices::notices;
+use crate::commands::interruptible;
+use crate::destination::Destination;
+use crate::failure::{Result, code_of, failure};
+use crate::output::{List, Report, progress};
+use crate::source::{Source, verified_report};
+
+/// The most rows that a text lists. The JSON and `--results` have all.
+pub const LISTED_ROWS: usize = 20;
+
+/// A run, and the file that its outcomes go to.
+pub struct Results {
+    run: Run,
+    file: Option<Destination>,
+}
+
+impl Results {
+    /// `path` is the file for the outcomes, which must not be `input`.
+    pub fn new(run: Run, input: &Path, path: Option<&Path>) -> Result<Self> {
+        let file = Destination::optional(path)?.map(|it| it.apart_from(input)).transpose()?;
+        Ok(Self { run, file })
+    }
+
+    /// Sends what is left, unless the forecast stops it. The file is written also if the run is cut short.
+    pub fn run(
+        mut self,
+        source: &Source,
+        sending: impl AsyncFnOnce(&Light) -> Result<Sending>,
+    ) -> Result<Report> {
+        let notify = &notices(source);
+        let work = async |light: Light| {
+            if self.run.look_up(&light, notify).await? {
+                let sending = sending(&light).await?;
+                // A kill must not leave an earlier run's `not_sent`.
+                if let Some(to) = self.file.as_ref().filter(|to| to.is_existing_file()) {
+                    self.write(to)?;
+                }
+                self.run.send(&light, sending, notify).await?;
+            }
+            let heights = match self.file {
+                Some(_) => self.run.heights(),
+                None => self.run.last_earlier().into_iter().collect(),
+            };
+            self.run.learn_times(&light, heights, notify).await;
+            Ok(light.checkpoint())
+        };
+        let ended = source.run("the receipts", async |light| interruptible(work(light)).await);
+        self.report(ended)
+    }
+
+    fn write(&self, to: &Destination) -> Result<()> {
+        let replaced = to.is_existing_file().then(|| to.path());
+        to.blame(write_results(&self.run, to.start()?, replaced))?.finish()
+    }
+
+    fn report(self, ended: Result<Option<Checkpoint>>) -> Result<Report> {
+        let (run, rows) = (&self.run, self.run.payroll().rows.len());
+        let (settled, earlier) = (rows - run.unpaid().count(), run.earlier().count());
+        let summary = format!(
+            "{settled} of {rows} payments are settled; {earlier} had their outcome before this run"
+        );
+        // A run that learnt nothing leaves the results of the one before.
+        let has_news = ended.is_ok() || run.has_begun_sending();
+        let written = self.file.iter().filter(|_| has_news).try_for_each(|to| self.write(to));
+        if let (Err(_), Err(error)) = (&ended, &written) {
+            progress(format_args!("error: {error:#}"));
+        }
+        let checkpoint = ended.and_then(|checkpoint| written.map(|()| checkpoint));
+        let checkpoint = checkpoint.map_err(|error| {
+            let open = run.unanswered();
+            let state = match run.has_begun_sending() {
+                true if code_of(&error) == "pruned" => format!("{summary}; {open} are in doubt"),
+                true => format!("{summary}; {open} are in doubt. Run the same command again"),
+                false => "This run sent nothing".to_owned(),
+            };
+            failure(&code_of(&error), format_args!("{error:#}. {state}"))
+        })?;
+        let (mut text, moved) = (summary, run.paid_now());
+        let earlier_time = run.last_earlier().and_then(|height| run.time(height));
+        if let Some(height) = run.last_earlier() {
+            let time = earlier_time.map(|it| format!(", of {}", format_time(it)));
+            let time = time.unwrap_or_default();
+            text +=
+                &format!("\nthe last of those was in block {height}{time}; this run paid {moved}");
+        }
+        let stopped = run.stopped().map(ToString::to_string);
+        text.extend(stopped.iter().map(|cause| format!("\nnothing was sent: {cause}")));
+        for row in self.items().filter(|row| !row["reason"].is_null()).take(LISTED_ROWS) {
+            let [outcome, reason] =
+                ["outcome", "reason"].map(|key| row[key].as_str().unwrap_or(""));
+            text += &format!("\nline {}: {outcome}: {reason}", row["line"]);
+        }
+        let fields = json!({
+            "rows": rows, "total": run.payroll().total.to_string(), "settled": settled, "earlier": earlier,
+            "earlier_time": earlier_time, "paid_now": moved.to_string(), "stopped": stopped,
+        });
+        Ok(verified_report(checkpoint, fields, text).with_list(self).ok_if(settled == rows))
+    }
+}
+
+impl List for Results {
+    fn name(&self) -> &'static str {
+        "unpaid"
+    }
+
+    fn items(&self) -> Box<dyn Iterator<Item = Value> + '_> {
+        Box::new(self.run.unpaid().map(|place| self.run.row(place)))
+    }
+}

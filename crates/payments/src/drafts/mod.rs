@@ -1,0 +1,14 @@
+//! Paying with keys that are never on a machine with a network, or that several holders keep.
+//!
+//! A [`Request`] makes a [`Document`]. Each signer runs a [`Check`] and signs it, and anyone submits it.
+
+mod check;
+mod document;
+mod holders;
+mod request;
+mod submit;
+
+pub use check::{Check, Cleared};
+pub use document::{Claim, Document, Line, Rekey};
+pub use holders::Approvals;
+pub use request::{Drafted, NewKeys, Request};

@@ -1,0 +1,156 @@
+//! Makes a draft of what has not been paid yet. It needs no key.
+
+use keyturn_api::Encoded;
+use keyturn_chain::control::{GrantPath, Grants, Holder};
+use keyturn_chain::{Account, AccountId, Format, Height, Order, Reference};
+use keyturn_client::{History, Light, Search};
+use keyturn_crypto::{Owner, Rule};
+
+use super::document::{Claim, Document, Line, Rekey};
+use super::holders::Approvals;
+use crate::{Error, Forecast, Notify, Payroll, Purpose, Result, is_frozen, may_be_frozen};
+
+/// How long the holders of a joint account have to sign, unless the draft says otherwise.
+const JOINT_HOURS: u32 = 24;
+
+/// What a draft is to order.
+pub struct Request<'a> {
+    pub sender: AccountId,
+    pub search: &'a Search,
+    pub payroll: &'a Payroll,
+    /// False if the references have just been drawn, so that no payment can have them.
+    pub is_named: bool,
+    /// A change of keys, in place of payments.
+    pub new_keys: Option<NewKeys>,
+    pub valid_hours: Option<u32>,
+}
+
+pub struct NewKeys {
+    pub keys: Owner,
+    /// The list from which a frozen account claims them.
+    pub grants: Option<Grants>,
+}
+
+pub struct Drafted {
+    pub document: Document,
+    /// How many rows it leaves out, since they have had their outcome.
+    pub earlier: usize,
+    /// Whether its signers must ask nodes, since the account's history is pruned or too long for it.
+    pub needs_nodes: bool,
+}
+
+impl Request<'_> {
+    pub async fn draft(&self, light: &Light, notify: Notify<'_>) -> Result<Drafted> {
+        let Self { sender, payroll, search, is_named, .. } = *self;
+        let purpose = if is_named { Purpose::Sign } else { Purpose::SignNew };
+        let forecast = Forecast::ask(light, payroll, sender, search, purpose, notify).await?;
+        if let Some(obstacle) = forecast.obstacle(payroll) {
+            return Err(obstacle);
+        }
+        let (earlier, account) = (forecast.ended(), &forecast.account);
+        let open = payroll.rows.iter().zip(&forecast.earlier).filter(|(_, paid)| paid.is_none());
+        let mut payments: Vec<_> = open.map(|(row, _)| Line::of(row)).collect();
+        let (mut keys, mut rekey, mut claim) = (account.keys.clone(), None, None);
+        if let Some(new) = self.new_keys(light, account).await? {
+            let reference = Reference(rand::random());
+            match self.grant(account, &new)? {
+                Some(grant) => (keys, claim) = (new, Some(Claim { reference, grant })),
+                None => rekey = Some(Rekey { reference, keys: new, proofs: Approvals::default() }),
+            }
+        }
+        let long_blocks = self.long_blocks(light, &keys, is_named)?;
+        let after = long_blocks.map(|_| account.sent().hash);
+        let (unpaid_through, last_valid) = match long_blocks {
+            Some(blocks) => (forecast.height, forecast.height + blocks),
+            None => (forecast.through, light.last_valid(forecast.through)),
+        };
+        let (mut history, mut proof, mut needs_nodes) = (None, None, false);
+        match (after, &mut payments[..]) {
+            (_, []) => {}
+            (Some(after), [only]) if !is_named => {
+                only.reference = History::fresh_reference(after).to_string();
+            }
+            _ => {
+                (history, proof) = match after {
+                    Some(_) => (light.history(account, forecast.height).await?, None),
+                    None => light.proved_history(sender).await?.unzip(),
+                };
+                needs_nodes = history.is_none();
+            }
+        }
+        let document = Document {
+            format: Format,
+            network: light.network(),
+            sender,
+            since: Height::GENESIS,
+            unpaid_through,
+            last_valid,
+            after,
+            bulk_size: light.bulk_size(),
+            payments,
+            rekey,
+            claim,
+            approvals: Approvals::default(),
+            keys,
+            signatures: Vec::new(),
+            history: history.map(Encoded),
+            proof: proof.map(Encoded),
+        };
+        Ok(Drafted { document, earlier, needs_nodes })
+    }
+
+    /// The new keys, if `account` can get them.
+    async fn new_keys(&self, light: &Light, account: &Account) -> Result<Option<Owner>> {
+        let Some(NewKeys { keys, grants }) = &self.new_keys else { return Ok(None) };
+        keyturn_client::require_unreplaced(light, keys).await?;
+        if keys.sole().is_none() {
+            require(light, Rule::JointAccounts, "an account of several holders")?;
+        }
+        let strength = |owner: &Owner| owner.suite().map(|suite| suite.strength());
+        if strength(keys) < strength(&account.keys) {
+            let cause = "an account is as strong as its weakest holder, and may not get weaker";
+            return Err(Error::Rejected(cause.into()));
+        }
+        match grants {
+            None if is_frozen(light, account).await? => {
+                let remedy = "`account replace --new-keys` starts its recovery";
+                Err(Error::Frozen(format!("the account is frozen; {remedy}")))
+            }
+            Some(_) if !may_be_frozen(light, account).await? => {
+                Err(Error::Refused("the account is not frozen, so it needs no grant".into()))
+            }
+            _ => Ok(Some(keys.clone())),
+        }
+    }
+
+    /// The path of the grant of `keys` to `account`, if a list is given.
+    fn grant(&self, account: &Account, keys: &Owner) -> Result<Option<Encoded<GrantPath>>> {
+        let Some(NewKeys { grants: Some(grants), .. }) = &self.new_keys else { return Ok(None) };
+        let holder = Holder::Account(account.posting.account);
+        let grant = grants.iter().find(|grant| grant.holder == holder);
+        let grant =
+            grant.ok_or_else(|| Error::BadInput(format!("the list grants {holder} nothing")))?;
+        if (grant.old, grant.new) != (account.keys.fingerprint(), keys.fingerprint()) {
+            return Err(Error::bad_input("the list's row for this account names other keys"));
+        }
+        Ok(Some(Encoded(grants.path_of(grant).expect("it is from this list"))))
+    }
+
+    /// For how many blocks the orders are valid, if they are long.
+    fn long_blocks(&self, light: &Light, owner: &Owner, is_named: bool) -> Result<Option<u64>> {
+        let is_long =
+            owner.sole().is_none() || (!is_named && light.version().has(Rule::LongOrders));
+        let Some(hours) = self.valid_hours.or(is_long.then_some(JOINT_HOURS)) else {
+            return Ok(None);
+        };
+        require(light, Rule::LongOrders, "--valid-hours")?;
+        let blocks = (f64::from(hours) * 3600.0 / light.block_time().as_secs_f64()) as u64;
+        // One window is left, so that a node that lags a little accepts them too.
+        Ok(Some(blocks.min((Order::LONG_WINDOWS - 1) * light.genesis().window_blocks)))
+    }
+}
+
+fn require(light: &Light, rule: Rule, what: &str) -> Result<()> {
+    let cause = format!("{what} needs protocol version {}, which is not in force", rule.since());
+    if light.version().has(rule) { Ok(()) } else { Err(Error::Refused(cause)) }
+}

@@ -1,0 +1,45 @@
+//! Sends a draft that is signed.
+
+use keyturn_chain::{Height, Transfer};
+use keyturn_client::{Client, Light, Paid, Payments, Search};
+
+use super::document::Document;
+use crate::{Error, Result};
+
+impl Document {
+    /// The search that finds the outcomes of its `transfers`, on a network with this `window`.
+    pub fn search(&self, transfers: &[Transfer], window: u64) -> Search {
+        // Where nodes have pruned, a search of the orders' lives will do, unless the drafter's own
+        // search was short. No signature covers `unpaid_through`, so it may only lengthen that.
+        let first_valid = |it: &Transfer| it.order.id().first_valid(window);
+        let since = transfers.iter().map(first_valid).fold(self.unpaid_through.next(), Height::min);
+        match self.since {
+            Height::GENESIS => {
+                Search { after: self.start(), ..Search::since(since.max(Height(1))) }
+            }
+            _ => Search::default(),
+        }
+    }
+
+    /// Sends the `transfers` of a change of keys, and waits for the outcome.
+    pub async fn change_keys(&self, light: &Light, transfers: Vec<Transfer>) -> Result<Paid> {
+        let change =
+            self.change_of_keys()?.ok_or_else(|| Error::bad_input("it changes no keys"))?;
+        self.check_new_holders(light).await?;
+        let search = self.search(&transfers, light.genesis().window_blocks);
+        let payments = Payments { list: &[change], former: &[], search: Some(&search) };
+        let client = Client::start_briefly(light.clone());
+        let paid = client.pay_signed(transfers, payments, |_, _| ()).await;
+        Ok(paid.map_err(Error::of_search)?.remove(0))
+    }
+
+    /// A holder may have replaced its keys since it signed. A change that is past gives them nothing new.
+    async fn check_new_holders(&self, light: &Light) -> Result<()> {
+        let Some(new) = self.new_keys() else { return Ok(()) };
+        let present = light.account(self.sender).await?.0.keys;
+        if present != *new && (self.claim.is_some() || present == self.keys) {
+            keyturn_client::require_unreplaced(light, new).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,23 @@
+//! Pays lists of payments through a [`keyturn_client`], each row at most once. It prints nothing.
+//!
+//! - A [`Payroll`] is such a list, and [`csv`] reads one from a file.
+//! - A [`Forecast`] is what the chain says of its rows before anything is signed.
+//! - A [`Run`] sends the rows that are left, and knows what became of each.
+//! - [`drafts`] carry payments to signers that have no network, or that share an account.
+
+pub mod csv;
+pub mod drafts;
+mod error;
+mod forecast;
+mod notice;
+mod payroll;
+mod run;
+mod spellings;
+mod time;
+
+pub use error::{Error, Result};
+pub use forecast::{Forecast, Purpose, is_classical, is_frozen, may_be_frozen};
+pub use notice::{Notice, Notify};
+pub use payroll::{Expected, Payroll, Row};
+pub use run::{Run, Sending, judge};
+pub use time::format_time;

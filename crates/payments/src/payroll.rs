@@ -1,0 +1,91 @@
+//! A list of payments from one account.
+
+use std::collections::HashSet;
+use std::sync::OnceLock;
+
+use keyturn_chain::{AccountId, Action, Amount, Reference};
+use keyturn_client::{Payment, Payments, ReferenceText, Search};
+use parking_lot::Mutex;
+
+use crate::{Error, Result};
+
+/// Figures from outside the file. Only these show that a file was cut off at the end of a line.
+#[derive(Debug, Default, Clone, Copy)]
+pub struct Expected {
+    /// How many payments it has.
+    pub rows: Option<usize>,
+    /// What its amounts add up to.
+    pub total: Option<u128>,
+}
+
+/// A whole file. Its rows and its payments are in the same order.
+#[derive(Default)]
+pub struct Payroll {
+    pub rows: Vec<Row>,
+    pub payments: Vec<Payment>,
+    pub former: Vec<(Reference, u32)>,
+    /// Takes the place of `former` if a search has found more spellings.
+    pub(crate) former_with_columns: OnceLock<Vec<(Reference, u32)>>,
+    /// The account's references that the rows' columns have been compared with.
+    pub(crate) compared: Mutex<HashSet<Reference>>,
+    pub total: u128,
+}
+
+/// A payment, as the user wrote it.
+pub struct Row {
+    pub line: u64,
+    pub reference: ReferenceText,
+    pub to: AccountId,
+    pub amount: Amount,
+    /// Its former references that hashed white space which the text may since have lost.
+    pub padded: Vec<Reference>,
+}
+
+/// Stands between the references in a cell of `former_hex`.
+pub(crate) const FORMER_SEPARATOR: &str = "_";
+
+impl Row {
+    pub fn former_hex(&self) -> Option<String> {
+        let each = Vec::from_iter(self.padded.iter().map(Reference::to_string));
+        (!each.is_empty()).then(|| each.join(FORMER_SEPARATOR))
+    }
+}
+
+impl Payroll {
+    pub fn payments<'a>(&'a self, search: &'a Search) -> Payments<'a> {
+        let former = self.former_with_columns.get().unwrap_or(&self.former);
+        Payments { list: &self.payments, former, search: Some(search) }
+    }
+
+    pub fn push(&mut self, row: Row) {
+        let place = self.rows.len() as u32;
+        let mut former = row.reference.former();
+        for &padded in &row.padded {
+            if !former.contains(&padded) && padded != row.reference.reference() {
+                former.push(padded);
+            }
+        }
+        self.former.extend(former.into_iter().map(|former| (former, place)));
+        let action = Action::Pay { receiver: row.to, amount: row.amount };
+        self.payments.push(Payment { reference: row.reference.reference(), action });
+        self.total += u128::from(row.amount.0);
+        self.rows.push(row);
+    }
+}
+
+impl Expected {
+    pub fn is_given(&self) -> bool {
+        self.rows.is_some() || self.total.is_some()
+    }
+
+    pub fn check(&self, payroll: &Payroll) -> Result<()> {
+        let (rows, total) = (payroll.rows.len(), payroll.total);
+        if self.rows.is_some_and(|it| it != rows) || self.total.is_some_and(|it| it != total) {
+            let found = format!("{rows} payments, {total} in all");
+            return Err(Error::bad_input(format!(
+                "the file has {found}, which is not as expected"
+            )));
+        }
+        Ok(())
+    }
+}

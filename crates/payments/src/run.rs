@@ -1,0 +1,231 @@
+//! A run of a list of payments, and what became of each row.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use futures_util::{StreamExt, stream};
+use keyturn_chain::{AccountId, Height, Outcome, Reference, Transfer, TransferId};
+use keyturn_client::{Client, Light, Paid, Payer, Record, Search, Signed};
+use serde_json::{Value, json};
+
+use crate::{Error, Forecast, Notice, Notify, Payroll, Purpose, Result};
+
+const HEADERS_AT_ONCE: usize = 64;
+
+/// Call [`Self::look_up`], and then send if anything is left. A run whose step is cut short still
+/// knows the outcomes that it has seen.
+pub struct Run {
+    payroll: Payroll,
+    sender: AccountId,
+    search: Search,
+    paid: Vec<Option<Paid>>,
+    /// The times of the blocks that hold outcomes.
+    times: BTreeMap<Height, u64>,
+    has_begun_sending: bool,
+    /// The forecast that kept the run from sending anything, and its cause.
+    stop: Option<(Forecast, Error)>,
+    /// After such a stop, the references that the wallet had signed before.
+    signed_before: HashSet<Reference>,
+    /// Each row's id, if the payments are signed already.
+    signed: Vec<TransferId>,
+}
+
+/// Where a run gets its signatures.
+pub enum Sending {
+    Sign(Box<Payer>),
+    /// The transfers that [`Run::of_signed`] was given.
+    Signed(Vec<Transfer>),
+}
+
+impl Run {
+    pub fn new(payroll: Payroll, sender: AccountId, search: Search) -> Self {
+        Self {
+            paid: vec![None; payroll.rows.len()],
+            payroll,
+            sender,
+            search,
+            times: BTreeMap::new(),
+            has_begun_sending: false,
+            stop: None,
+            signed_before: HashSet::new(),
+            signed: Vec::new(),
+        }
+    }
+
+    /// For rows that are signed already, as these transfers.
+    pub fn of_signed(self, transfers: &[Transfer]) -> Self {
+        let signed = transfers.iter().flat_map(|it| it.order.members()).map(|it| it.id()).collect();
+        Self { signed, ..self }
+    }
+
+    /// Finds the rows' earlier outcomes, and says whether to send: rows are left, and nothing stops them.
+    pub async fn look_up(&mut self, light: &Light, notify: Notify<'_>) -> Result<bool> {
+        let Self { payroll, search, .. } = self;
+        let purpose = if self.signed.is_empty() { Purpose::Sign } else { Purpose::Submit };
+        let forecast = Forecast::ask(light, payroll, self.sender, search, purpose, notify).await?;
+        self.paid.clone_from(&forecast.earlier);
+        let Some(cause) = forecast.obstacle(payroll) else { return Ok(self.paid.contains(&None)) };
+        if !forecast.is_whole && self.paid.contains(&None) {
+            let doubt = "these payments may have been made in blocks that the nodes have pruned; \
+                         name a node that keeps all bodies, or has an archive";
+            return Err(Error::Pruned(format!("{doubt}. Only if they were not: {cause}")));
+        }
+        if let Some(dir) = &search.signed {
+            let references = payroll.payments.iter().map(|it| it.reference);
+            let attempts = Signed::new(dir, light.network()).attempts(references)?;
+            self.signed_before = attempts.iter().map(|it| it.reference).collect();
+        }
+        self.stop = Some((forecast, cause));
+        Ok(false)
+    }
+
+    /// Sends the rows that have no outcome, and waits for theirs.
+    pub async fn send(
+        &mut self,
+        light: &Light,
+        sending: Sending,
+        notify: Notify<'_>,
+    ) -> Result<()> {
+        assert!(self.stop.is_none(), "a run that is stopped sends nothing");
+        self.has_begun_sending = true;
+        let (client, mut done) = (Client::start_briefly(light.clone()), 0);
+        let note = |place: usize, paid: &Paid| {
+            (self.paid[place], done) = (Some(paid.clone()), done + 1);
+            notify(Notice::Ended { done, rows: self.paid.len() });
+        };
+        let payments = self.payroll.payments(&self.search);
+        let paid = match sending {
+            Sending::Sign(payer) => {
+                let columns = |used| self.payroll.new_columns(used);
+                client.pay_all_with_columns(&payer, payments, columns, note).await
+            }
+            Sending::Signed(transfers) => client.pay_signed(transfers, payments, note).await,
+        };
+        self.paid = paid.map_err(Error::of_search)?.into_iter().map(Some).collect();
+        Ok(())
+    }
+
+    /// The heights of all the outcomes.
+    pub fn heights(&self) -> BTreeSet<Height> {
+        self.paid.iter().filter_map(record).filter_map(Record::proved_height).collect()
+    }
+
+    /// A time that no node can prove any more is left out.
+    pub async fn learn_times(
+        &mut self,
+        light: &Light,
+        heights: BTreeSet<Height>,
+        notify: Notify<'_>,
+    ) {
+        let times = stream::iter(heights).map(async |height| (height, light.time(height).await));
+        let mut times = times.buffer_unordered(HEADERS_AT_ONCE);
+        while let Some((height, time)) = times.next().await {
+            self.times.extend(time.map(|time| (height, time)));
+            notify(Notice::Progress);
+        }
+    }
+
+    /// A block's time in milliseconds, if it has been learnt.
+    pub fn time(&self, height: Height) -> Option<u64> {
+        self.times.get(&height).copied()
+    }
+
+    pub fn payroll(&self) -> &Payroll {
+        &self.payroll
+    }
+
+    pub fn has_begun_sending(&self) -> bool {
+        self.has_begun_sending
+    }
+
+    /// What kept the run from sending anything.
+    pub fn stopped(&self) -> Option<&Error> {
+        self.stop.as_ref().map(|(_, cause)| cause)
+    }
+
+    /// How many rows have had no answer.
+    pub fn unanswered(&self) -> usize {
+        self.paid.iter().filter(|paid| paid.is_none()).count()
+    }
+
+    /// The places of the rows that are not known to be settled.
+    pub fn unpaid(&self) -> impl Iterator<Item = usize> {
+        (0..self.paid.len()).filter(|&place| !record(&self.paid[place]).is_some_and(is_settled))
+    }
+
+    /// The sum that this run has paid.
+    pub fn paid_now(&self) -> u128 {
+        let rows = self.payroll.rows.iter().zip(&self.paid);
+        let now = rows.filter(|(_, paid)| matches!(paid, Some(Paid::Now(it)) if is_settled(it)));
+        now.map(|(row, _)| u128::from(row.amount.0)).sum()
+    }
+
+    /// The id of the row's order, if it has an outcome or came signed.
+    pub(crate) fn id(&self, place: usize) -> Option<&TransferId> {
+        record(&self.paid[place]).map(|it| &it.id).or(self.signed.get(place))
+    }
+
+    /// All that is known of the row at `place`.
+    pub fn row(&self, place: usize) -> Value {
+        let payroll = &self.payroll;
+        let (row, paid) = (&payroll.rows[place], &self.paid[place]);
+        let (outcome, reason) = match (paid, &self.stop) {
+            (Some(paid), _) => judge(paid),
+            (None, Some((forecast, _)))
+                if !self.signed.is_empty()
+                    || self.signed_before.contains(&payroll.payments[place].reference) =>
+            {
+                let doubt = "an earlier run has signed it, so it may still commit";
+                ("unknown", Some(forecast.problem(place).unwrap_or(doubt).to_owned()))
+            }
+            (None, Some((forecast, _))) => ("not_sent", forecast.problem(place).map(str::to_owned)),
+            (None, None) => ("unknown", Some("run the same command again".to_owned())),
+        };
+        let (height, id) =
+            (record(paid).and_then(Record::proved_height), record(paid).map(|it| it.id));
+        json!({
+            "line": row.line, "reference": row.reference.as_str(),
+            "reference_hex": payroll.payments[place].reference, "to": row.to, "amount": row.amount,
+            "outcome": outcome, "reason": reason, "height": height, "id": id,
+            "earlier": matches!(paid, Some(Paid::Before(_))), "from": self.sender, "former_hex": row.former_hex(),
+            "time": height.and_then(|height| self.times.get(&height)),
+        })
+    }
+
+    /// The outcomes that rows had before this run.
+    pub fn earlier(&self) -> impl Iterator<Item = &Record> {
+        self.paid.iter().filter(|paid| matches!(paid, Some(Paid::Before(_)))).filter_map(record)
+    }
+
+    pub fn last_earlier(&self) -> Option<Height> {
+        self.earlier().filter_map(Record::proved_height).max()
+    }
+}
+
+fn is_settled(record: &Record) -> bool {
+    record.outcome == Outcome::Settled
+}
+
+fn record(paid: &Option<Paid>) -> Option<&Record> {
+    match paid {
+        Some(Paid::Now(record) | Paid::Before(record)) => Some(record),
+        _ => None,
+    }
+}
+
+/// A row's outcome in a word, and its reason unless it is settled.
+pub fn judge(paid: &Paid) -> (&'static str, Option<String>) {
+    match paid {
+        Paid::Now(record) | Paid::Before(record) => match record.outcome {
+            Outcome::Settled => ("settled", None),
+            Outcome::Rejected(reason) => ("rejected", Some(reason.to_string())),
+        },
+        Paid::Conflict(other) => {
+            ("conflict", Some(format!("the payment {} has this reference", other.id)))
+        }
+        Paid::Refused(error) if error.is_proved_end() => ("refused", Some(error.to_string())),
+        Paid::Refused(error) if error.api_code().is_none() => ("unknown", Some(error.to_string())),
+        Paid::Refused(error) => {
+            ("unknown", Some(format!("{error}. That proves nothing; run the same command again")))
+        }
+    }
+}
