@@ -1,4 +1,5 @@
 // A PKCS#11 module that passes calls on to $REAL_TOKEN, and fails as the file $TOKEN_FAULT says:
+//   away    signs nothing, even after that, until the library is finalized
 //   close   closes the session once, as a network HSM does after a dropped link
 //   fail    signs nothing
 //   flip    gives signatures with a wrong bit
@@ -17,7 +18,7 @@ typedef unsigned long ulong;
 typedef unsigned char byte;
 
 // Places in CK_FUNCTION_LIST, and return values.
-enum { CLOSE_SESSION = 13, LOGIN = 18, SIGN_INIT = 42, SIGN = 43, GENERATE = 59, FUNCTIONS = 68 };
+enum { FINALIZE = 1, CLOSE_SESSION = 13, LOGIN = 18, SIGN_INIT = 42, SIGN = 43, GENERATE = 59, FUNCTIONS = 68 };
 enum { DATA_LEN_RANGE = 0x21, DEVICE_ERROR = 0x30 };
 
 static struct { byte major, minor; void *functions[FUNCTIONS]; } own, *real;
@@ -31,8 +32,16 @@ static int is_fault(const char *name) {
   return is_named;
 }
 
+static int has_been_away;
+
+static ulong finalize(void *reserved) {
+  has_been_away = 0;
+  return ((ulong (*)(void *))real->functions[FINALIZE])(reserved);
+}
+
 static ulong sign_init(ulong session, void *mechanism, ulong key) {
-  if (is_fault("fail")) return DEVICE_ERROR;
+  has_been_away |= is_fault("away");
+  if (has_been_away || is_fault("fail")) return DEVICE_ERROR;
   if (is_fault("close")) {
     ((ulong (*)(ulong))real->functions[CLOSE_SESSION])(session);
     unlink(getenv("TOKEN_FAULT"));
@@ -74,6 +83,7 @@ ulong C_GetFunctionList(void **list) {
   ((ulong (*)(void *))dlsym(library, "C_GetFunctionList"))(&real);
   own = *real;
   own.functions[SIGN_INIT] = sign_init;
+  own.functions[FINALIZE] = finalize;
   own.functions[SIGN] = sign;
   own.functions[LOGIN] = login;
   own.functions[GENERATE] = generate;

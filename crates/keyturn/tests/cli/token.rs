@@ -199,7 +199,9 @@ fn a_validator_outlasts_its_tokens_faults_and_does_not_claim_to_vote_during_them
     token.set_fault("close");
     until("the session is closed", || !sandbox.path("fault").exists());
     wait_blocks(&net, 0, 5);
-    for (fault, cause) in [("fail", "DeviceError"), ("flip", "does not verify")] {
+    for (fault, cause) in
+        [("fail", "DeviceError"), ("away", "DeviceError"), ("flip", "does not verify")]
+    {
         token.set_fault(fault);
         let is_explained = |why: String| why.starts_with("missing key") && why.contains(cause);
         until("its status says why", || reason(&net, 0).is_some_and(is_explained));

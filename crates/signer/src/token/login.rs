@@ -18,6 +18,8 @@ use keyturn_files::PASSPHRASE_FILE_VARIABLE;
 use super::TokenSettings;
 
 const TURN_PATIENCE: Duration = Duration::from_secs(30);
+/// A library that has done nothing but fail for this long is initialized again.
+const FAILURE_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Login {
     library: Pkcs11,
@@ -28,6 +30,8 @@ pub struct Login {
     session: Option<Session>,
     /// Private objects by label. A handle may name another object in the next session.
     handles: HashMap<String, ObjectHandle>,
+    /// The first failure since the token last signed, or since the library was initialized.
+    failing_since: Option<Instant>,
 }
 
 impl Login {
@@ -37,7 +41,8 @@ impl Login {
         let library =
             Pkcs11::new(module).with_context(|| format!("cannot load {}", module.display()))?;
         let (settings, handles) = (settings.clone(), HashMap::new());
-        let mut login = Self { library, settings, refusal_note, session: None, handles };
+        let mut login =
+            Self { library, settings, refusal_note, session: None, handles, failing_since: None };
         login.session()?;
         Ok(login)
     }
@@ -47,7 +52,7 @@ impl Login {
     pub fn session(&mut self) -> Result<&Session> {
         if self.live_session().is_none() {
             self.close();
-            self.session = Some(self.log_in()?);
+            self.session = Some(self.log_in().inspect_err(|_| self.on_failure())?);
         }
         Ok(self.session.as_ref().expect("it was opened above"))
     }
@@ -60,6 +65,32 @@ impl Login {
 
     /// Signs with the private object `label`, in a new session if the present one fails.
     pub fn sign(&mut self, label: &str, mechanism: &Mechanism, message: &[u8]) -> Result<Vec<u8>> {
+        let signed = self.try_to_sign(label, mechanism, message);
+        match signed {
+            Ok(_) => self.failing_since = None,
+            Err(_) => self.on_failure(),
+        }
+        signed
+    }
+
+    /// Many libraries find a token that has been away only once they are initialized again, which the
+    /// next login does. That can take seconds, so one bad key beside others that sign is no cause.
+    fn on_failure(&mut self) {
+        if self.failing_since.get_or_insert_with(Instant::now).elapsed() >= FAILURE_PATIENCE {
+            self.close();
+            self.failing_since = None;
+            if let Err(error) = self.library.clone().finalize() {
+                tracing::debug!("cannot finalize the token's library: {}", brief(&error));
+            }
+        }
+    }
+
+    fn try_to_sign(
+        &mut self,
+        label: &str,
+        mechanism: &Mechanism,
+        message: &[u8],
+    ) -> Result<Vec<u8>> {
         if let (Some(session), Some(&key)) = (&self.session, self.handles.get(label)) {
             match session.sign(mechanism, key, message) {
                 Err(error) if !is_too_long(&error) => {
