@@ -21,4 +21,4 @@ def test_writers_that_race_lose_no_attempt_and_leave_few_files(tmp_path):
     attempts = Attempts(tmp_path, {})
     assert sorted(attempts.heights({*dict(added), reference(1601)})) == sorted(added)
     assert all(it in attempts.heights([it[0]]) for it in added)
-    assert len(list(tmp_path.iterdir())) <= 5
+    assert len(list(tmp_path.glob("*.run"))) <= 5

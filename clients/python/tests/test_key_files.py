@@ -91,7 +91,7 @@ def test_a_file_cut_anywhere_is_refused(load):
             load(whole[:length])
 
 
-def test_only_a_file_of_root_may_be_readable_by_its_group(load, monkeypatch):
+def test_only_a_file_of_root_stays_open_to_its_group(load, monkeypatch, tmp_path):
     pem, real = (KEYS / "ed25519.pem").read_bytes(), os.fstat
 
     def owned_by(user):
@@ -99,9 +99,13 @@ def test_only_a_file_of_root_may_be_readable_by_its_group(load, monkeypatch):
             os, "fstat", lambda f: os.stat_result((*real(f)[:4], user, *real(f)[5:]))
         )
 
-    owned_by(0)
-    assert load(pem, mode=0o440).keys == load(pem).keys
-    for user, mode in ((0, 0o444), (0, 0o660), (1000, 0o440)):
+    modes = []
+    for user in (0, 1000):
+        owned_by(user)
+        assert load(pem, mode=0o660).keys
+        modes += [it.stat().st_mode & 0o777 for it in tmp_path.rglob("*") if it.is_file()]
+    assert modes == [0o660, 0o600]
+    for user, mode in ((0, 0o444), (1000, 0o604)):
         owned_by(user)
         with pytest.raises(KeyFileError, match="open to other users"):
             load(pem, mode=mode)

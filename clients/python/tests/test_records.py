@@ -117,7 +117,9 @@ def test_a_payment_returns_once_its_order_is_on_disk(client, bank, shop, monkeyp
     monkeypatch.setattr(os, "fsync", lambda it: (synced.add(os.fstat(it).st_ino), fsync(it)))
     for name in ("INV-1", "INV-2"):
         client.pay(bank, shop, 1, name)
-    files = [it for it in (bank.directory / "sent").iterdir() if it.is_file() and it.name != "lock"]
+    files = [
+        it for it in (bank.directory / "sent").iterdir() if "lock" not in it.name and it.is_file()
+    ]
     assert len(files) == 4
     assert {it.stat().st_ino for it in (bank.directory / "sent", *files)} <= synced
 

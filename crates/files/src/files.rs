@@ -4,6 +4,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use keyturn_chain::Genesis;
 use serde::Serialize;
@@ -158,6 +159,13 @@ pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
     }
     fs::DirBuilder::new().recursive(true).mode(mode).create(path)?;
     File::open(parent)?.sync_all()
+}
+
+/// When a file was made, in nanoseconds since 1970, if its file system knows. One that does not may
+/// give zero, as Btrfs of older kernels does after a power cut.
+pub fn birth_ns(file: &fs::Metadata) -> Option<u128> {
+    let since = file.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
+    (!since.is_zero()).then_some(since.as_nanos())
 }
 
 /// The directory that holds the file `path`.

@@ -277,15 +277,24 @@ pub fn read_private(path: &Path) -> Result<Zeroizing<Vec<u8>>, FileError> {
     if !metadata.is_file() || metadata.len() > MAX_FILE_BYTES {
         return refuse("a key file is a plain file of at most 64 KiB");
     }
-    if !is_private(metadata.uid(), metadata.mode()) {
+    if !make_private(path, metadata.uid(), metadata.mode()) {
         return refuse("other users have access to this key file: set its mode to 600");
     }
     read(path).map(Zeroizing::new)
 }
 
-/// Root may let a group read a key that it owns, which is how Kubernetes mounts a secret.
-fn is_private(owner: u32, mode: u32) -> bool {
-    mode & if owner == 0 { 0o037 } else { 0o077 } == 0
+/// Takes a group's access away, and says whether the file may then be used. Kubernetes gives a pod's
+/// group access to all files of a volume at each mount.
+fn make_private(path: &Path, owner: u32, mode: u32) -> bool {
+    match mode {
+        _ if mode & 0o007 != 0 => false,
+        // Root may share a key with a group, which is how a service is given a secret.
+        _ if mode & 0o070 == 0 || owner == 0 => true,
+        _ => match fs::set_permissions(path, fs::Permissions::from_mode(mode & 0o700)) {
+            Ok(()) => true,
+            Err(error) => error.kind() == io::ErrorKind::ReadOnlyFilesystem,
+        },
+    }
 }
 
 fn parse_name(path: &Path) -> Option<(Scheme, u32)> {
@@ -382,10 +391,16 @@ mod tests {
     }
 
     #[test]
-    fn only_root_may_let_a_group_read_a_key() {
-        let modes = [0o400, 0o600, 0o440, 0o640, 0o660, 0o604, 0o444];
-        let allowed = |owner| modes.map(|mode| is_private(owner, mode));
-        assert_eq!(allowed(0), [true, true, true, true, false, false, false]);
-        assert_eq!(allowed(1000), [true, true, false, false, false, false, false]);
+    fn a_group_keeps_access_only_to_a_key_of_root_and_one_that_all_can_read_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let after = |owner, mode| {
+            fs::set_permissions(&file, fs::Permissions::from_mode(mode)).unwrap();
+            let is_used = make_private(file.path(), owner, mode);
+            is_used.then(|| file.path().metadata().unwrap().mode() & 0o777)
+        };
+        let modes = [0o600, 0o440, 0o660, 0o604, 0o664];
+        let all = |owner| modes.map(|mode| after(owner, mode));
+        assert_eq!(all(0), [Some(0o600), Some(0o440), Some(0o660), None, None]);
+        assert_eq!(all(1000), [Some(0o600), Some(0o400), Some(0o600), None, None]);
     }
 }

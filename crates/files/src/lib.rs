@@ -5,6 +5,7 @@ mod anchor;
 pub mod files;
 mod key_files;
 mod keys;
+mod lock;
 mod purpose;
 
 use std::fmt;
@@ -16,6 +17,7 @@ pub use keys::{
     KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE, has_other_name, parse_key_name,
     passphrase_from_environment, piped_passphrase, read_private,
 };
+pub use lock::DirectoryLock;
 pub use purpose::{Purpose, holds_keys, require_no_wallet};
 
 /// A file that cannot be used, and why.

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use fs_err::File;
-use keyturn_files::files;
+use keyturn_files::{DirectoryLock, files};
 
 /// Writers sync after about this much, so that a vote's sync never waits behind more.
 pub(crate) const MAX_UNSYNCED_BYTES: u64 = 2 << 20;
@@ -70,13 +70,12 @@ pub(crate) fn discard(draft: &Path) {
 }
 
 /// Keeps other processes out of `dir` for as long as the result is open.
-pub(crate) fn lock(dir: &Path) -> io::Result<std::fs::File> {
+pub(crate) fn lock(dir: &Path) -> io::Result<DirectoryLock> {
     create_dir(dir)?;
-    let (file, _) = File::open(dir)?.into_parts();
     // Whoever made it, or a folder in it, may not have synced the name.
-    sync_name(dir).and_then(|()| file.sync_all())?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
+    sync_name(dir).and_then(|()| File::open(dir)?.sync_all())?;
+    match DirectoryLock::try_lock(dir) {
+        Ok(lock) => Ok(lock),
         Err(TryLockError::Error(error)) => Err(error),
         Err(TryLockError::WouldBlock) => {
             let cause = format!("{} is in use by another process", dir.display());

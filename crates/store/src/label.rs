@@ -3,11 +3,11 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::Hash;
+use keyturn_files::files;
 
 /// Which of its validator's recent votes a signer's guard holds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,16 +52,29 @@ impl FileId {
     /// `None` where a reboot could pass for a copy.
     pub fn of(path: &Path) -> io::Result<Option<Self>> {
         let (kind, file) = (rustix::fs::statfs(path)?.f_type as u32, fs_err::metadata(path)?);
-        let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let id = Self { inode: file.ino(), born_ns: born.map(|since| since.as_nanos()) };
+        let id = Self { inode: file.ino(), born_ns: files::birth_ns(&file) };
         Ok(STABLE_FILE_SYSTEMS.contains(&kind).then_some(id))
     }
 
     /// Whether a file that had this id when it was made is another now. A file system that gives
     /// no id cannot hold a file that was made with one.
     pub fn differs_from(self, now: Option<Self>) -> bool {
+        // Release 0.3 stored a zero as it was given.
+        let born = |id: Self| id.born_ns.filter(|ns| *ns != 0);
         now.is_none_or(|now| {
-            self.inode != now.inode || self.born_ns.zip(now.born_ns).is_some_and(|(a, b)| a != b)
+            self.inode != now.inode || born(self).zip(born(now)).is_some_and(|(a, b)| a != b)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_birth_time_of_zero_tells_nothing_and_the_inode_still_does() {
+        let id = |inode, born_ns| FileId { inode, born_ns: Some(born_ns) };
+        assert!(!id(1, 5).differs_from(Some(id(1, 0))) && !id(1, 0).differs_from(Some(id(1, 5))));
+        assert!(id(1, 5).differs_from(Some(id(2, 0))) && id(1, 5).differs_from(Some(id(1, 6))));
     }
 }

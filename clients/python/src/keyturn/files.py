@@ -6,7 +6,7 @@ import os
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -79,7 +79,20 @@ def locked(file: Path, *, waits: bool = True) -> Iterator[None]:
 
 @contextmanager
 def locked_directory(directory: Path) -> Iterator[None]:
-    with _flock(directory, os.O_RDONLY):
+    """Locks the directory, and a file in it, since only that lock reaches other machines."""
+    with locked_here(directory), ExitStack() as held:
+        try:
+            held.enter_context(locked(directory / ".lock"))
+        except OSError as error:
+            if error.errno not in (errno.EACCES, errno.EPERM, errno.EROFS):
+                raise
+        yield
+
+
+@contextmanager
+def locked_here(path: Path) -> Iterator[None]:
+    """Locks what may be read-only, against the processes of this machine."""
+    with _flock(path, os.O_RDONLY):
         yield
 
 

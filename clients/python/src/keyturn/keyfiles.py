@@ -4,6 +4,7 @@ The library's own loader cannot read an ML-DSA file that holds an expanded key b
 which is what OpenSSL writes. So the structure is read here, and the library gets the seed.
 """
 
+import errno
 import os
 import re
 from base64 import b64decode, b64encode
@@ -115,10 +116,21 @@ def _fingerprint(key: PrivateKey) -> str:
 
 
 def _check_mode(file: Path, status: os.stat_result) -> None:
-    # Kubernetes mounts a secret as root's, with mode 440 and the process's group.
-    forbidden = 0o037 if status.st_uid == 0 else 0o077
-    if os.name == "posix" and status.st_mode & forbidden:
-        raise KeyFileError(f"{file} is open to other users; give it mode 600")
+    """Takes a group's access away, which Kubernetes gives to all of a volume at each mount.
+
+    Root may share a key with a group, which is how a service is given a secret.
+    """
+    if os.name != "posix":
+        return
+    refusal = KeyFileError(f"{file} is open to other users; give it mode 600")
+    if status.st_mode & 0o007:
+        raise refusal
+    if status.st_mode & 0o070 and status.st_uid != 0:
+        try:
+            file.chmod(status.st_mode & 0o700)
+        except OSError as error:
+            if error.errno != errno.EROFS:
+                raise refusal from None
 
 
 def _der(data: bytes) -> bytes:

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from . import forks
 from .encoding import from_hex
 from .errors import Invalid, KeyFileError, require
-from .files import locked_directory, read_json
+from .files import locked_here, read_json
 from .keys import PublicKey
 from .schemes import ED25519, SCHEMES, find_scheme, scheme_named
 
@@ -24,6 +24,7 @@ T = TypeVar("T")
 FILE_NAME = "token.json"
 _FORMAT = 2
 # Tokens from before PKCS#11 3.1 wrap an Ed25519 point in two bytes of DER.
+_NO_PROCESS = 0
 _POINT_BYTES = 32
 
 
@@ -119,10 +120,13 @@ class Token:
                 # No other login may come between the look at the tries that are left and the try.
                 with ExitStack() as turn:
                     with suppress(OSError):
-                        turn.enter_context(locked_directory(Path(self._module)))
+                        turn.enter_context(locked_here(Path(self._module)))
                     _sessions.open[place] = self._pin, (session := self._log_in(self._pin))
                 return work(session)
             except PKCS11Error as error:
+                # Many libraries find a token that has been away only once they are initialized again.
+                if self._module in _sessions.started_in:
+                    _sessions.started_in[self._module] = _NO_PROCESS
                 raise self._error(f"it failed with {error!r}") from error
 
     def _log_in(self, pin: str) -> "pkcs11.Session":
@@ -132,6 +136,8 @@ class Token:
         if not (self._has_refused or self._refusal_note.exists()):
             library = pkcs11.lib(self._module)
             if _sessions.started_in.setdefault(self._module, os.getpid()) != os.getpid():
+                for place in [it for it in _sessions.open if it[0] == self._module]:
+                    del _sessions.open[place]
                 library.reinitialize()
                 _sessions.started_in[self._module] = os.getpid()
             token = library.get_token(token_label=self._label)

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{AccountId, Format, Height, Reference};
 use keyturn_crypto::Hash;
-use keyturn_files::files;
+use keyturn_files::{DirectoryLock, files};
 
 use super::place::{read_if_present, set_aside};
 use super::run::{Item, Run, RunName};
@@ -167,8 +167,8 @@ impl Cache {
     /// Removes the runs that were merged into others, and files that were never finished.
     fn remove_left_overs(&self) -> io::Result<()> {
         // Whoever writes `recent` has an unfinished file too, and holds this lock.
-        let lock = File::open(&self.dir)?;
-        let is_alone = lock.try_lock().is_ok();
+        let lock = DirectoryLock::try_lock(&self.dir);
+        let is_alone = lock.is_ok();
         let is_left_over = |path: &PathBuf| match path.file_name() {
             Some(name) if name.as_encoded_bytes().starts_with(b".tmp") => is_alone,
             _ => RunName::is_run(path) && self.runs.iter().all(|run| run.path != *path),

@@ -2,14 +2,14 @@
 //! the wallet has had since. They count only once they lead to a newer proved hash, so the file may
 //! be missing, old or incomplete.
 
-use std::fs::{File, TryLockError};
+use std::fs::TryLockError;
 use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Entry, Format, Height, Receipt};
-use keyturn_files::files;
+use keyturn_files::{DirectoryLock, files};
 
 use super::place::{read_if_present, set_aside};
 use super::{ORIGIN, Point, Record, Sent};
@@ -105,8 +105,7 @@ impl Recent {
         with_retries(|| {
             files::create_directory(dir, 0o700)?;
             // Runs that pay side by side must each leave their orders.
-            let lock = File::open(dir)?;
-            lock_soon(&lock)?;
+            let _lock = lock_soon(dir)?;
             let old = read_if_present(&path)?.map(|bytes| checksummed::decode(&bytes));
             if let Some(None) = old {
                 set_aside(dir, std::slice::from_ref(&path))?;
@@ -116,10 +115,10 @@ impl Recent {
     }
 }
 
-fn lock_soon(file: &File) -> io::Result<()> {
+fn lock_soon(dir: &Path) -> io::Result<DirectoryLock> {
     let give_up = Instant::now() + LOCK_PATIENCE;
     loop {
-        match file.try_lock() {
+        match DirectoryLock::try_lock(dir) {
             Err(TryLockError::WouldBlock) if Instant::now() < give_up => {
                 std::thread::sleep(LOCK_PAUSE);
             }

@@ -5,13 +5,14 @@
 //! The record is every run in one directory. No file lists them, so putting back an older copy of
 //! any file only repeats items.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Height, Reference};
 use keyturn_crypto::Hash;
+use keyturn_files::DirectoryLock;
 use keyturn_files::{FileError, files};
 
 use super::Wanted;
@@ -90,9 +91,8 @@ impl Signed {
     }
 
     /// The runs from large to small, and a lock that keeps other processes from merging them.
-    fn open(&self) -> io::Result<(File, Vec<Run<Attempt>>)> {
-        let lock = File::open(&self.dir)?;
-        lock.lock()?;
+    fn open(&self) -> io::Result<(DirectoryLock, Vec<Run<Attempt>>)> {
+        let lock = DirectoryLock::lock(&self.dir)?;
         let mut runs = Vec::new();
         for entry in fs::read_dir(&self.dir)? {
             let file = entry?.file_name().to_string_lossy().into_owned();

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use keyturn_chain::{AccountId, Amount, Reference};
 use keyturn_client::Light;
-use keyturn_files::files;
+use keyturn_files::{DirectoryLock, files};
 
 use crate::failure::{BAD_INPUT, Result, failure};
 
@@ -80,8 +80,7 @@ impl Unfinished {
             Err(it) if it.kind() == PermissionDenied && !dir.exists() => return Ok(None),
             entries => entries?,
         };
-        let lock = File::open(dir)?;
-        lock.lock()?;
+        let _lock = DirectoryLock::lock(dir)?;
         let is_running = |note: File| matches!(note.try_lock(), Err(TryLockError::WouldBlock));
         for entry in entries {
             let entry = entry?;
@@ -98,12 +97,11 @@ impl Unfinished {
     fn note_in(&self, dir: &Path, reference: Reference) -> io::Result<File> {
         files::create_directory(dir, 0o700)?;
         // Nobody may see a note before its run has locked it.
-        let lock = File::open(dir)?;
-        lock.lock()?;
+        let lock = DirectoryLock::lock(dir)?;
         let note = File::create_new(self.path(dir, reference))?;
         note.lock()?;
-        lock.unlock()?;
-        lock.sync_all().map(|()| note)
+        drop(lock);
+        File::open(dir)?.sync_all().map(|()| note)
     }
 
     fn path(&self, dir: &Path, reference: Reference) -> PathBuf {

@@ -85,7 +85,7 @@ pub(crate) struct Parts {
     disk: RoomWatch,
     pub index: Index,
     references: Arc<References>,
-    _lock: std::fs::File,
+    _lock: keyturn_files::DirectoryLock,
 }
 
 impl ChainStore {

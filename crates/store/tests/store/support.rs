@@ -129,13 +129,13 @@ pub fn maintain(store: &ChainStore, retention: Retention) {
     while store.maintain(retention).unwrap() {}
 }
 
-/// The bytes of every file under `dir`.
+/// The bytes of every file under `dir` but the lock, which has none.
 pub fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut found = BTreeMap::new();
     for path in fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
         if path.is_dir() {
             found.append(&mut files(&path));
-        } else {
+        } else if !path.ends_with(".lock") {
             found.insert(path.clone(), fs::read(path).unwrap());
         }
     }

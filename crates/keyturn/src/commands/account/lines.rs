@@ -5,7 +5,6 @@ use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use anyhow::Context;
 use keyturn_chain::Height;
@@ -195,7 +194,7 @@ impl<'a> Lines<'a> {
 /// A new file may get the number of one that was removed, but not its time of birth.
 fn identity(file: &File) -> Option<[u8; IDENTITY_BYTES]> {
     let metadata = file.metadata().ok()?;
-    let born = metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos();
+    let born = keyturn_files::files::birth_ns(&metadata)?;
     [&metadata.ino().to_be_bytes()[..], &born.to_be_bytes()].concat().try_into().ok()
 }
 
