@@ -10,7 +10,7 @@
 
 **What failed.** At first I closed only the shortcut. A second tester let the node live for 1.5 s, so that it became a standby itself and won the race for the lease. Takeovers took up to 16 s. A third found that a standby of an earlier release, which makes no claim, gets no place in line.
 I gave it one, and undid that: a fourth showed that an ordinary restart then hands the signer to such a standby even if it is cut off, and it never gives way.
-`known_limit_a_node_that_keeps_crashing_gives_way_to_a_standby_of_an_earlier_release` is expected to fail.
+That limit went with the signer's first protocol: every standby now makes claims.
 
 **Weighed and dropped.** Undoing the longer lease would have brought back a stale read, which is worse than a halt.
 

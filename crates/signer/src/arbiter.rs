@@ -11,7 +11,7 @@ use keyturn_crypto::{Hash, PublicKey, Signatures, Signer};
 use serde::{Deserialize, Serialize};
 
 use crate::link::ProcessId;
-use crate::{Coverage, Guard, GuardLog, Guarded, Role, policy};
+use crate::{Guard, GuardLog, Guarded, Role, policy};
 
 /// A node asks five times a second. One that is silent for this long gives way to a standby.
 pub const LEASE: Duration = Duration::from_secs(2);
@@ -34,8 +34,8 @@ pub struct Arbiter<L> {
     holder: Option<ConnectionId>,
     /// Until when no other process may take its place.
     reserved_until: Duration,
-    /// What it last said of itself.
-    claim: Claim,
+    /// What it last said of itself, unless its connection has closed since.
+    claim: Option<Claim>,
     /// Whether it has had something signed since anyone last asked. Then its start is over.
     has_signed: bool,
     /// While it is stuck: when a node that could take over first asked, and when it last did.
@@ -55,20 +55,20 @@ pub struct Arbiter<L> {
 /// What a process says of itself when it asks to be served. Only the guard keeps votes from
 /// conflicting, so a false claim costs no more than time, unless the guard was rolled back too.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Claim {
     /// It can take the guard's votes now. `after` is the process that restarted to become this one.
     /// `last_vote` is from its own record.
-    Starting { after: Option<ProcessId>, last_vote: Option<Statement> },
+    Starting { after: Option<ProcessId>, last_vote: Option<Statement> } = 0,
     /// It took them at its start. By rule R3, nothing was signed at `settled_from` or above before then.
-    Serving { is_stuck: bool, settled_from: Option<Height> },
+    Serving { is_stuck: bool, settled_from: Option<Height> } = 1,
     /// It would have to restart to take them.
-    Waiting { could_take_over: bool },
-    /// The first protocol has no claims.
-    Unstated,
+    Waiting { could_take_over: bool } = 2,
     /// It took them at its start, and has seen a vote that they lack. It says so until it is answered.
-    Doubting,
+    Doubting = 4,
     /// It got no answer at its start, so it names its record's last vote again.
-    Unanswered { last_vote: Statement },
+    Unanswered { last_vote: Statement } = 5,
 }
 
 /// One process of a node.
@@ -98,7 +98,7 @@ impl<L: GuardLog> Arbiter<L> {
             has_guard: false,
             holder: None,
             reserved_until: now + LEASE,
-            claim: Claim::Unstated,
+            claim: None,
             has_signed: false,
             contested: None,
             start_time: FIRST_START_TIME,
@@ -120,7 +120,9 @@ impl<L: GuardLog> Arbiter<L> {
             self.last_served.is_none_or(|last| last.network == asker.network),
             "this signer serves a validator of another network"
         );
-        if std::mem::take(&mut self.has_signed) && matches!(self.claim, Claim::Starting { .. }) {
+        if std::mem::take(&mut self.has_signed)
+            && matches!(self.claim, Some(Claim::Starting { .. }))
+        {
             self.reserved_until = self.reserved_until.min(now + LEASE);
         }
         // A node that is served says that it votes.
@@ -136,10 +138,7 @@ impl<L: GuardLog> Arbiter<L> {
             claim = Claim::Waiting { could_take_over: false };
         }
         let is_last = self.last_served == Some(asker);
-        // A node of the first protocol would learn nothing new of an intact guard, and one of release 0.2
-        // cannot restart once its program has been replaced.
-        let is_spared = claim == Claim::Unstated && self.guard.guarded().coverage == Coverage::All;
-        let is_kept = is_last && (self.has_guard || is_spared);
+        let is_kept = is_last && self.has_guard;
         if claim == Claim::Doubting {
             // Any other process may have seen the votes of the one that took over from it.
             is_kept.then(|| self.guard.on_lacking_vote()).transpose()?;
@@ -172,23 +171,22 @@ impl<L: GuardLog> Arbiter<L> {
                 self.home_since = self.taken_at;
             }
         }
-        // The first protocol does not say whether a process is starting.
-        self.has_guard = is_kept || matches!(claim, Claim::Starting { .. } | Claim::Unstated);
-        self.claim = match claim {
+        self.has_guard = is_kept || matches!(claim, Claim::Starting { .. });
+        self.claim = Some(match claim {
             Claim::Serving { .. } if !is_kept => Claim::Waiting { could_take_over: true },
             claim => claim,
-        };
-        if let Claim::Serving { settled_from: Some(height), .. } = self.claim {
+        });
+        if let Some(Claim::Serving { settled_from: Some(height), .. }) = self.claim {
             self.guard.on_settled(height);
         }
-        if matches!(self.claim, Claim::Serving { is_stuck: false, .. }) {
+        if matches!(self.claim, Some(Claim::Serving { is_stuck: false, .. })) {
             self.contested = None;
             if self.newest_height() > self.taken_at.next() {
                 (self.start_time, self.patience) = (FIRST_START_TIME, FIRST_PATIENCE);
             }
         }
         // The lease of a process that must restart outlasts its connection.
-        self.holder = (!matches!(self.claim, Claim::Waiting { .. })).then_some(id);
+        self.holder = (!matches!(self.claim, Some(Claim::Waiting { .. }))).then_some(id);
         self.reserved_until =
             now.saturating_add(if self.is_starting() { self.start_time } else { LEASE });
         Ok(if is_kept { Verdict::Kept } else { Verdict::Taken(self.guard.guarded()) })
@@ -202,12 +200,12 @@ impl<L: GuardLog> Arbiter<L> {
     }
 
     fn is_starting(&self) -> bool {
-        matches!(self.claim, Claim::Starting { .. } | Claim::Waiting { .. })
+        matches!(self.claim, Some(Claim::Starting { .. } | Claim::Waiting { .. }))
     }
 
     /// Whether the node that is served must give way to one that asks with `claim`.
     fn wins_contest(&mut self, now: Duration, claim: Claim) -> bool {
-        if !matches!(self.claim, Claim::Serving { is_stuck: true, .. })
+        if !matches!(self.claim, Some(Claim::Serving { is_stuck: true, .. }))
             || claim != (Claim::Waiting { could_take_over: true })
         {
             return false;
@@ -227,10 +225,10 @@ impl<L: GuardLog> Arbiter<L> {
     pub fn on_closed(&mut self, now: Duration, id: ConnectionId) -> bool {
         let was_holder = self.holder.take_if(|holder| *holder == id).is_some();
         if was_holder {
-            if !matches!(self.claim, Claim::Serving { .. }) {
+            if !matches!(self.claim, Some(Claim::Serving { .. })) {
                 self.reserved_until = now;
             }
-            self.claim = Claim::Unstated;
+            self.claim = None;
         }
         was_holder
     }

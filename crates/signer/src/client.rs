@@ -44,11 +44,6 @@ impl Client {
         self.0.has_failed_to_sign.swap(false, Relaxed)
     }
 
-    /// Whether the signer may be of the first protocol.
-    pub fn may_be_old(&self) -> bool {
-        self.0.link.lock().as_ref().is_none_or(|link| link.is_first_protocol)
-    }
-
     pub fn ask(&self, request: &Request) -> Result<Reply> {
         self.ask_within(request, self.0.timeout)
     }
@@ -59,11 +54,8 @@ impl Client {
     }
 
     pub fn keyring_and_doubts(&self) -> Result<(Keyring, Doubts)> {
-        let (keys, doubts) = match self.ask(&Request::ListWithLost)? {
-            Reply::KeysWithLost(keys, doubts) => (keys, doubts),
-            // A signer of the first protocol cannot tell.
-            Reply::Keys(keys) => (keys, Doubts::default()),
-            _ => return Err(unexpected()),
+        let Reply::KeysWithLost(keys, doubts) = self.ask(&Request::ListWithLost)? else {
+            return Err(unexpected());
         };
         Ok((Keyring(self.known(keys).map(|key| key.secret).collect()), doubts))
     }

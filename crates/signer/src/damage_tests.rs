@@ -17,7 +17,7 @@ fn read_all(dir: &Path) -> Files {
     let folders = ["", "keys"].map(|folder| fs::read_dir(dir.join(folder)));
     let paths = folders.into_iter().flatten().flatten().map(|entry| entry.unwrap().path());
     let read = |path: PathBuf| (path.strip_prefix(dir).unwrap().into(), fs::read(&path).unwrap());
-    paths.filter(|path| path.is_file()).map(read).collect()
+    paths.filter(|path| path.is_file() && !path.ends_with(".lock")).map(read).collect()
 }
 
 fn lay_out(files: &Files) -> TempDir {

@@ -22,8 +22,6 @@ pub struct Lease {
     /// The signer's keys when they were last listed, and the hash that it then gave for them.
     keys: Option<(Hash, Keyring)>,
     doubts: Doubts,
-    /// Whether a renewal has ever failed.
-    has_lapsed: bool,
     /// Left with the signer by each renewal, and replaced when the lease is taken.
     pub addresses: Addresses,
 }
@@ -47,7 +45,6 @@ impl Lease {
             process: rand::random(),
             keys: None,
             doubts: Doubts::default(),
-            has_lapsed: false,
             addresses: Addresses::new(),
         }
     }
@@ -78,10 +75,6 @@ impl Lease {
 
     /// Asks to be served. Call it several times a second, or a standby takes this node's place.
     pub fn renew(&mut self, claim: Claim) -> Result<Renewal> {
-        self.ask(claim).inspect_err(|_| self.has_lapsed = true)
-    }
-
-    fn ask(&mut self, claim: Claim) -> Result<Renewal> {
         let Self { network, process, validator, .. } = *self;
         let request = Request::Claim {
             network,
@@ -94,15 +87,11 @@ impl Lease {
             Claim::Starting { .. } => self.client.ask_within(&request, START_TIMEOUT),
             _ => self.client.ask(&request),
         };
-        let (continues, guarded, hash) = match reply? {
-            Reply::Acquired { continues, guarded, keys } => {
-                // A signer of the first protocol tells of a takeover only once, and never of its restart.
-                let is_in_doubt = self.has_lapsed && self.client.may_be_old();
-                (continues && !is_in_doubt, Guarded::from_wire(guarded), keys)
-            }
+        let (guarded, hash) = match reply? {
+            Reply::Kept { keys, .. } => (None, keys),
             Reply::Taken { guarded, keys, addresses } => {
                 self.addresses = addresses;
-                (false, guarded, keys)
+                (Some(guarded), keys)
             }
             Reply::Busy => return Ok(Renewal::Busy),
             _ => return Err(unexpected()),
@@ -116,7 +105,9 @@ impl Lease {
             }
         };
         self.keys = Some((hash, keyring.clone()));
-        let guarded = guarded.by(validator);
-        Ok(if continues { Renewal::Kept(keyring) } else { Renewal::Taken(keyring, guarded) })
+        Ok(match guarded {
+            None => Renewal::Kept(keyring),
+            Some(guarded) => Renewal::Taken(keyring, guarded.by(validator)),
+        })
     }
 }

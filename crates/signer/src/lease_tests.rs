@@ -7,7 +7,6 @@ use std::{fs, thread};
 
 use keyturn_chain::{Ballot, ValidatorId, encode};
 use keyturn_crypto::{Scheme, SecretKey, Signer};
-use keyturn_tls::Tls;
 use tempfile::TempDir;
 
 use crate::fingerprints::{last_served, note_served, served_path};
@@ -92,7 +91,7 @@ fn the_lease_outlasts_the_restart_that_it_causes() {
     assert!(desk.serves(2, ABLE));
     desk.close(2);
     desk.now += 10 * TICK;
-    for claim in [STARTING, heir_of(1), ABLE, Claim::Unstated] {
+    for claim in [STARTING, heir_of(1), ABLE] {
         assert!(!desk.serves(9, claim), "{claim:?}");
     }
     let heir = desk.restart(2);
@@ -153,13 +152,6 @@ fn a_signer_that_has_started_again_has_its_running_node_restart_and_read_the_gua
 }
 
 #[test]
-fn a_node_of_an_earlier_release_runs_on_through_the_restart_of_an_intact_signer() {
-    let mut desk = Desk::new();
-    desk.reopen(1);
-    assert!(desk.is_kept(1, Claim::Unstated) && desk.signs_for(1));
-}
-
-#[test]
 fn each_start_that_takes_too_long_doubles_the_time_for_the_next() {
     let mut desk = Desk::new();
     desk.end(1);
@@ -169,13 +161,9 @@ fn each_start_that_takes_too_long_doubles_the_time_for_the_next() {
 
 #[test]
 fn only_a_stuck_node_gives_way_and_only_to_one_that_could_take_over() {
-    for (holder, rival, seconds) in [
-        (STUCK, ABLE, Some(10)),
-        (VOTING, ABLE, None),
-        (STUCK, STRANDED, None),
-        (STUCK, Claim::Unstated, None),
-        (Claim::Unstated, ABLE, None),
-    ] {
+    for (holder, rival, seconds) in
+        [(STUCK, ABLE, Some(10)), (VOTING, ABLE, None), (STUCK, STRANDED, None)]
+    {
         assert_eq!(
             Desk::new().wait(Some((1, holder)), (2, rival)),
             seconds,
@@ -234,53 +222,20 @@ fn a_takeover_makes_no_new_file_which_a_full_disk_would_refuse() {
 }
 
 #[test]
-fn a_start_waits_for_a_slow_signer_and_speaks_the_first_protocol_to_an_old_one() {
+fn a_start_waits_for_a_slow_signer() {
     let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
     Server::init(dir.path(), &listener.local_addr().unwrap().to_string(), None).unwrap();
     let credential = Credential::read(&Role::Node.file_in(dir.path())).unwrap();
     let mut lease = Lease::new(credential.clone(), NETWORK, ValidatorId(0));
-    let tls = Tls::new(vec![b"keyturn-signer/1".to_vec()]).unwrap();
+    let tls = crate::link::tls().unwrap();
     thread::spawn(move || {
         let (mut link, _) =
             Link::accept(&tls, listener.accept().unwrap().0, &[credential]).unwrap();
-        assert!(matches!(link.receive().unwrap(), Request::Acquire { .. }));
+        assert!(matches!(link.receive().unwrap(), Request::Claim { .. }));
         thread::sleep(Duration::from_millis(1500));
-        link.send(&Reply::Acquired { continues: false, guarded: Vec::new(), keys: NETWORK })?;
-        assert!(matches!(link.receive()?, Request::List));
-        link.send(&Reply::Keys(Vec::new()))
+        link.send(&Reply::Busy)
     });
-    assert!(matches!(lease.renew(STARTING).unwrap(), Renewal::Taken(..)));
-}
-
-#[test]
-fn a_node_that_has_missed_an_answer_of_an_old_signer_does_not_go_on() {
-    let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-    Server::init(dir.path(), &listener.local_addr().unwrap().to_string(), None).unwrap();
-    let credentials = [Credential::read(&Role::Node.file_in(dir.path())).unwrap()];
-    let mut lease = Lease::new(credentials[0].clone(), NETWORK, ValidatorId(0));
-    let tls = Tls::new(vec![b"keyturn-signer/1".to_vec()]).unwrap();
-    thread::spawn(move || {
-        let mut answers = [Some(false), Some(true), None].into_iter();
-        for socket in listener.incoming() {
-            let Ok((mut link, _)) = Link::accept(&tls, socket.unwrap(), &credentials) else {
-                continue;
-            };
-            while let Ok(request) = link.receive() {
-                let reply = match request {
-                    Request::List => Reply::Keys(Vec::new()),
-                    _ => {
-                        let Some(continues) = answers.next().unwrap_or(Some(true)) else { break };
-                        Reply::Acquired { continues, guarded: Vec::new(), keys: NETWORK }
-                    }
-                };
-                link.send(&reply).ok();
-            }
-        }
-    });
-    take(&mut lease);
-    while lease.renew(VOTING).is_ok() {}
-    let next = std::iter::repeat_with(|| lease.renew(VOTING)).find_map(Result::ok);
-    assert!(matches!(next, Some(Renewal::Taken(..))), "{next:?}");
+    assert!(matches!(lease.renew(STARTING).unwrap(), Renewal::Busy));
 }
 
 #[test]
@@ -343,12 +298,6 @@ fn takeover_from_a_crash_loop(standby: Claim) -> Option<Duration> {
 #[test]
 fn a_node_that_keeps_crashing_gives_way_to_a_standby_that_could_take_over() {
     assert_eq!([ABLE, STRANDED].map(takeover_from_a_crash_loop), [Some(LEASE), None]);
-}
-
-#[test]
-#[should_panic(expected = "it is kept out")]
-fn known_limit_a_node_that_keeps_crashing_gives_way_to_a_standby_of_an_earlier_release() {
-    assert!(takeover_from_a_crash_loop(Claim::Unstated).is_some(), "it is kept out");
 }
 
 #[test]

@@ -10,16 +10,15 @@ use anyhow::{Context, Result, ensure};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{ValidatorId, Vote, decode, encode};
+use keyturn_chain::{ValidatorId, decode, encode};
 use keyturn_crypto::{Hash, PublicKey, Scheme, Seed};
 use keyturn_tls::Tls;
 use rustls::{ConnectionCommon, SideData, StreamOwned};
 use zeroize::Zeroizing;
 
-use crate::{Claim, Coverage, Credential, Guarded, Role};
+use crate::{Claim, Credential, Guarded, Role};
 
-/// In order of preference. The second lacks the requests from [`Request::Claim`] on, and their replies.
-const PROTOCOLS: [&[u8]; 2] = [b"keyturn-signer/2", b"keyturn-signer/1"];
+const PROTOCOL: &[u8] = b"keyturn-signer/2";
 /// The longest statement is an answer that shows a peer of release 0.2 all its votes of a long stall.
 const MAX_FRAME_BYTES: usize = 32 << 20;
 
@@ -29,57 +28,39 @@ pub type ProcessId = [u8; 16];
 /// peers, so the signer hands those of one node on to the next.
 pub type Addresses = Vec<(ValidatorId, String)>;
 
+/// The numbers that are left out were those of releases before 0.3.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Request {
-    /// Asks to be, or to stay, the one node that is served.
-    Acquire {
-        network: Hash,
-        process: ProcessId,
-    },
-    List,
+    List = 1,
     /// `message` is a statement as it is signed. `keys` are fingerprints, in order of scheme.
     Sign {
         keys: Vec<Hash>,
         message: Vec<u8>,
-    },
-    Generate(Scheme),
-    Import(Scheme, Seed),
-    Erase(Hash),
-    /// Takes the place of `Acquire`.
+    } = 2,
+    Import(Scheme, Seed) = 4,
+    Erase(Hash) = 5,
+    /// Asks to be, or to stay, the one node that is served.
     Claim {
         network: Hash,
         validator: ValidatorId,
         process: ProcessId,
         claim: Claim,
         addresses: Addresses,
-    },
+    } = 6,
     /// Also asks which keys would be missing after the signer's restart.
-    ListWithLost,
+    ListWithLost = 7,
     /// As `Sign`, for the digest of a statement that has these `fields`.
     SignDigest {
         keys: Vec<Hash>,
         message: Vec<u8>,
         fields: Vec<u8>,
-    },
-    /// As `Generate`, with the least number that the key's file may get.
-    GenerateFrom(Scheme, u32),
+    } = 8,
+    /// Makes a key, whose file gets at least this number.
+    GenerateFrom(Scheme, u32) = 9,
     /// The seat is here, so the keys with these fingerprints are not at work elsewhere.
-    VouchFor(Vec<Hash>),
-}
-
-impl Request {
-    /// What to send in its place to a signer of the first protocol, if that differs.
-    pub fn in_first_protocol(&self) -> Option<Self> {
-        match *self {
-            Self::Claim { network, process, .. } => Some(Self::Acquire { network, process }),
-            Self::GenerateFrom(scheme, _) => Some(Self::Generate(scheme)),
-            Self::ListWithLost => Some(Self::List),
-            Self::SignDigest { ref keys, ref message, .. } => {
-                Some(Self::Sign { keys: keys.clone(), message: message.clone() })
-            }
-            _ => None,
-        }
-    }
+    VouchFor(Vec<Hash>) = 10,
 }
 
 /// What a node must know of its signer's keys, by their fingerprints.
@@ -91,13 +72,15 @@ pub struct Doubts {
     pub strange: Vec<Hash>,
 }
 
+/// Release 0.3 reads these bytes as "the lease continues" and an empty list of votes.
+pub const KEPT_PADDING: [u8; 5] = [1, 0, 0, 0, 0];
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Reply {
-    /// `continues` if this run of the signer gave the process the guard's votes at its start, and has served no other since.
-    /// Otherwise it gives those votes. `keys` changes with the lists of keys and of lost keys.
-    Acquired {
-        continues: bool,
-        guarded: Vec<Vote>,
+    /// This run of the signer gave the process the guard's votes at its start, and has served no other
+    /// since. `keys` changes with the lists of keys and of lost keys.
+    Kept {
+        padding: [u8; 5],
         keys: Hash,
     },
     /// Another node is served.
@@ -107,7 +90,7 @@ pub enum Reply {
     Added(Listed),
     Erased,
     Refused(String),
-    /// Takes the place of an `Acquired` that does not continue.
+    /// The process is served from now on, and must take the guard's votes.
     Taken {
         guarded: Guarded,
         keys: Hash,
@@ -120,35 +103,6 @@ pub enum Reply {
     Noted,
 }
 
-/// In the first protocol, the `signer` of the guard's votes says whether they are whole.
-impl Guarded {
-    const WHOLE: ValidatorId = ValidatorId(0);
-    const IN_DOUBT: ValidatorId = ValidatorId(1);
-
-    fn into_wire(self) -> Vec<Vote> {
-        let mark = if self.is_whole { Self::WHOLE } else { Self::IN_DOUBT };
-        self.by(mark).votes
-    }
-
-    pub(crate) fn from_wire(votes: Vec<Vote>) -> Self {
-        let is_whole = votes.first().is_some_and(|vote| vote.signer == Self::WHOLE);
-        let coverage = if votes.is_empty() { Coverage::SinceMade } else { Coverage::All };
-        Self { votes, coverage, is_whole, whole_from: None, fresh_keys: Vec::new() }
-    }
-}
-
-impl Reply {
-    pub fn in_first_protocol(self) -> Self {
-        match self {
-            Self::ErasedOneName => Self::Erased,
-            Self::Taken { guarded, keys, .. } => {
-                Self::Acquired { continues: false, guarded: guarded.into_wire(), keys }
-            }
-            other => other,
-        }
-    }
-}
-
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Listed {
     /// Where the signer keeps it.
@@ -158,7 +112,7 @@ pub struct Listed {
 }
 
 pub fn tls() -> Result<Tls> {
-    Ok(Tls::new(PROTOCOLS.map(<[u8]>::to_vec).into())?)
+    Ok(Tls::new(vec![PROTOCOL.to_vec()])?)
 }
 
 trait Stream: Read + Write + Send {}
@@ -170,8 +124,6 @@ pub struct Link {
     stream: Box<dyn Stream>,
     /// The stream's, to set its timeout.
     socket: TcpStream,
-    /// Whether the far end knows only the first protocol.
-    pub is_first_protocol: bool,
 }
 
 impl Link {
@@ -222,16 +174,14 @@ impl Link {
         }
         let exporter =
             connection.export_keying_material([0; 32], b"EXPORTER-keyturn-signer", None)?;
-        let is_first_protocol = connection.alpn_protocol() != Some(PROTOCOLS[0]);
         let stream = Box::new(StreamOwned::new(connection, socket.try_clone()?));
-        Ok((Self { stream, socket, is_first_protocol }, exporter))
+        Ok((Self { stream, socket }, exporter))
     }
 
     /// Sends `request`, and waits up to `timeout` for the reply.
     pub fn ask(&mut self, request: &Request, timeout: Duration) -> Result<Reply> {
-        let older = request.in_first_protocol().filter(|_| self.is_first_protocol);
         self.socket.set_read_timeout(Some(timeout))?;
-        self.send(older.as_ref().unwrap_or(request))?;
+        self.send(request)?;
         self.receive()
     }
 

@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use grant::{Grant, GrantPath, Grants, Holder};
 use keyturn_crypto::{
     Domain, Hash, Keys, Owner, ProtocolVersion, PublicKey, Rule, SecretKey, Signable,
-    SignatureError, Signatures, Signer, Suite, try_signing,
+    SignatureError, Signatures, Signer, Suite,
 };
 pub use notice::{Notice, Topic, UnsignedNotice, Word};
 pub use parameters::{AccountRules, BlockSettings, ClassicalAccounts, Parameter};
@@ -150,11 +150,7 @@ impl Author {
     pub fn sign_in(&self, version: ProtocolVersion, request: Request) -> Control {
         let Self { validator, sequence, suite, .. } = *self;
         let authorization = Authorization(validator, sequence, suite, &request);
-        // A signer of an earlier release may refuse a digest.
-        let sign_short = || self.signer.sign_in(version, &self.network, &authorization);
-        let short =
-            version.has(Rule::SignedDigests).then(|| try_signing(sign_short).ok()).flatten();
-        let signatures = short.unwrap_or_else(|| self.signer.sign(&self.network, &authorization));
+        let signatures = self.signer.sign_in(version, &self.network, &authorization);
         Control { validator, sequence, suite, request, signatures }
     }
 

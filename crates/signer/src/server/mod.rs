@@ -3,7 +3,6 @@
 mod watch;
 
 use std::collections::VecDeque;
-use std::fs::File;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use keyturn_chain::{ValidatorId, encode};
 use keyturn_crypto::{Hash, SecretKey, Signer, Unsigned};
-use keyturn_files::{KeyFile, Purpose, files};
+use keyturn_files::{DirectoryLock, KeyFile, Purpose, files};
 use keyturn_store::KnownKeys;
 use parking_lot::{Mutex, RwLock};
 
@@ -22,7 +21,7 @@ use crate::arbiter::{Arbiter, Claim, ConnectionId, LEASE, Served, Verdict};
 use crate::faults::Faults;
 use crate::fingerprints::{Fingerprints, RESTORE, last_served, note_served, served_path};
 use crate::guard::Guard;
-use crate::link::{self, Addresses, Doubts, Link, Listed, Reply, Request};
+use crate::link::{self, Addresses, Doubts, KEPT_PADDING, Link, Listed, Reply, Request};
 use crate::mirror::Mirrored;
 use crate::store::store_of_signer;
 use crate::strange_keys::StrangeKeys;
@@ -53,7 +52,7 @@ pub struct Server {
     started: Instant,
     /// The connections that have proved nothing yet.
     strangers: Mutex<VecDeque<(ConnectionId, TcpStream)>>,
-    _lock: File,
+    _lock: DirectoryLock,
 }
 
 impl Server {
@@ -84,8 +83,8 @@ impl Server {
         let [node, operator] = [Role::Node, Role::Operator]
             .map(|role| Credential::read(&role.file_in(dir)).context(RESTORE));
         let credentials = [node?, operator?];
-        let lock = File::open(dir)?;
-        lock.try_lock().with_context(|| format!("a signer already runs in {}", dir.display()))?;
+        let lock = DirectoryLock::try_lock(dir)
+            .with_context(|| format!("a signer already runs in {}", dir.display()))?;
         // Before a PIN is tried on a token that damaged settings name, and again with the keys.
         Fingerprints::of(dir, &[])?.check(dir)?;
         let store = store_of_signer(dir, &credentials[1])?;
@@ -116,8 +115,7 @@ impl Server {
     /// Empties the guard of a signer that is not running, and frees it for any network and validator.
     pub fn reset_guard(dir: &Path) -> Result<()> {
         Credential::read(&Role::Operator.file_in(dir))?;
-        let lock = File::open(dir)?;
-        lock.try_lock().context("stop the signer first")?;
+        let _lock = DirectoryLock::try_lock(dir).context("stop the signer first")?;
         for path in
             Mirrored::paths(dir).into_iter().chain([served_path(dir), KnownKeys::beside(dir).0])
         {
@@ -176,7 +174,6 @@ impl Server {
                 tracing::warn!(?role, "refused a request: {error:#}");
                 Reply::Refused(format!("{error:#}"))
             });
-            let reply = if link.is_first_protocol { reply.in_first_protocol() } else { reply };
             if link.send(&reply).is_err() {
                 break;
             }
@@ -188,18 +185,9 @@ impl Server {
 
     fn reply(&self, id: ConnectionId, role: Role, request: Request) -> Result<Reply> {
         match request {
-            Request::Acquire { network, process } => {
-                policy::require(role, Role::Node)?;
-                self.acquire(
-                    (id, Served { network, process }),
-                    None,
-                    Claim::Unstated,
-                    Addresses::new(),
-                )
-            }
             Request::Claim { network, validator, process, claim, addresses } => {
                 policy::require(role, Role::Node)?;
-                self.acquire((id, Served { network, process }), Some(validator), claim, addresses)
+                self.acquire((id, Served { network, process }), validator, claim, addresses)
             }
             Request::List if role == Role::Operator => {
                 // Commands act on what the files or the token hold, which is what a restart would have.
@@ -219,7 +207,6 @@ impl Server {
                 self.strange.on_vouched(strange)?;
                 Ok(Reply::Noted)
             }
-            Request::Generate(scheme) => self.reply(id, role, Request::GenerateFrom(scheme, 0)),
             Request::GenerateFrom(scheme, least) => {
                 scheme.entry().context("this signer's build does not know the scheme")?;
                 self.change_keys(role, |store| {
@@ -249,7 +236,7 @@ impl Server {
     fn acquire(
         &self,
         (id, asker): (ConnectionId, Served),
-        validator: Option<ValidatorId>,
+        validator: ValidatorId,
         claim: Claim,
         addresses: Addresses,
     ) -> Result<Reply> {
@@ -265,10 +252,10 @@ impl Server {
             Ok(())
         };
         let mut arbiter = self.arbiter.lock();
-        validator.map(|named| arbiter.guard().require_validator(named)).transpose()?;
+        arbiter.guard().require_validator(validator)?;
         let verdict = arbiter.acquire(self.started.elapsed(), (id, asker), claim, store)?;
         if !matches!(verdict, Verdict::Busy) {
-            arbiter.guard().serving = validator;
+            arbiter.guard().serving = Some(validator);
         }
         drop(arbiter);
         let keys = Hash::raw(&encode(&(self.list(Role::Node), self.doubts())));
@@ -277,7 +264,7 @@ impl Server {
                 if !addresses.is_empty() {
                     *self.addresses.lock() = addresses;
                 }
-                Reply::Acquired { continues: true, guarded: Vec::new(), keys }
+                Reply::Kept { padding: KEPT_PADDING, keys }
             }
             Verdict::Taken(guarded) => {
                 Reply::Taken { guarded, keys, addresses: self.addresses.lock().clone() }
