@@ -6,6 +6,7 @@ use std::io::{self, BufWriter, Write};
 use std::process::ExitCode;
 
 use clap::{Arg, ArgAction, Parser};
+use keyturn_node::signals::exit_as_first_process;
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -89,14 +90,23 @@ pub fn command_line<C: Parser>() -> clap::Command {
     C::command().arg(json.help("Print one JSON object on standard output, errors too"))
 }
 
+/// An option's variable that is empty counts as unset. Templates leave a value that way.
+fn without_empty_variables(command: clap::Command) -> clap::Command {
+    let is_empty =
+        |arg: &Arg| arg.get_env().and_then(std::env::var_os).is_some_and(|it| it.is_empty());
+    command
+        .mut_args(|arg| if is_empty(&arg) { arg.env(None) } else { arg })
+        .mut_subcommands(without_empty_variables)
+}
+
 /// Parses the process's arguments, runs the command, and prints its report or its error.
 pub fn main<C: Parser>(run: impl FnOnce(C) -> Result<Report>) -> ExitCode {
     let arguments: Vec<OsString> = std::env::args_os().collect();
     // Read before parsing, since a wrong command line must be answered in JSON too.
     let json = arguments.iter().take_while(|word| *word != "--").any(|word| word == "--json");
-    let matches = command_line::<C>().try_get_matches_from(&arguments);
+    let matches = without_empty_variables(command_line::<C>()).try_get_matches_from(&arguments);
     let result = match matches.and_then(|matches| C::from_arg_matches(&matches)) {
-        Ok(command) => run(command),
+        Ok(command) => exit_as_first_process().map_err(Into::into).and_then(|()| run(command)),
         Err(error) if error.use_stderr() && (json || error.to_string().contains('@')) => {
             let message = without_passwords(&error.to_string(), &arguments);
             Err(failure(USAGE, message.trim_start_matches("error: ").trim_end()))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
-use keyturn_chain::{Genesis, Height, ValidatorId};
+use keyturn_chain::{Checkpoint, Genesis, Height, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Bundle;
 use keyturn_mesh::Board;
@@ -75,7 +75,17 @@ impl Handle {
         self.inbox.push(Command::Input(Input::Offer { bundle, again }));
     }
 
-    pub(crate) fn resume(&self) {
-        self.inbox.push(Command::Input(Input::Resume));
+    /// Takes the operator's request to resume, if that still stands and is for this node's last block.
+    pub(crate) fn resume_if_asked(&self) {
+        let Reached { height, hash, .. } = *self.reached.read();
+        let last = Checkpoint { height, hash };
+        if self.home.take_resume_request(last) {
+            tracing::warn!(at = %last, "the operator asks to resume");
+            self.inbox.push(Command::Input(Input::Resume));
+        } else {
+            tracing::warn!(
+                "it is not resumed, since the request has lapsed or names another block"
+            );
+        }
     }
 }

@@ -204,7 +204,7 @@ fn hand_record_to_signer(home: &Home) -> Result<()> {
     let data = home.data_dir();
     if let Some(signer) = Credential::signer_of(home.dir())?
         && SigningRecord::path(&data).exists()
-        && home.running_node()?.is_none()
+        && !home.is_running()?
     {
         let _lock = home.lock()?;
         SigningRecord::hand_to(&data, signer).context("cannot write the signing record")?;

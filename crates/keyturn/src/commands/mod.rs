@@ -12,11 +12,13 @@ mod key;
 mod light;
 mod load;
 mod localnet;
+mod logs;
 mod node;
 mod pay;
 mod payment;
 mod receipt;
 mod restore;
+mod resume;
 mod schedule;
 mod signer;
 mod status;
@@ -44,7 +46,7 @@ pub enum Command {
     /// Keep a validator's keys in a process of their own, in files or a PKCS#11 token
     Signer(signer::Args),
     /// Let a node vote that is held back in a halt, though it may have forgotten votes. This can fork the chain
-    Resume(node::Resume),
+    Resume(resume::Args),
     /// Pay an account, and wait for the verified receipt
     Transfer(transfer::Args),
     /// Pay a CSV file of transfers. It is safe to run again
@@ -135,6 +137,7 @@ pub async fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T
     let mut terminate = signal(SignalKind::terminate())?;
     let hang_up = (!is_ignored(SignalKind::hangup())).then(|| signal(SignalKind::hangup()));
     let mut hang_up = hang_up.transpose()?;
+    keyturn_node::signals::note_handled();
     tokio::select! {
         // A signal that has come wins, so the work takes no further step.
         biased;

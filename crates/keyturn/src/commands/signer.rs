@@ -1,6 +1,6 @@
 //! `keyturn signer`: a validator's keys in a process of their own.
 
-use std::net::TcpListener;
+use std::net::ToSocketAddrs;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -9,7 +9,7 @@ use keyturn_node::signals;
 use keyturn_signer::{OPERATOR_CREDENTIAL_VARIABLE, Role, Server, TokenSettings};
 use serde_json::json;
 
-use super::node::Logs;
+use super::logs::Logs;
 use crate::failure::{BAD_INPUT, Result, WithCode};
 use crate::output::Report;
 
@@ -91,7 +91,9 @@ impl Args {
                 signals::ignore_reloads().and_then(|()| signals::exit_when_stopped())?;
                 let server = Server::open(&self.dir.expect("it is required")).code(BAD_INPUT)?;
                 let address = self.listen.as_deref().unwrap_or(server.address());
-                let listener = TcpListener::bind(address)
+                let listener = address
+                    .to_socket_addrs()
+                    .and_then(|found| keyturn_node::listen(found.as_slice()))
                     .with_context(|| format!("cannot listen on {address}"))?;
                 match server.serve(&listener)? {}
             }

@@ -106,8 +106,8 @@ impl Seen {
                 writeln!(out, "{url} is validator {id}, and does not vote: {why}")?
             }
         }
-        if self.node.reason.as_ref().is_some_and(|why| why.ends_with("whether to resume")) {
-            writeln!(out, "`keyturn resume` can fork the chain, so bring the others back first.")?;
+        if self.network.halted {
+            writeln!(out, "Its last block is {}:{}", self.node.height, self.node.hash)?;
         }
         if let Some(archived) = self.node.archived {
             writeln!(out, "Its archive reaches height {archived}")?;

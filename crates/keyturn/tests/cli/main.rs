@@ -33,6 +33,7 @@ mod outages;
 mod paying;
 mod paying_once;
 mod peer;
+mod platforms;
 mod proxied;
 mod purposes;
 mod readiness;

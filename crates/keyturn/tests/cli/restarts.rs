@@ -10,10 +10,11 @@ use keyturn::commands::block_on;
 use keyturn::load::{Load, Monitor, Plan};
 use keyturn::localnet::Localnet;
 use keyturn::operator::Terms;
+use keyturn_chain::Checkpoint;
 use keyturn_crypto::Suite;
 use serde_json::Value;
 
-use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
+use crate::support::{Sandbox, ask, height, quick, reason, start_until_voting, until, wait_blocks};
 
 /// Runs `faults` under load. Then validator 3 must be needed for a quorum, hold every transfer
 /// that was acknowledged, and pass an audit.
@@ -136,9 +137,6 @@ fn two_of_four_with_empty_disks_are_held_back_until_an_operator_resumes_them() {
         assert_eq!(too_early()["error"]["code"], "refused");
         let is_held = |index| reason(net, index).is_some_and(|it| it.starts_with("held back"));
         until("both are held back", || is_held(2) && is_held(3));
-        let known_to_0_2 = "held back: the chain has stalled and a third of the weight or more has \
-                            lost its signing record, so an operator must decide whether to resume";
-        until("an earlier `resume` would act", || reason(net, 2).unwrap() == known_to_0_2);
         assert_eq!(sandbox.ok("resume --home net/node2")["voting"], true);
         assert!(is_held(3));
         assert_eq!(sandbox.ok("resume --home net/node3")["voting"], true);
@@ -202,7 +200,19 @@ fn a_lone_validator_that_is_moved_by_copying_goes_on_once_it_is_resumed() {
     assert!(sandbox.command("cp").args(["-a", "old", "net/node0"]).status().unwrap().success());
     net.start(&[0]).unwrap();
     until("it is held back", || reason(&net, 0).is_some_and(|it| it.starts_with("held back")));
-    sandbox.ok("resume --home net/node0");
+    let last = ask(async { Ok(net.node(0)?.status().await?) }).unwrap();
+    let (height, hash) = (last.height, last.hash);
+    for other in [format!("{}:{hash}", height.next()), format!("{height}:{}", last.network)] {
+        let refusal = sandbox.fails("refused", &format!("resume --home net/node0 --at {other}"));
+        assert!(refusal.contains(&format!("{height}:{hash}")), "{refusal}");
+    }
+    // The node checks the block too, since it may take another after the command has looked.
+    let request = net.home(0).request_resume(Checkpoint { height, hash: last.network }).unwrap();
+    let log = || fs::read_to_string(sandbox.path("net/logs/node0.log")).unwrap();
+    until("the node has read it", || log().contains("names another block"));
+    drop(request);
+    assert!(reason(&net, 0).unwrap().starts_with("held back"));
+    sandbox.ok(&format!("resume --home net/node0 --at {height}:{hash}"));
     wait_blocks(&net, 0, 3);
 }
 

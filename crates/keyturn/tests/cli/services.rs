@@ -5,11 +5,11 @@ use std::process::Command;
 use std::time::Instant;
 
 use keyturn::commands::block_on;
-use keyturn::localnet::free_ports;
+use keyturn::localnet::{Localnet, free_ports};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::signer::{Signer, Twin, move_key, operating, succeed, twins};
-use crate::support::{BINARY, DEADLINE, Sandbox, quick, until};
+use crate::support::{BINARY, DEADLINE, Sandbox, quick, until, wait_blocks};
 
 #[test]
 fn a_signer_outlasts_a_hangup_and_ends_cleanly_when_it_is_stopped() {
@@ -75,7 +75,42 @@ fn a_standby_that_is_stopped_just_after_its_active_node_stays_stopped() {
 }
 
 #[test]
-fn the_signers_unit_never_gives_up_on_a_late_token() {
-    let unit = include_str!("../../../../deploy/keyturn-signer.service");
-    assert!(unit.lines().any(|line| line == "StartLimitIntervalSec=0"));
+fn no_unit_gives_up_on_its_service() {
+    for unit in [
+        include_str!("../../../../deploy/keyturn.service"),
+        include_str!("../../../../deploy/keyturn-signer.service"),
+    ] {
+        assert!(unit.lines().any(|line| line == "StartLimitIntervalSec=0"));
+    }
+}
+
+#[test]
+#[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
+fn a_signer_and_its_node_are_upgraded_from_release_0_3_in_either_order() {
+    let old = std::env::var("KEYTURN_RELEASE_0_3").unwrap();
+    for between in [[BINARY, &old], [&old, BINARY]] {
+        let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+        let run = |build: &str, words: &str| {
+            let mut command = sandbox.command(build);
+            command.args(words.split(' ')).env("KEYTURN_SIGNER_CREDENTIAL", "signer/operator.json");
+            command
+        };
+        let init = "localnet init --dir net --validators 1 --accounts 9 --block-ms 100 --base-port";
+        succeed(run(&old, &format!("{init} {}", free_ports(2).unwrap())));
+        succeed(run(&old, &format!("signer init --dir signer --address 127.0.0.1:{port}")));
+        for [signers, nodes] in [[&*old, &old], between, [BINARY, BINARY]] {
+            let _signer = Signer::start(&sandbox, run(signers, "signer --dir signer"), port);
+            if sandbox.path("net/node0/keys").exists() {
+                fs::rename(sandbox.path("net/node0/keys"), sandbox.path("old")).unwrap();
+                fs::copy(sandbox.path("signer/node.json"), sandbox.path("net/node0/signer.json"))
+                    .unwrap();
+                succeed(run(&old, "key import --home net/node0 old/ed25519.0.key"));
+            }
+            let net = Localnet::open(&sandbox.path("net")).unwrap().with_binary(nodes);
+            block_on(net.up()).unwrap();
+            succeed(run(nodes, "key rotate --home net/node0 --scheme ed25519 --wait"));
+            wait_blocks(&net, 0, 5);
+            net.kill(&[0]).unwrap();
+        }
+    }
 }

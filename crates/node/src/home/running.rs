@@ -1,19 +1,19 @@
 //! How a home's running node is found and spoken to.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
 
+use keyturn_chain::Checkpoint;
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 
 use super::{Home, HomeError};
 
-/// An earlier release's `resume` leaves an empty file, and does not lock it.
-const UNLOCKED_REQUEST_LIFE: Duration = Duration::from_secs(10);
+/// What release 0.3's `resume` writes, which names no block.
+const REQUEST_AT_ANY_BLOCK: &str = "\0";
 
 impl Home {
     fn lock_path(&self) -> PathBuf {
@@ -50,26 +50,36 @@ impl Home {
     /// The process that is this home's node now. The kernel names the lock's holder, so unlike a
     /// pid file the answer is never stale. The node itself must not ask: that would drop its lock.
     pub fn running_node(&self) -> Result<Option<Pid>, HomeError> {
+        let unnamed =
+            || HomeError::at(&self.lock_path())("the node runs in another container or machine");
+        self.held_lock()?.map(|lock| lock.pid.ok_or_else(unnamed)).transpose()
+    }
+
+    /// As [`Self::running_node`], but the node may also run in another container or machine.
+    pub fn is_running(&self) -> Result<bool, HomeError> {
+        Ok(self.held_lock()?.is_some())
+    }
+
+    fn held_lock(&self) -> Result<Option<Flock>, HomeError> {
         let path = self.lock_path();
         let file = match File::open(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             file => file.map_err(HomeError::at(&path))?,
         };
-        let lock = fcntl_getlk(&file, &Flock::from(FlockType::WriteLock));
-        let unnamed = || HomeError::at(&path)("the node runs in another container or machine");
-        lock.map_err(HomeError::at(&path))?.map(|lock| lock.pid.ok_or_else(unnamed)).transpose()
+        fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)).map_err(HomeError::at(&path))
     }
 
-    /// Asks the running node to resume if it is held back. Only who may write the home can ask.
-    /// The request lapses when the file is closed, so it never outlives the process that made it.
-    pub fn request_resume(&self) -> Result<File, HomeError> {
+    /// Asks the running node to resume, if it is held back and `at` is its last block. Only who may
+    /// write the home can ask. The request lapses when the file is closed, so it never outlives the
+    /// process that made it.
+    pub fn request_resume(&self, at: Checkpoint) -> Result<File, HomeError> {
         let path = self.resume_path();
-        let opened = File::options().read(true).append(true).create(true).open(&path);
-        let file = opened.map_err(HomeError::at(&path))?;
+        let opened = File::options().read(true).write(true).create(true).truncate(true).open(&path);
+        let mut file = opened.map_err(HomeError::at(&path))?;
         // The node must open it to see the lock, and may be another user. So may the file's owner.
         let _ = file.set_permissions(fs::Permissions::from_mode(0o644));
+        file.write_all(at.to_string().as_bytes()).map_err(HomeError::at(&path))?;
         fcntl_lock(&file, FlockOperation::NonBlockingLockShared).map_err(HomeError::at(&path))?;
-        file.set_len(1).map_err(HomeError::at(&path))?;
         Ok(file)
     }
 
@@ -80,14 +90,14 @@ impl Home {
 
     pub(crate) fn has_resume_request(&self) -> bool {
         let holder = |file| fcntl_getlk(&file, &Flock::from(FlockType::WriteLock));
-        let is_fresh = |it: SystemTime| it.elapsed().is_ok_and(|age| age < UNLOCKED_REQUEST_LIFE);
         matches!(File::open(self.resume_path()).map(holder), Ok(Ok(Some(_))))
-            || fs::metadata(self.resume_path())
-                .is_ok_and(|it| it.len() == 0 && it.modified().is_ok_and(is_fresh))
     }
 
-    pub(crate) fn take_resume_request(&self) -> bool {
-        self.has_resume_request() && self.remove_resume_request()
+    pub(crate) fn take_resume_request(&self, last_block: Checkpoint) -> bool {
+        let is_for_it = |at: String| at == last_block.to_string() || at == REQUEST_AT_ANY_BLOCK;
+        self.has_resume_request()
+            && fs::read_to_string(self.resume_path()).is_ok_and(is_for_it)
+            && self.remove_resume_request()
     }
 }
 
@@ -103,7 +113,8 @@ mod tests {
         // As a strict umask makes it.
         let private = fs::Permissions::from_mode(0o600);
         File::create(home.resume_path()).unwrap().set_permissions(private).unwrap();
-        let mode = home.request_resume().unwrap().metadata().unwrap().permissions().mode();
+        let at = Checkpoint { height: Default::default(), hash: Default::default() };
+        let mode = home.request_resume(at).unwrap().metadata().unwrap().permissions().mode();
         assert_eq!(mode & 0o777, 0o644);
     }
 }

@@ -2,18 +2,14 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use keyturn_api::{Absence, Earliest, Status};
-use keyturn_chain::{Height, Weight};
+use keyturn_api::{Earliest, Status};
+use keyturn_chain::Height;
 use keyturn_protocol::Standing;
 use keyturn_protocol::executor::Reached;
 use keyturn_protocol::wiring::admission::STRANDED;
 use keyturn_storage::{ChainReader, Proofs};
 
 use super::App;
-
-/// The `resume` of earlier releases acts only on these very words.
-const A_THIRD_IS_HELD_BACK: &str = "held back: the chain has stalled and a third of the weight or \
-    more has lost its signing record, so an operator must decide whether to resume";
 
 impl App {
     pub fn stands_by(&self) -> bool {
@@ -23,13 +19,6 @@ impl App {
     /// Its replica may still say that it votes, between one failed signature and the next.
     pub fn lacks_signer(&self) -> bool {
         self.handle.signer_trouble.read().is_some()
-    }
-
-    /// Whether the chain cannot move until some node is resumed.
-    fn is_a_third_held_back(&self) -> bool {
-        let network = self.network_status();
-        let held = network.missing.iter().filter(|it| it.reason == Absence::HeldBack);
-        !held.map(|it| it.weight).sum::<Weight>().is_under_a_third_of(network.total_weight)
     }
 
     pub fn status(&self) -> Status {
@@ -49,9 +38,6 @@ impl App {
             None => match (standing, signer_trouble) {
                 (Some(standing), Some(trouble)) => Some(format!("{standing}: {trouble}")),
                 (None, Some(trouble)) => Some(format!("missing key: {trouble}")),
-                (Some(Standing::HeldBack), None) if self.is_a_third_held_back() => {
-                    Some(A_THIRD_IS_HELD_BACK.to_owned())
-                }
                 (Some(Standing::CatchingUp), None) if lacks_voted_blocks => Some(format!(
                     "catching up: it has voted at height {voted_at}, and waits for a node that \
                      has the blocks before that"

@@ -18,6 +18,7 @@ mod watch;
 mod workers;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
@@ -38,7 +39,7 @@ use watch::Watch;
 use workers::Parts;
 
 use crate::priority::Priority;
-use crate::{Config, Counters, Handle, Home, View, archive, damage, http};
+use crate::{Config, Counters, Handle, Home, View, archive, damage, http, signals};
 
 /// Runs the node of `home` until SIGTERM or SIGINT, or until a thread fails.
 ///
@@ -54,12 +55,15 @@ fn start_and_run(home: &Home) -> Result<()> {
     let config = Arc::new(inherited.map_or_else(|| home.config(), Ok)?);
     let genesis = Arc::new(home.genesis()?);
     process::prepare(config.workers.get())?;
+    // It may wait for its addresses, and has nobody to say goodbye to until it listens.
+    let exits_at_once = signals::exit_when_stopped()?;
     let mut watch = Watch::new(home)?;
     // Other threads keep the node's files and ports until the process ends.
     home.lock_until_exit()?;
     let p2p = process::listen(config.p2p, "peers")?;
     let api = process::listen(config.api, "HTTP")?;
     let admin = config.admin.map(|address| process::listen(address, "operators")).transpose()?;
+    exits_at_once.store(false, SeqCst);
 
     let store = ChainStore::open_in_home(home.dir(), &home.data_dir(), &genesis);
     let store = store.context("cannot open the chain")?;
@@ -157,13 +161,13 @@ fn start_and_run(home: &Home) -> Result<()> {
     }
     let node = handle.clone();
     process::spawn("damage", Priority::Normal, &inbox, move |_| damage::stop_if_alone(&node))?;
-    let archive = handle.archive.clone();
-    if let Some((state, location)) = archive.clone().zip(config.archive.as_ref()) {
+    if let Some((state, location)) = handle.archive.clone().zip(config.archive.as_ref()) {
         let (node, location) = (handle.clone(), location.within(home.dir()));
         process::spawn("archive", Priority::Low, &inbox, move |_| {
             archive::upload(&node, &state, &location)
         })?;
     }
+    let node = handle.clone();
     process::spawn("api", Priority::Normal, &inbox, |_| http::serve(handle, api, admin))?;
     let (timed, lagging) =
         (DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?, view.subscribe());
@@ -171,11 +175,8 @@ fn start_and_run(home: &Home) -> Result<()> {
     let watched = store.clone();
     process::spawn("home", Priority::Normal, &inbox, move |_| disk::watch_home(&watched))?;
     let reload = Reload::new(home.clone(), Config::clone(&config), mesh.board());
-    let (own, node) = (post.clone(), (store.clone(), view.subscribe(), executor.ledger()));
-    let lease = watch.lease_term();
-    process::spawn("watch", Priority::Normal, &inbox, move |inbox| {
-        watch.run(reload, (&node.0, &node.1, &node.2), archive.as_deref(), inbox, &own)
-    })?;
+    let (own, lease) = (post.clone(), watch.lease_term());
+    process::spawn("watch", Priority::Normal, &inbox, move |_| watch.run(reload, &node, &own))?;
     let parts =
         Parts { executor, committee, store, record, probe, counters: counters.clone(), origin };
     let head_start = workers::start(parts, (&post, queues), home, &config, &inbox)?;

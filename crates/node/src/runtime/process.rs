@@ -1,13 +1,11 @@
 //! What a node asks of the operating system.
 
 use std::net::{SocketAddr, TcpListener};
-use std::time::{Duration, Instant};
-use std::{io, panic, thread};
+use std::{panic, thread};
 
 use anyhow::{Context, Result};
 use keyturn_ledger::Scratch;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use socket2::{Domain, Socket, Type};
 
 use super::inbox::{Command, Inbox};
 use crate::priority::Priority;
@@ -56,35 +54,13 @@ pub fn spawn(
     Ok(())
 }
 
-/// Listens with room for a whole committee that dials at once.
 pub fn listen(address: SocketAddr, purpose: &str) -> Result<TcpListener> {
-    // A process that was just killed may take a moment to let go of its ports.
-    const PATIENCE: Duration = Duration::from_secs(1);
-    let bind = || {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        socket.bind(&address.into())?;
-        socket.listen(2048)?;
-        io::Result::Ok(socket.into())
-    };
-    let started = Instant::now();
-    loop {
-        match bind() {
-            Err(error)
-                if error.kind() == io::ErrorKind::AddrInUse && started.elapsed() < PATIENCE =>
-            {
-                thread::sleep(PATIENCE / 50);
-            }
-            bound => {
-                return bound.with_context(|| format!("cannot listen for {purpose} on {address}"));
-            }
-        }
-    }
+    crate::listen(&[address]).with_context(|| format!("cannot listen for {purpose} on {address}"))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{env, process};
+    use std::{env, io, process};
 
     use keyturn_chain::{AccountId, Amount, Founder, Genesis, Weight};
     use keyturn_crypto::{Scheme, SecretKey, Signer};

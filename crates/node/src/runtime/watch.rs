@@ -15,18 +15,16 @@ use keyturn_protocol::executor::Shared;
 use keyturn_protocol::{Input, Standing, Status, wiring};
 use keyturn_signer::{Credential, Guarding, Lease, Restart};
 use keyturn_storage::{Log, Recovered};
-use keyturn_store::{ChainStore, SigningRecord};
+use keyturn_store::SigningRecord;
 use parking_lot::RwLock;
 use signal_hook::consts::{SIGINT, SIGTERM};
-use tokio::sync::watch::Receiver;
 
 use super::inbox::{Command, Inbox};
 use super::post::Post;
 use super::reload::Reload;
 use super::remote_keys::{LeaseTerm, RemoteKeys, restart};
 use super::vouching::{self, Vouching};
-use crate::archive::ArchiveState;
-use crate::{Home, HomeError, View};
+use crate::{Handle, Home, HomeError};
 
 /// Listing a small directory this often costs microseconds, and unlike change notifications it
 /// works on every file system, and when the directory itself is replaced.
@@ -206,14 +204,8 @@ impl Watch {
         self.signer_trouble.clone()
     }
 
-    pub fn run(
-        mut self,
-        mut reload: Reload,
-        (store, view, ledger): (&ChainStore, &Receiver<View>, &Shared),
-        archive: Option<&ArchiveState>,
-        inbox: &Inbox,
-        post: &Post,
-    ) -> Result<()> {
+    pub fn run(mut self, mut reload: Reload, node: &Handle, post: &Post) -> Result<()> {
+        let Handle { store, view, ledger, archive, inbox, .. } = node;
         let (mut last_error, mut last_pledged) = (None, fingerprints(&self.keyring()));
         let (mut was_held_back, mut strange) = (false, self.strange_keys());
         loop {
@@ -225,12 +217,9 @@ impl Watch {
                 Err(error) => return Err(error.into()),
             }
             match archive {
-                Some(archive) if self.home.has_resume_request() => archive.ask_to_resume(),
-                None if self.home.take_resume_request() => {
-                    tracing::warn!("the operator asks to resume");
-                    inbox.push(Command::Input(Input::Resume));
-                }
-                _ => {}
+                _ if !self.home.has_resume_request() => {}
+                Some(archive) => archive.ask_to_resume(),
+                None => node.resume_if_asked(),
             }
             // A command that makes a validator's new keys writes a record for them.
             if self.record_on_disk().is_some_and(|now| Some(now) != self.record) {

@@ -254,11 +254,7 @@ impl<'a> Uploader<'a> {
         surveyed.inspect_err(|_| self.state.known.lock().surveyed_end = None)?;
         match self.state.lead_over(self.node.store.extent().headers) {
             Some(cause) => tracing::warn!(cause, "it is not resumed"),
-            None if self.node.home.take_resume_request() => {
-                tracing::warn!("the operator asks to resume");
-                self.node.resume();
-            }
-            None => tracing::warn!("it is not resumed, since the request has lapsed"),
+            None => self.node.resume_if_asked(),
         }
         Ok(())
     }

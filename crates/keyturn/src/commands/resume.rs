@@ -1,0 +1,152 @@
+//! `keyturn resume`.
+
+use std::fs::File;
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use keyturn_api::Status;
+use keyturn_chain::Checkpoint;
+use keyturn_client::Node;
+use keyturn_node::Home;
+
+use super::block_on;
+use crate::failure::{BAD_INPUT, Result, WithCode, code_of, failure};
+use crate::output::{Report, progress};
+use crate::timeout::Timeout;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The home of the node that is held back
+    #[arg(long, value_name = "H")]
+    home: PathBuf,
+    /// The chain's last block, as all operators have confirmed it. The node resumes there or not at all
+    #[arg(long, value_name = "HEIGHT:HASH")]
+    at: Option<Checkpoint>,
+    /// Where that node's API is reached from here [default: the address in its config.toml]
+    #[arg(long, value_name = "URL")]
+    node: Option<String>,
+    #[command(flatten)]
+    timeout: Timeout,
+}
+
+impl Args {
+    pub fn run(self) -> Result<Report> {
+        let home = Home::new(self.home);
+        let config = home.config().code(BAD_INPUT)?;
+        if !home.is_running()? {
+            return Err(failure(
+                "not_running",
+                format!("no node runs in {}", home.dir().display()),
+            ));
+        }
+        let node = Node::new(&self.node.unwrap_or_else(|| config.api_url()))?;
+        let mut request = None;
+        let voting = self.timeout.wait_for("the node to vote", async {
+            if node.status().await?.validator != config.validator {
+                return Err(failure(
+                    BAD_INPUT,
+                    "the node that answers is not this home's validator",
+                ));
+            }
+            resume(&home, &node, self.at, &mut request).await
+        });
+        let status = block_on(voting).map_err(|error| {
+            let Some(_open) = request else { return error };
+            let fate = match home.remove_resume_request() {
+                true => "The request is withdrawn, and will not resume the node",
+                false => "The node may have taken the request, so count it as resumed",
+            };
+            failure(&code_of(&error), format!("{error:#}. {fate}"))
+        })?;
+        Ok(Report::new(&status, "The node is voting"))
+    }
+}
+
+/// How long `resume` waits for a node that has just started to look over its archive.
+const SURVEY_WAIT: Duration = Duration::from_secs(10);
+
+/// Once enough operators have resumed their nodes, the chain moves and the rest start to vote by
+/// themselves. So this waits for a node that is on its way, but decides nothing for it.
+async fn resume(
+    home: &Home,
+    node: &Node,
+    at: Option<Checkpoint>,
+    request: &mut Option<File>,
+) -> Result<Status> {
+    let is_held = |reason: &str| reason.starts_with("held back");
+    let is_on_its_way = |reason: &str| {
+        ["catching up", "restarted", "slow disk"].iter().any(|start| reason.starts_with(start))
+    };
+    let mut status = node.status().await?;
+    let give_up_at = Instant::now() + SURVEY_WAIT;
+    let is_unread = |trouble: &str| trouble.starts_with(keyturn_node::ARCHIVE_IS_UNREAD);
+    while status.archive_trouble.as_deref().is_some_and(is_unread) && Instant::now() < give_up_at {
+        tokio::time::sleep(SURVEY_WAIT / 100).await;
+        status = node.status().await?;
+    }
+    let shown = last_block(&status);
+    let was_held = status.reason.as_deref().is_some_and(is_held);
+    let require_not_behind = |status: &Status| match status.archive_trouble.clone() {
+        Some(it) if it.starts_with(keyturn_node::ARCHIVE_IS_AHEAD) => Err(failure("refused", it)),
+        Some(it) if is_unread(&it) => {
+            Err(failure("refused", format!("{it}. Run this again once it has looked")))
+        }
+        _ => Ok(()),
+    };
+    if was_held {
+        require_not_behind(&status)?;
+        if let Some(trouble) = &status.archive_trouble {
+            progress(format_args!("warning: its archive is in trouble: {trouble}"));
+        }
+        progress(format_args!("The node is held back, and its last block is {shown}"));
+        require_last_block(&status, at.map_or_else(|| ask_for_last_block(shown), Ok)?)?;
+        *request = Some(home.request_resume(shown)?);
+    } else if let Some(reason) = status.reason.as_deref().filter(|it| is_on_its_way(it)) {
+        progress(format_args!("The node is not held back but {reason:?}. Waiting until it votes"));
+    }
+    while let Some(reason) = status.reason.as_deref() {
+        if is_held(reason) && !was_held {
+            let cause = "the node has only now been held back; to resume it, run this again";
+            return Err(failure("refused", cause));
+        }
+        if is_held(reason) {
+            // The node looks over its archive again before it grants the request.
+            require_not_behind(&status)?;
+            if status.halted {
+                require_last_block(&status, shown)?;
+            }
+        } else if !is_on_its_way(reason) {
+            return Err(failure("refused", format!("the node is not held back; it is {reason:?}")));
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        status = node.status().await?;
+    }
+    Ok(status)
+}
+
+fn last_block(status: &Status) -> Checkpoint {
+    Checkpoint { height: status.height, hash: status.hash }
+}
+
+fn require_last_block(status: &Status, expected: Checkpoint) -> Result<()> {
+    let last = last_block(status);
+    if last == expected {
+        return Ok(());
+    }
+    let cause = format!("the node's last block is {last} and not {expected}, so it is not resumed");
+    Err(failure("refused", cause))
+}
+
+/// A person at a terminal says where the chain stands. A script that names no block gets the `shown` one.
+fn ask_for_last_block(shown: Checkpoint) -> Result<Checkpoint> {
+    progress(
+        "If any node or archive holds a later block, resuming replaces that block and its payments",
+    );
+    if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
+        return Ok(shown);
+    }
+    progress("Enter the highest block that the other operators have confirmed, as HEIGHT:HASH:");
+    let line = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    line.trim().parse().map_err(|cause| failure(BAD_INPUT, cause))
+}
