@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::{Height, Round, Schedule, ValidatorId, Vote};
+use keyturn_chain::{Height, Occupant, Round, Schedule, ValidatorId, Vote};
 use keyturn_crypto::{Hash, Scheme};
 
-use crate::{Certified, PartlyPrepared, Signer, Unrivalled, VerifiedAnswer};
+use crate::{Certified, PartlyPrepared, SeatIds, Signer, Unrivalled, VerifiedAnswer};
 
 /// What a process knows when it starts.
 #[derive(Debug)]
@@ -21,6 +21,8 @@ pub struct Start {
     pub record_lost: bool,
     pub unused: Unused,
     pub guarding: Guarding,
+    /// Those of its guard, which are on disk. With none, it claims no seat.
+    pub ids: Option<SeatIds>,
 }
 
 /// What is known of a signing record that has never held a vote.
@@ -61,8 +63,9 @@ pub struct Proposal {
 
 #[derive(Debug, Clone)]
 pub enum Input {
-    /// The chain is on disk up to the height before this one. The schedule holds its committee.
-    Open(Height, Arc<Schedule>),
+    /// The chain is on disk up to the height before this one. The schedule holds its committee, and
+    /// the state before it names this occupant of the validator's seat.
+    Open(Height, Arc<Schedule>, Option<Occupant>),
     /// The node has verified a committee that begins at this height, above the open one.
     LaterCommittee(Height),
     /// A certificate that this node has built or received.
@@ -96,6 +99,8 @@ pub enum Input {
     Keys(Arc<dyn Signer>),
     /// The keys with these fingerprints may have signed on another machine (rule R12).
     StrangeKeys(Vec<Hash>),
+    /// Its signer has started again, and has these ids now.
+    Ids(SeatIds),
     /// Sign no further vote.
     Stop,
 }
@@ -112,6 +117,8 @@ pub enum Action {
     Store(Certified),
     /// Set or clear the record's mark of being lost.
     MarkLost(bool),
+    /// Apply [`SeatIds::forget_earlier`] to the guard's ids.
+    ForgetEarlierIds,
     /// The record no longer needs what is below this height.
     DiscardBelow(Height),
     /// The node is now in this round. `prepared` says that a prepare certificate ended the last.
@@ -127,6 +134,8 @@ pub enum Standing {
     CatchingUp,
     #[error("restarted: it signs from height {0} on")]
     Waiting(Height),
+    #[error("restarted: it signs once a block has given it its validator's seat")]
+    Claiming,
     #[error(
         "held back: the chain has stalled, and this node may have forgotten votes. It votes once \
          the others commit blocks, so bring those back first: `keyturn resume` can fork the chain"

@@ -17,5 +17,7 @@ mod voting;
 pub use guard::{Allowed, Refusal, Seat, SeatIds, Signer, Warrant, verdict};
 pub use interface::{Action, Guarding, Input, NextSeat, Proposal, Standing, Start, Unused};
 pub use machine::Core;
-pub use restart::{Answer, Inquiry, PastVotes, Report, SILENT_HEIGHTS, VerifiedAnswer};
+pub use restart::{
+    Answer, CLAIM_PATIENCE, Inquiry, PastVotes, Report, SILENT_HEIGHTS, SeatClaim, VerifiedAnswer,
+};
 pub use voting::{Certificates, Certified, Counted, PartlyPrepared, Unrivalled, VoteSet};

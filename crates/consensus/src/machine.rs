@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
+use keyturn_chain::{Ballot, Height, Round, SeatId, Statement, ValidatorId, Vote};
 use keyturn_crypto::Hash;
 
 use crate::guard::OwnVotes;
 use crate::restart::seating::{Seating, seating_of, standing_without};
-use crate::restart::{Occasion, PastVotes, Recovery};
+use crate::restart::{Occasion, PastVotes, Restart, Scene, SeatClaim};
 use crate::voting::OpenHeight;
 use crate::{
     Action, Answer, Guarding, Input, Inquiry, NextSeat, Proposal, Report, Seat, Signer, Standing,
-    Start,
+    Start, Warrant,
 };
 
 /// One process of one validator. It signs nothing until its first [`Input::Open`].
@@ -20,7 +20,7 @@ pub struct Core {
     validator: Option<ValidatorId>,
     signer: Arc<dyn Signer>,
     own: OwnVotes,
-    recovery: Recovery,
+    restart: Restart,
     open: Option<OpenHeight>,
     /// Whether it holds a whole suite of keys at the open height, or why not.
     keys: Result<(), Standing>,
@@ -32,14 +32,15 @@ pub struct Core {
 
 impl Core {
     pub fn new(start: Start) -> Self {
-        let Start { validator, signer, nonce, signed, record_lost, unused, guarding } = start;
+        let restart = Restart::new(&start);
+        let Start { validator, signer, signed, record_lost, guarding, .. } = start;
         let is_guarded =
             matches!(guarding, Guarding::Intact | Guarding::WholeFrom(_) | Guarding::Whole);
         Self {
             validator,
             signer,
             own: OwnVotes::new(signed, record_lost, is_guarded),
-            recovery: Recovery::new(validator, nonce, guarding, unused, record_lost),
+            restart,
             open: None,
             keys: Err(Standing::CatchingUp),
             holds_registered_keys: false,
@@ -54,10 +55,11 @@ impl Core {
         let mut actions = Vec::new();
         let mut wanted = Vec::new();
         match (input, &mut self.open) {
-            (Input::Open(height, schedule), open) => {
+            (Input::Open(height, schedule, occupant), open) => {
                 assert!(open.as_ref().is_none_or(|open| open.height < height), "the chain grows");
                 let last = open.take();
-                self.recovery.on_open(open.insert(OpenHeight::new(height, schedule)));
+                let open = open.insert(OpenHeight::new(height, schedule));
+                self.restart.on_open(last.as_ref(), open, occupant);
                 self.unsigned.clear();
                 self.find_keys(Occasion::Height(last.as_ref()), &mut actions);
             }
@@ -65,8 +67,9 @@ impl Core {
                 self.signer = signer;
                 self.find_keys(Occasion::Keys, &mut actions);
             }
-            (Input::LaterCommittee(first), _) => self.recovery.on_later_committee(first),
-            (Input::StrangeKeys(keys), _) => self.recovery.strange_keys = keys,
+            (Input::LaterCommittee(first), _) => self.restart.on_later_committee(first),
+            (Input::StrangeKeys(keys), _) => self.restart.on_strange_keys(keys),
+            (Input::Ids(ids), _) => self.restart.on_ids(ids),
             (Input::Stop, _) => self.stopping = true,
             (_, None) => {}
             (Input::Certificate(held), Some(open)) => {
@@ -85,17 +88,24 @@ impl Core {
                 assert!(self.may_propose(), "rule 1: a voter signs one proposal a round");
             }
             (Input::Answer(answer), Some(open)) => {
-                self.recovery.on_answer(answer, open, &mut self.own, &mut actions);
+                self.restart.on_answer(
+                    answer,
+                    &mut Scene { open, own: &mut self.own, actions: &mut actions },
+                );
             }
             (Input::Stalled, Some(open)) => {
-                self.recovery.on_stalled(open, &mut self.own, &mut actions);
+                self.restart.on_stalled(&mut Scene {
+                    open,
+                    own: &mut self.own,
+                    actions: &mut actions,
+                });
             }
-            (Input::Moving, Some(_)) => self.recovery.on_moving(),
-            (Input::LeftBehind, Some(open)) => self.recovery.on_left_behind(open),
-            (Input::Resume, Some(open)) => self.recovery.on_resume(open),
+            (Input::Moving, Some(_)) => self.restart.on_moving(),
+            (Input::LeftBehind, Some(open)) => self.restart.on_left_behind(open),
+            (Input::Resume, Some(open)) => self.restart.on_resume(open),
         }
         if let Some(open) = &self.open {
-            self.recovery.conclude(open, &mut self.own, &mut actions);
+            self.restart.conclude(&mut Scene { open, own: &mut self.own, actions: &mut actions });
         }
         if self.is_voting()
             && let Some(open) = &mut self.open
@@ -145,7 +155,7 @@ impl Core {
             committee: seat.committee,
             voting: self.is_voting() && (is_copy || !self.is_below_own_vote()),
             // A standby that lags vouches for its height no more than a wiped node does.
-            record_lost: self.own.is_lost() || self.is_below_own_vote(),
+            record_lost: self.is_record_lost() || self.is_below_own_vote(),
             shown,
         };
         self.signer.answer(seat, report).ok()
@@ -173,14 +183,18 @@ impl Core {
             (None, None) => (Seating::Keyless, Err(Standing::NotAMember)),
         };
         self.holds_registered_keys = member.is_some_and(|it| self.signer.holds(&it.keys).is_ok());
-        self.recovery.on_seating((seating, occasion), open, &mut self.own, actions);
+        self.restart.on_seating(
+            seating,
+            occasion,
+            &mut Scene { open, own: &mut self.own, actions },
+        );
     }
 }
 
 /// What the caller may learn, to choose its next input.
 impl Core {
     pub fn standing(&self) -> Standing {
-        match (&self.keys, self.recovery.standing(self.height())) {
+        match (&self.keys, self.restart.standing(self.height())) {
             _ if self.stopping => Standing::Stopping,
             (Err(reason), _) => reason.clone(),
             (_, Standing::Voting) if self.height() < self.own.floor() => {
@@ -192,6 +206,21 @@ impl Core {
 
     pub fn is_voting(&self) -> bool {
         self.standing() == Standing::Voting
+    }
+
+    /// Its ground for signing at the open height, for its guard to check.
+    pub fn warrant(&self) -> Option<Warrant> {
+        self.restart.warrant(self.height())
+    }
+
+    /// What it asks of the chain now. The caller sends that until the chain answers.
+    pub fn claim(&self) -> Option<SeatClaim> {
+        self.restart.claim(self.open.as_ref().filter(|_| self.keys.is_ok() && !self.stopping)?)
+    }
+
+    /// The id of its guard's present start.
+    pub fn seat_id(&self) -> Option<SeatId> {
+        self.restart.id()
     }
 
     /// The open height.
@@ -239,35 +268,34 @@ impl Core {
         self.open.iter().flat_map(|open| open.uncertified_commits(&self.own)).collect()
     }
 
+    /// Whether its record may lack votes: it is marked as lost, or the seat is a stranger's.
     pub fn is_record_lost(&self) -> bool {
-        self.own.is_lost()
+        self.own.is_lost() || self.restart.is_stranger()
     }
 
     /// Whether more than two thirds of the weight has vouched for a height that this node holds,
     /// and its own votes show no later one.
     pub fn is_caught_up(&self) -> bool {
-        self.recovery.caught_up && !self.is_below_own_vote()
+        self.restart.is_caught_up() && !self.is_below_own_vote()
     }
 
     /// Whether this process is past all that an earlier one can have signed.
     pub fn is_settled(&self) -> bool {
-        self.recovery.is_settled(self.height())
+        self.restart.is_settled(self.height())
     }
 
     /// Whether it may report ready for the next committee, with the keys that have these fingerprints.
     pub fn can_pledge(&self, seat: NextSeat, keys: &[Hash]) -> bool {
-        if self.open.as_ref().is_some_and(|open| self.recovery.are_strange(keys, open, &self.own)) {
-            return false;
-        }
-        let is_in_time =
-            seat != NextSeat::NewAndNeeded || !self.recovery.is_lost_in_new_seat(&self.own, keys);
+        let would_be_lost =
+            |open| self.restart.would_be_lost((seat, keys), open, &self.own, self.is_voting());
         match self.standing() {
-            Standing::Voting => true,
-            Standing::Unregistered(_) | Standing::MissingKey(_) | Standing::NotAMember => {
-                is_in_time
-            }
+            _ if self.open.as_ref().is_some_and(would_be_lost) => false,
+            Standing::Voting
+            | Standing::Unregistered(_)
+            | Standing::MissingKey(_)
+            | Standing::NotAMember => true,
             // Rule R11: only new keys end a stop for a copy. One that waits may yet find a copy.
-            Standing::Twin | Standing::Waiting(_) => seat != NextSeat::Kept && is_in_time,
+            Standing::Twin | Standing::Waiting(_) | Standing::Claiming => seat != NextSeat::Kept,
             Standing::CatchingUp | Standing::HeldBack | Standing::CutOff | Standing::Stopping => {
                 false
             }
@@ -275,26 +303,26 @@ impl Core {
     }
 
     pub fn past_votes(&self) -> PastVotes {
-        self.recovery.past_votes(self.height())
+        self.restart.past_votes(self.height())
     }
 
     /// Whether a later committee is known than that of the open height, whose keys may so be broken.
     pub fn is_superseded(&self) -> bool {
-        self.recovery.is_superseded(self.height())
+        self.restart.is_superseded(self.height())
     }
 
     /// Whether a quorum is known to hold the open height's block, which only sync can then bring.
     pub fn is_left_to_sync(&self) -> bool {
-        self.recovery.is_superseded(self.height().next())
+        self.restart.is_superseded(self.height().next())
     }
 
     /// The question to put to peers.
     pub fn inquiry(&self) -> Inquiry {
-        self.recovery.inquiry
+        self.restart.inquiry()
     }
 
     /// Whether a new answer of `peer` could bring this node closer to being settled.
     pub fn awaits(&self, peer: ValidatorId) -> bool {
-        self.recovery.awaits(peer, self.height())
+        self.restart.awaits(peer, self.height())
     }
 }

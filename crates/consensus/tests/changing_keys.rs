@@ -250,7 +250,7 @@ fn a_needed_new_seat_reports_ready_only_if_it_will_vote() {
 fn a_process_that_was_once_held_back_does_not_say_so_again_after_a_pause() {
     let mut process = Process::start(OPEN, |start| start.record_lost = true);
     process.pass(2, false);
-    process.core.step(Input::Open(OPEN + 3, common::schedule(4)));
+    process.core.step(Input::Open(OPEN + 3, common::schedule(4), None));
     process.stall([(0, false), (1, false)]);
     assert_eq!(process.core.standing(), Standing::HeldBack);
     (0..ME).for_each(|peer| process.hear(peer, true, false, Vec::new()));

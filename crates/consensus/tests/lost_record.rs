@@ -31,8 +31,9 @@ fn the_mark_outlasts_a_vote_that_a_copy_signed_after_this_process_had_started() 
         record_lost: false,
         unused: Unused::default(),
         guarding: Guarding::None,
+        ids: None,
     });
-    core.step(Input::Open(OPEN, schedule.clone()));
+    core.step(Input::Open(OPEN, schedule.clone(), None));
 
     let skip = Statement { height: OPEN, round: Round(0), ballot: Ballot::Skip };
     let vote = Vote::sign(network, committee, skip, ME, &Signer::from(key(ME.0)));
@@ -45,7 +46,7 @@ fn the_mark_outlasts_a_vote_that_a_copy_signed_after_this_process_had_started() 
     core.step(Input::Resume);
     assert!(core.is_voting() && core.is_record_lost());
 
-    core.step(Input::Open(OPEN.next(), schedule.clone()));
+    core.step(Input::Open(OPEN.next(), schedule.clone(), None));
     assert!(!core.is_record_lost());
 }
 

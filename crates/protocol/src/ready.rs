@@ -26,6 +26,7 @@ pub struct Ready {
 #[derive(Debug, Default)]
 pub struct Gated {
     pub(crate) lost: Option<bool>,
+    pub(crate) forgets_earlier_ids: bool,
     pub(crate) records: Vec<Record>,
     pub(crate) discard_below: Option<Height>,
     pub(crate) outbox: Vec<Outgoing>,
@@ -43,6 +44,7 @@ impl Gated {
     /// Adds a later request, so that one sync serves both.
     pub fn merge(&mut self, later: Self) {
         self.lost = later.lost.or(self.lost);
+        self.forgets_earlier_ids |= later.forgets_earlier_ids;
         self.records.extend(later.records);
         self.discard_below = self.discard_below.max(later.discard_below);
         self.outbox.extend(later.outbox);
@@ -50,6 +52,9 @@ impl Gated {
     }
 
     pub fn persist(self, log: &mut impl Log) -> io::Result<Released> {
+        if self.forgets_earlier_ids {
+            log.forget_earlier_ids()?;
+        }
         if let Some(lost) = self.lost {
             log.set_lost(lost)?;
         }

@@ -59,6 +59,7 @@ impl Node {
         let renewal = Renewal::Taken(Keyring(vec![key(ME.0)]), guard.guarded().by(ME));
         let tenure = Tenure::start(Some(renewal), &mut record, &mut recovered).unwrap();
         let mut core = Core::new(Start {
+            ids: None,
             validator: Some(ME),
             signer: Arc::new(tenure.keyring().clone()),
             nonce: [1; 16],
@@ -67,7 +68,7 @@ impl Node {
             unused: Unused { fresh_keys: recovered.fresh_keys, ..Unused::default() },
             guarding: tenure.guarding(),
         });
-        core.step(Input::Open(OPEN, schedule.clone()));
+        core.step(Input::Open(OPEN, schedule.clone(), None));
         Self { core, schedule }
     }
 

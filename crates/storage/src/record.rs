@@ -67,6 +67,11 @@ pub trait Log {
     /// Sets or clears the mark of a lost record, durably.
     fn set_lost(&mut self, lost: bool) -> io::Result<()>;
 
+    /// Drops the seat ids of earlier starts, durably, if it stores any.
+    fn forget_earlier_ids(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Allows the records below `height` to go, now or later.
     fn discard_below(&mut self, height: Height) -> io::Result<()>;
 }

@@ -57,6 +57,10 @@ impl SeatIds {
         self.earlier.clear();
     }
 
+    pub(crate) fn has_earlier(&self) -> bool {
+        !self.earlier.is_empty()
+    }
+
     pub(crate) fn title(&self, id: SeatId) -> Title {
         match id {
             _ if id == self.current => Title::Current,

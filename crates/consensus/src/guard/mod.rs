@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Height, SeatId, Statement};
 
 pub use self::ids::SeatIds;
+pub(crate) use self::ids::Title;
 pub(crate) use self::own_votes::OwnVotes;
 pub use self::signer::{Seat, Signer};
 

@@ -50,10 +50,11 @@ impl Process {
             record_lost: false,
             unused: Unused::default(),
             guarding: Guarding::None,
+            ids: None,
         };
         change(&mut start);
         let (mut core, schedule) = (Core::new(start), schedule(4));
-        core.step(Input::Open(open, schedule.clone()));
+        core.step(Input::Open(open, schedule.clone(), None));
         Self { core, schedule }
     }
 
@@ -80,7 +81,7 @@ impl Process {
             earlier_blocks: none,
         };
         self.schedule = Arc::new(self.schedule.starting_at(&header, &new).unwrap());
-        self.core.step(Input::Open(height.next(), self.schedule.clone()));
+        self.core.step(Input::Open(height.next(), self.schedule.clone(), None));
     }
 
     /// The open height from which `blocks` lead to the first epoch's last.
@@ -106,7 +107,7 @@ impl Process {
     pub fn pass(&mut self, blocks: u64, copy_votes: bool) {
         for _ in 0..blocks {
             let height = self.core.height().next();
-            self.core.step(Input::Open(height, self.schedule.clone()));
+            self.core.step(Input::Open(height, self.schedule.clone(), None));
             let shown = Vec::from_iter(copy_votes.then(|| self.skip_by_a_copy()));
             (0..ME).for_each(|peer| self.hear(peer, true, false, shown.clone()));
         }

@@ -82,6 +82,6 @@ fn a_signer_that_may_have_signed_a_skip_is_not_asked_for_a_commit() {
 #[test]
 fn nothing_is_signed_late_for_a_height_that_is_over() {
     let world = World::on_this_thread(Committees::One);
-    let inputs = [Input::GiveUp, Input::Open(Height(2), world.schedule(Height(2)).clone())];
+    let inputs = [Input::GiveUp, Input::Open(Height(2), world.schedule(Height(2)).clone(), None)];
     assert_eq!(signed_after(&world, inputs), []);
 }

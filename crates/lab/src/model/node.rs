@@ -165,7 +165,7 @@ impl Node {
             Event::GiveUp => vec![Input::GiveUp],
             Event::Commit => {
                 let open = self.core.height().next();
-                vec![Input::Open(open, world.schedule(open).clone())]
+                vec![Input::Open(open, world.schedule(open).clone(), None)]
             }
             Event::LaterCommittee => vec![Input::LaterCommittee(HANDOVER.next())],
             Event::Stall => vec![Input::Stalled],
@@ -195,7 +195,7 @@ impl Node {
         self.core =
             Core::new(Start { guarding, unused, ..world.start(self.disk.votes, self.disk.lost) });
         (self.held, self.unrivalled, self.excuse, self.is_superseded) = Default::default();
-        self.step(Input::Open(open, world.schedule(open).clone()), world)?;
+        self.step(Input::Open(open, world.schedule(open).clone(), None), world)?;
         self.restore_certificates(world)
     }
 
@@ -306,7 +306,7 @@ impl Node {
                 self.disk.votes = self.disk.votes.since(*height);
                 self.disk.certificates = self.disk.certificates.since(*height);
             }
-            Action::Enter { .. } => {}
+            Action::Enter { .. } | Action::ForgetEarlierIds => {}
         }
         Ok(())
     }

@@ -113,6 +113,7 @@ impl World {
             record_lost,
             unused: Unused::default(),
             guarding: Guarding::None,
+            ids: None,
         }
     }
 

@@ -157,7 +157,7 @@ impl Scrape {
             Standing::Voting if app.lacks_signer() => "missing_key",
             Standing::Voting => "voting",
             Standing::CatchingUp => "catching_up",
-            Standing::Waiting(_) => "waiting",
+            Standing::Waiting(_) | Standing::Claiming => "waiting",
             Standing::HeldBack => "held_back",
             Standing::CutOff => "cut_off",
             Standing::Twin => "twin",

@@ -51,7 +51,7 @@ impl App {
             Standing::Voting if self.lacks_signer() => Absence::NoKey,
             Standing::Voting => return None,
             Standing::CatchingUp => Absence::Behind,
-            Standing::Waiting(_) => Absence::Restarting,
+            Standing::Waiting(_) | Standing::Claiming => Absence::Restarting,
             Standing::HeldBack => Absence::HeldBack,
             Standing::CutOff => Absence::CutOff,
             Standing::Twin => Absence::Twin,

@@ -102,7 +102,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     };
     let executor = Executor::new(&genesis, settings, store.clone())?;
     let (nonce, guarding) = (rand::random(), watch.guarding());
-    let settings = Settings { validator, keyring: keyring.clone(), nonce, guarding };
+    let settings = Settings { validator, keyring: keyring.clone(), nonce, guarding, ids: None };
     let replica = Replica::new(&genesis, settings, recovered).after(watch.waited());
 
     let (counters, origin) = (Arc::<Counters>::default(), Instant::now());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round, ValidatorId, Vote};
-use keyturn_consensus::{Guarding, PastVotes, Standing};
+use keyturn_consensus::{Guarding, PastVotes, SeatIds, Standing};
 use keyturn_crypto::Keyring;
 use keyturn_ledger::Bundle;
 
@@ -21,6 +21,8 @@ pub struct Settings {
     /// Fresh random bytes for each start.
     pub nonce: [u8; 16],
     pub guarding: Guarding,
+    /// Those of its guard, which are on disk. With none, it claims no seat.
+    pub ids: Option<SeatIds>,
 }
 
 #[derive(Debug)]

@@ -40,7 +40,7 @@ pub use check::{Check, Checked};
 pub use interface::{Event, Input, Settings, Status};
 use keyturn_chain::control::{BlockSettings, Control, Request};
 use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
-pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, Standing};
+pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, SeatIds, Standing};
 use keyturn_consensus::{Core, Input as CoreInput, Start, Unused, VoteSet};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
@@ -211,7 +211,7 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(genesis: &Genesis, settings: Settings, record: Recovered) -> Self {
-        let Settings { validator: me, keyring, nonce, guarding } = settings;
+        let Settings { validator: me, keyring, nonce, guarding, ids } = settings;
         let block = genesis.first_block_settings().block_time();
         let (mut signed, mut recorded) = (Vec::new(), Vec::new());
         for entry in record.records {
@@ -226,7 +226,8 @@ impl Replica {
             is_copy: record.is_unused_copy,
             is_original: record.is_unused_original,
         };
-        let start = Start { validator: me, signer, nonce, signed, record_lost, unused, guarding };
+        let start =
+            Start { validator: me, signer, nonce, signed, record_lost, unused, guarding, ids };
         let mut core = Core::new(start);
         core.step(CoreInput::StrangeKeys(record.strange_keys));
         let cx = Context {

@@ -27,7 +27,7 @@ impl Status {
         match self.standing {
             // Its operator has resumed it, and the other node would be held back.
             Standing::Voting if self.record_lost => false,
-            Standing::Voting | Standing::Waiting(_) => self.stalled,
+            Standing::Voting | Standing::Waiting(_) | Standing::Claiming => self.stalled,
             Standing::CatchingUp | Standing::HeldBack | Standing::CutOff => true,
             // It may have stalled under a committee whose keys have been replaced since.
             Standing::Unregistered(_) | Standing::MissingKey(_) | Standing::NotAMember => {

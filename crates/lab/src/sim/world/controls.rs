@@ -55,7 +55,8 @@ impl Simulation {
             Ok(executor) => executor,
             Err(stop) => return self.executor_stopped(machine, &stop),
         };
-        let settings = Settings { validator, keyring, nonce: self.rng.bytes(), guarding };
+        let settings =
+            Settings { validator, keyring, nonce: self.rng.bytes(), guarding, ids: None };
         let waited = before.map(|it| Waited {
             height: it.height.next(),
             time: self.now - it.since.max(it.started),

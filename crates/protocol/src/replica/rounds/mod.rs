@@ -214,6 +214,7 @@ impl Rounds {
                     cx.fx.record(Record::Certificate(Arc::new(Certificate::clone(&held))));
                 }
                 Action::MarkLost(lost) => cx.fx.gated().lost = Some(lost),
+                Action::ForgetEarlierIds => cx.fx.gated().forgets_earlier_ids = true,
                 Action::DiscardBelow(height) => cx.fx.gated().discard_below = Some(height),
                 Action::Enter { round, prepared } => {
                     (self.round, self.entered, self.expects_commit) = (round, cx.fx.now, prepared);

@@ -156,8 +156,13 @@ impl<'a> Node<'a> {
         let settings = executor::Settings { validator, keyring: keyring.clone(), ..<_>::default() };
         let executor = Executor::new(genesis, settings, self.chain.clone());
         let executor = executor.unwrap_or_else(|stop| panic!("m{} stops: {stop}", self.me));
-        let settings =
-            Settings { validator, keyring, nonce: self.rng.bytes(), guarding: Guarding::None };
+        let settings = Settings {
+            validator,
+            keyring,
+            nonce: self.rng.bytes(),
+            guarding: Guarding::None,
+            ids: None,
+        };
         let replica = Replica::new(genesis, settings, self.log.held.clone())
             .tuned(self.stage.scenario.tuning);
         self.has_power = true;

@@ -1,65 +1,57 @@
 //! Rules R11 and R12: keys that come, go or are replaced while a process runs, and records that have
 //! never held a vote.
 
-use keyturn_chain::{Height, Member, Vote};
+use keyturn_chain::{Height, Vote};
 use keyturn_crypto::{Hash, PublicKey};
 
-use super::Recovery;
+use super::{Resumption, Vacancy};
+use crate::Standing;
 use crate::guard::OwnVotes;
 use crate::restart::seating::Seating::{self, Keyless, Seated, Unseated};
+use crate::restart::survey::Survey;
+use crate::restart::{Findings, Occasion, Scene};
 use crate::voting::OpenHeight;
-use crate::{Action, Standing};
 
-/// Why a process's seating is looked at again.
-#[derive(Clone, Copy)]
-pub enum Occasion<'a> {
-    /// Its private keys have changed.
-    Keys,
-    /// A height has opened, after this one.
-    Height(Option<&'a OpenHeight>),
-}
-
-impl Recovery {
-    fn member<'a>(&self, open: &'a OpenHeight) -> Option<&'a Member> {
-        open.committee().member(self.inquiry.about?)
-    }
-
+impl Vacancy {
     /// Rule R11. A process that could not sign has been silent, so a copy may have begun.
     pub fn on_seating(
         &mut self,
-        (seating, occasion): (Seating, Occasion<'_>),
-        open: &OpenHeight,
-        own: &mut OwnVotes,
-        actions: &mut Vec<Action>,
+        (before, seating): (Option<Seating>, Seating),
+        occasion: Occasion<'_>,
+        found: &mut Findings,
+        Scene { open, own, actions }: &mut Scene<'_>,
     ) {
-        let before = self.seating.replace(seating);
         // Whether no process can have signed with the committee's keys before this height.
         let has_new_seat = match occasion {
             Occasion::Height(Some(last)) if seating == Seated => {
-                before == Some(Unseated) || self.has_only_other_keys(last, open)
+                before == Some(Unseated) || found.has_only_other_keys(last, open)
             }
             _ => false,
         };
+        let seat = found.member(open).filter(|_| seating == Seated);
+        let survey = &mut found.survey;
         // A seat that it has only replayed says nothing of the next.
-        if self.was_seated && self.standing(open.height) == Standing::Voting {
+        if self.was_seated && self.standing(survey, open.height) == Standing::Voting {
             self.unused.fresh_keys.clear();
         }
-        let seat = self.member(open).filter(|_| seating == Seated);
         let keys = seat.map(|it| Vec::from_iter(it.keys.iter().map(PublicKey::fingerprint)));
         let foreign =
             keys.filter(|it| self.came_from_elsewhere(it) || self.are_strange(it, open, own));
-        let is_on_its_operators_word = own.is_lost() && self.resumed && self.is_overruled;
+        let is_on_its_operators_word = own.is_lost()
+            && matches!(self.resumption, Resumption::Resumed { by_operator: true, .. });
         if let Some(keys) = &foreign {
             (self.began_lost, self.has_foreign_keys) = (true, true);
-            self.doubt(own, actions);
-            // The mark stands for these from now on.
+            // Its ids stay, since no other machine has signed under those.
+            own.mark_lost(true, actions);
+            self.on_doubt();
+            // The record is now marked as lost, so these keys need no separate tracking.
             self.unused.fresh_keys.clear();
             self.strange_keys.retain(|key| !keys.contains(key));
         }
         // A copy keeps its mark, since the home that made the keys signs from this very height.
         if has_new_seat
             && !self.began_lost
-            && self.fresh_from.is_some_and(|from| open.height >= from)
+            && survey.fresh_from.is_some_and(|from| open.height >= from)
         {
             own.mark_lost(false, actions);
         }
@@ -77,13 +69,13 @@ impl Recovery {
         };
         self.was_seated |= seating == Seated;
         if !goes_on {
-            self.start_anew();
+            self.start_anew(survey);
         }
     }
 
     /// Whether its record would be lost when a committee seats the keys with these fingerprints.
-    pub fn is_lost_in_new_seat(&self, own: &OwnVotes, keys: &[Hash]) -> bool {
-        let keeps_mark = self.began_lost || self.fresh_from.is_none();
+    pub fn is_lost_in_new_seat(&self, survey: &Survey, own: &OwnVotes, keys: &[Hash]) -> bool {
+        let keeps_mark = self.began_lost || survey.fresh_from.is_none();
         (own.is_lost() && keeps_mark) || self.came_from_elsewhere(keys)
     }
 
@@ -108,33 +100,23 @@ impl Recovery {
         !own.is_empty() && open.height >= last && keys.iter().any(is_strange)
     }
 
-    /// Whether the committee of `open` has replaced every key that this validator had at `last`.
-    fn has_only_other_keys(&self, last: &OpenHeight, open: &OpenHeight) -> bool {
-        self.member(last).zip(self.member(open)).is_some_and(|(old, new)| {
-            new.keys.iter().all(|key| old.keys.get(key.scheme) != Some(key))
-        })
-    }
-
     /// Forgets all that answers have shown, as a restart does.
-    fn start_anew(&mut self) {
-        (self.fresh_from, self.last_shown, self.rival_in) = (None, None, None);
-        (self.twin, self.knows_its_votes) = (false, false);
-        self.on_moving();
-        self.ask_again();
+    fn start_anew(&mut self, survey: &mut Survey) {
+        (survey.fresh_from, survey.last_shown, survey.stalled) = (None, None, false);
+        (self.twin, self.rival_in, self.knows_from) = (false, None, None);
+        self.ask_again(survey);
     }
 
     /// Rule R12. Homes are often made in one place and copied to their machines.
     pub(super) fn trust_first_start(
         &self,
-        open: &OpenHeight,
-        own: &mut OwnVotes,
-        actions: &mut Vec<Action>,
+        survey: &Survey,
+        Scene { open, own, actions }: &mut Scene<'_>,
     ) {
         if self.unused.is_copy
             && own.is_empty()
             && open.height == Height::GENESIS.next()
-            && self.seating == Some(Seated)
-            && self.has_stalled_for(open, self.inquiry.about, |_| true)
+            && survey.has_stalled(open, own)
         {
             own.mark_lost(false, actions);
         }

@@ -1,0 +1,161 @@
+//! Finds the events of the [seat rule](super::seat) in the chain and in peers' answers, and says when a
+//! process claims.
+
+use keyturn_chain::{Height, Occupant, ValidatorId, Vote};
+
+use super::seat::{Event, Stage};
+use super::seating::Seating;
+use super::survey::{SILENT_HEIGHTS, Survey};
+use super::{Findings, Scene};
+use crate::guard::Title;
+use crate::voting::OpenHeight;
+use crate::{Report, Standing, Warrant};
+
+/// Rule S6: a claim that has not applied after this many blocks counts as a stall.
+pub const CLAIM_PATIENCE: u64 = 20;
+
+#[derive(Debug, Clone)]
+pub struct Tenancy {
+    pub occupant: Occupant,
+    stage: Stage,
+    /// The open height from which it has claimed without a break.
+    claims_since: Option<Height>,
+}
+
+impl Tenancy {
+    pub fn new(occupant: Occupant, title: Title) -> Self {
+        Self { occupant, stage: Stage::first(title), claims_since: None }
+    }
+
+    pub fn on(&mut self, event: Event) {
+        self.stage = self.stage.after(event);
+        // Blocks that it only replays say nothing of how long its claim has waited.
+        if matches!(event, Event::Named(_) | Event::NewGuard(_) | Event::LeftBehind) {
+            self.claims_since = None;
+        }
+    }
+
+    pub fn on_named(&mut self, occupant: Occupant, title: Title) {
+        if std::mem::replace(&mut self.occupant, occupant) != occupant {
+            self.on(Event::Named(title));
+        }
+    }
+
+    /// Rule S3. A vote from before the named id's heights is another's, and so may be one beyond the open height.
+    pub fn on_lacking(&mut self, vote: Vote, found: &mut Findings, scene: &mut Scene<'_>) {
+        let height = vote.statement.height;
+        if height < self.occupant.since || (self.holds() && height > scene.open.height) {
+            return;
+        }
+        found.on_lacking(height, scene);
+        self.on(Event::Lacking);
+        if found.survey.is_by_a_twin(height) {
+            self.on(Event::Rival);
+        } else if found.seating == Some(Seating::Seated) {
+            scene.own.adopt(vote, scene.actions);
+        }
+    }
+
+    /// Another process of this validator says that it votes. The one that was there first goes on.
+    pub fn on_rival(&mut self, report: &Report, found: &mut Findings, scene: &mut Scene<'_>) {
+        if report.open_height >= self.occupant.since && self.warrant().is_none() {
+            found.doubt(scene);
+            self.on(Event::Rival);
+        }
+    }
+
+    pub fn conclude(&mut self, found: &mut Findings, scene: &mut Scene<'_>) {
+        let Scene { open, own, actions } = scene;
+        let (is_lost, since) = (own.is_lost() || self.is_strange(), self.occupant.since);
+        let (survey, is_seated) = (&mut found.survey, found.seating == Some(Seating::Seated));
+        let is_superseded = survey.is_superseded(open.height);
+        // With a vote under its own id, rule R6 keeps the record from the heights whose votes it may lack.
+        if self.holds() && own.newest() >= since && open.height > since {
+            own.mark_lost(false, actions);
+        }
+        if self.holds() && survey.caught_up {
+            return;
+        }
+        if !is_superseded {
+            survey.find_fresh_height(open);
+        }
+        let claims = is_seated && !is_superseded && self.may_claim(survey, open);
+        self.claims_since = claims.then(|| self.claims_since.unwrap_or(open.height));
+        if survey.has_stalled(open, own) || self.is_overdue(survey, open) {
+            survey.vouch_in_stall(open, is_lost);
+            self.on(Event::Stalled { is_superseded });
+        } else {
+            self.on(Event::Moving);
+        }
+        if self.warrant().is_some() {
+            survey.stalled = false;
+            if !is_superseded {
+                survey.vouch_as_voter(open);
+            }
+        }
+    }
+
+    /// Rule S5.
+    fn may_claim(&self, survey: &Survey, open: &OpenHeight) -> bool {
+        let recent = open.height.back(CLAIM_PATIENCE);
+        match self.stage {
+            Stage::Resumed | Stage::Adopted => true,
+            // Those answers would have shown the votes of a process that runs on a clone of this record.
+            Stage::Inheriting => {
+                survey.has_quorum(open, survey.me(), |it| it.open_height >= recent)
+            }
+            Stage::Watching | Stage::HeldBack => {
+                let from =
+                    recent.max(survey.silent_from()).max(self.occupant.since + SILENT_HEIGHTS);
+                survey.fresh_from.is_some()
+                    && survey.has_quorum(open, None, |it| it.voting && it.open_height >= from)
+            }
+            Stage::Holding | Stage::ResumedForHandover | Stage::Rivalled | Stage::Displaced => {
+                false
+            }
+        }
+    }
+
+    /// Rule S6.
+    fn is_overdue(&self, survey: &Survey, open: &OpenHeight) -> bool {
+        self.claims_since.is_some_and(|first| open.height >= first + CLAIM_PATIENCE)
+            && survey.has_quorum(open, survey.me(), |it| it.open_height.next() >= open.height)
+    }
+
+    pub fn warrant(&self) -> Option<Warrant> {
+        self.stage.warrant(self.occupant.id)
+    }
+
+    pub fn holds(&self) -> bool {
+        self.stage == Stage::Holding
+    }
+
+    pub fn claims(&self) -> bool {
+        self.claims_since.is_some()
+    }
+
+    /// Whether its record may lack votes of the named id.
+    pub fn is_strange(&self) -> bool {
+        use Stage::*;
+        matches!(self.stage, Watching | HeldBack | Adopted | Rivalled | Displaced)
+    }
+
+    pub fn standing(&self, survey: &Survey) -> Standing {
+        use Stage::*;
+        match self.stage {
+            Holding | Resumed | ResumedForHandover | Adopted => Standing::Voting,
+            Inheriting | Watching if survey.caught_up || self.claims() => Standing::Claiming,
+            Inheriting | Watching => Standing::CatchingUp,
+            HeldBack => Standing::HeldBack,
+            Rivalled | Displaced => Standing::Twin,
+        }
+    }
+
+    pub fn awaits(&self, peer: ValidatorId, found: &Findings, open: Height) -> bool {
+        let survey = &found.survey;
+        let wants_seat = found.seating == Some(Seating::Seated)
+            && !matches!(self.stage, Stage::Holding | Stage::Rivalled | Stage::Displaced);
+        let from = if wants_seat { open } else { Height::GENESIS };
+        (wants_seat || !survey.caught_up) && (survey.stalled || !survey.votes_from(peer, from))
+    }
+}
