@@ -36,13 +36,17 @@ impl Governance {
             used_keys,
             bench,
             policy,
+            seats,
         } = self;
         let committees = (committee.hash(), successor.as_ref().map(|next| next.hash()));
         let parts = [records.hash(), agenda.hash(), used_keys.hash(), bench.hash()];
         let fields = (network, epochs, height, committees, parts);
         let policy = policy.as_ref().map(|policy| policy.hash());
         if self.has_form_5() {
-            return Hash::of(Domain::new("keyturn/1/governance-5"), &(fields, policy));
+            return Hash::of(
+                Domain::new("keyturn/1/governance-5"),
+                &(fields, policy, seats.hash()),
+            );
         }
         let domain = Domain::new("keyturn/1/governance");
         match policy {
@@ -56,7 +60,7 @@ impl BorshSerialize for Governance {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.network.serialize(writer)?;
         if self.has_form_5() {
-            (VERSION_5, &self.policy).serialize(writer)?;
+            (VERSION_5, &self.policy, &self.seats).serialize(writer)?;
         } else if let Some(policy) = &self.policy {
             (HAS_POLICY, policy).serialize(writer)?;
         }
@@ -68,9 +72,9 @@ impl BorshSerialize for Governance {
 impl BorshDeserialize for Governance {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (network, form) = read(reader)?;
-        let mut policy = None;
+        let (mut policy, mut seats) = Default::default();
         match form {
-            VERSION_5 => policy = read(reader)?,
+            VERSION_5 => (policy, seats) = read(reader)?,
             HAS_POLICY => policy = Some(read(reader)?),
             _ => {}
         }
@@ -79,6 +83,7 @@ impl BorshDeserialize for Governance {
             epochs: if matches!(form, VERSION_5 | HAS_POLICY) { read(reader)? } else { form },
             origin: None,
             policy,
+            seats,
             height: read(reader)?,
             committee: read(reader)?,
             successor: read(reader)?,

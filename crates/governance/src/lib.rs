@@ -14,6 +14,7 @@ mod proposals;
 mod quotas;
 mod readiness;
 mod registration;
+mod seats;
 mod turnover;
 mod used_keys;
 mod view;
@@ -30,6 +31,7 @@ pub use late_keys::ErasedClaim;
 pub use leaders::Leaders;
 pub use quotas::{Overbooked, Quotas};
 pub use readiness::{Colleagues, Reporter};
+pub use seats::Seats;
 pub use used_keys::{KeyChunk, UsedKeys};
 
 use self::agenda::Agenda;
@@ -55,6 +57,7 @@ pub struct Governance {
     pub used_keys: UsedKeys,
     bench: Cached<Bench>,
     policy: Option<Cached<Policy>>,
+    seats: Cached<Seats>,
 }
 
 /// What the rules take from genesis.
@@ -104,6 +107,7 @@ impl Governance {
             used_keys: keys.map(PublicKey::fingerprint).collect(),
             bench: Cached::default(),
             policy: None,
+            seats: Cached::default(),
             committee,
         }
     }

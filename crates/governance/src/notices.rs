@@ -13,7 +13,7 @@ impl Governance {
             return Err(Dropped::StaleNotice);
         }
         match notice.word {
-            Word::Seat { .. } => Err(Dropped::StaleNotice),
+            Word::Seat { previous, new } => self.claim_seat(control, previous, new),
 
             Word::Accept { .. } | Word::Decline { .. } => Err(Dropped::StaleNotice),
         }

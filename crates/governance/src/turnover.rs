@@ -128,6 +128,7 @@ impl Governance {
             record.registered.retain(|&scheme, _| !dropped(scheme) && replaced != Some(id));
             next.member(id).is_some() || slot.is_some_and(|slot| slot.keys_for(id).is_some())
         });
+        self.seats.edit().hand_over(&self.committee, &next, []);
         self.committee = next;
     }
 }
