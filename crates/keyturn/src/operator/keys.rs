@@ -16,17 +16,46 @@ const VOTES_WITHIN_BLOCKS: u64 = 20;
 impl OperatorClient {
     /// Registers a new key of `scheme`, unless one that this home holds is registered.
     pub async fn register(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
+        match self.registered(scheme).await? {
+            (Some(file), view) => Ok((file, self.unchanged(&view))),
+            // A key that the chain has never seen may have been stolen, and no replacement voids it.
+            (None, _) => self.rotate(scheme).await,
+        }
+    }
+
+    /// As [`Self::register`], but it takes a key that was made beforehand, if there is one. This is
+    /// for test networks, whose nodes may run in copies of the homes and would lack any later key.
+    pub async fn register_prepared(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
+        match (self.registered(scheme).await?, self.files(scheme)?.pop()) {
+            ((Some(file), view), _) => Ok((file, self.unchanged(&view))),
+            ((None, view), Some(file)) => {
+                self.send_registration(view, &file).await.map(|outcome| (file, outcome))
+            }
+            ((None, _), None) => self.rotate(scheme).await,
+        }
+    }
+
+    /// The home's key of `scheme` that is registered, if any, and the view that says so.
+    async fn registered(&self, scheme: Scheme) -> Result<(Option<KeyFile>, GovernanceView)> {
         let view = self.fit_to_register(self.view().await?)?;
         let files = self.files(scheme)?;
         let registered =
             |view: &GovernanceView| files.iter().rfind(|it| self.state(view, it).is_some());
         let view =
             self.fit_to_register(self.confirm(view, |view| registered(view).is_some()).await?)?;
-        if let Some(file) = registered(&view) {
-            return Ok((file.clone(), self.unchanged(&view)));
+        Ok((registered(&view).cloned(), view))
+    }
+
+    pub fn has_key_of(&self, scheme: Scheme) -> Result<bool> {
+        Ok(!self.files(scheme)?.is_empty())
+    }
+
+    /// Makes a key for [`Self::register_prepared`], unless the home has one of `scheme`.
+    pub fn prepare_key(&self, scheme: Scheme) -> Result<()> {
+        if !self.has_key_of(scheme)? {
+            self.keys.generate(scheme)?;
         }
-        // A key that the chain has never seen may have been stolen, and no replacement voids it.
-        self.rotate(scheme).await
+        Ok(())
     }
 
     /// Registers a new key of `scheme`. It replaces the present one once the node reports ready.

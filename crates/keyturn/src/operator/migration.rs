@@ -34,7 +34,8 @@ pub async fn migrate(
     }
     check_ratchet(view.suite, suite).code(REFUSED)?;
     for &scheme in suite.schemes() {
-        each(&operator_clients, |operator_client| operator_client.register(scheme)).await?;
+        each(&operator_clients, |operator_client| operator_client.register_prepared(scheme))
+            .await?;
     }
     let proposal = agree(&operator_clients, suite, terms).await?;
     activation(&operator_clients, proposal).await

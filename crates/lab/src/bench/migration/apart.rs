@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use keyturn::commands::block_on;
-use keyturn::failure::{Result, USAGE, failure};
+use keyturn::failure::{BAD_INPUT, Result, USAGE, failure};
 use keyturn::files;
 use keyturn::localnet::Localnet;
+use keyturn::operator::OperatorClient;
 use keyturn::output::Report;
 use keyturn::timeout::{Timeout, seconds};
 use keyturn_audit::Depth;
+use keyturn_crypto::Scheme;
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -40,6 +42,12 @@ pub enum Command {
         seed: u64,
         #[arg(long, value_name = "FILE")]
         weights: PathBuf,
+    },
+    /// Makes each validator's lattice key. Run it before the homes are copied to their machines.
+    Keys {
+        /// The network's directory
+        #[arg(long, value_name = "D")]
+        dir: PathBuf,
     },
     /// Measures what a running network's validators spend, and takes the operators' steps.
     Operate {
@@ -100,6 +108,13 @@ impl Command {
                     "unheard": victims(Scenario::Unheard),
                     "split_off": victims(Scenario::Halt),
                 }))
+            }
+            Self::Keys { dir } => {
+                let validators = Localnet::open(&dir)?.network.validators;
+                for each in &validators {
+                    OperatorClient::open(&each.home, None)?.prepare_key(Scheme::ML_DSA_65)?;
+                }
+                table(&serde_json::json!({"keys": validators.len()}))
             }
             Self::Operate { dir, seconds, migrate_at, version_3_at, absent, laggards } => {
                 let intent = Intent {
@@ -162,6 +177,9 @@ struct Operated {
 }
 
 async fn operate(localnet: &Localnet, intent: Intent, length: Duration) -> Result<Operated> {
+    if !intent.times.is_empty() {
+        require_lattice_keys(localnet, &intent.absent)?;
+    }
     let migrate = async {
         if intent.times.is_empty() && intent.version_3.is_none() {
             return Ok(None);
@@ -173,6 +191,20 @@ async fn operate(localnet: &Localnet, intent: Intent, length: Duration) -> Resul
     let apis = localnet.network.apis();
     let (usage, laggards) = tokio::try_join!(meter::measure(&apis, length), migrate)?;
     Ok(Operated { usage, laggards })
+}
+
+/// A key that `operate` made would be only in its own copy of a home, and no node could report it ready.
+fn require_lattice_keys(localnet: &Localnet, absent: &[usize]) -> Result<()> {
+    for each in localnet.network.validators.iter().filter(|each| !absent.contains(&each.index)) {
+        if !OperatorClient::open(&each.home, None)?.has_key_of(Scheme::ML_DSA_65)? {
+            let cause = format!(
+                "{} has no lattice key: run `bench apart keys`, and copy the keys to the machines",
+                each.home.display()
+            );
+            return Err(failure(BAD_INPUT, cause));
+        }
+    }
+    Ok(())
 }
 
 fn read_record(summary: &Path, history: &Path) -> Result<Record> {

@@ -41,7 +41,7 @@ pub async fn bring_back(
         let (link, validator) = (operator_client.link(), operator_client.validator());
         link.watch(|view| Ok((view.height >= late).then_some(()))).await?;
         ensure!(!link.node().status().await?.voting, "laggard {validator} votes without a key");
-        let registered = operator_client.register(Scheme::ML_DSA_65).await;
+        let registered = operator_client.register_prepared(Scheme::ML_DSA_65).await;
         registered.with_context(|| format!("laggard {validator} cannot register"))
     });
     let keys = try_join_all(register).await?;
