@@ -87,9 +87,26 @@ pub fn keys_in(change: &Change) -> Vec<&Keys> {
     }
 }
 
+/// Checks that `change` gives just the keys whose fingerprints their holders have `confirmed`. A
+/// request for keys is signed by those keys alone, so anyone can write one in another's name.
+pub fn check_keys(change: &Change, confirmed: &[Hash]) -> Result<()> {
+    let given = BTreeSet::from_iter(keys_in(change).into_iter().map(Keys::fingerprint));
+    if given == confirmed.iter().copied().collect() {
+        return Ok(());
+    }
+    if confirmed.is_empty() {
+        let cause = "it gives new keys, and anyone can ask for that in an operator's name. Have that \
+                     operator tell you their fingerprint over a channel that you trust, and give it \
+                     with --keys";
+        return Err(failure(USAGE, cause));
+    }
+    let action = change.summary();
+    Err(failure(BAD_INPUT, format!("the proposal is to {action}, which is not what --keys names")))
+}
+
 /// What an approver has checked by other means, and so expects of a proposal.
 pub struct Expected {
-    /// The fingerprints of the keys that it gives. None means that the approver names none.
+    /// The fingerprints of the keys that it gives.
     pub keys: Vec<Hash>,
     pub grants: Option<Grants>,
 }
@@ -109,14 +126,7 @@ impl Expected {
     }
 
     pub fn check(&self, change: &Change) -> Result<()> {
-        let given = Vec::from_iter(keys_in(change).into_iter().map(Keys::fingerprint));
-        let includes = |all: &[Hash], some: &[Hash]| some.iter().all(|it| all.contains(it));
-        let are_the_same = includes(&given, &self.keys) && includes(&self.keys, &given);
-        if !self.keys.is_empty() && !are_the_same {
-            let action = change.summary();
-            let cause = format!("the proposal is to {action}, which is not what --keys names");
-            return Err(failure(BAD_INPUT, cause));
-        }
+        check_keys(change, &self.keys)?;
         // A list's root alone shows an approver nothing, and could hand any frozen account to anyone.
         match (change.grants_root(), self.grants.as_ref().map(|list| list.tree().root)) {
             (proposed, given) if proposed == given => Ok(()),

@@ -4,7 +4,7 @@ use keyturn_api::ScheduleReport;
 use keyturn_chain::control::view::{Ending, PastProposal};
 use serde_json::{Value, json};
 
-use crate::operators::{activation, api, get, pass};
+use crate::operators::{activation, api, confirming, get, pass};
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick};
 
@@ -22,7 +22,8 @@ fn a_proposal_is_shown_and_approved_by_its_bytes_and_not_by_a_nodes_words() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(4));
     let keys = sandbox.ok("key replace --home net/node2 --out request.json")["keys"].take();
-    let (keys, id) = (keys.as_str().unwrap(), propose(&sandbox, "--replace-keys request.json"));
+    let keys = keys.as_str().unwrap();
+    let id = propose(&sandbox, &format!("--replace-keys request.json --keys {keys}"));
     let truth = format!("give validator 2 the keys {keys}");
     let shown = |relay: &Relay| -> Value {
         sandbox.ok(&format!("schedule show --node {}", relay.url))["open"][0].clone()
@@ -69,6 +70,30 @@ fn a_proposal_is_shown_and_approved_by_its_bytes_and_not_by_a_nodes_words() {
     sandbox.fails("bad_input", &format!("{approve} --keys {}", "ab".repeat(32)));
     assert_eq!(get(&net, 0, "/v1/schedule")["open"][0]["approvals"], json!([0]));
     assert_eq!(sandbox.ok(&format!("{approve} --keys {keys}"))["action"], truth);
+}
+
+#[test]
+fn new_keys_are_proposed_and_approved_only_with_their_fingerprint() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    sandbox.ok("key replace --home net/node2 --out request.json");
+    let network = format!("--genesis net/genesis.json --node {}", api(&net, 0));
+    sandbox.ok(&format!("join --home elm --operator elm --weight 1 --out elm.json {network}"));
+    let others = format!("--keys {}", "ab".repeat(32));
+    for (option, file) in [("--replace-keys", "request.json"), ("--add", "elm.json")] {
+        let sign_only_if_confirmed = |step: String| {
+            let before = get(&net, 0, "/v1/schedule")["validators"].take();
+            assert!(sandbox.fails("usage", &step).contains("--keys"));
+            sandbox.fails("bad_input", &format!("{step} {others}"));
+            let after = get(&net, 0, "/v1/schedule")["validators"].take();
+            assert!((0..2).all(|id| after[id]["sequence"] == before[id]["sequence"]));
+            sandbox.ok(&format!("{step} {} --node {}", confirming(&sandbox, file), api(&net, 0)))
+        };
+        let proposed =
+            sign_only_if_confirmed(format!("schedule propose --home net/node0 {option} {file}"));
+        let id = proposed["proposal"].as_str().unwrap();
+        sign_only_if_confirmed(format!("schedule approve --home net/node1 --proposal {id}"));
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use keyturn_chain::{Epochs, ValidatorId};
 use keyturn_crypto::Signer;
 use serde_json::Value;
 
-use crate::operators::{activation, api, get, homes, pass};
+use crate::operators::{activation, api, confirming_all, get, homes, pass};
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, before_version_4, height, quick, until};
 
@@ -84,10 +84,12 @@ fn behind_a_replacement_of_keys_show_and_check_go_by_every_proposal_that_comes_f
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(4));
     let pass = |by: usize, change: &str| {
-        let proposed = sandbox.ok(&format!("schedule propose --home net/node{by} {change}"));
+        let keys = confirming_all(&sandbox, change);
+        let proposed = sandbox.ok(&format!("schedule propose --home net/node{by} {change} {keys}"));
         let id = proposed["proposal"].as_str().unwrap().to_owned();
         let node = api(&net, 0);
-        sandbox.ok(&format!("schedule approve {} --proposal {id} --node {node}", homes(0..4)));
+        sandbox
+            .ok(&format!("schedule approve {} --proposal {id} --node {node} {keys}", homes(0..4)));
         id
     };
     let displaced = pass(0, "--max-accounts 20000000 --at 100000 --deadline 300000");

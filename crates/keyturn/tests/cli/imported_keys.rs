@@ -7,6 +7,7 @@ use keyturn_node::Home;
 use keyturn_store::KnownKeys;
 
 use crate::history::{new_home, start_home, status, stop_home};
+use crate::operators::pass;
 use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
 
 const OLD: &str = "net/node3";
@@ -34,11 +35,7 @@ fn import(sandbox: &Sandbox, from: &str, to: &str) {
 }
 
 fn activate(sandbox: &Sandbox, net: &Localnet, change: &str) {
-    let proposed = sandbox.ok(&format!("schedule propose --home net/node0 {change}"));
-    let proposal = proposed["proposal"].as_str().unwrap();
-    for home in ["net/node1", "net/node2"] {
-        sandbox.ok(&format!("schedule approve --home {home} --proposal {proposal}"));
-    }
+    let proposal = pass(sandbox, 1..3, change);
     let node = &net.network.validators[0].api;
     sandbox.ok(&format!("schedule wait --node {node} --proposal {proposal} --timeout 150"));
 }
@@ -149,7 +146,7 @@ fn known_limit_a_lone_validator_that_is_upgraded_after_its_replacement_has_locke
     let sandbox = Sandbox::new();
     let net = sandbox.network(&Init { epoch_blocks: Some(400), ..quick(1) });
     sandbox.ok("key replace --home net/node0 --out keys.json");
-    sandbox.ok("schedule propose --home net/node0 --replace-keys keys.json");
+    pass(&sandbox, 0..1, "--replace-keys keys.json");
     let log = net.process(0).log;
     until("it has locked in", || fs::read_to_string(&log).unwrap().contains("locked in"));
     let activation = height(&net, 0).next_multiple_of(400);

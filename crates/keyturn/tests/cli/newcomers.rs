@@ -8,6 +8,7 @@ use keyturn::localnet::{Init, free_ports};
 use keyturn_node::Standing;
 
 use crate::history::{copy, new_home, start_home, status};
+use crate::operators::pass;
 use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
 
 #[test]
@@ -77,11 +78,7 @@ fn a_new_machine_with_new_keys_votes_though_the_old_one_voted_until_the_activati
     until("it has caught up", || status(&new).is_some_and(|status| status.caught_up));
 
     sandbox.ok("key replace --home new --out keys.json");
-    let proposed = sandbox.ok("schedule propose --home net/node1 --replace-keys keys.json");
-    let proposal = proposed["proposal"].as_str().unwrap();
-    for home in ["net/node0", "net/node2"] {
-        sandbox.ok(&format!("schedule approve --home {home} --proposal {proposal}"));
-    }
+    pass(&sandbox, 1..3, "--replace-keys keys.json");
     until("it votes", || status(&new).is_some_and(|status| status.voting));
     wait_blocks(&net, 1, 5);
 }

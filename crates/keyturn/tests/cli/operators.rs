@@ -6,6 +6,7 @@ use std::thread::{self, JoinHandle};
 use keyturn::commands::block_on;
 use keyturn::load::{Load, Monitor, Plan, Summary};
 use keyturn::localnet::Localnet;
+use keyturn::operator::Descriptor;
 use serde_json::Value;
 
 use crate::support::{DEADLINE, Sandbox, ask, until};
@@ -24,11 +25,28 @@ pub fn get(net: &Localnet, index: usize, path: &str) -> Value {
     ask(async { Ok(net.node(index)?.get(path, &()).await?) }).unwrap_or_default()
 }
 
+/// The `--keys` that confirms the descriptor in `file`.
+pub fn confirming(sandbox: &Sandbox, file: &str) -> String {
+    let keys = match Descriptor::read(&sandbox.path(file)).unwrap() {
+        Descriptor::Founder { founder, .. } => founder.keys,
+        Descriptor::Applicant(applicant) => applicant.keys,
+        Descriptor::Replacement(replacement) => replacement.keys,
+    };
+    format!("--keys {} ", keys.fingerprint())
+}
+
+/// The `--keys` that confirm every descriptor that these options of a proposal name.
+pub fn confirming_all(sandbox: &Sandbox, options: &str) -> String {
+    let files = options.split(' ').filter(|word| word.ends_with(".json"));
+    files.map(|file| confirming(sandbox, file)).collect()
+}
+
 /// Has validator 0 propose with `options`, and the others of `indexes` approve.
 pub fn pass(sandbox: &Sandbox, indexes: Range<usize>, options: &str) -> String {
-    let proposed = sandbox.ok(&format!("schedule propose --home net/node0 {options}"));
+    let keys = confirming_all(sandbox, options);
+    let proposed = sandbox.ok(&format!("schedule propose --home net/node0 {options} {keys}"));
     let id = proposed["proposal"].as_str().unwrap();
-    sandbox.ok(&format!("schedule approve {} --proposal {id}", homes(indexes)));
+    sandbox.ok(&format!("schedule approve {} --proposal {id} {keys}", homes(indexes)));
     id.to_owned()
 }
 

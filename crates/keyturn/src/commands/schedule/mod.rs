@@ -30,6 +30,8 @@ pub enum Command {
         #[command(flatten)]
         action: Box<Action>,
         #[command(flatten)]
+        confirmed: Confirmed,
+        #[command(flatten)]
         terms: Terms,
         #[command(flatten)]
         via: Via,
@@ -38,9 +40,8 @@ pub enum Command {
     Approve {
         #[command(flatten)]
         ballot: Ballot,
-        /// Sign only if the proposal gives exactly the keys with these fingerprints, separated by commas
-        #[arg(long, value_name = "FINGERPRINT", value_delimiter = ',')]
-        keys: Vec<Hash>,
+        #[command(flatten)]
+        confirmed: Confirmed,
         /// The list that a proposal of `--grant-keys` was made from. The chain holds only its root
         #[arg(long, value_name = "FILE")]
         grant_keys: Option<PathBuf>,
@@ -80,6 +81,14 @@ pub struct Ballot {
 }
 
 #[derive(Debug, clap::Args)]
+pub struct Confirmed {
+    /// For a proposal that adds validators or replaces keys: the fingerprints of the new keys, as
+    /// their operators have told them to you, separated by commas
+    #[arg(long, value_name = "FINGERPRINT", value_delimiter = ',')]
+    keys: Vec<Hash>,
+}
+
+#[derive(Debug, clap::Args)]
 pub struct Source {
     /// The node to ask
     #[arg(long, value_name = "URL")]
@@ -91,8 +100,9 @@ pub struct Source {
 impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
-            Self::Propose { home, action, terms, via } => {
+            Self::Propose { home, action, confirmed, terms, via } => {
                 let change = action.change()?;
+                proposals::check_keys(&change, &confirmed.keys)?;
                 let summary = change.summary();
                 let operator_client = OperatorClient::open(&home, via.node.as_deref())?;
                 let proposing = via.timeout.wait_for("the commit", async {
@@ -117,7 +127,7 @@ impl Command {
                 // The id alone, so that a script can keep it.
                 Ok(Report::new(&proposed, proposal))
             }
-            Self::Approve { ballot, keys, grant_keys } => {
+            Self::Approve { ballot, confirmed: Confirmed { keys }, grant_keys } => {
                 let grants = grant_keys.as_deref().map(grants::read).transpose()?;
                 ballot.approve(&Expected { keys, grants })
             }
