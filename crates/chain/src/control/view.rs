@@ -109,7 +109,7 @@ pub struct ProposalView {
     /// The change, in words.
     pub action: String,
     /// The proposal's canonical encoding, in hex. Unlike `action`, it can be checked against the id.
-    pub encoded: Option<String>,
+    pub encoded: String,
     /// The suite and the protocol version after the change.
     #[schema(value_type = String)]
     pub suite: Suite,
@@ -126,7 +126,6 @@ pub struct ProposalView {
     pub cancelled_weight: Weight,
     /// Whether more than two thirds approve. An open proposal then gets its turn if the pending one
     /// ends without voiding it.
-    #[serde(default)]
     pub has_quorum: bool,
     /// What it makes of classical accounts, if it sets that.
     pub classical_accounts: Option<ClassicalAccounts>,
@@ -135,8 +134,8 @@ pub struct ProposalView {
     pub grants_root: Option<Hash>,
     /// The action of the pending proposal, if this one is open and that one's activation voids it.
     pub voided_by: Option<String>,
-    /// Whether its activation voids the open proposals. Earlier releases do not say.
-    pub voids_others: Option<bool>,
+    /// Whether its activation voids the open proposals.
+    pub voids_others: bool,
     /// When it activates if it gets its approvals now, all nodes are ready, and nothing is cancelled.
     pub earliest: Option<Height>,
     /// Why it does not activate even then.
@@ -144,7 +143,6 @@ pub struct ProposalView {
     /// Why nobody should approve it, if it would leave no way to change the members again.
     pub dead_end: Option<String>,
     /// If it changes the suite: the validators that have yet to register a key for that.
-    #[serde(default)]
     pub unregistered: Vec<ValidatorId>,
 }
 
@@ -154,7 +152,6 @@ pub struct PendingView {
     pub terms: ProposalView,
     pub state: Stage,
     /// The height from which nodes report ready. Until then, those of the last cut-off are shown.
-    #[serde(default)]
     pub reports_from: Height,
     /// The height after which it locks in or is postponed.
     pub cut_off: Height,

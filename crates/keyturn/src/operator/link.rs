@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use keyturn_api::{ErrorCode, Status, Validators, paths};
+use keyturn_api::{ErrorCode, Status, Validators};
 use keyturn_chain::Height;
 use keyturn_chain::control::view::{Ending, GovernanceView, Stage};
 use keyturn_chain::control::{Control, ProposalId, Ruling};
 use keyturn_client::{Error, Node};
 use keyturn_crypto::Hash;
-use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{REFUSED, proposals};
@@ -55,11 +54,10 @@ impl NodeAccess {
     }
 
     /// A view with every block that was committed at the call. The schedule is given in any state,
-    /// and the supply only in the present one. Release 0.2 gives it also when it has just been cut
-    /// off, so the node must then see a further block.
+    /// and the supply only in the present one.
     pub async fn present_view(&self) -> Result<GovernanceView> {
         let present = self.persist(|node| async move { node.supply().await }).await?.height;
-        self.watch(|view| Ok((view.height > present).then(|| view.clone()))).await
+        self.watch(|view| Ok((view.height >= present).then(|| view.clone()))).await
     }
 
     /// Gives what `read` does, for a command that has to answer in a halt too. It warns unless the
@@ -79,17 +77,8 @@ impl NodeAccess {
     }
 
     async fn is_current(&self) -> Result<bool> {
-        let (node, is_stalled) =
-            (self.node(), |it: Error| it.api_code() == Some(ErrorCode::Stalled));
-        let status: Value = node.get(paths::STATUS, &()).await?;
-        Ok(status["caught_up"] == true
-            && match status["halted"].as_bool() {
-                Some(halted) => !halted && node.supply().await.is_ok(),
-                // An earlier release does not have a quorum confirm its answers.
-                None => {
-                    !node.ready().await.is_err_and(is_stalled) && self.present_view().await.is_ok()
-                }
-            })
+        let status = self.node().status().await?;
+        Ok(status.caught_up && !status.halted && self.node().supply().await.is_ok())
     }
 
     pub(super) async fn status(&self) -> Result<Status> {

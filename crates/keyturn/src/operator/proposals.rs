@@ -18,24 +18,16 @@ use crate::failure::{BAD_INPUT, Result, USAGE, failure};
 const SEQUENCES_TRIED: u64 = 4096;
 
 /// Stands in for the action of a proposal whose bytes a node does not give.
-pub const UNKNOWN_ACTION: &str =
-    "do what this node does not prove: it runs an earlier release, or lies. Ask another";
+pub const UNKNOWN_ACTION: &str = "do what this node does not prove. Ask another";
 
 /// The proposal whose id `live` has, if `view` holds enough to find it.
 pub fn derive(view: &GovernanceView, live: &ProposalView) -> Option<Proposal> {
-    let given = live.encoded.as_ref().and_then(|text| decode(&hex::decode(text).ok()?).ok());
-    // Earlier releases give no bytes, but show every field of these two kinds.
-    let shown = [Change::Version(live.version), Change::Suite(live.suite)].map(|change| Proposal {
-        change,
-        activation: live.activation_height,
-        min_ready: live.min_ready,
-        deadline: live.deadline,
-    });
+    let proposal: Proposal = decode(&hex::decode(&live.encoded).ok()?).ok()?;
     let next = view.validator(live.proposer)?.sequence;
-    let sequences = (next.saturating_sub(SEQUENCES_TRIED)..next).rev();
-    given.into_iter().chain(shown).find(|proposal| {
-        sequences.clone().any(|sequence| proposal.id(live.proposer, sequence) == live.proposal)
-    })
+    let mut sequences = (next.saturating_sub(SEQUENCES_TRIED)..next).rev();
+    sequences
+        .any(|sequence| proposal.id(live.proposer, sequence) == live.proposal)
+        .then_some(proposal)
 }
 
 /// Replaces what `view` says that its open and pending proposals do by what their bytes say.
@@ -148,8 +140,7 @@ impl NodeAccess {
         let Some(live) = view.live(id) else { return Ok((view, None)) };
         let proposal = derive(&view, live).ok_or_else(|| {
             let cause = format!(
-                "{} does not prove what the proposal does: it runs an earlier release, or lies. \
-                 Name another with --node",
+                "{} does not prove what the proposal does. Name another with --node",
                 self.node().url()
             );
             failure(REFUSED, cause)

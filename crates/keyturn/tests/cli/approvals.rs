@@ -35,12 +35,12 @@ fn a_proposal_is_shown_and_approved_by_its_bytes_and_not_by_a_nodes_words() {
     let with_other_bytes = liar(api(&net, 0), |report| {
         let open = &mut report.governance.open[0];
         // Another validator's id, in an encoding that is still well formed.
-        open.encoded.as_mut().unwrap().replace_range(2..4, "03");
+        open.encoded.replace_range(2..4, "03");
         open.action = "do no harm".to_owned();
     });
     let with_no_bytes = liar(api(&net, 0), |report| {
         let open = &mut report.governance.open[0];
-        (open.encoded, open.action) = (None, "do no harm".to_owned());
+        (open.encoded, open.action) = (String::new(), "do no harm".to_owned());
     });
     let calls_it_closed = liar(api(&net, 0), |report| {
         let (open, height) = (report.governance.open.remove(0), report.governance.height);
@@ -106,17 +106,6 @@ fn a_node_cannot_hide_that_a_proposal_grants_keys() {
     let relay = liar(api(&net, 0), |report| report.governance.open[0].grants_root = None);
     let approve = format!("schedule approve --home net/node1 --proposal {id} --node {}", relay.url);
     assert!(sandbox.fails("usage", &approve).contains("--grant-keys"));
-}
-
-#[test]
-fn a_change_of_suite_is_approved_through_a_node_that_gives_no_bytes() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(4));
-    let id = propose(&sandbox, "--suite hybrid");
-    let earlier = liar(api(&net, 0), |report| report.governance.open[0].encoded = None);
-    let approve = format!("schedule approve --home net/node1 --proposal {id} --node");
-    let approved = sandbox.ok(&format!("{approve} {}", earlier.url));
-    assert_eq!(approved["action"], "change the suite to ed25519+ml-dsa-65");
 }
 
 #[test]

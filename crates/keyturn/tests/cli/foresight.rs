@@ -121,17 +121,3 @@ fn check_refuses_behind_a_proposal_that_holds_the_slot_and_cannot_activate() {
     let check = format!("schedule check --node {} --suite hybrid", node.url);
     assert!(sandbox.fails("refused", &check).contains("cannot activate"));
 }
-
-#[test]
-fn check_does_not_pass_behind_a_pending_proposal_of_which_an_earlier_release_says_too_little() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
-    pass(&sandbox, 0..1, "--max-accounts 20000000 --at 100000");
-    let earlier = Fault::json(|schedule: &mut Value| {
-        schedule["pending"].as_object_mut().unwrap().remove("voids_others");
-    });
-    let node = Relay::new(api(&net, 0), "/schedule", earlier);
-    let (_, said) = sandbox.run(&format!("schedule check --node {} --suite hybrid", node.url));
-    assert!(said["would_pass"].is_null(), "it overlooks the pending proposal");
-    assert!(said.to_string().contains("ask an upgraded node"), "{said}");
-}

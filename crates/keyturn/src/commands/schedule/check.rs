@@ -42,12 +42,8 @@ pub async fn report(link: &NodeAccess, suite: Suite, min_ready: Share) -> Result
         holds.then_some(()).ok_or_else(|| failure(REFUSED, refusal))?;
     }
     check_ratchet(view.suite, suite).code(REFUSED)?;
-    for first in view.coming().filter(|it| it.suite != suite) {
-        let unknown = "this node runs an earlier release, and cannot tell whether the pending \
-                       proposal would void the change: ask an upgraded node";
-        if first.voids_others.ok_or_else(|| failure(BAD_INPUT, unknown))? {
-            return Err(failure(REFUSED, proposals::doom(&first.action)));
-        }
+    if let Some(first) = view.coming().find(|it| it.suite != suite && it.voids_others) {
+        return Err(failure(REFUSED, proposals::doom(&first.action)));
     }
     if let Some(first) = view.pending.as_ref().map(|pending| &pending.terms)
         && let Some(why) = &first.obstacle

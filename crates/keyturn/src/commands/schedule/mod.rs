@@ -139,7 +139,7 @@ impl Command {
             Self::Check { source: Source { node, timeout }, suite, min_ready } => {
                 let link = NodeAccess::new(&node)?;
                 let report = check::report(&link, suite, min_ready);
-                block_on(timeout.wait_for("the node to see a new block", report))
+                block_on(timeout.wait_for("the node to show that it is current", report))
             }
             Self::Wait { source: Source { node, timeout }, proposal } => {
                 let link = NodeAccess::new(&node)?;

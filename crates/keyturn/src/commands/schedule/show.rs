@@ -222,10 +222,6 @@ impl Shown<'_> {
                 "  activation  {activation} at the earliest, with min_ready {}",
                 open.min_ready
             )?;
-        } else {
-            // A node of an earlier release makes no forecast.
-            let ProposalView { activation_height: at, min_ready, .. } = open;
-            writeln!(out, "  activation  asked for height {at}, with min_ready {min_ready}")?;
         }
         writeln!(out, "  deadline    height {}", open.deadline)?;
         open.dead_end.iter().try_for_each(|why| writeln!(out, "  refuse it   {why}"))?;

@@ -9,7 +9,7 @@ use keyturn_api::{
     ApiError, ControlRecord, ControlSubmission, Encoded, Equivocations, ErrorCode, NetworkStatus,
     ScheduleReport, StateQuery, ValidatorSummary, Validators, paths,
 };
-use keyturn_chain::control::{Control, Dropped, Refusal, Ruling};
+use keyturn_chain::control::{Control, Dropped, Ruling};
 use keyturn_chain::{Height, Member};
 use keyturn_ledger::Bundle;
 use keyturn_mempool::REOFFER_BLOCKS;
@@ -70,10 +70,6 @@ async fn await_ruling(
         // A later state may have taken a message that this one refuses.
         if verdict.is_err() && !again && !std::mem::replace(&mut is_confirmed, true) {
             app.require_current(None).await?;
-            // Peers of an earlier release confirm a state that lacks the proposal's block.
-            if ruling == Ok(Ruling::Refused(Refusal::UnknownProposal)) {
-                reader.wait_for(searched.next()).await;
-            }
             continue;
         }
         if verdict.is_ok() {
