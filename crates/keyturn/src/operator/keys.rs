@@ -26,7 +26,9 @@ impl OperatorClient {
     /// As [`Self::register`], but it takes a key that was made beforehand, if there is one. This is
     /// for test networks, whose nodes may run in copies of the homes and would lack any later key.
     pub async fn register_prepared(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
-        match (self.registered(scheme).await?, self.files(scheme)?.pop()) {
+        // A key of a scheme that has been in force may have had its day.
+        let is_new = self.link.eras().await?.iter().all(|era| !era.suite.contains(scheme));
+        match (self.registered(scheme).await?, self.files(scheme)?.pop().filter(|_| is_new)) {
             ((Some(file), view), _) => Ok((file, self.unchanged(&view))),
             ((None, view), Some(file)) => {
                 self.send_registration(view, &file).await.map(|outcome| (file, outcome))

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use keyturn_api::{ErrorCode, Status, Validators};
-use keyturn_chain::Height;
 use keyturn_chain::control::view::{Ending, GovernanceView, Stage};
 use keyturn_chain::control::{Control, ProposalId, Ruling};
+use keyturn_chain::{Era, Height};
 use keyturn_client::{Error, Node};
 use keyturn_crypto::Hash;
 use tokio::time::{Instant, sleep, timeout};
@@ -51,6 +51,10 @@ impl NodeAccess {
 
     pub async fn view(&self) -> Result<GovernanceView> {
         Ok(self.persist(|node| async move { node.schedule().await }).await?.governance)
+    }
+
+    pub(super) async fn eras(&self) -> Result<Vec<Era>> {
+        Ok(self.persist(|node| async move { node.schedule().await }).await?.eras)
     }
 
     /// A view with every block that was committed at the call. The schedule is given in any state,

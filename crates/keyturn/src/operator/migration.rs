@@ -28,7 +28,7 @@ pub async fn migrate(
     let first = operator_clients.first().context("the network has no validators")?;
     let view = first.view().await?;
     if view.suite == suite {
-        let eras = first.link.node().schedule().await?.eras;
+        let eras = first.link.eras().await?;
         let era = eras.last().filter(|era| era.suite == suite);
         return Ok(era.map_or(view.height.next(), |era| era.from_height));
     }
