@@ -5,6 +5,7 @@
 mod approvals;
 mod audit;
 mod claims;
+mod earlier_log;
 mod epoch;
 mod export;
 mod fault;

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use keyturn_api::Holding;
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::{Body, Epochs, Header, Height};
-use keyturn_ledger::{Audited, Mismatch, State, Unaudited};
+use keyturn_ledger::{Audited, MemoryIndex, Mismatch, State, Unaudited};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::epoch::{Epoch, blocks};
-use crate::{ApprovedChange, Backing, Claim, Failure, Fault, Meter, Source};
+use crate::{ApprovedChange, Backing, Claim, Failure, Fault, Meter, Source, earlier_log};
 
 /// A group ends at either limit. Three groups are in memory at once.
 const GROUP_BYTES: usize = 16 << 20;
@@ -24,6 +24,7 @@ type Group<'a, T> = Vec<(&'a Header, Result<T, Fault>)>;
 
 pub(crate) struct Replay {
     state: State,
+    references: MemoryIndex,
     /// Execution has threads of its own. In one pool, its short parallel steps would each wait
     /// behind a whole group's signatures.
     pool: Arc<ThreadPool>,
@@ -38,12 +39,18 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub fn new(state: State, epochs: Epochs, counts_from: Height) -> Result<Self, Fault> {
+    pub fn new(
+        source: &dyn Source,
+        state: State,
+        epochs: Epochs,
+        counts_from: Height,
+    ) -> Result<Self, Fault> {
         let pool = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().div_ceil(4));
         let pool = Arc::new(pool.build().map_err(Fault::missing)?);
         let (changes, claims) = Default::default();
         let backings = Backing::standing_in(&state.governance().view()).collect();
         Ok(Self {
+            references: earlier_log::index_of(source, epochs, &state)?,
             state,
             pool,
             epochs,
@@ -100,7 +107,8 @@ impl Replay {
                 Mismatch::Pruned => Fault::missing(mismatch),
                 _ => Fault::bad(mismatch),
             };
-            let execution = audited.and_then(|body| self.state.audit(header, body).map_err(fault));
+            let execution = audited
+                .and_then(|body| self.references.audit(&self.state, header, body).map_err(fault));
             let execution = execution.map_err(|fault| {
                 fault.of(format_args!("the body of block {}", header.height)).at(header.height)
             })?;
@@ -115,6 +123,7 @@ impl Replay {
             if self.epochs.is_last(header.height) {
                 self.due = ApprovedChange::due_after(header, &self.state.governance().view());
             }
+            self.references.add(header.height, &execution.logged);
             self.state.apply(execution);
             let activated = due.filter(|due| self.has_activated(due));
             self.changes

@@ -87,7 +87,7 @@ impl Frontier {
 
     /// `None` unless there is one peak for each of [`Self::peak_ranges`].
     pub fn from_peaks(size: u64, peaks: Vec<Hash>) -> Option<Self> {
-        (peaks.len() == size.count_ones() as usize).then_some(Self { size, peaks })
+        Some(Self { size, peaks }).filter(Self::is_whole)
     }
 
     pub fn peaks(&self) -> &[Hash] {
@@ -99,10 +99,31 @@ impl Frontier {
     }
 
     pub fn push(&mut self, leaf: Hash) {
-        let merged = self.peaks.len().saturating_sub(self.size.trailing_ones() as usize);
-        let peak = self.peaks.drain(merged..).rfold(leaf, |right, left| node(&left, &right));
+        self.push_subtree(leaf, 0);
+    }
+
+    /// [`Self::push`] of each, faster than one by one.
+    pub fn push_all(&mut self, mut leaves: &[Hash]) {
+        while !leaves.is_empty() {
+            let height = self.size.trailing_zeros().min(leaves.len().ilog2());
+            let some = leaves.split_off(..1 << height).expect("so many are left");
+            let top = (0..height).fold(some.to_vec(), |level, _| parents(&level));
+            self.push_subtree(top[0], height);
+        }
+    }
+
+    /// Whether it has one peak for each of [`Self::peak_ranges`]. Only then does its root prove them.
+    pub fn is_whole(&self) -> bool {
+        self.peaks.len() == self.size.count_ones() as usize
+    }
+
+    /// Adds the `2^height` leaves under `root`. The size must be a multiple of their number.
+    fn push_subtree(&mut self, root: Hash, height: u32) {
+        let merged =
+            self.peaks.len().saturating_sub((self.size >> height).trailing_ones() as usize);
+        let peak = self.peaks.drain(merged..).rfold(root, |right, left| node(&left, &right));
         self.peaks.push(peak);
-        self.size += 1;
+        self.size += 1 << height;
     }
 
     pub fn root(&self) -> Hash {

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::Transfer;
+use keyturn_chain::{Height, Transfer};
 
 use crate::gate::Gated;
+use crate::lookup::Used;
 use crate::verify::{Verdict, Verifier};
-use crate::{Place, Refusal, State};
+use crate::{Answer, Place, Query, Refusal, State};
 
 /// What the open height would do with a transfer, or with one member of a bulk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -25,6 +26,8 @@ pub struct Admitting {
     verifier: Arc<Verifier>,
     gated: Vec<Gated>,
     cores: usize,
+    query: Option<Query>,
+    used: Used,
 }
 
 impl Admitting {
@@ -33,10 +36,21 @@ impl Admitting {
         Self { cores, ..self }
     }
 
+    /// What it must ask the index of the log. With no answer it misses the repeats of references that the
+    /// state has released, and calls them fit or expired.
+    pub fn query(&self) -> Option<Query> {
+        self.query.clone()
+    }
+
+    /// `answer` must be to its own [query](Self::query).
+    pub fn take_answer(&mut self, answer: Answer) {
+        (self.query, self.used) = (None, answer.used);
+    }
+
     /// One answer for each of `transfers`, which must be those given to [`State::admit_many`]. A
     /// bulk is fit if any member is, and a repeat if all are.
     pub fn verify<'a>(
-        self,
+        mut self,
         transfers: impl IntoIterator<Item = &'a Transfer>,
     ) -> Vec<Admissibility> {
         self.judge(&Vec::from_iter(transfers))
@@ -44,20 +58,22 @@ impl Admitting {
 
     /// As [`Self::verify`], but with one answer for each member of each transfer.
     pub fn verify_members<'a>(
-        self,
+        mut self,
         transfers: impl IntoIterator<Item = &'a Transfer>,
     ) -> Vec<Admissibility> {
         let transfers = Vec::from_iter(transfers);
-        let each = transfers.iter().zip(&self.gated).zip(self.judge(&transfers));
+        let wholes = self.judge(&transfers);
+        let each = transfers.iter().zip(&self.gated).zip(wholes);
         let members = each.flat_map(|((transfer, gated), whole)| {
-            let member = move |index| gated.repeat(index).map_or(whole, Admissibility::Repeat);
+            let member = move |index| gated.dropped(index).unwrap_or(whole);
             (0..transfer.order.member_count()).map(member)
         });
         members.collect()
     }
 
-    fn judge(&self, transfers: &[&Transfer]) -> Vec<Admissibility> {
+    fn judge(&mut self, transfers: &[&Transfer]) -> Vec<Admissibility> {
         assert_eq!(transfers.len(), self.gated.len(), "these are the transfers that were given");
+        self.used.mark(transfers.iter().copied(), &mut self.gated);
         let senders = self.gated.iter().map(|gated| gated.sender.as_ref().ok());
         let verdicts =
             self.verifier.verify_and_remember(transfers.iter().copied().zip(senders), self.cores);
@@ -79,14 +95,16 @@ impl State {
     pub fn admit_many<'a>(&self, transfers: impl IntoIterator<Item = &'a Transfer>) -> Admitting {
         let transfers = Vec::from_iter(transfers);
         let mut gated = self.gate(&transfers);
-        for (transfer, Gated { sender, repeats }) in transfers.iter().zip(&mut gated) {
-            let oldest = repeats.iter().map(|(_, place)| place.height).min();
-            if let Some(outcome) = oldest.filter(|_| sender.is_ok())
+        let is_forgotten_later = |used: &Height| self.log().is_none_or(|log| *used < log.since);
+        for (transfer, gated) in transfers.iter().zip(&mut gated) {
+            let oldest = gated.repeats().map(|place| place.height).min().filter(is_forgotten_later);
+            if let Some(outcome) = oldest.filter(|_| gated.sender.is_ok())
                 && outcome + self.window_blocks < transfer.order.last_valid
             {
-                *sender = Err(Admissibility::Refused(Refusal::OutlivesHold { outcome }));
+                gated.sender = Err(Admissibility::Refused(Refusal::OutlivesHold { outcome }));
             }
         }
-        Admitting { verifier: self.verifier.clone(), gated, cores: 1 }
+        let (query, used) = (self.open_query(transfers, None), Used::default());
+        Admitting { verifier: self.verifier.clone(), gated, cores: 1, query, used }
     }
 }

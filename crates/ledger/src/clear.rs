@@ -19,6 +19,8 @@ pub(crate) struct Cleared {
     pub receiver: Option<u32>,
     /// Whether the new keys' proof is valid, if the order has one.
     pub proved: bool,
+    /// Its sender's [room in the log](crate::gate::Sender::log_room), unless it has a `created`.
+    pub log_room: Option<u32>,
 }
 
 /// A transfer's order, and what the gate and its signatures made of it.
@@ -40,19 +42,21 @@ impl State {
         let mut new = Vec::with_capacity(transfers.size_hint().0);
         for Judged { order, gated, proved } in transfers {
             let authorized = gated.sender.as_ref().ok().zip(proved);
-            for (index, reference) in order.references().enumerate() {
+            for (index, (reference, created)) in order.names().enumerate() {
                 let place = cleared.next().expect("each member has a place");
-                let Some((sender, proved)) = authorized.filter(|_| gated.repeat(index).is_none())
+                let Some((sender, proved)) = authorized.filter(|_| gated.dropped(index).is_none())
                 else {
                     *place = None;
                     continue;
                 };
                 let held = LogKey { sender: sender.number, reference };
+                let log_room = created.is_none().then_some(sender.log_room);
                 if let Some(known) = place {
-                    (known.held, known.proved) = (held, proved);
+                    (known.held, known.proved, known.log_room) = (held, proved, log_room);
                     continue;
                 }
-                let blank = Cleared { id: TransferId::default(), held, receiver: None, proved };
+                let blank =
+                    Cleared { id: TransferId::default(), held, receiver: None, proved, log_room };
                 new.push((order, index, place.insert(blank)));
             }
         }

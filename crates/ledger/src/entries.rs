@@ -3,11 +3,12 @@
 
 use std::collections::VecDeque;
 
-use keyturn_chain::{Amount, Entry, Height, Order, Role, SentOrder};
-use keyturn_crypto::{Hash, ProtocolVersion, Rule};
+use keyturn_chain::{Amount, Entry, Memory, Order, Posting, Profile, Role, SentOrder};
+use keyturn_crypto::{Hash, Rule};
 
 use crate::accounts::Record;
 use crate::parallel;
+use crate::rules::Rules;
 use crate::settle::Decided;
 use crate::touched::Touched;
 
@@ -23,14 +24,15 @@ const VACANT: u32 = u32::MAX;
 /// How many members' accounts are fetched from memory together. They must then stay in the cache.
 const LOOK_AHEAD: usize = 128;
 
-/// Brings the postings of `touched` up to date with the block at `height`.
+/// Brings the postings of `touched` up to date with the open height's block. It hashes no entry if it is
+/// given the postings that a body has `recorded`, and takes the running hashes from those.
 pub fn post(
-    height: Height,
-    version: ProtocolVersion,
+    rules: &Rules<'_>,
+    recorded: Option<&[Posting]>,
     decided: &[Decided<'_>],
     touched: &mut Touched<'_>,
 ) {
-    let Touched { records, tallies, .. } = touched;
+    let Touched { records, tallies, posted, .. } = touched;
     // The shares have about as many entries each, however unevenly the accounts are used.
     let most = (2 * decided.len()).div_ceil(parallel::cores_for(decided.len()));
     let (mut shares, mut rest, mut first) = (Vec::new(), &mut records[..], 0);
@@ -46,23 +48,28 @@ pub fn post(
     }
     parallel::for_each(decided.len(), shares, |(first, share)| {
         let tallies = &tallies[first..];
-        post_to(first as u32, share, (height, version), decided);
+        post_to(first as u32, share, rules, recorded.is_none(), decided);
         let mut both = share.iter().zip(tallies);
         debug_assert!(both.all(|((_, record), tally)| record.posting.balance == tally.balance));
     });
+    for (&slot, posting) in posted.iter().zip(recorded.unwrap_or_default()) {
+        records[slot as usize].1.posting.entries_hash = posting.entries_hash;
+    }
 }
 
 /// Posts those entries that belong to `accounts`, whose slots start at `first`.
 fn post_to(
     first: u32,
     accounts: &mut [(u32, Record)],
-    (height, version): (Height, ProtocolVersion),
+    rules: &Rules<'_>,
+    hashes_entries: bool,
     decided: &[Decided<'_>],
 ) {
     let len = accounts.len();
     let own = |slot: u32| Some(slot.wrapping_sub(first) as usize).filter(|at| *at < len);
     let (mut entries, mut ours) = (Unhashed::new(), Vec::with_capacity(LOOK_AHEAD));
-    let mut orders = version.has(Rule::SentRecords).then(Unhashed::new);
+    let (height, has_profiles) = (rules.height, rules.has(Rule::LastingReferences));
+    let mut orders = (rules.has(Rule::SentRecords) && !has_profiles).then(Unhashed::new);
     for (start, some) in (0..).step_by(LOOK_AHEAD).zip(decided.chunks(LOOK_AHEAD)) {
         let is_ours = |it: &Decided<'_>| own(it.sender).or(own(it.receiver)).is_some();
         ours.extend((start..).zip(some).filter(|(_, it)| is_ours(it)));
@@ -80,18 +87,37 @@ fn post_to(
                         sent.count(height);
                         orders.push(slot, order, accounts);
                     }
+                } else if has_profiles {
+                    let profile = accounts[slot].1.start_profile();
+                    if entry.role != Role::Receiver {
+                        remember(profile, entry.details.created, rules);
+                    }
                 }
                 let posting = &mut accounts[slot].1.posting;
                 let balance = (i128::from(posting.balance.0) + entry.change()).try_into();
                 posting.balance = Amount(balance.expect("settlement has checked the funds"));
                 posting.entries += 1;
-                entries.push(slot, Entry { balance: posting.balance, ..entry }, accounts);
+                if hashes_entries {
+                    entries.push(slot, Entry { balance: posting.balance, ..entry }, accounts);
+                }
             });
         }
     }
     entries.finish(accounts);
     if let Some(orders) = orders {
         orders.finish(accounts);
+    }
+}
+
+/// Takes an account's own order into its profile.
+#[inline]
+fn remember(profile: &mut Profile, created: Option<u64>, rules: &Rules<'_>) {
+    match (created, &mut profile.memory) {
+        (None, _) => profile.logged.add(rules.epoch, 1),
+        (Some(created), Memory::Dated(floor)) => {
+            floor.cover(created, rules.height, rules.window_blocks)
+        }
+        (Some(_), Memory::Lasting { .. }) => unreachable!("the gate drops such an order"),
     }
 }
 

@@ -5,18 +5,20 @@ use std::sync::Arc;
 use keyturn_chain::control::{Control, Ruling};
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
-    Body, Committee, Contents, EpochCursor, Header, Posting, Round, StateSummary, StoredHeader,
-    TransferId, Tree,
+    Body, Committee, Contents, EpochCursor, Header, LogEntry, Posting, Round, StateSummary,
+    StoredHeader, TransferId, Tree,
 };
 use keyturn_crypto::{Hash, Rule};
 use keyturn_governance::Governance;
 
 use crate::clock::Clock;
 use crate::listing::Listing;
-use crate::settle::{Form, Settled};
+use crate::lookup::REQUIRES_ANSWERS;
+use crate::rules::Rules;
+use crate::settle::{Form, Settled, references_of};
 use crate::simulation::{self, ExecutionKey};
 use crate::{
-    Mismatch, PreVerified, State, Verifying, accounts, entries, parallel, references, trees,
+    Log, Mismatch, PreVerified, State, Verifying, accounts, entries, parallel, references, trees,
 };
 
 /// A block that has been executed, and has not yet changed the state.
@@ -28,6 +30,8 @@ pub struct Execution {
     pub paths: Arc<Levels>,
     /// The id of each of the body's transfers.
     pub ids: Arc<Vec<TransferId>>,
+    /// What it adds to the log.
+    pub logged: Arc<Vec<LogEntry>>,
     pub(crate) transition: Transition,
 }
 
@@ -40,6 +44,7 @@ pub(crate) struct Transition {
     summary: StateSummary,
     accounts: accounts::Change,
     references: references::Change,
+    log: Option<Log>,
     governance: Governance,
     clock: Clock,
 }
@@ -47,6 +52,7 @@ pub(crate) struct Transition {
 pub(crate) struct Results {
     pub controls: Vec<(Control, Ruling)>,
     pub ids: Vec<TransferId>,
+    pub logged: Vec<LogEntry>,
     pub postings: Vec<Posting>,
     pub transition: Transition,
 }
@@ -103,6 +109,9 @@ impl Execution {
 impl State {
     /// Executes a new block at the open height, first proposed in `round`. No content of a batch
     /// makes it fail: what is not fit is dropped.
+    ///
+    /// # Panics
+    /// If a batch still has a [query](PreVerified::query).
     pub fn execute(
         &self,
         round: Round,
@@ -110,6 +119,11 @@ impl State {
         batches_hash: Hash,
         batches: &[PreVerified],
     ) -> Execution {
+        let is_answered = || batches.iter().all(|batch| batch.query(self).is_none());
+        assert!(
+            !REQUIRES_ANSWERS || is_answered(),
+            "no reference counts as free without a look-up"
+        );
         let execute = || {
             let batches = self.finish_pre_verifying(batches, |verifying| verifying.run(1));
             self.execute_batches(round, clock_ms, batches_hash, &batches)
@@ -119,8 +133,8 @@ impl State {
         self.retime((hooks.share)(key, &execute), clock_ms)
     }
 
-    /// As [`Self::execute`], but it takes each signature that has no verdict yet for valid. The result
-    /// is of use only if it gives a committed header.
+    /// As [`Self::execute`], but it takes each signature that has no verdict yet for valid, and needs
+    /// no look-up. The result is of use only if it gives a committed header.
     pub fn execute_trusting(
         &self,
         round: Round,
@@ -156,7 +170,7 @@ impl State {
         };
         let ((posting_tree, results), (paths, witness_tree, listing)) =
             parallel::join(count, conclude, list);
-        let Results { controls, ids, postings, transition } = results;
+        let Results { controls, ids, logged, postings, transition } = results;
         let Listing { transfers, witnesses, .. } = listing;
         let body =
             Body { clock_ms, batches: batches_hash, witnesses, controls, transfers, postings };
@@ -166,6 +180,7 @@ impl State {
             contents,
             paths: Arc::new(paths),
             ids: Arc::new(ids),
+            logged: Arc::new(logged),
             transition,
         }
     }
@@ -192,7 +207,7 @@ impl State {
     /// # Panics
     /// If the block was executed on another state.
     pub fn apply(&mut self, execution: Execution) {
-        let Transition { from, summary, accounts, references, governance, clock, .. } =
+        let Transition { from, summary, accounts, references, log, governance, clock, .. } =
             execution.transition;
         assert_eq!(from, self.root(), "an execution applies to the state that made it");
         let supply = self.accounts.supply();
@@ -200,7 +215,7 @@ impl State {
             (|| self.accounts.apply(accounts), || self.references.apply(references));
         parallel::join(execution.body.transfers.len(), apply, hold);
         assert_eq!(supply, self.accounts.supply(), "the supply never changes");
-        (self.summary, self.governance, self.clock) = (summary, governance, clock);
+        (self.summary, self.log, self.governance, self.clock) = (summary, log, governance, clock);
     }
 
     /// All that a block does once its transfers are settled.
@@ -214,27 +229,28 @@ impl State {
         if let Some(hooks) = simulation::hooks() {
             (hooks.count_payments)(decided.len());
         }
-        let height = self.height().next();
+        let rules @ Rules { height, .. } = Rules::of(self);
         let change_accounts = || {
-            entries::post(height, self.committee().version, &decided, &mut touched);
+            entries::post(&rules, None, &decided, &mut touched);
             let posting = |slot: &u32| touched.records[*slot as usize].1.posting;
             let postings = parallel::map(&touched.posted, posting);
             let converts = self.governance.has(Rule::ShortLeaves);
             (postings, self.accounts.change(touched.into_posted(), converts))
         };
         let change_references = || {
-            let cleared = decided.iter().map(|it| it.member.cleared);
-            let (ids, used): (Vec<_>, Vec<_>) = cleared.map(|it| (it.id, it.held)).unzip();
-            (ids, self.references.change(height, self.window_blocks, &used))
+            let ids = decided.iter().map(|it| it.member.cleared.id).collect();
+            let (used, logged) = references_of(&decided, &rules);
+            let references = self.references.change(height, self.window_blocks, &used);
+            (ids, references, self.log_after(&logged), logged)
         };
-        let ((postings, accounts), (ids, references)) =
+        let ((postings, accounts), (ids, references, log, logged)) =
             parallel::join(decided.len(), change_accounts, change_references);
         let mut governance = self.governance.clone();
         governance.keep_quotas(quotas);
         let controls = governance.run(round, controls);
         let clock = self.clock.after(clock_ms);
         let summary = StateSummary {
-            log: None,
+            log: log.as_ref().map(Log::summary),
             height,
             accounts: accounts.tree(),
             key_widths: accounts.widths.digest(),
@@ -243,8 +259,17 @@ impl State {
             clock: clock.digest(),
         };
         let (from, committee) = (self.root(), self.committee().hash());
-        let transition =
-            Transition { from, round, committee, summary, accounts, references, governance, clock };
-        Results { controls, ids, postings, transition }
+        let transition = Transition {
+            from,
+            round,
+            committee,
+            summary,
+            accounts,
+            references,
+            log,
+            governance,
+            clock,
+        };
+        Results { controls, ids, logged, postings, transition }
     }
 }

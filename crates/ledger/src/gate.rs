@@ -1,58 +1,21 @@
 //! The gate: every check of a transfer against the state before its block, except of its signatures.
 
 use keyturn_chain::control::{Grant, GrantPath, Holder};
-use keyturn_chain::{Action, Height, LogKey, Order, Transfer};
+use keyturn_chain::{Action, LogKey, Order, Place, Transfer};
 use keyturn_crypto::{Owner, ProtocolVersion, Rule, SignatureError};
 
 use crate::accounts::{AccountKeys, Record};
 use crate::parallel::{self, ITEMS_A_JOB};
 use crate::rules::{Rules, is_classical};
-use crate::{Admissibility, Place, State};
-
-/// Why a transfer is not fit for the open height.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
-    #[error("the transfer is longer than {0} bytes")]
-    TooLarge(usize),
-    #[error("the bulk has {0} payments, and may have at most {most}", most = Order::MAX_MEMBERS)]
-    TooManyPayments(usize),
-    #[error("bulks and claims need protocol version 3, which the network has not activated")]
-    NeedsVersion3,
-    #[error(
-        "joint accounts, long orders and signatures on a digest need protocol version 4, which the \
-         network has not activated"
-    )]
-    NeedsVersion4,
-    #[error(
-        "the long order is not its sender's next: it has its outcome already, another order has \
-         voided it, or the one before it has not settled"
-    )]
-    OutOfTurn,
-    #[error("the sender has no account")]
-    UnknownSender,
-    #[error("the transfer expired at height {last_valid}, and the next block is {open}")]
-    Expired { last_valid: Height, open: Height },
-    #[error("the last valid height is {last_valid}, and may be at most {most}")]
-    TooFarAhead { last_valid: Height, most: Height },
-    #[error("the sender's account is frozen, since it has no post-quantum key")]
-    Frozen,
-    #[error("the account is not frozen, or no proposal in force grants it these keys")]
-    NotGranted,
-    /// Only admission refuses this. A block would drop that member and publish it, still signed.
-    #[error(
-        "a payment of this bulk already has an outcome, at height {outcome}, and the bulk would \
-         outlive the hold on its reference: sign the others again without it"
-    )]
-    OutlivesHold { outcome: Height },
-    #[error("the transfer is not signed by the sender's keys: {0}")]
-    Signature(SignatureError),
-}
+use crate::{Admissibility, Refusal, State};
 
 /// An account, and the keys that must have signed its transfer in some state.
 #[derive(Debug, Clone)]
 pub(crate) struct Sender {
     pub number: u32,
     pub keys: AccountKeys,
+    /// How many more entries it may add to the log in this epoch.
+    pub log_room: u32,
 }
 
 impl Sender {
@@ -66,18 +29,39 @@ impl Sender {
 /// What the gate makes of one transfer.
 #[derive(Debug, Clone)]
 pub(crate) struct Gated {
+    /// That of its sender's account, if there is one.
+    pub number: Option<u32>,
     /// Its sender, unless all of it is dropped whatever its signatures are.
     pub sender: Result<Sender, Admissibility>,
-    /// Those members whose references are held, by their places in the transfer, in order.
-    pub repeats: Vec<(u32, Place)>,
+    /// Those members that are dropped by themselves, by their places in the transfer, in order.
+    members: Vec<(u32, Admissibility)>,
 }
 
 impl Gated {
-    /// The transfer that holds the reference of the member at `index`.
+    /// Why the member at `index` is dropped by itself.
     #[inline]
-    pub fn repeat(&self, index: usize) -> Option<Place> {
-        let found = self.repeats.binary_search_by_key(&index, |(at, _)| *at as usize);
-        found.ok().map(|at| self.repeats[at].1)
+    pub fn dropped(&self, index: usize) -> Option<Admissibility> {
+        let found = self.members.binary_search_by_key(&index, |(at, _)| *at as usize);
+        found.ok().map(|at| self.members[at].1)
+    }
+
+    /// The transfers that have used its members' references.
+    pub fn repeats(&self) -> impl Iterator<Item = Place> {
+        self.members.iter().filter_map(|(_, why)| match why {
+            Admissibility::Repeat(place) => Some(*place),
+            _ => None,
+        })
+    }
+
+    /// Sets which members of `order` are dropped. If all are, so is the whole: as a repeat only if each
+    /// of them is one.
+    #[inline]
+    pub fn drop_members(&mut self, members: Vec<(u32, Admissibility)>, order: &Order) {
+        if members.len() == order.member_count() {
+            let refused = members.iter().find(|(_, why)| matches!(why, Admissibility::Refused(_)));
+            self.sender = Err(refused.unwrap_or(&members[0]).1);
+        }
+        self.members = members;
     }
 }
 
@@ -89,7 +73,7 @@ impl State {
     }
 
     fn gate_some(&self, transfers: &[&Transfer]) -> Vec<Gated> {
-        let rules = Rules::of(&self.governance);
+        let rules = Rules::of(self);
         let numbers = self.accounts.numbers(transfers.iter().map(|it| &it.order.sender));
         let mut held = Vec::with_capacity(transfers.len());
         for (transfer, number) in transfers.iter().zip(&numbers) {
@@ -100,18 +84,22 @@ impl State {
         let judge = |(transfer, number): (&&Transfer, Option<u32>)| {
             let Some(number) = number else {
                 let sender = Err(Admissibility::Refused(Refusal::UnknownSender));
-                return Gated { sender, repeats: Vec::new() };
+                return Gated { number, sender, members: Vec::new() };
             };
-            let members = transfer.order.member_count();
-            let places = (0..members as u32).zip(&mut places);
-            let repeats: Vec<_> = places.filter_map(|(at, place)| Some((at, place?))).collect();
-            let sender = if repeats.len() == members {
-                Err(Admissibility::Repeat(repeats[0].1))
-            } else {
-                let keys = self.signer(&rules, transfer, self.accounts.record(number));
-                keys.map(|keys| Sender { number, keys }).map_err(Admissibility::Refused)
-            };
-            Gated { sender, repeats }
+            let (order, account) = (&transfer.order, self.accounts.record(number));
+            let log_room = rules.log_room(&account.standing);
+            let sender = self.signer(&rules, transfer, account);
+            let sender = sender.map(|keys| Sender { number, keys, log_room });
+            let members = (0..).zip(order.names()).zip(&mut places);
+            let dropped = members.filter_map(|((at, (_, created)), place)| {
+                let refused = || rules.check_member(order, created, &account.standing).err();
+                let refused = || sender.is_ok().then(refused)?.map(Admissibility::Refused);
+                Some((at, place.map(Admissibility::Repeat).or_else(refused)?))
+            });
+            let (dropped, sender) = (dropped.collect(), sender.map_err(Admissibility::Refused));
+            let mut gated = Gated { number: Some(number), sender, members: Vec::new() };
+            gated.drop_members(dropped, order);
+            gated
         };
         transfers.iter().zip(numbers).map(judge).collect()
     }
@@ -133,11 +121,13 @@ impl State {
         } else if last_valid > most {
             Err(Refusal::TooFarAhead { last_valid, most })
         } else if since > rules.version {
-            Err(if since == ProtocolVersion::V3 {
-                Refusal::NeedsVersion3
-            } else {
-                Refusal::NeedsVersion4
+            Err(match since {
+                ProtocolVersion::V3 => Refusal::NeedsVersion3,
+                ProtocolVersion::V4 => Refusal::NeedsVersion4,
+                _ => Refusal::NeedsVersion5,
             })
+        } else if order.after().is_some() && rules.has(Rule::LastingReferences) {
+            Err(Refusal::AfterRetired)
         } else if order.member_count() > Order::MAX_MEMBERS {
             Err(Refusal::TooManyPayments(order.member_count()))
         } else if is_longer_than(transfer, max_bytes) {
@@ -179,8 +169,9 @@ impl State {
 
 #[inline]
 fn is_longer_than(transfer: &Transfer, max_bytes: usize) -> bool {
-    // The longest bulk's order is under half of the limit.
-    let is_surely_small = matches!(transfer.order.action, Action::Pay { .. } | Action::Bulk { .. })
-        && transfer.signatures.0.len() < max_bytes / 2;
+    /// More than a payment takes with the longest details, even with all that its order adds.
+    const PAYMENT_BYTES: usize = 256;
+    let most = transfer.order.member_count() * PAYMENT_BYTES + transfer.signatures.0.len() + 8;
+    let is_surely_small = transfer.order.action.keys().is_none() && most <= max_bytes;
     !is_surely_small && !borsh::object_length(transfer).is_ok_and(|len| len <= max_bytes)
 }

@@ -9,8 +9,9 @@ use keyturn_crypto::Hash;
 
 use crate::clear::{Cleared, Judged};
 use crate::gate::{Gated, Sender};
+use crate::lookup::Used;
 use crate::verify::{Verdict, Verifier};
-use crate::{Batch, State, cost};
+use crate::{Answer, Batch, Query, State, cost};
 
 /// A batch with verdicts on none, some or all of its transfers. Execution checks the rest, so its
 /// result never depends on whether, or at which height, a batch was pre-verified.
@@ -18,6 +19,7 @@ use crate::{Batch, State, cost};
 pub struct PreVerified {
     batch: Arc<Batch>,
     verdicts: Arc<Vec<Option<Verdict>>>,
+    answer: Option<Answer>,
     /// A place for each member of each transfer, once any was looked at.
     cleared: Arc<Vec<Option<Cleared>>>,
     /// How many of its first transfers were looked at since [`Self::reopen`], and their members.
@@ -62,7 +64,30 @@ impl PreVerified {
     /// stand are not reached twice.
     pub fn reopen(&mut self) {
         let (verdicts, cleared) = (self.verdicts.clone(), self.cleared.clone());
-        *self = Self { verdicts, cleared, ..self.batch.clone().into() };
+        *self = Self { verdicts, cleared, answer: self.answer.take(), ..self.batch.clone().into() };
+    }
+
+    /// What the index of the log must answer before `state` can execute the batch.
+    pub fn query(&self, state: &State) -> Option<Query> {
+        let mut query = state.open_query(&self.batch.transfers, self.answer.as_ref())?;
+        query.batch = Some(self.batch.hash());
+        Some(query)
+    }
+
+    /// If the answer shows new repeats, the batch is [reopened](Self::reopen).
+    ///
+    /// # Panics
+    /// Unless `answer` is to a [query](Self::query) about this batch.
+    pub fn take_answer(&mut self, answer: Answer) {
+        assert_eq!(answer.batch, Some(self.batch.hash()), "an answer is about one batch");
+        if answer.used != self.used() {
+            self.reopen();
+        }
+        self.answer = Some(answer);
+    }
+
+    fn used(&self) -> Used {
+        Used::of(self.answer.as_ref())
     }
 
     pub(crate) fn transfers(&self) -> impl Iterator<Item = (&Transfer, Option<&Verdict>)> {
@@ -135,6 +160,8 @@ pub struct Verifying {
     /// That of the state whose gate they have passed.
     root: Hash,
     parts: Vec<(Arc<Batch>, Range<usize>)>,
+    /// For each part, the repeats that the index had shown by then.
+    used: Vec<Used>,
     /// For each transfer of each part: what the gate made of it, and whether it still needs a verdict.
     gated: Vec<Gated>,
     is_unknown: Vec<bool>,
@@ -182,6 +209,7 @@ impl From<Arc<Batch>> for PreVerified {
     fn from(batch: Arc<Batch>) -> Self {
         Self {
             verdicts: Arc::default(),
+            answer: None,
             cleared: Arc::default(),
             seen: 0,
             seen_members: 0,
@@ -247,26 +275,32 @@ impl State {
         let taken = batches.into_iter().map(|batch| (batch, batch.next(&mut budget)));
         let taken = Vec::from_iter(taken.filter(|(_, positions)| !positions.is_empty()));
         let parts = Vec::from_iter(taken.iter().map(|(it, all)| (it.batch.clone(), all.clone())));
-        let gated = self.gate(&Vec::from_iter(transfers_of(&parts)));
+        let used = Vec::from_iter(taken.iter().map(|(batch, _)| batch.used()));
+        let mut gated = self.gate(&Vec::from_iter(transfers_of(&parts)));
+        let mut rest = &mut gated[..];
+        for ((batch, positions), used) in parts.iter().zip(&used) {
+            let own = rest.split_off_mut(..positions.len()).expect("each transfer was gated");
+            used.mark(&batch.transfers[positions.clone()], own);
+        }
         let places = taken.into_iter().flat_map(|(batch, all)| all.map(move |at| (batch, at)));
         let is_unknown = places.zip(&gated).map(|((batch, at), gated)| {
             gated.sender.as_ref().is_ok_and(|sender| !batch.knows(at, sender))
         });
         let (verifier, root, is_unknown) =
             (self.verifier.clone(), self.root(), is_unknown.collect());
-        (!parts.is_empty()).then_some(Verifying { verifier, root, parts, gated, is_unknown })
+        (!parts.is_empty()).then_some(Verifying { verifier, root, parts, used, gated, is_unknown })
     }
 
     /// Gives the verdicts to their `batches`, which come in the order of [`Verdicts::batches`]. If the
-    /// state has moved on meanwhile, their transfers will pass its gate anew.
+    /// state has moved on meanwhile, or repeats were found, their transfers will pass the gate anew.
     pub fn take_verdicts<'a>(
         &self,
-        Verdicts(Verifying { root, parts, gated, .. }, verdicts): Verdicts,
+        Verdicts(Verifying { root, parts, used, gated, .. }, verdicts): Verdicts,
         batches: impl Iterator<Item = Option<&'a mut PreVerified>>,
     ) {
         let (mut verdicts, mut gated) = (verdicts.into_iter(), &gated[..]);
         let (mut judged, mut places) = (Vec::with_capacity(gated.len()), Vec::new());
-        for ((batch, positions), known) in parts.iter().zip(batches) {
+        for (((batch, positions), used), known) in parts.iter().zip(used).zip(batches) {
             let own = gated.split_off(..positions.len()).expect("each transfer was gated");
             let fresh = verdicts.by_ref().take(positions.len());
             let Some(known) = known else {
@@ -274,7 +308,7 @@ impl State {
                 continue;
             };
             known.learn(positions.start, fresh);
-            if root == self.root() && known.seen == positions.start {
+            if root == self.root() && known.seen == positions.start && known.used() == used {
                 known.count(own);
                 judged.extend(positions.clone().zip(own).map(|(at, gated)| {
                     let proved = known.verdicts[at].as_ref().and_then(Verdict::proved_if_signed);

@@ -12,9 +12,10 @@ use crate::clear::Judged;
 use crate::execute::Results;
 use crate::gate::{Gated, Sender};
 use crate::listing::Listing;
-use crate::settle::Form;
+use crate::lookup::Used;
+use crate::settle::{Form, Settled};
 use crate::verify::{Verdict, Verifier};
-use crate::{Execution, State, trees};
+use crate::{Answer, Execution, Query, State, trees};
 
 /// Why a body does not give its header.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -52,6 +53,19 @@ pub struct Audited {
     /// As [`Body::signed_transfers`] gives them.
     signed: Option<Vec<Transfer>>,
     verdicts: Vec<Option<Verdict>>,
+    answer: Option<Answer>,
+}
+
+impl Audited {
+    /// What the index of the log must answer before `state` can [audit](State::audit) the body.
+    pub fn query(&self, state: &State) -> Option<Query> {
+        state.open_query(self.signed.iter().flatten(), self.answer.as_ref())
+    }
+
+    /// `answer` must be to its own [query](Self::query).
+    pub fn take_answer(&mut self, answer: Answer) {
+        self.answer = Some(answer);
+    }
 }
 
 #[derive(Debug)]
@@ -80,13 +94,13 @@ impl Unaudited {
         let Self { verifier, body, signed, senders } = self;
         let jobs = signed.iter().flatten().zip(senders.iter().map(Option::as_ref));
         let verdicts = verifier.verify(jobs, 1);
-        Audited { verifier, body: Hashed::new(body), signed, verdicts }
+        Audited { verifier, body: Hashed::new(body), signed, verdicts, answer: None }
     }
 }
 
 impl State {
     /// Executes the body of the open height's committed `header`, and trusts its transfers'
-    /// signatures. So it needs no witnesses.
+    /// signatures and that the log lacks their references. So it needs no witnesses and no look-up.
     pub fn replay(
         &self,
         header: &Header,
@@ -94,17 +108,8 @@ impl State {
     ) -> Result<Execution, Mismatch> {
         let hashed = Hashed::new(body.into());
         let body = self.check_form(header, &hashed)?;
-        let transfers: Vec<_> = body.transfers.iter().map(|(transfer, _)| transfer).collect();
-        let proved =
-            body.transfers.iter().map(|(_, it)| Some(*it != Outcome::Rejected(Reason::BadProof)));
-        let (outcomes, results) =
-            self.rerun(header, body, (Form::Listed, &transfers), &self.gate(&transfers), proved);
-        let outcomes = body.transfers.iter().zip(&outcomes);
-        for (position, ((_, recorded), outcome)) in outcomes.enumerate() {
-            if outcome.ok_or(Mismatch::Dropped(position))? != *recorded {
-                return Err(Mismatch::Outcome(position));
-            }
-        }
+        let (outcomes, results) = self.settle_listed(body, |it| self.conclude_as(header, body, it));
+        check_outcomes(body, &outcomes)?;
         compare(header, hashed, results)
     }
 
@@ -114,21 +119,30 @@ impl State {
         let body = body.into();
         let signed = body.signed_transfers();
         let numbers = self.accounts.numbers(signed.iter().flatten().map(|it| &it.order.sender));
-        let sender = |number| Sender { number, keys: self.accounts.record(number).keys.clone() };
+        let sender = |number| Sender {
+            number,
+            keys: self.accounts.record(number).keys.clone(),
+            log_room: 0,
+        };
         let senders = numbers.into_iter().map(|number| number.map(sender)).collect();
         Unaudited { verifier: Verifier::for_audit(self.network), body, signed, senders }
     }
 
     /// As [`Self::replay`], but trusts nothing.
+    ///
+    /// # Panics
+    /// If `audited` still has a [query](Audited::query).
     pub fn audit(&self, header: &Header, audited: Audited) -> Result<Execution, Mismatch> {
-        let Audited { verifier, body: hashed, signed, verdicts } = audited;
+        assert!(audited.query(self).is_none(), "no reference counts as free without a look-up");
+        let Audited { verifier, body: hashed, signed, verdicts, answer } = audited;
         let body = self.check_form(header, &hashed)?;
         let signed = signed.ok_or(match body.witnesses {
             Witnesses::Pruned(_) => Mismatch::Pruned,
             _ => Mismatch::Listing,
         })?;
         let transfers: Vec<_> = signed.iter().collect();
-        let gated = self.gate(&transfers);
+        let mut gated = self.gate(&transfers);
+        Used::of(answer.as_ref()).mark(&signed, &mut gated);
         let unverified = gated.iter().zip(&verdicts).map(|(gated, verdict)| {
             let sender = gated.sender.as_ref().ok();
             sender.filter(|sender| !verdict.as_ref().is_some_and(|it| it.stands_for(sender)))
@@ -136,8 +150,9 @@ impl State {
         let fresh = verifier.verify(signed.iter().zip(unverified), 1);
         let proved =
             fresh.into_iter().zip(verdicts).map(|(new, old)| new.or(old)?.proved_if_signed());
-        let (outcomes, results) =
-            self.rerun(header, body, (Form::Signed, &transfers), &gated, proved);
+        let (outcomes, results) = self.rerun((Form::Signed, &transfers), &gated, proved, |it| {
+            self.conclude_as(header, body, it)
+        });
         let offered = signed.iter().map(|transfer| (transfer, None));
         let listing = Listing::new(self.committee().version, offered, &outcomes);
         for (position, (transfer, recorded)) in body.transfers.iter().enumerate() {
@@ -168,15 +183,31 @@ impl State {
         is_right.then_some(&**body).ok_or(Mismatch::Listing)
     }
 
-    /// `gated` and [`proved`](Judged::proved) have an item for each of `transfers`.
-    fn rerun(
+    /// Settles the transfers that `body` lists, with their signatures taken for valid.
+    pub(crate) fn settle_listed<T>(
         &self,
-        header: &Header,
         body: &Body,
+        then: impl FnOnce(Settled<'_>) -> T,
+    ) -> (Vec<Option<Outcome>>, T) {
+        let transfers: Vec<_> = body.transfers.iter().map(|(transfer, _)| transfer).collect();
+        let proved =
+            body.transfers.iter().map(|(_, it)| Some(*it != Outcome::Rejected(Reason::BadProof)));
+        self.rerun((Form::Listed, &transfers), &self.gate(&transfers), proved, then)
+    }
+
+    fn conclude_as(&self, header: &Header, body: &Body, settled: Settled<'_>) -> Results {
+        let controls = body.controls.iter().map(|(control, _)| control).collect();
+        self.conclude(header.round, body.clock_ms, controls, settled)
+    }
+
+    /// `gated` and [`proved`](Judged::proved) have an item for each of `transfers`.
+    fn rerun<T>(
+        &self,
         (form, transfers): (Form, &[&Transfer]),
         gated: &[Gated],
         proved: impl Iterator<Item = Option<bool>>,
-    ) -> (Vec<Option<Outcome>>, Results) {
+        then: impl FnOnce(Settled<'_>) -> T,
+    ) -> (Vec<Option<Outcome>>, T) {
         let orders = transfers.iter().map(|transfer| &transfer.order);
         let mut cleared = vec![None; orders.clone().map(Order::member_count).sum()];
         let each = orders.clone().zip(gated).zip(proved);
@@ -184,10 +215,19 @@ impl State {
             each.map(|((order, gated), proved)| Judged { order, gated, proved }),
             cleared.iter_mut(),
         );
-        let controls = body.controls.iter().map(|(control, _)| control).collect();
         let (outcomes, settled) = self.settle(form, orders, &[&cleared]);
-        (outcomes, self.conclude(header.round, body.clock_ms, controls, settled))
+        (outcomes, then(settled))
     }
+}
+
+/// `outcomes` are those that settlement has given to the transfers that `body` lists.
+pub(crate) fn check_outcomes(body: &Body, outcomes: &[Option<Outcome>]) -> Result<(), Mismatch> {
+    for (position, ((_, recorded), outcome)) in body.transfers.iter().zip(outcomes).enumerate() {
+        if outcome.ok_or(Mismatch::Dropped(position))? != *recorded {
+            return Err(Mismatch::Outcome(position));
+        }
+    }
+    Ok(())
 }
 
 /// Checks all that is left once the transfers have their recorded outcomes.
@@ -204,6 +244,7 @@ fn compare(header: &Header, hashed: Hashed, results: Results) -> Result<Executio
         contents,
         paths: Arc::new(paths),
         ids: Arc::new(results.ids),
+        logged: Arc::new(results.logged),
         transition: results.transition,
     };
     execution.check(header).map(|()| execution)

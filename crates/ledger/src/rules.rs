@@ -1,12 +1,11 @@
 //! What the protocol version and the proposals in force ask of a block's transfers.
 
 use keyturn_chain::control::{AccountRules, ClassicalAccounts};
-use keyturn_chain::{AccountId, Transfer};
+use keyturn_chain::{AccountId, Action, Floor, Height, LastingLimits, Order, Standing, Transfer};
 use keyturn_crypto::{Owner, ProtocolVersion, Rule, Suite};
-use keyturn_governance::Governance;
 
-use crate::State;
 use crate::accounts::AccountKeys;
+use crate::{Refusal, State};
 
 /// The most accounts that a block opens. It is below the accounts that a block converts to short
 /// leaves, so the conversion catches up with them.
@@ -21,18 +20,36 @@ pub struct Capacity {
     pub bytes: usize,
     pub outcomes: usize,
     pub openings: usize,
+    /// Entries of the log.
+    pub lasting: usize,
 }
 
 impl Capacity {
     pub const UNLIMITED: Self =
-        Self { bytes: usize::MAX, outcomes: usize::MAX, openings: usize::MAX };
+        Self { bytes: usize::MAX, outcomes: usize::MAX, openings: usize::MAX, lasting: usize::MAX };
+
+    /// The part of a block that `order` takes, in outcomes. An opening or a lasting reference counts as
+    /// its part of the limit on those, if that is more.
+    pub fn places(&self, order: &Order) -> usize {
+        let lasting = self.outcomes.div_ceil(self.lasting);
+        let members = order.names().map(|(_, created)| created.map_or(lasting, |_| 1)).sum();
+        match order.action {
+            Action::Open { .. } => (self.outcomes / self.openings).max(members),
+            _ => members,
+        }
+    }
 }
 
 impl State {
     pub fn capacity(&self) -> Capacity {
-        let rules = Rules::of(self.governance());
+        let rules = Rules::of(self);
         let bytes = self.governance().block_settings().max_block_bytes as usize;
-        Capacity { bytes, outcomes: rules.max_outcomes, openings: rules.max_openings }
+        Capacity {
+            bytes,
+            outcomes: rules.max_outcomes,
+            openings: rules.max_openings,
+            lasting: rules.max_logged,
+        }
     }
 }
 
@@ -42,6 +59,13 @@ pub(crate) struct Rules<'a> {
     pub version: ProtocolVersion,
     pub max_outcomes: usize,
     pub max_openings: usize,
+    pub max_logged: usize,
+    pub height: Height,
+    pub epoch: u64,
+    pub window_blocks: u64,
+    max_logged_by_account: u32,
+    /// It follows from the time of the block before, so no outcome depends on the proposer's clock.
+    latest_created: u64,
     accounts: &'a AccountRules,
 }
 
@@ -49,7 +73,8 @@ pub(crate) struct Rules<'a> {
 const UNLIMITED: AccountRules = AccountRules { max_accounts: u32::MAX, ..AccountRules::FIRST };
 
 impl<'a> Rules<'a> {
-    pub fn of(governance: &'a Governance) -> Self {
+    pub fn of(state: &'a State) -> Self {
+        let (governance, window_blocks) = (&state.governance, state.window_blocks);
         let version = governance.committee().version;
         let accounts =
             if version.has(Rule::Parameters) { governance.account_rules() } else { &UNLIMITED };
@@ -59,7 +84,55 @@ impl<'a> Rules<'a> {
         } else {
             (usize::MAX, usize::MAX)
         };
-        Self { version, max_outcomes, max_openings, accounts }
+        let (limits, block_ms) = (LastingLimits::FIRST, governance.block_settings().block_ms);
+        let (max_logged, max_logged_by_account) = if version.has(Rule::LastingReferences) {
+            (limits.per_block(block_ms), limits.per_account)
+        } else {
+            (usize::MAX, u32::MAX)
+        };
+        let height = state.height().next();
+        Self {
+            version,
+            max_outcomes,
+            max_openings,
+            max_logged,
+            height,
+            epoch: state.epochs.of(height),
+            window_blocks,
+            max_logged_by_account,
+            latest_created: state
+                .time_ms()
+                .saturating_add(Floor::most_ahead_ms(window_blocks, block_ms)),
+            accounts,
+        }
+    }
+
+    /// How many more entries an account may add to the log in this epoch.
+    #[inline]
+    pub fn log_room(&self, account: &Standing) -> u32 {
+        self.max_logged_by_account.saturating_sub(account.logged_in(self.epoch))
+    }
+
+    /// Checks a member of `order` whose reference is free against the kind of its `sender`.
+    #[inline]
+    pub fn check_member(
+        &self,
+        order: &Order,
+        created: Option<u64>,
+        sender: &Standing,
+    ) -> Result<(), Refusal> {
+        // A change of keys is lasting in every account, so no floor can keep a stolen key in force.
+        let floor = sender.floor().filter(|_| order.action.new_keys().is_none());
+        match (created, floor.map(|floor| floor.at(self.height))) {
+            (None, Some(_)) => Err(Refusal::NeedsCreated),
+            (Some(_), None) => Err(Refusal::NotDated),
+            (None, None) if self.log_room(sender) == 0 => Err(Refusal::LastingLimit),
+            (Some(created), Some(floor)) if created <= floor => Err(Refusal::TooOld { floor }),
+            (Some(created), _) if created > self.latest_created => {
+                Err(Refusal::CreatedAhead { most: self.latest_created })
+            }
+            _ => Ok(()),
+        }
     }
 
     #[inline]

@@ -7,8 +7,11 @@ use std::hash::BuildHasher;
 
 use hashbrown::hash_table::{self, HashTable};
 use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
-use keyturn_chain::{AccountId, Action, Amount, Order, Outcome, Reason};
-use keyturn_crypto::Owner;
+use keyturn_chain::{
+    AccountId, AccountKind, Action, Amount, LogEntry, LogKey, Order, Outcome, Profile, Reason,
+    Standing,
+};
+use keyturn_crypto::{Owner, Rule};
 use keyturn_governance::Quotas;
 
 use crate::accounts::{AccountKeys, Accounts, Record};
@@ -23,6 +26,17 @@ pub struct Settled<'a> {
     pub decided: Vec<Decided<'a>>,
     pub touched: Touched<'a>,
     pub quotas: Quotas,
+}
+
+/// The references that a block uses, and the entries that it adds to the log.
+pub fn references_of(decided: &[Decided<'_>], rules: &Rules<'_>) -> (Vec<LogKey>, Vec<LogEntry>) {
+    let used = decided.iter().map(|it| it.member.cleared.held).collect();
+    let logged = if rules.has(Rule::LastingReferences) { decided } else { &[] };
+    let entries = (0..).zip(logged).filter_map(|(position, &Decided { member, outcome, .. })| {
+        let Cleared { id: transfer, held: key, log_room, .. } = *member.cleared;
+        log_room.map(|_| LogEntry { key, height: rules.height, position, transfer, outcome })
+    });
+    (used, entries.collect())
 }
 
 /// What a block's orders are given as.
@@ -159,6 +173,8 @@ struct Settlement<'a> {
     /// The newest long order, by the place of its first member, and whether it was taken.
     long_order: Option<(u32, bool)>,
     decided: Vec<Decided<'a>>,
+    /// How many of those have no `created`.
+    undated: usize,
     /// Whether each reference has got an outcome, by its [first claimant](first_claimants).
     is_used: Vec<bool>,
 }
@@ -167,7 +183,7 @@ impl<'a> Settlement<'a> {
     fn new(state: &'a State, form: Form, touched: Touched<'a>, members: usize) -> Self {
         Self {
             before: &state.accounts,
-            rules: Rules::of(&state.governance),
+            rules: Rules::of(state),
             form,
             touched,
             opened: HashMap::new(),
@@ -175,6 +191,7 @@ impl<'a> Settlement<'a> {
             claimed: HashSet::new(),
             long_order: None,
             decided: Vec::with_capacity(members),
+            undated: 0,
             is_used: vec![false; members],
         }
     }
@@ -183,13 +200,16 @@ impl<'a> Settlement<'a> {
     fn settle(&mut self, member: Member<'a>, slots: Slots, first_claimant: u32) -> Option<Outcome> {
         let order = &member.order();
         if (order.after().is_some() && !self.takes_long(member, slots))
-            || !self.has_room_for(order, member.cleared)
+            || !self.has_room_for(order, member.cleared, slots)
             || std::mem::replace(&mut self.is_used[first_claimant as usize], true)
         {
             return None;
         }
         let (sender, paid) = (slots.sender, self.decide(order, member.cleared, slots));
-        self.touched.tallies[sender as usize].has_sent = true;
+        if member.cleared.log_room.is_some() {
+            self.touched.tallies[sender as usize].undated += 1;
+            self.undated += 1;
+        }
         let balance = self.touched.count_entry(sender);
         let mut receiver = sender;
         if let Ok(Some((slot, Amount(amount)))) = paid {
@@ -210,7 +230,7 @@ impl<'a> Settlement<'a> {
         if let Some((_, is_taken)) = self.long_order.filter(|(place, _)| *place == first) {
             return is_taken;
         }
-        let is_void = self.touched.tallies[slots.sender as usize].has_sent;
+        let is_void = self.touched.tallies[slots.sender as usize].undated > 0;
         let has_room = member.whole.member_count() <= self.rules.max_outcomes - self.decided.len();
         let is_taken = self.form == Form::Listed || (has_room && !is_void);
         self.long_order = Some((first, is_taken));
@@ -218,13 +238,17 @@ impl<'a> Settlement<'a> {
     }
 
     #[inline]
-    fn has_room_for(&self, order: &Order, member: &Cleared) -> bool {
+    fn has_room_for(&self, order: &Order, member: &Cleared, slots: Slots) -> bool {
         let is_within_its_kind = match order.action {
             Action::Open { .. } => self.opened.len() < self.rules.max_openings,
             Action::Claim { .. } => !self.claimed.contains(&member.held.sender),
             _ => true,
         };
-        is_within_its_kind && self.decided.len() < self.rules.max_outcomes
+        let fits_the_log = member.log_room.is_none_or(|room| {
+            self.undated < self.rules.max_logged
+                && self.touched.tallies[slots.sender as usize].undated < room
+        });
+        is_within_its_kind && fits_the_log && self.decided.len() < self.rules.max_outcomes
     }
 
     /// Rejects the order with no change, or does all of it but move the money. If that has a
@@ -258,7 +282,7 @@ impl<'a> Settlement<'a> {
                 require(self.quotas.allows(opener, accounts), Reason::NoQuota)?;
                 require(*amount <= balance, Reason::InsufficientFunds)?;
                 self.quotas.charge(opener, accounts);
-                Ok(Some((self.open(id, keys), *amount)))
+                Ok(Some((self.open(id, keys, *kind), *amount)))
             }
             Action::Rekey { keys, .. } => {
                 let keys = self.usable(keys)?;
@@ -297,9 +321,13 @@ impl<'a> Settlement<'a> {
         self.before.records.len() + self.opened.len() as u32
     }
 
-    fn open(&mut self, id: AccountId, keys: AccountKeys) -> u32 {
+    fn open(&mut self, id: AccountId, keys: AccountKeys, kind: AccountKind) -> u32 {
         let number = self.count();
         self.opened.insert(id, number);
-        self.touched.add(number, Record::new(id, keys, Amount(0)))
+        let mut record = Record::new(id, keys, Amount(0));
+        if self.rules.has(Rule::LastingReferences) {
+            record.standing = Standing::V5(Profile::new(kind));
+        }
+        self.touched.add(number, record)
     }
 }

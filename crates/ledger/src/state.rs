@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use keyturn_chain::control::Request;
 use keyturn_chain::{
-    Account, AccountId, AccountProof, Amount, Committee, Genesis, Height, LogKey, Reference,
+    Account, AccountId, AccountProof, Amount, Committee, Epochs, Genesis, Height, Reference,
     StateSummary,
 };
 use keyturn_crypto::{Hash, Keys, Suite};
@@ -15,16 +15,18 @@ use crate::accounts::Accounts;
 use crate::clock::Clock;
 use crate::references::References;
 use crate::verify::Verifier;
-use crate::{AllocationError, Holding, Place};
+use crate::{AllocationError, Holding, Log, Place};
 
 /// All that affects the verdicts of later blocks.
 #[derive(Debug, Clone)]
 pub struct State {
     pub(crate) network: Hash,
     pub(crate) window_blocks: u64,
+    pub(crate) epochs: Epochs,
     pub(crate) summary: StateSummary,
     pub(crate) accounts: Accounts,
     pub(crate) references: References,
+    pub(crate) log: Option<Log>,
     pub(crate) governance: Governance,
     pub(crate) clock: Clock,
     /// No part of the state: it only saves work.
@@ -44,22 +46,40 @@ impl State {
         }
         let references = References::new(Hash::default(), Vec::new());
         let (governance, clock) = (Governance::new(genesis), Clock::starting_at(genesis.time_ms));
-        Ok(Self::assemble(genesis, Height::GENESIS, accounts, references, governance, clock))
+        Ok(Self::assemble(
+            genesis,
+            Height::GENESIS,
+            accounts,
+            (references, None),
+            governance,
+            clock,
+        ))
     }
 
     pub(crate) fn assemble(
         genesis: &Genesis,
         height: Height,
         accounts: Accounts,
-        references: References,
+        (references, log): (References, Option<Log>),
         governance: Governance,
         clock: Clock,
     ) -> Self {
         let governance = governance.on(genesis);
-        let summary = summarize(height, &accounts, &references, &governance, &clock);
+        let summary = summarize(height, &accounts, &references, log.as_ref(), &governance, &clock);
         let (network, window_blocks) = (genesis.hash(), genesis.window_blocks);
         let verifier = Arc::new(Verifier::for_node(network));
-        Self { network, window_blocks, summary, accounts, references, governance, clock, verifier }
+        Self {
+            network,
+            window_blocks,
+            epochs: genesis.epochs(),
+            summary,
+            accounts,
+            references,
+            log,
+            governance,
+            clock,
+            verifier,
+        }
     }
 
     /// The height of the last block that was applied.
@@ -115,8 +135,7 @@ impl State {
 
     /// The transfer that used `reference`, for as long as that is held.
     pub fn find(&self, sender: &AccountId, reference: &Reference) -> Option<Place> {
-        self.references
-            .find(&LogKey { sender: self.accounts.number(sender)?, reference: *reference })
+        self.references.find(&self.log_key(sender, reference)?)
     }
 
     /// Whether `request` proposes or approves quotas for which the present accounts leave no room.
@@ -134,11 +153,12 @@ pub(crate) fn summarize(
     height: Height,
     accounts: &Accounts,
     references: &References,
+    log: Option<&Log>,
     governance: &Governance,
     clock: &Clock,
 ) -> StateSummary {
     StateSummary {
-        log: None,
+        log: log.map(Log::summary),
         height,
         accounts: accounts.summary(),
         key_widths: accounts.widths.digest(),

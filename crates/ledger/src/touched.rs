@@ -26,13 +26,13 @@ pub struct Tally {
     pub balance: Amount,
     /// Those of this block.
     pub entries: u32,
-    /// Whether an order of its own has an outcome in this block.
-    pub has_sent: bool,
+    /// Its own orders with no `created` that have outcomes in this block.
+    pub undated: u32,
 }
 
 impl Tally {
     fn of((_, record): &(u32, Record)) -> Self {
-        Self { balance: record.posting.balance, entries: 0, has_sent: false }
+        Self { balance: record.posting.balance, entries: 0, undated: 0 }
     }
 }
 

@@ -1,4 +1,4 @@
-//! What a seeded run has of protocol versions 3 and 4.
+//! What a seeded run has of protocol versions 3 to 5.
 //!
 //! These draws come from streams of their own, so they change nothing else that a seed decides
 //! before it starts.
@@ -16,16 +16,16 @@ use super::{Seed, Simulation};
 
 /// The version of a genesis that is not of the first one.
 pub fn draw_later_genesis(seed: Seed) -> ProtocolVersion {
-    let stays_behind = SimRng::new(seed).fork().fork().percent(30);
-    if stays_behind {
-        ProtocolVersion::V3.min(ProtocolVersion::newest())
-    } else {
-        ProtocolVersion::newest()
-    }
+    let version = match SimRng::new(seed).fork().fork().index(10) {
+        0..3 => ProtocolVersion::V3,
+        3..7 => ProtocolVersion::V4,
+        _ => ProtocolVersion::newest(),
+    };
+    version.min(ProtocolVersion::newest())
 }
 
 impl Simulation {
-    /// Has some networks reach the newest version by way of version 3, and a few stay there. Then
+    /// Has some networks reach the newest version by way of 3 or 4, and a few stay there. Then
     /// decides what the clients use of version 4.
     pub(super) fn draw_version_4(&mut self) {
         let (newest, goals, rng) =
@@ -34,18 +34,22 @@ impl Simulation {
             return;
         }
         let upgrade = goals.iter().position(|goal| *goal == Goal::Version(newest));
-        let by_way_of_3 = upgrade.filter(|_| rng.percent(20));
-        by_way_of_3.iter().for_each(|&at| goals[at] = Goal::Version(ProtocolVersion::V3));
-        let first = by_way_of_3.map(|at| at + 1);
-        let first = first.or((self.genesis.version == ProtocolVersion::V3).then_some(0));
-        if let Some(first) = first.filter(|_| rng.percent(85)) {
-            goals.insert(first + rng.index(goals.len() + 1 - first), Goal::Version(newest));
+        let detour = upgrade.filter(|_| rng.percent(50));
+        let mut reached = detour.map_or(self.genesis.version, |_| {
+            rng.one_of([ProtocolVersion::V3, ProtocolVersion::V4])
+        });
+        detour.iter().for_each(|&at| goals[at] = Goal::Version(reached));
+        let mut first = detour.map_or(0, |at| at + 1);
+        while (ProtocolVersion::V3..newest).contains(&reached) && rng.percent(93) {
             for machine in self.machines.iter_mut().filter(|_| rng.percent(15)) {
-                machine.binary = machine.binary.min(ProtocolVersion::V3);
+                machine.binary = machine.binary.min(reached);
             }
+            reached = rng.one_of([ProtocolVersion(reached.0 + 1), newest]);
+            first += rng.index(goals.len() + 1 - first) + 1;
+            goals.insert(first - 1, Goal::Version(reached));
         }
-        if self.genesis.version == newest || goals.contains(&Goal::Version(newest)) {
-            let (joint_percent, has_treasury) = (rng.one_of([0, 40, 80]), rng.percent(60));
+        if reached >= ProtocolVersion::V4 || goals.contains(&Goal::Version(newest)) {
+            let (joint_percent, has_treasury) = (rng.one_of([0, 40, 80]), rng.percent(85));
             self.clients.joint_percent = joint_percent;
             if has_treasury {
                 self.keep_treasury();
@@ -123,7 +127,7 @@ impl fmt::Display for Version4 {
         let Self { upgrades, policies, long_orders, thefts_in_freeze, vetoes } = self;
         write!(
             f,
-            "{upgrades} went from version 3 to 4. {policies} joint policies and {long_orders} long \
+            "{upgrades} went on from version 3. {policies} joint policies and {long_orders} long \
              orders got outcomes.\nThe forger signed {thefts_in_freeze} orders of frozen joint accounts, \
              and tried {vetoes} vetoes of new keys."
         )

@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Account, AccountId, Amount, Posting, Sent, ShortAccount, Standing};
+use keyturn_chain::{Account, AccountId, Amount, Posting, Profile, Sent, ShortAccount, Standing};
 
 use super::AccountKeys;
 
@@ -42,6 +42,17 @@ impl Record {
         }
         let Standing::V4(sent) = &mut self.standing else { unreachable!("it was just set") };
         sent
+    }
+
+    /// Its profile, which freezes its sent record. Under protocol version 5, call this before the account
+    /// gets any entry.
+    #[inline]
+    pub fn start_profile(&mut self) -> &mut Profile {
+        if !matches!(self.standing, Standing::V5(_)) {
+            self.standing = Standing::V5(self.standing.profile(&self.posting));
+        }
+        let Standing::V5(profile) = &mut self.standing else { unreachable!("it was just set") };
+        profile
     }
 
     /// Fills the unused end of a page.

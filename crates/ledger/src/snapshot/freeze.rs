@@ -3,6 +3,7 @@
 use keyturn_chain::{Format, LogKey, encode};
 use keyturn_crypto::Hash;
 
+use super::manifest::Point;
 use super::{Manifest, encode_accounts, encode_sized};
 use crate::State;
 use crate::accounts::{Pages, Written};
@@ -48,7 +49,7 @@ impl State {
         let chunks = accounts.widths.chunks(count);
         let manifest = Manifest {
             format: Format,
-            height: self.height(),
+            point: Point { log: self.log.clone(), height: self.height() },
             accounts: count,
             key_widths: accounts.widths.clone(),
             subtrees: chunks.map(|chunk| chunk.root_in(&accounts.tree)).collect(),

@@ -151,7 +151,7 @@ impl Rebuild {
             records.is_some_and(|records| self.restore.add_accounts(at, records))
         } else if let Some(runs) = manifest.run_chunks().get(run_chunk) {
             let digests = manifest.runs[runs.clone()].iter();
-            let old = digests.filter(|run| run.first.height <= self.base.height).count();
+            let old = digests.filter(|run| run.first.height <= self.base.height()).count();
             while self.runs.len() < old
                 && let Some((chunk, released)) = self.run_chunks.pop_front()
             {

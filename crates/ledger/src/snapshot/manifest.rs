@@ -1,14 +1,18 @@
 //! The small parts of a state, and the hashes of the large ones.
 
+use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::control::BlockSettings;
-use keyturn_chain::{Format, Genesis, Header, Height, StateSummary, Tree, decode, merkle};
+use keyturn_chain::{
+    Format, Genesis, Header, Height, StateSummary, Tree, decode, merkle, read_marked, write_marked,
+};
 use keyturn_crypto::Hash;
 use keyturn_governance::Governance;
 
 use super::SnapshotError;
+use crate::Log;
 use crate::accounts::{
     KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_root, exceeds_memory,
 };
@@ -20,7 +24,7 @@ use keyturn_governance::KeyChunk;
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Manifest {
     pub(super) format: Format,
-    pub(super) height: Height,
+    pub(super) point: Point,
     pub(super) accounts: u32,
     pub(super) key_widths: KeyWidths,
     /// The root of each chunk of accounts.
@@ -29,6 +33,26 @@ pub struct Manifest {
     pub(super) runs: Vec<RunDigest>,
     pub(super) clock: Clock,
     pub(super) governance: Governance,
+}
+
+/// How far a state has come. One with no log has the bytes that it had before protocol version 5.
+#[derive(Debug, Clone)]
+pub(super) struct Point {
+    pub log: Option<Log>,
+    pub height: Height,
+}
+
+impl BorshSerialize for Point {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_marked(writer, StateSummary::LOG_MARK, self.log.as_ref())?;
+        self.height.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Point {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        read_marked(reader, StateSummary::LOG_MARK).map(|(log, height)| Self { log, height })
+    }
 }
 
 /// Room for the hashes of 262,144 chunks. That is two billion accounts with Ed25519 keys, or 33
@@ -50,7 +74,12 @@ impl Manifest {
     }
 
     pub fn height(&self) -> Height {
-        self.height
+        self.point.height
+    }
+
+    /// As [`State::log`](crate::State::log).
+    pub fn log(&self) -> Option<&Log> {
+        self.point.log.as_ref()
     }
 
     /// Whether its state is best loaded from [outlines](super::Outliner): the memory has no room for
@@ -110,7 +139,9 @@ impl Manifest {
 
     pub(super) fn summary(&self) -> Option<StateSummary> {
         let chunks: Vec<_> = self.account_chunks().take(self.subtrees.len() + 1).collect();
-        if chunks.len() != self.subtrees.len() {
+        if chunks.len() != self.subtrees.len()
+            || self.log().is_some_and(|log| !log.frontier.is_whole())
+        {
             return None;
         }
         let stretch = |chunk: &Subtree| chunk.accounts.start / STRETCH_ACCOUNTS;
@@ -118,8 +149,8 @@ impl Manifest {
         let stretches = chunks.chunk_by(|a, b| stretch(a) == stretch(b));
         let root = merkle::root(stretches.map(|of| merkle::root(subtrees.by_ref().take(of.len()))));
         Some(StateSummary {
-            log: None,
-            height: self.height,
+            log: self.log().map(Log::summary),
+            height: self.height(),
             accounts: Tree { size: self.accounts, root },
             key_widths: self.key_widths.digest(),
             references: Span::new(self.released, &self.runs).digest(),

@@ -8,6 +8,7 @@ use keyturn_chain::{Genesis, Header, LogKey, decode};
 use keyturn_crypto::Hash;
 use keyturn_governance::{KeyChunk, UsedKeys};
 
+use super::manifest::Point;
 use super::{ListReader, Manifest, Part, PartFile, SnapshotError};
 use crate::accounts::{Accounts, GROUP_ACCOUNTS, Pages, Subtree, Written, group_roots};
 use crate::references::{References, Run};
@@ -126,7 +127,14 @@ impl Restore {
             return Err(SnapshotError::Missing(index));
         }
         let Self { genesis, manifest, mut tree, accounts, references, keys, .. } = self;
-        let Manifest { height, key_widths, released, clock, mut governance, .. } = manifest;
+        let Manifest {
+            point: Point { log, height },
+            key_widths,
+            released,
+            clock,
+            mut governance,
+            ..
+        } = manifest;
         let mut keys = keys.into_iter().filter_map(|(_, part)| part);
         governance.used_keys = governance.used_keys.filled(&mut keys);
         let lowest = accounts.iter().map(|(chunk, _)| chunk.level()).min().unwrap_or(0);
@@ -140,7 +148,7 @@ impl Restore {
         }
         let runs = references.into_iter().filter_map(|(_, runs)| runs).flatten().collect();
         let references = References::new(released, runs);
-        Ok(State::assemble(&genesis, height, accounts, references, governance, clock))
+        Ok(State::assemble(&genesis, height, accounts, (references, log), governance, clock))
     }
 
     /// Keeps a chunk of accounts if it is right, and says whether it is. `at` counts only such chunks.

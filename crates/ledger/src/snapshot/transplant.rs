@@ -19,6 +19,6 @@ impl State {
         assert_eq!(self.height(), Height::GENESIS, "a later state holds references");
         let (governance, clock) =
             (self.governance.transplanted(height, committee), Clock::starting_at(time_ms));
-        Self::assemble(genesis, height, self.accounts, self.references, governance, clock)
+        Self::assemble(genesis, height, self.accounts, (self.references, None), governance, clock)
     }
 }

@@ -8,7 +8,7 @@ use crate::bank::{Bank, WINDOW, batch, id, open, pay, reference, signer, signer_
 pub fn redo(from: &State, bank: &Bank, bodies: &[Body]) -> Result<State, Mismatch> {
     let mut redo = Redo::new(from.clone());
     let headers = &bank.blocks[bank.blocks.len() - bodies.len()..];
-    headers.iter().zip(bodies).for_each(|((header, _), body)| redo.add(header.round, body));
+    headers.iter().zip(bodies).for_each(|((header, _), body)| drop(redo.add(header.round, body)));
     redo.finish(bank.tip())
 }
 
@@ -66,10 +66,13 @@ fn bodies_that_leave_another_state_are_refused() {
         |body| body.transfers.swap(0, 2),
         |body| body.clock_ms += 1,
     ];
-    for edit in edits {
+    let (postings, root) = (Mismatch::Postings, Mismatch::Header("state root"));
+    let (dropped, opened) = (Mismatch::Dropped(0), Mismatch::Outcome(0));
+    let causes = [postings, postings, postings, dropped, opened, root, postings, root];
+    for (edit, cause) in edits.into_iter().zip(causes) {
         let mut bodies = bodies(&bank);
         edit(bodies.last_mut().unwrap());
-        assert_eq!(redo(&first, &bank, &bodies).unwrap_err(), Mismatch::Header("state root"));
+        assert_eq!(redo(&first, &bank, &bodies).err(), Some(cause));
     }
 }
 
@@ -103,7 +106,7 @@ fn a_snapshot_whose_checks_are_deferred_gives_the_same_tree_or_fails_at_the_end(
 
     let mut redo = redo(false);
     bank.commit(&[bank.transfer(0, 1, pay(4098, 10)), bank.transfer(1, 1, open(&signer(5000), 1))]);
-    bank.blocks.iter().for_each(|(header, body)| redo.add(header.round, body));
+    bank.blocks.iter().for_each(|(header, body)| drop(redo.add(header.round, body)));
     let redone = redo.finish(bank.tip()).unwrap();
     for who in [0, 2047, 2048, 4098, 5000] {
         let proof = |state: &State| encode(&state.prove_account(&id(who)).unwrap());

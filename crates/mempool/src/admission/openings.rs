@@ -40,7 +40,7 @@ pub struct Census {
 impl Census {
     /// One lane's part of half a block.
     pub(super) fn share(self) -> Places {
-        let (Capacity { bytes, outcomes, openings }, parts) = (self.capacity, 2 * self.lanes);
+        let (Capacity { bytes, outcomes, openings, .. }, parts) = (self.capacity, 2 * self.lanes);
         Places { transfers: outcomes / parts, bytes: bytes / parts, openings }
     }
 

@@ -200,6 +200,9 @@ impl Spent {
                     | Refusal::TooFarAhead { .. }
                     | Refusal::NeedsVersion3
                     | Refusal::NeedsVersion4
+                    | Refusal::NeedsVersion5
+                    | Refusal::CreatedAhead { .. }
+                    | Refusal::LastingLimit
                     | Refusal::OutOfTurn
                     | Refusal::Frozen
                     | Refusal::NotGranted,

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Action, Committee, Genesis, Height, Round, ValidatorId};
+use keyturn_chain::{Committee, Genesis, Height, Round, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, PreVerified, State, Verifying};
 
@@ -192,15 +192,11 @@ impl PreVerifier {
         let named: BTreeSet<_> = verified.into_iter().filter_map(&mut take_room).collect();
         let named = candidates.iter().filter(|it| named.contains(&it.hash()));
         let named = named.map(|batch| &self.held[&batch.hash()]);
-        // A full block drops its last transfers. An opening counts as its part of the limit on those.
+        // A full block drops its last transfers.
         let capacity = state.capacity();
-        let places = |action: &Action, members: usize| match action {
-            Action::Open { .. } => capacity.outcomes / capacity.openings,
-            _ => members,
-        };
         let outcomes = |held: &Inspection| -> usize {
             let orders = held.batch().transfers.iter().map(|transfer| &transfer.order);
-            orders.map(|order| places(&order.action, order.member_count())).sum()
+            orders.map(|order| capacity.places(order)).sum()
         };
         let ordered = by_share(named, committee, |held| outcomes(held) as u128).into_iter();
         let ordered = ordered.map(|it| (it.batch().lane(), outcomes(it), it.batch().clone()));

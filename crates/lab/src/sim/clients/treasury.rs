@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use keyturn_chain::{
     AccountId, Amount, Height, Order, Payment, Receipt, Reference, SentOrder, Transfer,
 };
-use keyturn_crypto::{Hash, Rule};
+use keyturn_crypto::{Hash, ProtocolVersion, Rule};
 
 use crate::sim::Simulation;
 use crate::sim::judge::require;
@@ -92,7 +92,7 @@ impl Simulation {
     fn has_its_turn(&self, order: &Order) -> bool {
         order.after() == Some(&self.judge.sent.hash_of(&order.sender))
             && order.last_valid > self.judge.height()
-            && self.judge.committee().version.has(Rule::LongOrders)
+            && self.judge.committee().version == ProtocolVersion::V4
             && !self.is_frozen(&order.sender)
     }
 
@@ -106,7 +106,7 @@ impl Simulation {
 
     fn pay_invoices(&mut self, treasury: &mut Treasury) {
         let (sender, window) = (self.clients.owners[TREASURER].account, self.genesis.window_blocks);
-        if self.clients.rng.percent(85) {
+        if self.clients.rng.percent(85) && self.judge.state.log().is_none() {
             self.prove(sender, treasury);
         }
         let rng = &mut self.clients.rng;

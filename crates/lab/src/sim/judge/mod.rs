@@ -20,7 +20,7 @@ use std::sync::Arc;
 use keyturn_chain::control::Control;
 use keyturn_chain::{Amount, Body, Certificate, Committee, Genesis, Header, Height, Schedule};
 use keyturn_crypto::{Hash, Keys, ProtocolVersion};
-use keyturn_ledger::State;
+use keyturn_ledger::{MemoryIndex, State};
 use keyturn_protocol::{Event, Tip};
 use keyturn_storage::{ChainReader, MemoryChain, Proofs};
 
@@ -52,6 +52,7 @@ pub struct Judge {
     committees: Vec<Arc<Committee>>,
     /// A ledger that has only ever replayed committed blocks, with all their signatures checked.
     pub state: State,
+    index: MemoryIndex,
     pub books: Books,
     pub sent: SentRecords,
     pub counts: Counts,
@@ -92,6 +93,7 @@ impl Judge {
             hashes: vec![genesis.hash()],
             committees: vec![Arc::new(genesis.committee())],
             state,
+            index: MemoryIndex::default(),
             books: Books::new(funds),
             sent: SentRecords::new(genesis.window_blocks),
             counts: Counts::default(),
@@ -185,10 +187,11 @@ impl Judge {
 
     fn replay(&mut self, header: &Header, body: &Arc<Body>) -> Verdict {
         let audited = self.state.prepare_audit(body.clone()).verify();
-        let execution = self.state.audit(header, audited).map_err(|mismatch| {
+        let execution = self.index.audit(&self.state, header, audited).map_err(|mismatch| {
             let what = format!("a replay refuses block {}: {mismatch}", header.height);
             Finding::Violation(Promise::Replay, what)
         })?;
+        self.index.add(header.height, &execution.logged);
         self.state.apply(execution);
         let (old, new) = (self.committee_at(header.height).clone(), self.state.committee().clone());
         self.mandates.enter(header, body, &old, &new, self.state.governance())?;

@@ -44,11 +44,14 @@ impl SentRecords {
             let life = self.window_blocks * if after.is_some() { LONG_WINDOWS } else { 1 };
             let is_near = *last_valid <= height + life;
             require!(is_near, ExactlyOnce, "{reference} is valid for too long after {height}")?;
-            let has_turn = senders.insert(sender) && version >= ProtocolVersion::V4;
+            let has_turn = senders.insert(sender) && version == ProtocolVersion::V4;
             let is_due = after.is_none_or(|it| has_turn && *it == self.hash_of(sender));
             require!(is_due, ExactlyOnce, "block {height} holds the void long order {reference}")?;
         }
-        if version < ProtocolVersion::V4 {
+        if version > ProtocolVersion::V4 {
+            // The records are frozen.
+            return Ok(());
+        } else if version < ProtocolVersion::V4 {
             for posting in &body.postings {
                 let start = Sent { count: posting.entries, hash: posting.entries_hash, ..NOTHING };
                 self.records.insert(posting.account, start);

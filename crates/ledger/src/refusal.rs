@@ -1,0 +1,64 @@
+//! Why a block would drop a transfer, or one member of a bulk.
+
+use keyturn_chain::{Height, Order};
+use keyturn_crypto::SignatureError;
+
+/// Why a transfer is not fit for the open height.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the transfer is longer than {0} bytes")]
+    TooLarge(usize),
+    #[error("the bulk has {0} payments, and may have at most {most}", most = Order::MAX_MEMBERS)]
+    TooManyPayments(usize),
+    #[error("bulks and claims need protocol version 3, which the network has not activated")]
+    NeedsVersion3,
+    #[error(
+        "joint accounts, long orders and signatures on a digest need protocol version 4, which the \
+         network has not activated"
+    )]
+    NeedsVersion4,
+    #[error(
+        "memos, dated accounts, cancellations and long orders without `after` need protocol version 5, \
+         which the network has not activated"
+    )]
+    NeedsVersion5,
+    #[error("protocol version 5 takes no order with an `after`: draft and sign the payment again")]
+    AfterRetired,
+    #[error("the sender's account is dated, so the order must say when it was created")]
+    NeedsCreated,
+    #[error("only a dated account's orders say when they were created, and no change of keys does")]
+    NotDated,
+    /// This is final, and says nothing of whether the payment has had an outcome.
+    #[error("the payment was created at or before its account's floor, {floor} ms after 1970")]
+    TooOld { floor: u64 },
+    /// A later block can take it.
+    #[error(
+        "the payment's creation is ahead of the chain's time, and may be at most {most} ms after 1970"
+    )]
+    CreatedAhead { most: u64 },
+    #[error("the sender has used all the lasting references that an account may use in an epoch")]
+    LastingLimit,
+    #[error(
+        "the long order is not its sender's next: it has its outcome already, another order has \
+         voided it, or the one before it has not settled"
+    )]
+    OutOfTurn,
+    #[error("the sender has no account")]
+    UnknownSender,
+    #[error("the transfer expired at height {last_valid}, and the next block is {open}")]
+    Expired { last_valid: Height, open: Height },
+    #[error("the last valid height is {last_valid}, and may be at most {most}")]
+    TooFarAhead { last_valid: Height, most: Height },
+    #[error("the sender's account is frozen, since it has no post-quantum key")]
+    Frozen,
+    #[error("the account is not frozen, or no proposal in force grants it these keys")]
+    NotGranted,
+    /// Only admission refuses this. A block would drop that member and publish it, still signed.
+    #[error(
+        "a payment of this bulk already has an outcome, at height {outcome}, and the bulk would \
+         outlive the hold on its reference: sign the others again without it"
+    )]
+    OutlivesHold { outcome: Height },
+    #[error("the transfer is not signed by the sender's keys: {0}")]
+    Signature(SignatureError),
+}
