@@ -54,8 +54,7 @@ class Nodes(httpx.BaseTransport):
             return httpx.Response(200, json={"height": max(chain.headers)})
         if path == "/readyz":
             return httpx.Response(200)
-        is_missing = max(numbers) > max(chain.headers)
-        if is_missing or ("next-committee" in path and request.url.host == "released"):
+        if max(numbers) > max(chain.headers):
             return httpx.Response(404, json={"error": {"code": "not_found", "message": ""}})
         header = chain.headers[numbers[0]]
         if "next-committee" in path:
@@ -69,8 +68,6 @@ class Nodes(httpx.BaseTransport):
         return httpx.Response(200, json={name: encode(v).hex() for name, v in fields.items()})
 
     def handovers(self, chain, after, as_diffs, host):
-        if as_diffs and host == "released":
-            return httpx.Response(404, json={"error": {"code": "not_found", "message": ""}})
         items = []
         for new in chain.committees[after + 1 : after + 3]:
             whole, old = chain.handover(new, new.first_height - 1), chain.committees[new.number - 1]
@@ -116,11 +113,10 @@ def test_a_run_that_is_cut_off_keeps_its_progress():
     assert (cut.pages()[:2], rest.pages()) == ([0, 2], [4])
 
 
-@pytest.mark.parametrize(("host", "pages"), [("a", [4]), ("released", [0, 1, 3, 4, 4])])
-def test_a_checkpoint_spares_the_handovers_below_it(file, host, pages):
-    assert connect(host, nodes=(nodes := Nodes()), at=45).tip() == TRUE.headers[65]
-    assert (nodes.pages(), file.read().checkpoint.height) == (pages, 45)
-    connect(host, nodes=(nodes := Nodes()), at=45).tip()
+def test_a_checkpoint_spares_the_handovers_below_it(file):
+    assert connect("a", nodes=(nodes := Nodes()), at=45).tip() == TRUE.headers[65]
+    assert (nodes.pages(), file.read().checkpoint.height) == ([4], 45)
+    connect("a", nodes=(nodes := Nodes()), at=45).tip()
     assert nodes.pages() == []
 
 

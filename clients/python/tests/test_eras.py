@@ -1,10 +1,16 @@
 """The client follows a real network through both migrations."""
 
+import shutil
+import time
+from dataclasses import replace
+
 import httpx
 import pytest
 
 from keyturn import (
     Checkpoint,
+    Client,
+    Genesis,
     HeaderRun,
     Invalid,
     NodeError,
@@ -46,3 +52,26 @@ def test_receipts_history_and_checkpoints_span_three_eras(network, client, bank,
         pytest.raises(NodeError, match="checkpoint"),
     ):
         elsewhere.account(bank.account)
+
+    # Every node has written the same checkpoint, which counts once it lies beside the genesis.
+    written = [network.directory / f"net/node{index}/genesis.checkpoint" for index in range(4)]
+    give_up = time.monotonic() + 180
+    while not all(file.exists() for file in written) and time.monotonic() < give_up:
+        time.sleep(0.05)
+    assert len({file.read_bytes() for file in written}) == 1
+    shutil.copy(written[0], tmp_path)
+    genesis = Genesis.load(shutil.copy(network.directory / "net/genesis.json", tmp_path))
+    assert genesis.checkpoint.height + 1 == schedule.eras()[1][0]
+    with pytest.raises(Invalid, match="at or below the checkpoint"):
+        Verifier(genesis).verify(receipts[0].proof)
+    assert Verifier(genesis).verify(receipts[2].proof).outcome.settled
+    with Client(genesis, network.urls, timeout_s=300) as anchored:
+        assert Verifier(genesis).verify(anchored.receipt(receipts[0].order.id).proof)
+    assert verify_history(genesis, runs, schedule.handovers) == head
+    forged = replace(receipts[0].proof, subject=replace(genesis.checkpoint_header, round=99))
+    (tmp_path / "genesis.checkpoint").write_bytes(forged.to_bytes())
+    with pytest.raises(Invalid, match="lacks the checkpoint"):
+        verify_history(Genesis.load(tmp_path / "genesis.json"), runs, schedule.handovers)
+    (tmp_path / "genesis.checkpoint").write_bytes(b"damaged")
+    with pytest.raises(Invalid, match=r"genesis\.checkpoint"):
+        Genesis.load(tmp_path / "genesis.json")

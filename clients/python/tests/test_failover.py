@@ -79,7 +79,7 @@ def test_one_liar_costs_only_time(network, bank, shop):
     with fresh() as payer, fresh() as viewer, fresh() as checker, fresh() as auditor:
         receipt = payer.pay(bank, shop, 5000, "INV-1")
         assert viewer.account(bank.account).balance == 1000
-        assert not checker.receipt(receipt.order.id).settled
+        assert not checker.receipt(receipt.order.id, allow_rejected=True).settled
         assert len(auditor.statement(bank.account, last=receipt.height).entries) == 2
 
 

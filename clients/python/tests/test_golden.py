@@ -56,7 +56,7 @@ def verify(folder: Path, case: dict) -> dict:
             verify_history(genesis, decode_frames(HeaderRun, data), handovers)
         case "proof":
             checkpoint = Checkpoint.parse(case["checkpoint"]) if "checkpoint" in case else None
-            Verifier(genesis, checkpoint).verify(ProofFile.from_bytes(data))
+            Verifier(genesis, checkpoint).verify(ProofFile.from_bytes(data), allow_rejected=True)
         case "account":
             file = decode(AccountFile, data)
             file.proof.check(file.header, bytes.fromhex(case["account"]))

@@ -1,6 +1,7 @@
 """Where a statement's period starts and ends, and whether it is over."""
 
 import struct
+import time
 from datetime import UTC, date, datetime, timedelta
 from io import BytesIO
 from zoneinfo import ZoneInfo
@@ -8,8 +9,9 @@ from zoneinfo import ZoneInfo
 import httpx
 import pytest
 
-from keyturn import Invalid
+from keyturn import Client, Invalid, NodeError
 from keyturn.times import end_ms, start_ms
+from local_network import Replayer
 from test_dates import moment
 
 
@@ -71,3 +73,16 @@ def test_a_statement_that_ends_above_the_tip_is_refused(network, client, bank):
     assert (answer.status_code, f"no block {last}" in answer.text) == (404, True)
     with pytest.raises(Invalid, match=f"has not reached height {last}"):
         client.statement(bank.account, 0, last)
+
+
+def test_a_statement_from_nodes_that_are_behind_fails_as_worth_another_try(network, client, bank):
+    behind = Replayer(network, bank.account)
+    with Client(network.genesis, network.urls[:1], transport=behind, remember=False) as slow:
+        last = slow.account(bank.account).height + 1
+        while client.tip().height < last:
+            time.sleep(0.05)
+        with pytest.raises(NodeError, match="catching_up") as raised:
+            slow.statement(bank.account, 0, last)
+        assert raised.value.retryable
+        behind.catch_up()
+        assert slow.statement(bank.account, 0, last).through == last

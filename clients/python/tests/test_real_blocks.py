@@ -174,4 +174,4 @@ def test_the_chain_and_the_client_agree_on_which_holders_fit(
     else:
         with pytest.raises(Invalid, match="do not fit"):
             joint.check_size()
-        assert client.receipt(order.id).reason is Reason.BAD_KEYS
+        assert client.receipt(order.id, allow_rejected=True).reason is Reason.BAD_KEYS

@@ -31,7 +31,7 @@ def bank(tmp_path: Path) -> Path:
 
 def receipt(name: str, checkpoint: Checkpoint | None = None):
     file = ProofFile.from_bytes((GOLDEN / "receipts" / name).read_bytes())
-    Verifier(GENESIS, checkpoint).verify(file)
+    Verifier(GENESIS, checkpoint).verify(file, allow_rejected=True)
     return file.subject
 
 

@@ -114,3 +114,22 @@ def test_no_key_is_saved_beside_encrypted_ones_that_its_passphrase_does_not_open
         Signer.generate("classical").save(tmp_path / "keys", wrong)
     Signer.generate("classical").save(tmp_path / "keys", "the passphrase")
     assert len(list((tmp_path / "keys").iterdir())) == 2
+
+
+def test_an_empty_passphrase_writes_no_key(tmp_path):
+    with pytest.raises(KeyFileError, match="empty"):
+        Wallet.create(tmp_path / "wallet", "classical", "")
+    assert not list(tmp_path.rglob("*.key"))
+
+
+def test_a_backup_from_between_the_two_steps_of_a_rekey_reaches_the_money(
+    client, bank, shop, tmp_path
+):
+    bank.add(signer := Signer.generate("hybrid"))
+    backup = shutil.copytree(bank.directory, tmp_path / "backup")
+    later = Wallet.load(bank.directory)
+    assert client.rekey(later, later.prepared(signer.keys.fingerprint), "REKEY").settled
+    assert client.account(bank.account).keys == signer.keys
+    assert client.pay(Wallet.load(backup), shop, 1, "A").settled
+    with pytest.raises(KeyFileError, match="lacks"):
+        later.prepared(bytes(32))

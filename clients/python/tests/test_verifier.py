@@ -34,7 +34,7 @@ def test_the_worked_example(tmp_path):
     )
 
     proof = ProofFile.from_bytes(given["proof file"])
-    receipt = Verifier(genesis).verify(proof)
+    receipt = Verifier(genesis).verify(proof, allow_rejected=True)
     order, signer = receipt.transfer.order, Signer(ED25519.from_seed(given["seed of account 0"]))
     assert proof.to_bytes() == given["proof file"]
     assert (order.id, receipt.header.hash) == (given["transfer id"], given["block hash"])
@@ -52,33 +52,35 @@ def test_a_receipt_with_any_byte_changed_or_cut_short_is_invalid():
     for index, byte in enumerate(good):
         for damaged in (good[:index], good[:index] + bytes([byte ^ 0x80]) + good[index + 1 :]):
             with pytest.raises(Invalid):
-                Verifier(GENESIS).verify(ProofFile.from_bytes(damaged))
+                Verifier(GENESIS).verify(ProofFile.from_bytes(damaged), allow_rejected=True)
 
 
 def test_two_certified_histories_are_reported_and_then_neither_is_believed():
     verifier, true = Verifier(GENESIS), golden("receipt-hybrid")
     # Block 16 of the forged history names another block 15 as its parent.
-    verifier.verify(golden("forged-history-unanchored"))
+    verifier.verify(golden("forged-history-unanchored"), allow_rejected=True)
     for proof in (true, golden("forged-history-unanchored")):
         with pytest.raises(Fork, match="height 15"):
-            verifier.verify(proof)
+            verifier.verify(proof, allow_rejected=True)
 
 
 def test_a_history_under_an_earlier_committees_keys_is_refused_and_stops_nothing():
     verifier, true = Verifier(GENESIS), golden("receipt-hybrid")
-    verifier.verify(true)
+    verifier.verify(true, allow_rejected=True)
     with pytest.raises(Invalid):
-        verifier.verify(golden("forged-history-unanchored"))
-    assert verifier.verify(true) == true.subject
+        verifier.verify(golden("forged-history-unanchored"), allow_rejected=True)
+    assert verifier.verify(true, allow_rejected=True) == true.subject
 
 
 def test_a_proof_that_fails_adds_no_committee():
     verifier, proof = Verifier(GENESIS), golden("receipt-lattice")
     with pytest.raises(Invalid):
-        verifier.verify(replace(proof, support=golden("receipt-hybrid").support))
+        verifier.verify(
+            replace(proof, support=golden("receipt-hybrid").support), allow_rejected=True
+        )
     assert (verifier.schedule.newest.number, verifier.height) == (0, 0)
-    verifier.verify(proof)
-    verifier.verify(replace(golden("receipt-hybrid"), handovers=()))
+    verifier.verify(proof, allow_rejected=True)
+    verifier.verify(replace(golden("receipt-hybrid"), handovers=()), allow_rejected=True)
     assert (verifier.schedule.newest.number, verifier.height) == (2, 25)
 
 
@@ -90,13 +92,13 @@ def test_a_short_proof_needs_a_checkpoint_that_names_its_committee():
         anchored = Verifier(GENESIS, Checkpoint(anchor.height, anchor.hash))
         doubters = [Verifier(GENESIS), Verifier(GENESIS, Checkpoint(anchor.height, bytes(32)))]
         if handover in short.handovers:
-            assert anchored.verify(short) == full.subject
+            assert anchored.verify(short, allow_rejected=True) == full.subject
             assert anchored.schedule.newest.number == 0
         else:
             doubters.append(anchored)
         for verifier in doubters:
             with pytest.raises(Invalid, match="checkpoint"):
-                verifier.verify(short)
+                verifier.verify(short, allow_rejected=True)
 
 
 @pytest.mark.parametrize("text", ["", "7", "0:" + "0" * 64, "7:abc", "-7:" + "0" * 64])

@@ -19,6 +19,7 @@ from .drafting import approve_online, check_draft, draft_move, draft_payments, d
 from .drafts import Draft, Line
 from .encoding import U64, Hash, encode
 from .errors import require
+from .expectations import Expected
 from .following import Incoming, Start, cursor_now, follow
 from .genesis import Genesis
 from .grants import claim, read_grants
@@ -76,6 +77,7 @@ class Client:
         remember: bool = True,
     ) -> None:
         self.genesis = genesis
+        checkpoint = checkpoint or genesis.checkpoint
         directory = (state_dir or default_directory()) if remember else None
         file = AnchorFile(Path(directory), genesis.hash) if directory else None
         trust = Trust(genesis, checkpoint, file)
@@ -122,9 +124,20 @@ class Client:
         encode(account, Hash)
         return self._queries.account(account, stale=stale)
 
-    def receipt(self, transfer_id: bytes) -> VerifiedReceipt:
+    def receipt(
+        self,
+        transfer_id: bytes,
+        *,
+        to: bytes | None = None,
+        amount: int | None = None,
+        allow_rejected: bool = False,
+    ) -> VerifiedReceipt:
+        """It raises `Invalid` for another receiver or amount, and `Rejected` if no money moved."""
         encode(transfer_id, Hash)
-        return self._queries.receipt(transfer_id)
+        receipt = self._queries.receipt(transfer_id)
+        expected = Expected(to=to, amount=amount, allow_rejected=allow_rejected)
+        expected.check(receipt.order, receipt.reason, receipt)
+        return receipt
 
     def look_up(self, sender: bytes, reference: Name, *, since: int = 0) -> list[VerifiedReceipt]:
         """Every outcome that the sender's reference has had, oldest first.
@@ -355,9 +368,7 @@ class Client:
     def _check_since(self, sender: bytes, since: int) -> None:
         """A date or a time in its place is a mistake that the caller should hear of."""
         encode(since, U64)
-        height = self._queries.await_height(sender, since - 1)
-        problem = f"since={since} is not a height that the chain has reached"
-        require(since <= height + 1, f"{problem}: it is at {height}")
+        self._queries.await_height(sender, since - 1)
 
     def _once(
         self, wallet: Wallet, action: Action, reference: Name | NewReference, since: int

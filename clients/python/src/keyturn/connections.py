@@ -8,9 +8,8 @@ import httpx
 
 from . import forks
 from .errors import KeyturnError
+from .transport import DefaultTransport
 
-# With a limit on connections, a node that holds its own open would block the others.
-_LIMITS = httpx.Limits(max_connections=None, max_keepalive_connections=20)
 # Closing takes no time, unless it waits for a transport's own lock that a thread of the parent held.
 _CLOSING_S = 10
 
@@ -33,7 +32,7 @@ class Connections:
 
     def renew(self) -> None:
         if not isinstance(given := self._given, httpx.BaseTransport):
-            self._transport = given() if given else httpx.HTTPTransport(limits=_LIMITS)
+            self._transport = given() if given else DefaultTransport()
         elif self._transport is None or _close_inherited(given):
             self._transport = given
         else:

@@ -3,13 +3,33 @@
 from collections.abc import Sequence
 from typing import Any, Self
 
+_PASSING_CODES = frozenset(
+    {"busy", "catching_up", "stalled", "undecided", "timeout", "internal", "unreachable"}
+)
+
 
 class KeyturnError(Exception):
     """The base of this package's errors."""
 
+    @property
+    def retryable(self) -> bool:
+        """Whether the same call may succeed later, through the same nodes."""
+        return False
+
 
 class Invalid(KeyturnError):
     """A value breaks a rule of the specification."""
+
+
+class Rejected(Invalid):
+    """The `receipt` is true, and says that the ledger rejected the transfer. No money moved."""
+
+    def __init__(self, message: str, receipt: Any) -> None:
+        super().__init__(message, receipt)
+        self.receipt = receipt
+
+    def __str__(self) -> str:
+        return str(self.args[0])
 
 
 class Damaged(Invalid):
@@ -62,6 +82,10 @@ class NodeError(KeyturnError):
         super().__init__(code, message)
         self.code = code
 
+    @property
+    def retryable(self) -> bool:
+        return self.code in _PASSING_CODES
+
     def __str__(self) -> str:
         return ": ".join(self.args)
 
@@ -99,6 +123,10 @@ class ReceiptsPruned(NodeError):
 
 class Timeout(KeyturnError):
     """No node gave a good answer in time. What was sent may still commit."""
+
+    @property
+    def retryable(self) -> bool:
+        return True
 
 
 def require(condition: bool, problem: str) -> None:

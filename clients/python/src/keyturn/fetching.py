@@ -42,14 +42,8 @@ def unverified_evidence(node: Node, header: Header) -> Evidence:
 
 
 def unverified_handovers(node: Node, after: Committee) -> Iterator[Handover]:
-    """The next few, and at least one. A node of version 0.1 has no route for differences."""
-    try:
-        diffs = node.get_encoded(f"/v1/handovers/diffs?after={after.number}", _Diffs).diffs
-    except NodeError as error:
-        if error.code != "not_found":
-            raise
-        yield from whole_handovers(node, after.number)
-        return
+    """The next few, and at least one."""
+    diffs = node.get_encoded(f"/v1/handovers/diffs?after={after.number}", _Diffs).diffs
     _require_some(len(diffs))
     for diff in diffs:
         handover = diff.apply(after)
@@ -72,13 +66,8 @@ def checkpoint_header(node: Node, checkpoint: Checkpoint) -> Header:
 
 def next_committee(node: Node, header: Header) -> Committee:
     """The valid committee that a trusted header names as the next."""
-    try:
-        path = f"/v1/blocks/{header.height}/next-committee"
-        committee = node.get_encoded(path, _NextCommittee).committee
-    except NodeError as error:
-        if error.code != "not_found":
-            raise
-        committee = _search_committee(node, header)
+    path = f"/v1/blocks/{header.height}/next-committee"
+    committee = committed(lambda: node.get_encoded(path, _NextCommittee)).committee
     require(committee.hash == header.next_committee, "the committee is not the checkpoint's")
     require(committee.first_height <= header.height + 1, "the committee starts too late")
     committee.check()
@@ -94,17 +83,6 @@ def ancestor(node: Node, height: int, of: Header, epoch_blocks: int) -> tuple[He
     require(ancestry.descendant == of, f"the node has another block at height {of.height}")
     ancestry.check(header, epoch_blocks)
     return header, ancestry
-
-
-def _search_committee(node: Node, header: Header) -> Committee:
-    """For a node of version 0.1, which cannot name a header's committee."""
-    committee = whole_handovers(node, 0)[0].committee
-    while committee.hash != header.next_committee:
-        require(committee.first_height <= header.height, "no committee is the checkpoint's")
-        page = [handover.committee for handover in whole_handovers(node, committee.number)]
-        require(page[-1].number > committee.number, "the handovers are not in order")
-        committee = next((c for c in page if c.hash == header.next_committee), page[-1])
-    return committee
 
 
 def _require_some(count: int) -> None:

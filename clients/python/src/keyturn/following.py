@@ -46,8 +46,7 @@ def follow(queries: Queries, account: bytes, text: str | None, since: Start) -> 
     else:
         queries.account(account, stale=True)
         encode(since, U64)
-        tip = queries.await_height(account, since - 1)
-        require(since <= tip + 1, f"the chain has not reached height {since}: it is at {tip}")
+        queries.await_height(account, since - 1)
         cursor = Cursor(owner, since, 0, None)
     return _payments(queries, account, cursor)
 

@@ -1,17 +1,20 @@
 """The network's founding file, which is a verifier's root of trust."""
 
+import os
 import re
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self, TypeVar, get_type_hints
 
+from .blocks import Header
 from .caching import cached_property
 from .committee import BLOCK_RANGES, Committee, Member, Terms, check_ranges, is_name
 from .encoding import FORMAT_VERSION, U16, U32, U64, Hash, encode, from_hex
-from .errors import require
+from .errors import Invalid, require
 from .files import read_json
 from .hashing import digest
 from .keys import Keys, Suite
+from .proofs import Checkpoint, ProofFile
 
 T = TypeVar("T")
 
@@ -59,8 +62,23 @@ class Genesis:
 
     @classmethod
     def load(cls, file: str | Path) -> Self:
-        """Reads and verifies a `genesis.json`."""
-        return read_json(file, "a valid genesis", cls._from_json)
+        """Reads and verifies a `genesis.json`, and any `genesis.checkpoint` beside it."""
+        genesis = read_json(file, "a valid genesis", cls._from_json)
+        if os.path.lexists(beside := Path(file).with_suffix(".checkpoint")):
+            # It is no field, since those are hashed.
+            object.__setattr__(genesis, "checkpoint_header", _read_checkpoint(beside, genesis.hash))
+        return genesis
+
+    @cached_property
+    def checkpoint_header(self) -> Header | None:
+        """That of `checkpoint`. Only `load` gives it one."""
+        return None
+
+    @property
+    def checkpoint(self) -> Checkpoint | None:
+        """The one beside its file. Clients and verifiers use it unless they are given another."""
+        header = self.checkpoint_header
+        return Checkpoint(header.height, header.hash) if header else None
 
     @classmethod
     def _from_json(cls, fields: Any) -> Self:
@@ -102,3 +120,13 @@ class Genesis:
             is_sound = self.version < 3 or all(key.is_sound() for key in founder.keys.keys)
             require(is_sound, "anyone can sign for a founder's key")
             founder.keys.check(founder.proof, network, "founder", founder.terms())
+
+
+def _read_checkpoint(file: Path, network: bytes) -> Header:
+    """An unusable file is an error, since passing over it would mean trusting the oldest keys."""
+    try:
+        proof = ProofFile.from_bytes(file.read_bytes())
+    except (OSError, Invalid) as error:
+        raise Invalid(f"cannot use the checkpoint {file}: {error}") from None
+    require(proof.network == network, f"{file} is of another network than the genesis beside it")
+    return proof.header

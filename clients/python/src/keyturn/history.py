@@ -32,7 +32,11 @@ class HeaderRun:
 def verify_history(
     genesis: Genesis, runs: Iterable[HeaderRun], handovers: Iterable[Handover]
 ) -> Header:
-    """Returns the last header. `handovers` are those of committees 1, 2 and so on."""
+    """Returns the last header. `handovers` are those of committees 1, 2 and so on.
+
+    The history must include the genesis's checkpoint, if that has one.
+    """
+    lacking = genesis.checkpoint
     schedule, unused = Schedule(genesis), iter(handovers)
     epochs = GrowingTree()
     head: Header | None = None
@@ -55,9 +59,12 @@ def verify_history(
         headers = rebuild(run, committee.hash, genesis.epoch_blocks)
         head, before = headers[-1], [genesis.hash] if epoch == 0 else []
         schedule.check_commit(head, run.certificate)
+        if lacking and any(map(lacking.is_of, headers)):
+            lacking = None
         epochs.append(GrowingTree([*before, *(header.hash for header in headers)]).root())
     if head is None:
         raise Invalid("the history is empty")
+    require(lacking is None, f"the history lacks the checkpoint {lacking}")
     return head
 
 

@@ -81,6 +81,12 @@ def read_key(file: Path, passphrase: str | None) -> PrivateKey:
         raise KeyFileError(f"cannot read the key {file}: it is damaged, or not PKCS#8") from None
 
 
+def require_usable(passphrase: str | None) -> None:
+    """An empty one comes from a secret that failed to load, and must not leave keys in the clear."""
+    if passphrase is not None and not passphrase:
+        raise KeyFileError("the passphrase is empty; give None for keys in the clear")
+
+
 def check_passphrase(directory: Path, passphrase: str | None) -> None:
     """A directory with encrypted keys gets a new one only under a passphrase that opens one of them."""
     has_encrypted = False

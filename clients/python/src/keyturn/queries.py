@@ -6,6 +6,7 @@ from typing import TypeVar
 from .accounts import Statement
 from .blocks import Evidence, Header
 from .deadline import Deadline
+from .errors import NodeError, require
 from .node import Node
 from .nodes import Nodes
 from .proof_writer import ProofWriter
@@ -66,9 +67,10 @@ class Queries:
         return self.ask_newest(lambda reader: reader.account(account, stale), deadline, at_least)
 
     def await_height(self, account: bytes, height: int) -> int:
-        """Returns a verified height, which is lower only if no node has reached that one in a while.
+        """Returns a verified height that is no lower.
 
-        A caller may have its height from a node that is a moment ahead of these.
+        A caller may have its height from a node that is ahead of these, so it is worth another try.
+        One that is over a window above the present state is a mistake, such as a date.
         """
         patience = Deadline(min(self._timeout_s, self.nodes.patience_s))
         while height > self.trust.height:
@@ -76,7 +78,15 @@ class Queries:
             if height <= self.trust.height or patience.left() <= 0:
                 break
             patience.sleep(self.trust.block_s)
-        return self.trust.height
+        window = self.trust.genesis.window_blocks
+        if height > self.trust.height + window:
+            self.account(account)
+        tip = self.trust.height
+        lack = f"not reached height {height}, only {tip}"
+        require(height <= tip + window, f"the chain has {lack}")
+        if height > tip:
+            raise NodeError("catching_up", f"the nodes have {lack}")
+        return tip
 
     def receipt(self, transfer: bytes, deadline: Deadline | None = None) -> VerifiedReceipt:
         return self.ask(lambda reader: reader.receipt(transfer), deadline)

@@ -131,9 +131,7 @@ class VerifiedReceipt:
 
 
 def _no_client() -> ProofFile:
-    raise KeyturnError(
-        "a pickled receipt has no client; use client.receipt(receipt.order.id).proof"
-    )
+    raise KeyturnError("a pickled receipt has no client; get its proof from Client.receipt")
 
 
 @dataclass(frozen=True)
@@ -203,19 +201,12 @@ class Reader:
     def statement_page(
         self, account: bytes, first: int, last: int, limit: int, known: bytes | None
     ) -> Statement:
-        """`known` goes only to a node that has pruned, because nodes of release 0.2 refuse it."""
-        # A range of heights is as true from a node that has stopped as from any other.
-        get = partial(self.unverified_page, account, stale=True)
+        """With `known`, the account's hash before `first`, the node needs no earlier entry."""
         query = f"from={first}&to={last}&limit={limit}"
-        try:
-            page = get(query)
-        except NodeError as pruned:
-            if pruned.code != "pruned" or known is None:
-                raise
-            try:
-                page = get(f"{query}&hash_before={known.hex()}")
-            except NodeError as error:
-                raise (pruned if error.code == "malformed" else error) from None
+        if known is not None:
+            query += f"&hash_before={known.hex()}"
+        # A range of heights is as true from a node that has stopped as from any other.
+        page = self.unverified_page(account, query, stale=True)
         statement = page.check(account, first, last, known)
         self.trust.prove(self.node, page.header)
         return statement

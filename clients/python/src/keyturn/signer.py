@@ -7,7 +7,7 @@ from typing import Self
 
 from .errors import Invalid, KeyFileError, TooFewSignatures, require
 from .files import make_directory
-from .keyfiles import check_passphrase, read_key, write_key
+from .keyfiles import check_passphrase, read_key, require_usable, write_key
 from .keys import UNSAVED, Keys, PublicKey, Suite
 from .owners import Joint, Owner, digest_statement, join_parts
 from .schemes import SCHEMES, PrivateKey, find_scheme
@@ -39,6 +39,7 @@ class Signer:
 
     def save(self, directory: str | Path, passphrase: str | None = None) -> list[Path]:
         """Writes each key to a new file `SCHEME.N.key`, and returns once all are on disk."""
+        require_usable(passphrase)
         try:
             make_directory(Path(directory))
             check_passphrase(Path(directory), passphrase)

@@ -53,7 +53,8 @@ def _heights(
         end = tip if until_ms is None else first_height_at(queries, until_ms, tip) - 1
         closed = end < tip
     else:
-        tip, end, closed = _require_reached(queries, account, last), last, True
+        encode(last, U64)
+        tip, end, closed = queries.await_height(account, last), last, True
     start = (
         first_height_at(queries, start_ms(first, zone), tip) if isinstance(first, date) else first
     )
@@ -61,11 +62,3 @@ def _heights(
     is_dated = from_ms is not None or until_ms is not None
     require(start <= end + is_dated, f"there are no heights from {start} to {end}")
     return start, end, closed
-
-
-def _require_reached(queries: Queries, account: bytes, height: int) -> int:
-    """Returns a verified height that is no lower."""
-    encode(height, U64)
-    tip = queries.await_height(account, height)
-    require(height <= tip, f"the chain has not reached height {height}: it is at {tip}")
-    return tip

@@ -2,10 +2,12 @@
 
 from functools import reduce
 from threading import Lock
+from uuid import UUID
 
 from . import forks
 from .blocks import Evidence, Handover, Header
 from .errors import Invalid, require
+from .expectations import Expected
 from .genesis import Genesis
 from .proofs import ByCertificate, ByCheckpoint, Checkpoint, ProofFile
 from .schedule import Schedule
@@ -14,15 +16,16 @@ from .transfers import Receipt
 
 
 class Verifier:
-    """Trusts a genesis and an optional checkpoint, and remembers what it has verified.
+    """Trusts a genesis and any checkpoint, by default its own, and remembers what it has verified.
 
     Threads may share one.
     """
 
     def __init__(self, genesis: Genesis, checkpoint: Checkpoint | None = None) -> None:
         self.genesis = genesis
-        self.checkpoint = checkpoint
-        self.checkpoint_header: Header | None = None
+        self.checkpoint = checkpoint = checkpoint or genesis.checkpoint
+        is_from_file = checkpoint == genesis.checkpoint
+        self.checkpoint_header = genesis.checkpoint_header if is_from_file else None
         self.schedule = Schedule(genesis)
         self._seen = SeenBlocks(checkpoint)
         self._newest_number = 0
@@ -41,10 +44,20 @@ class Verifier:
         """If not, whoever breaks the keys of a past committee can deceive this verifier."""
         return self.checkpoint is not None
 
-    def verify(self, proof: ProofFile) -> Header | Receipt:
-        """Returns the proof's subject, or raises `Invalid` and learns nothing from it.
+    def verify(
+        self,
+        proof: ProofFile,
+        *,
+        sender: bytes | None = None,
+        reference: str | bytes | UUID | None = None,
+        to: bytes | None = None,
+        amount: int | None = None,
+        allow_rejected: bool = False,
+    ) -> Header | Receipt:
+        """Returns the proof's subject. It raises `Invalid`, and learns nothing, if the proof is false.
 
-        After a `Fork` it believes nothing more.
+        It also raises that unless the subject is a transfer with each term that is given, and
+        `Rejected` if the ledger rejected it. After a `Fork` it believes nothing more.
         """
         require(proof.network == self.genesis.hash, "the proof is of another network")
         if isinstance(proof.subject, Receipt):
@@ -56,6 +69,7 @@ class Verifier:
                 self._verify_by_checkpoint(proof.header, proof.support)
             else:
                 self._verify_by_certificate(proof, proof.support)
+        Expected(sender, reference, to, amount, allow_rejected).check_subject(proof.subject)
         return proof.subject
 
     def _verify_by_checkpoint(self, header: Header, support: ByCheckpoint) -> None:

@@ -3,6 +3,7 @@
 import json
 import logging
 from collections.abc import Callable, Iterable
+from itertools import product
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -14,7 +15,7 @@ from .hashing import digest
 from .keys import Keys, Suite
 from .owners import Joint, Owner, owner_from_json
 from .schemes import ED25519, find_scheme
-from .signer import JointSigner, Signer, check_can_receive, public_key, unsaved
+from .signer import JointSigner, Signer, SigningKey, check_can_receive, public_key, unsaved
 from .tokens import Token, TokenKey
 
 T = TypeVar("T")
@@ -155,6 +156,18 @@ class Wallet:
             _log.warning("back up %s now: no earlier backup has its new keys", self.directory)
         self._private_keys |= {public_key(key): key for key in new}
         self._has_added_keys |= bool(new)
+
+    def prepared(self, fingerprint: bytes) -> Signer:
+        """The keys with this `keys.fingerprint`, which `add` has saved for a later `Client.rekey`."""
+        self._list_token()
+        choices: dict[int, list[SigningKey | None]] = {}
+        for public, key in self._private_keys.items():
+            choices.setdefault(public.scheme, [None]).append(key)
+        for chosen in product(*choices.values()):
+            keys = [key for key in chosen if key is not None]
+            if keys and (signer := Signer(*keys)).keys.fingerprint == fingerprint:
+                return signer
+        raise KeyFileError(f"the wallet lacks the keys {fingerprint.hex()}")
 
     def keep_opened(self, keys: Owner) -> None:
         """Saves another account's keys as the wallet `opened/ID`, if they are in no file yet."""

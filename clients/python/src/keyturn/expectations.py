@@ -1,0 +1,46 @@
+"""What a caller expects a receipt to say. A true receipt may be of any payment."""
+
+from dataclasses import dataclass
+from uuid import UUID
+
+from .blocks import Header
+from .errors import Invalid, Rejected, require
+from .references import in_columns, known_as
+from .transfers import Open, Order, Pay, Reason, Receipt
+
+
+@dataclass(frozen=True)
+class Expected:
+    sender: bytes | None = None
+    reference: str | bytes | UUID | None = None
+    to: bytes | None = None
+    amount: int | None = None
+    allow_rejected: bool = False
+
+    def check_subject(self, subject: Header | Receipt) -> None:
+        if isinstance(subject, Receipt):
+            self.check(subject.transfer.order, subject.outcome.reason, subject)
+        else:
+            terms = (self.sender, self.reference, self.to, self.amount)
+            require(all(it is None for it in terms), "the file proves a block, and no transfer")
+
+    def check(self, order: Order, reason: Reason | None, receipt: object) -> None:
+        require(self.sender in (None, order.sender), f"the sender is {order.sender.hex()}")
+        if (name := self.reference) is not None:
+            spellings = known_as(name) + (in_columns(name) if isinstance(name, str) else [])
+            require(order.reference in spellings, f"the reference is not that of {name!r}")
+        if self.to is not None or self.amount is not None:
+            receiver, amount = _payment(order)
+            require(self.to in (None, receiver), f"the receiver is {receiver.hex()}")
+            require(self.amount in (None, amount), f"the amount is {amount}, not {self.amount!r}")
+        if reason is not None and not self.allow_rejected:
+            raise Rejected(f"the ledger rejected the transfer: {reason.name.lower()}", receipt)
+
+
+def _payment(order: Order) -> tuple[bytes, int]:
+    """The receiver and the amount."""
+    if isinstance(order.action, Pay):
+        return order.action.receiver, order.action.amount
+    if isinstance(order.action, Open):
+        return order.action.keys.account_id, order.action.amount
+    raise Invalid("the receipt is of an order that pays nobody")
