@@ -242,7 +242,13 @@ pub fn passphrase_from_environment(user: &Path) -> Result<Option<Zeroizing<Strin
         Some(path) => return read_passphrase(&path).map(Some),
         None => {
             let not_text = |_| FileError::at(user)(format!("{PASSPHRASE_VARIABLE} is not UTF-8"));
-            let text = env::var_os(PASSPHRASE_VARIABLE).filter(|text| !text.is_empty());
+            let text = env::var_os(PASSPHRASE_VARIABLE);
+            if text.as_ref().is_some_and(|text| text.is_empty()) {
+                let remedy = "Give it the passphrase, or unset it for keys in the clear";
+                return Err(FileError::at(user)(format!(
+                    "{PASSPHRASE_VARIABLE} is empty. {remedy}"
+                )));
+            }
             text.map(|text| text.into_string().map_err(not_text)).transpose()?
         }
     };

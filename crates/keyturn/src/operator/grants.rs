@@ -66,7 +66,7 @@ pub fn signer_of(keyring: &Keyring, wanted: Hash) -> Result<Signer> {
     }
     let found =
         choices.into_iter().flat_map(Signer::new).find(|it| it.keys().fingerprint() == wanted);
-    found.with_context(|| format!("the granted keys {wanted} are not here")).code("missing_key")
+    found.with_context(|| format!("the keys {wanted} are not here")).code("missing_key")
 }
 
 impl OperatorClient {

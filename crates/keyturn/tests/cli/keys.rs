@@ -117,6 +117,7 @@ fn an_unusable_passphrase_is_refused_and_no_key_is_written_in_the_clear() {
     for (variable, value, cause) in [
         ("KEYTURN_PASSPHRASE_FILE", b"blank".as_slice(), "first line"),
         ("KEYTURN_PASSPHRASE", b"caf\xe9", "not UTF-8"),
+        ("KEYTURN_PASSPHRASE", b"", "is empty"),
     ] {
         let value = OsStr::from_bytes(value);
         let output = sandbox.keyturn("account new wallet").env(variable, value).output().unwrap();

@@ -111,18 +111,25 @@ fn an_opening_is_repeated_after_its_wallet_has_rekeyed() {
     assert_eq!(sandbox.ok(open)["id"], first["id"]);
 }
 
-/// An old backup is just what a thief of the old keys has, so nothing can let it pay.
 #[test]
-#[should_panic(expected = "the backup cannot pay")]
-fn known_limit_a_backup_from_before_a_rekey_reaches_the_money() {
+fn a_backup_from_between_the_two_steps_of_a_rekey_reaches_the_money() {
     let sandbox = Sandbox::new();
     sandbox.network(&quick(1));
     sandbox.ok("account new bank --suite classical");
     sandbox.ok("account open bank --from test:0 --amount 10");
-    assert!(sandbox.command("cp").args(["-a", "bank", "backup"]).status().unwrap().success());
-    sandbox.ok("account rekey bank --suite lattice");
-    let (status, json) = sandbox.run("transfer --from backup --to test:1 --amount 1 --reference a");
-    assert!(status == 0 || json["error"]["code"] != "missing_key", "the backup cannot pay");
+    sandbox.snapshot("bank", "older");
+    let prepared = sandbox.ok("account rekey bank --suite lattice --prepare");
+    assert_eq!(sandbox.ok("account show bank")["suite"], "ed25519");
+    sandbox.snapshot("bank", "backup");
+
+    let rekey =
+        |wallet| format!("account rekey {wallet} --keys {}", prepared["keys"].as_str().unwrap());
+    sandbox.fails("missing_key", &rekey("older"));
+    assert_eq!(sandbox.ok(&rekey("bank"))["outcome"], "settled");
+    assert_eq!(sandbox.ok("account show bank")["suite"], "ml-dsa-65");
+    assert_eq!(sandbox.ok(&rekey("backup"))["changed"], false);
+    sandbox.ok("transfer --from backup --to test:1 --amount 1 --reference a");
+    sandbox.fails("missing_key", "transfer --from older --to test:1 --amount 1 --reference b");
 }
 
 #[test]

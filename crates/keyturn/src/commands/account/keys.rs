@@ -10,7 +10,7 @@ use keyturn_chain::{AccountId, Action, Amount, Entry, Order, Outcome, Reference,
 use keyturn_client::{
     AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, RESTART, Record, Wallet,
 };
-use keyturn_crypto::{Owner, Signer, Suite};
+use keyturn_crypto::{Hash, Owner, Signer, Suite};
 use keyturn_payments::may_be_frozen;
 use keyturn_signer::{KeyStore, local_store};
 use serde_json::json;
@@ -28,8 +28,14 @@ pub struct Rekey {
     /// The account's wallet, which gets the new keys
     wallet: PathBuf,
     /// The suite of the new keys
+    #[arg(long, required_unless_present = "keys")]
+    suite: Option<Suite>,
+    /// Only make the new keys, so that the wallet can be backed up before the account gets them
     #[arg(long)]
-    suite: Suite,
+    prepare: bool,
+    /// Make no keys, and give the account those for which --prepare printed this fingerprint
+    #[arg(long, value_name = "FINGERPRINT", conflicts_with_all = ["suite", "prepare"])]
+    keys: Option<Hash>,
     #[command(flatten)]
     source: Source,
 }
@@ -62,13 +68,24 @@ pub struct Claim {
 impl Rekey {
     pub fn run(self) -> Result<Report> {
         let (wallet, store) = (Wallet::open(&self.wallet)?, store(&self.wallet)?);
+        if let Some(suite) = self.suite.filter(|_| self.prepare) {
+            let keys = add_keys(&*store, &self.wallet, suite)?.keys().fingerprint();
+            let text = format!(
+                "Nothing is sent yet. Once the wallet is backed up, run `keyturn account rekey` on it \
+                 with\n--keys {keys}"
+            );
+            return Ok(Report::new(&json!({"id": wallet.id, "suite": suite, "keys": keys}), text));
+        }
         let (account, keyring) = (wallet.id, store.keyring().code(BAD_INPUT)?);
+        let prepared = self.keys.map(|keys| grants::signer_of(&keyring, keys)).transpose()?;
         self.source.run("a receipt", async |light| {
             let payer = Payer::with_current_keys(&light, account, &keyring).await;
-            let (old, new) = (
-                payer.map_err(keyturn_payments::Error::of_sender)?.signer,
-                add_keys(&*store, &self.wallet, self.suite)?,
-            );
+            let old = payer.map_err(keyturn_payments::Error::of_sender)?.signer;
+            let new = match prepared {
+                Some(new) if new.keys() == old.keys() => return Ok(unchanged(account)),
+                Some(new) => new,
+                None => add_keys(&*store, &self.wallet, self.suite.expect("clap requires one"))?,
+            };
             let (reference, keys) = (Reference(rand::random()), new.keys().into());
             let rekeying = Rekeying { account, reference, keys: &keys };
             let proof = signed(|| new.sign(&light.network(), &rekeying))?;
@@ -135,12 +152,18 @@ impl Claim {
         };
         self.source.run("a receipt", async |light| {
             if light.account(wallet.id).await?.0.keys == signer.keys() {
-                let fields = json!({"account": wallet.id, "changed": false});
-                return Ok(Report::new(&fields, "The account has these keys already"));
+                return Ok(unchanged(wallet.id));
             }
             send(&light, &wallet, &signer, claim).await
         })
     }
+}
+
+fn unchanged(account: AccountId) -> Report {
+    Report::new(
+        &json!({"account": account, "changed": false}),
+        "The account has these keys already",
+    )
 }
 
 fn store(wallet: &Path) -> Result<Arc<dyn KeyStore>> {
