@@ -41,6 +41,12 @@ impl Subject {
 }
 
 impl ProofFile {
+    /// A block's header alone, which convinces whoever takes that block as a checkpoint.
+    pub fn of_checkpoint(network: Hash, header: Header) -> Self {
+        let (subject, support) = (Subject::Block(header.into()), Support::Checkpoint(None));
+        Self { network, subject, support, handovers: Vec::new(), checkpoint_header: None }
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         encode(&(MAGIC, Format, self))
     }

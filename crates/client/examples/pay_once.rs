@@ -11,8 +11,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [genesis, wallet, receiver, amount, reference, nodes @ ..] = &arguments[..] else {
         return Err("expected GENESIS WALLET RECEIVER AMOUNT REFERENCE NODE...".into());
     };
-    let genesis = serde_json::from_str(&std::fs::read_to_string(genesis)?)?;
-    let light = Light::new(genesis, None, nodes)?;
+    let light = Light::open(Path::new(genesis), nodes)?;
     let wallet = Wallet::open(Path::new(wallet))?;
 
     let reference: ReferenceText = reference.parse()?;

@@ -2,6 +2,7 @@
 //! wallet are both made of these.
 
 mod anchor;
+mod checkpoint;
 pub mod files;
 mod key_files;
 mod keys;
@@ -12,6 +13,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 pub use anchor::{AnchorError, AnchorFile};
+pub use checkpoint::CheckpointFile;
 pub use key_files::{KeyFiles, Stamp, stamp};
 pub use keys::{
     KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE, has_other_name, parse_key_name,

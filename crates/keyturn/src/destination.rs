@@ -34,6 +34,7 @@ const OWN_NAMES: &[&str] = &[
     "archive.id",
     "config.toml",
     "data",
+    "genesis.checkpoint",
     "genesis.json",
     "keys",
     "last-payment",

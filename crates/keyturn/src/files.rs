@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 
 use anyhow::Context;
-use keyturn_chain::{Format, Genesis, Header, ProofFile, Subject, Support};
+use keyturn_chain::{Format, Genesis, Header, ProofFile};
 use keyturn_crypto::Hash;
 use keyturn_files::files;
 pub use keyturn_files::files::directory_of;
@@ -27,9 +27,7 @@ pub fn read_proof(path: &Path) -> Result<ProofFile> {
 
 /// Writes a block's header alone, as a proof for whoever takes that block as a checkpoint.
 pub fn write_block(path: &Path, network: Hash, header: Header) -> Result<()> {
-    let (subject, support) = (Subject::Block(header.into()), Support::Checkpoint(None));
-    let file = ProofFile { network, subject, support, handovers: vec![], checkpoint_header: None };
-    Destination::new(path)?.write(&file.to_bytes())
+    Destination::new(path)?.write(&ProofFile::of_checkpoint(network, header).to_bytes())
 }
 
 /// Reads a JSON file. `kind` completes "it is not ...", as in "a genesis file".

@@ -3,17 +3,18 @@
 use std::cmp::Ordering;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use keyturn_chain::{Checkpoint, Genesis, Header, Trust};
 use keyturn_client::{Light, Notice, Options};
+use keyturn_files::CheckpointFile;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::sync::Notify;
 
 use crate::commands::block_on;
-use crate::failure::{BAD_INPUT, Result, TIMEOUT, USAGE, code_of, failure};
+use crate::failure::{BAD_INPUT, Result, TIMEOUT, USAGE, WithCode, code_of, failure};
 use crate::files;
 use crate::network::{Network, node_urls};
 use crate::output::{Report, progress};
@@ -36,8 +37,11 @@ pub struct Roots {
     #[arg(long, value_name = "FILE", env = "KEYTURN_NETWORK")]
     network: Option<Setting<PathBuf>>,
     /// Believe only the history of this block: HEIGHT:HASH, or a file from `checkpoint take`
+    /// [default: genesis.checkpoint, if it lies beside genesis.json]
     #[arg(long, value_name = "CHECKPOINT", env = "KEYTURN_CHECKPOINT")]
     checkpoint: Option<String>,
+    #[arg(skip)]
+    read_genesis: Box<OnceLock<(PathBuf, Genesis)>>,
 }
 
 /// [`Roots`], and the nodes to ask.
@@ -74,9 +78,12 @@ impl Roots {
         Ok(self.checkpoint()?.ok_or_else(|| failure(USAGE, "give --checkpoint"))?.0)
     }
 
-    /// The file that the checkpoint is read from, if it is one.
-    pub fn checkpoint_file(&self) -> Option<&Path> {
-        self.checkpoint.as_deref().map(Path::new).filter(|path| path.exists())
+    /// The files that a checkpoint is read from, now or if none is given.
+    pub fn checkpoint_files(&self) -> Result<Vec<PathBuf>> {
+        let given = self.checkpoint.as_deref().map(PathBuf::from).filter(|path| path.exists());
+        let (file, genesis) = self.genesis_with_file()?;
+        let beside = CheckpointFile::beside(&file, genesis.hash()).path().to_owned();
+        Ok(given.into_iter().chain([beside]).collect())
     }
 
     pub fn test_accounts(&self) -> Result<TestAccounts> {
@@ -87,11 +94,21 @@ impl Roots {
     }
 
     pub fn genesis(&self) -> Result<Genesis> {
-        match (self.test_network()?, &self.genesis) {
-            (Some(network), _) => genesis_of(network),
-            (None, Some(genesis)) => files::read_genesis(&genesis.value),
-            (None, None) => Err(failure(USAGE, "give --genesis FILE or --network FILE")),
+        Ok(self.genesis_with_file()?.1)
+    }
+
+    /// It is read once, since the file may be a pipe.
+    fn genesis_with_file(&self) -> Result<(PathBuf, Genesis)> {
+        if let Some(read) = self.read_genesis.get() {
+            return Ok(read.clone());
         }
+        let file = match (self.test_network()?, &self.genesis) {
+            (Some(network), _) => Network::read(&network.value)?.genesis,
+            (None, Some(genesis)) => genesis.value.clone(),
+            (None, None) => return Err(failure(USAGE, "give --genesis FILE or --network FILE")),
+        };
+        let genesis = files::read_genesis(&file)?;
+        Ok(self.read_genesis.get_or_init(|| (file, genesis)).clone())
     }
 
     /// The test network in use. If a genesis names another network, an option beats a variable.
@@ -119,12 +136,26 @@ impl Roots {
 
     /// The checkpoint, with its header if it came in a file.
     fn checkpoint(&self) -> Result<Option<(Checkpoint, Option<Header>)>> {
-        self.checkpoint.as_deref().map(read_checkpoint).transpose()
+        let (file, genesis) = self.genesis_with_file()?;
+        checkpoint_for(&genesis, &file, self.checkpoint.as_deref())
     }
 }
 
 fn genesis_of(network: &Setting<PathBuf>) -> Result<Genesis> {
     files::read_genesis(&Network::read(&network.value)?.genesis)
+}
+
+/// The checkpoint that is `given`, or else any that lies beside the `file` of `genesis`.
+pub fn checkpoint_for(
+    genesis: &Genesis,
+    file: &Path,
+    given: Option<&str>,
+) -> Result<Option<(Checkpoint, Option<Header>)>> {
+    if let Some(given) = given {
+        return read_checkpoint(given).map(Some);
+    }
+    let header = CheckpointFile::beside(file, genesis.hash()).read().code(BAD_INPUT)?;
+    Ok(header.map(|header| (Checkpoint::of(&header), Some(header))))
 }
 
 /// Reads `HEIGHT:HASH`, or a file from `checkpoint take`, which also has the header.

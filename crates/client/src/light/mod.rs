@@ -15,7 +15,7 @@ mod statements;
 mod survey;
 
 use std::collections::{BTreeMap, HashMap};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -26,6 +26,7 @@ use keyturn_chain::{
     Verified,
 };
 use keyturn_crypto::{Hash, ProtocolVersion};
+use keyturn_files::{CheckpointFile, files};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Mutex as Turn, watch};
 use tokio::time::{Instant, sleep};
@@ -87,6 +88,14 @@ impl Light {
     /// Starts from `genesis`, anchored at `checkpoint` if there is one. It asks nothing yet.
     pub fn new(genesis: Genesis, checkpoint: Option<Checkpoint>, nodes: &[String]) -> Result<Self> {
         Self::with_options(genesis, checkpoint, nodes, Options::default())
+    }
+
+    /// As [`Self::new`], from a genesis file and any checkpoint beside it: `genesis.checkpoint` for
+    /// `genesis.json`.
+    pub fn open(genesis_file: &Path, nodes: &[String]) -> Result<Self> {
+        let genesis = files::read_genesis(genesis_file)?;
+        let header = CheckpointFile::beside(genesis_file, genesis.hash()).read()?;
+        Self::new(genesis, header.as_ref().map(Checkpoint::of), nodes)
     }
 
     pub fn with_options(

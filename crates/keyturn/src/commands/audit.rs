@@ -37,6 +37,7 @@ pub struct AuditArgs {
     #[arg(long, default_value_t)]
     depth: Depth,
     /// A block that the history must include, or a file from `checkpoint take`
+    /// [default: genesis.checkpoint, if it lies beside genesis.json]
     #[arg(long, value_name = "HEIGHT:HASH", value_parser = checkpoint, env = "KEYTURN_CHECKPOINT")]
     checkpoint: Option<Checkpoint>,
     /// Audit only the range from this block on, for `audit-join`
@@ -74,7 +75,11 @@ impl AuditArgs {
             Some((part, last)) => Some(part.of(last)),
             None => from.or(to).map(|_| Stretch { from: from.unwrap_or(Height(1)), to }),
         };
-        let options = Options { depth: self.depth, checkpoint: self.checkpoint, range };
+        let checkpoint = match self.checkpoint {
+            None => source::checkpoint_for(&genesis, &self.genesis, None)?.unzip().0,
+            given => given,
+        };
+        let options = Options { depth: self.depth, checkpoint, range };
         let report = keyturn_audit::audit(&genesis, &*source, options, &progress);
         Ok(Report::new(&report, &report).ok_if(report.ok))
     }

@@ -27,8 +27,8 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         candidate: Candidate,
-        /// The network's first suite
-        #[arg(long, default_value = "classical")]
+        /// The network's first suite. Whoever breaks a classical genesis can forge a whole history
+        #[arg(long, default_value = "hybrid")]
         suite: Suite,
     },
     /// Check the descriptors and build the genesis. The same input always gives the same hash

@@ -1,7 +1,7 @@
 //! `keyturn init` and `keyturn join`: a home for a founder, a later validator or a follower.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use keyturn_api::{NextCommittee, paths};
 use keyturn_chain::control::Applicant;
@@ -75,14 +75,14 @@ pub struct Join {
 #[derive(Debug, clap::Args)]
 struct Trusted {
     /// Have the node believe only the history of this block: HEIGHT:HASH, or a file from
-    /// `checkpoint take`
+    /// `checkpoint take` [default: genesis.checkpoint, if it lies beside genesis.json]
     #[arg(long, value_name = "CHECKPOINT", env = "KEYTURN_CHECKPOINT")]
     checkpoint: Option<String>,
 }
 
 impl Trusted {
-    fn checkpoint(&self) -> Result<Option<Checkpoint>> {
-        self.checkpoint.as_deref().map(|text| Ok(source::read_checkpoint(text)?.0)).transpose()
+    fn checkpoint(&self, genesis: &Genesis, file: &Path) -> Result<Option<Checkpoint>> {
+        Ok(source::checkpoint_for(genesis, file, self.checkpoint.as_deref())?.unzip().0)
     }
 }
 
@@ -100,7 +100,7 @@ impl Init {
     pub fn run(self) -> Result<Report> {
         let (home, genesis) = (Home::new(&self.home), files::read_genesis(&self.genesis)?);
         ceremony::require_unused(&home)?;
-        let checkpoint = self.trusted.checkpoint()?;
+        let checkpoint = self.trusted.checkpoint(&genesis, &self.genesis)?;
         let keyring = store_of_home(home.dir()).and_then(|keys| keys.keyring()).code(BAD_INPUT)?;
         let validator = match keyring.0.is_empty() {
             true => self.validator.map(|id| self.confirm(&genesis, ValidatorId(id))).transpose()?,
@@ -178,7 +178,7 @@ impl Join {
         let network = genesis.hash();
         let view = block_on(self.timeout.wait_for("the node", link.view()))?;
         link.require_network(&view, network)?;
-        if let Some(checkpoint) = self.trusted.checkpoint()? {
+        if let Some(checkpoint) = self.trusted.checkpoint(&genesis, &self.genesis)? {
             self.anchor_at(&genesis, checkpoint)?;
         }
         let signer = self.candidate.signer(view.suite)?;

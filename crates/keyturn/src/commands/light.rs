@@ -29,9 +29,10 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<Report> {
-        if let (Some(state), Some(checkpoint)) = (&self.state, self.source.roots.checkpoint_file())
-        {
-            Destination::new(state)?.apart_from(checkpoint)?;
+        if let Some(state) = &self.state {
+            for checkpoint in self.source.roots.checkpoint_files()? {
+                Destination::new(state)?.apart_from(&checkpoint)?;
+            }
         }
         self.source.run("the nodes", async |light| {
             let started = Instant::now();

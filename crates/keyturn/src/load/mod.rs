@@ -22,6 +22,7 @@ use self::signing::Signing;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 use crate::network::Network;
+use crate::source::checkpoint_for;
 use crate::test_accounts::TestAccounts;
 
 /// How long a run waits to learn the height that it signs for.
@@ -75,10 +76,11 @@ impl Load {
     /// Reads `network_file`, its genesis, and the test accounts' seed beside it.
     pub fn new(network_file: &Path, plan: Plan) -> Result<Self> {
         let network = Network::read(network_file)?;
+        let genesis = files::read_genesis(&network.genesis)?;
         Ok(Self {
             plan,
-            genesis: files::read_genesis(&network.genesis)?,
-            checkpoint: None,
+            checkpoint: checkpoint_for(&genesis, &network.genesis, None)?.unzip().0,
+            genesis,
             nodes: network.apis(),
             entries: None,
             accounts: TestAccounts::read(files::directory_of(network_file))?,

@@ -47,6 +47,15 @@ fn every_builder_gets_the_same_hash() {
 }
 
 #[test]
+fn a_ceremony_starts_hybrid_and_a_test_network_classical() {
+    let sandbox = founders();
+    let built = sandbox.ok(&format!("{BUILD} --out g.json a.json b.json c.json"));
+    assert_eq!(built["suite"], "ed25519+ml-dsa-65");
+    sandbox.ok("localnet init --dir net --accounts 2");
+    assert_eq!(sandbox.ok("genesis verify --genesis net/genesis.json")["suite"], "ed25519");
+}
+
+#[test]
 fn a_bad_contribution_fails_at_the_build_and_is_named() {
     let sandbox = founders();
     let good: Value = serde_json::from_slice(&fs::read(sandbox.path("c.json")).unwrap()).unwrap();
@@ -58,14 +67,14 @@ fn a_bad_contribution_fails_at_the_build_and_is_named() {
     }
     sandbox.ok(&descriptor("c", "--name other --out elsewhere.json"));
     sandbox.ok(&descriptor("a", "--name net --out twin.json"));
-    sandbox.ok(&descriptor("d", "--name net --suite hybrid --out hybrid.json"));
+    sandbox.ok(&descriptor("d", "--name net --suite classical --out classical.json"));
     for (file, cause) in [
         ("weight.json", "it was changed"),
         ("format.json", "format version 2 is unknown"),
         ("keys.json", "anyone can sign"),
         ("elsewhere.json", "another network"),
         ("twin.json", "the same key as a.json"),
-        ("hybrid.json", "its suite is not that of a.json"),
+        ("classical.json", "its suite is not that of a.json"),
         ("accounts.csv", "not a descriptor"),
     ] {
         let message =

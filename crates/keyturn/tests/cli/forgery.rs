@@ -206,6 +206,49 @@ fn no_changed_or_missing_byte_of_a_proof_goes_unnoticed() {
 }
 
 #[test]
+fn every_tool_refuses_a_forger_once_a_nodes_checkpoint_lies_beside_the_genesis() {
+    let sandbox = Sandbox::new();
+    let [honest, forged] = fork(&sandbox);
+    let [good, bad] =
+        [&honest, &forged].map(|net| format!("--node {}", net.network.validators[0].api));
+    let written = sandbox.path("net/node0/genesis.checkpoint");
+    assert!(!written.exists());
+    block_on(honest.migrate(Suite::HYBRID, Default::default())).unwrap();
+    until("the node writes its checkpoint", || written.exists());
+    let switch = sandbox.ok("light")["eras"][1]["from_height"].as_u64().unwrap();
+    until("the forgery passes the checkpoint", || height(&forged, 0) > switch);
+    for (receipt, node) in [("true", &good), ("false", &bad)] {
+        sandbox.ok(&format!("{PAY} --amount 9 --receipt {receipt} {node}"));
+        sandbox.forget_anchors();
+    }
+
+    let published = sandbox.path("net/genesis.checkpoint");
+    std::fs::copy(&written, &published).unwrap();
+    let checkpoint = sandbox.ok("receipt verify true")["checkpoint"].take();
+    let checkpoint: Checkpoint = checkpoint.as_str().unwrap().parse().unwrap();
+    assert_eq!(checkpoint.height, Height(switch - 1));
+    sandbox.fails("invalid", "receipt verify false");
+    let join = "join --genesis net/genesis.json --home new --operator o --weight 1 --out o.json";
+    for command in ["audit --genesis net/genesis.json", "light", "account show test:1", join] {
+        assert_eq!(sandbox.run(&format!("{command} {bad}")).0, 1, "{command}");
+        sandbox.ok(&format!("{command} {good}"));
+        sandbox.forget_anchors();
+    }
+    sandbox.ok("init --home follower --genesis net/genesis.json");
+    let follower = keyturn_node::Home::new(sandbox.path("follower"));
+    assert_eq!(follower.config().unwrap().checkpoint, Some(checkpoint));
+    assert_ne!(sandbox.run("light --state net/genesis.checkpoint").0, 0);
+
+    forged.stop(&[0]).unwrap();
+    std::fs::copy(&written, sandbox.path("forged/node0/genesis.checkpoint")).unwrap();
+    let (status, refusal) = sandbox.run("node --home forged/node0");
+    assert!(status == 1 && refusal.to_string().contains("checkpoint"), "{refusal}");
+
+    std::fs::write(&published, "damaged").unwrap();
+    assert!(sandbox.fails("bad_input", "receipt verify false").contains("genesis.checkpoint"));
+}
+
+#[test]
 #[should_panic(expected = "the forged receipt passes")]
 fn known_limit_a_verifier_with_no_anchor_refuses_a_forgers_receipt() {
     let sandbox = Sandbox::new();

@@ -1,6 +1,7 @@
 //! A node's directory: `config.toml`, `genesis.json`, `keys/`, and all else under `data/`.
 
 mod addresses;
+mod checkpoint;
 mod config;
 mod equivocations;
 mod retention;
@@ -9,6 +10,7 @@ mod stop;
 
 use std::path::{Path, PathBuf};
 
+pub(crate) use checkpoint::write_checkpoint_if_due;
 pub use config::{Config, Retention};
 use keyturn_chain::Genesis;
 pub use keyturn_files::{

@@ -4,11 +4,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use keyturn_files::CheckpointFile;
 use keyturn_store::{ChainStore, DiskProbe};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::View;
+use crate::home::write_checkpoint_if_due;
 
 const PAUSE: Duration = Duration::from_millis(500);
 /// A block needs three synced writes in turn, so at this pace a node cannot keep up.
@@ -65,9 +67,15 @@ impl DiskWatch {
 }
 
 /// Needs a thread of its own, since a busy disk can hold it up for longer than a signer's lease.
-pub fn watch_home(store: &ChainStore) -> ! {
+pub fn watch_home(store: &ChainStore, checkpoint: &CheckpointFile) -> ! {
+    let mut has_warned = false;
     loop {
         std::thread::sleep(CHECK_HOME_EVERY);
+        if let Err(error) = write_checkpoint_if_due(checkpoint, store)
+            && !std::mem::replace(&mut has_warned, true)
+        {
+            tracing::warn!(%error, "cannot write the checkpoint; still trying");
+        }
         match (store.is_home_unwritable(), store.check_home()) {
             (false, Err(error)) => tracing::warn!(
                 %error,

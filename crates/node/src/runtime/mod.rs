@@ -95,7 +95,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         archive: config.retention.keep_certificates,
         body_blocks: config.retention.body_blocks,
         signature_blocks: config.retention.signature_blocks,
-        checkpoint: config.checkpoint,
+        checkpoint: home.checkpoint(&genesis, &config, &store)?,
         old_vote: voted_at.filter(|_| !recovered.strange_keys.is_empty()),
         workers: config.workers,
         ..ExecutorSettings::default()
@@ -172,8 +172,10 @@ fn start_and_run(home: &Home) -> Result<()> {
     let (timed, lagging) =
         (DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?, view.subscribe());
     process::spawn("disk", Priority::Normal, &inbox, move |_| disk.run(&timed, &lagging))?;
-    let watched = store.clone();
-    process::spawn("home", Priority::Normal, &inbox, move |_| disk::watch_home(&watched))?;
+    let (watched, checkpoint) = (store.clone(), home.checkpoint_file(&genesis));
+    process::spawn("home", Priority::Normal, &inbox, move |_| {
+        disk::watch_home(&watched, &checkpoint)
+    })?;
     let reload = Reload::new(home.clone(), Config::clone(&config), mesh.board());
     let (own, lease) = (post.clone(), watch.lease_term());
     process::spawn("watch", Priority::Normal, &inbox, move |_| watch.run(reload, &node, &own))?;

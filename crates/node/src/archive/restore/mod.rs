@@ -54,7 +54,8 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
     );
     // Its first start would take the bodies of a short chain for a sign that it has kept all.
     home.require_retention(&store, &config)?;
-    let trusted = Trusted { checkpoint: config.checkpoint, anchor: store.anchor()? };
+    let checkpoint = home.checkpoint(&genesis, &config, &store)?;
+    let trusted = Trusted { checkpoint, anchor: store.anchor()? };
     let Taken { schedule, last, loss, unmended } =
         restore_headers(&mut spares, &genesis, &trusted, &mut store, progress)?;
     // The rest goes by what a start will find, which includes the open epoch above a mended seal.
