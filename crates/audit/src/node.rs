@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
-use keyturn_api::{ErrorCode, Health, NetworkStatus, Span, Status, paths};
+use keyturn_api::{ErrorCode, Health, Span, Status, paths};
 use keyturn_chain::{Body, Certificate, Committee, Genesis, Handover, HeaderRun, Height};
 use keyturn_client::{Error, Node};
 use keyturn_crypto::Hash;
@@ -167,7 +167,7 @@ impl NodeSource {
         self.client.ask(async || self.client.node.genesis().await)
     }
 
-    /// The committee of the block at `height`, if the node says. Release 0.1 does not.
+    /// The committee of the block at `height`, if the node says.
     pub(crate) fn committee_at(&self, height: Height) -> Option<Committee> {
         let named = self.client.once(self.client.node.next_committee(height.back(1)));
         Some(named.ok()?.committee.0)
@@ -219,9 +219,6 @@ async fn require_final_height(node: &Node, seen: &Cell<(Height, Instant)>) -> Re
     // Only a node that has caught up says that there are no more.
     let Err(behind) = node.handovers(u32::MAX).await else { return Ok(()) };
     let status = node.status().await?;
-    // Earlier releases tell of a halt only there, and with `admin` only to operators.
-    let network = async || node.get::<NetworkStatus>(paths::NETWORK, &()).await;
-    let is_halted = status.halted || network().await.is_ok_and(|network| network.halted);
     if seen.get().0 != status.height {
         seen.set((status.height, Instant::now()));
     }
@@ -229,7 +226,11 @@ async fn require_final_height(node: &Node, seen: &Cell<(Height, Instant)>) -> Re
     let is_at_rest = (status.validator.is_none() || status.standby)
         && status.headers == status.height
         && seen.get().1.elapsed() >= REST;
-    if (is_halted || is_at_rest) && status.height > Height::GENESIS { Ok(()) } else { Err(behind) }
+    if (status.halted || is_at_rest) && status.height > Height::GENESIS {
+        Ok(())
+    } else {
+        Err(behind)
+    }
 }
 
 impl Source for NodeSource {

@@ -17,13 +17,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::connections::Connections;
 use crate::{Error, Result};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Longer than a node waits for a commit, so that its own answer comes first.
-const READ_TIMEOUT: Duration = Duration::from_secs(40);
-/// Room for several certificates in flight, so that flow control never costs a round trip.
-const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// A long answer has no deadline, but must bring this many more bytes within each such time.
 const LEAST_PROGRESS: (usize, Duration) = (64 << 10, Duration::from_secs(5));
 /// A node's own messages are shorter.
@@ -40,36 +36,6 @@ struct Endpoint {
     connections: Mutex<Connections>,
 }
 
-#[derive(Clone)]
-struct Connections {
-    /// HTTP/2 if it is plain. With TLS, the handshake chooses.
-    first: reqwest::Client,
-    /// HTTP/1.1, for a plain proxy. Nothing tells a client beforehand that one is there.
-    fallback: Option<reqwest::Client>,
-    /// Which of the two has worked since the last failure.
-    working: Option<reqwest::Client>,
-}
-
-impl Connections {
-    fn new(is_plain: bool) -> reqwest::Result<Self> {
-        let builder = || {
-            reqwest::Client::builder()
-                .redirect(reqwest::redirect::Policy::none())
-                .connect_timeout(CONNECT_TIMEOUT)
-                .read_timeout(READ_TIMEOUT)
-                .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
-                .http2_initial_connection_window_size(4 * STREAM_WINDOW_BYTES)
-        };
-        if !is_plain {
-            return Ok(Self { first: builder().build()?, fallback: None, working: None });
-        }
-        // Plain HTTP/2 passes no forward proxy, and needs none of the system's root certificates.
-        let plain = || builder().no_proxy().tls_certs_only([]);
-        let (first, fallback) = (plain().http2_prior_knowledge(), plain().http1_only());
-        Ok(Self { first: first.build()?, fallback: Some(fallback.build()?), working: None })
-    }
-}
-
 impl Node {
     /// `url` is a base URL such as `http://127.0.0.1:7000`. A user name and password in it are sent
     /// as basic authentication, and are never shown. It connects on first use.
@@ -83,7 +49,7 @@ impl Node {
         let base = parsed.as_str().trim_end_matches('/').to_owned();
         parsed.set_password(None).and(parsed.set_username("")).expect("the URL has a host");
         let shown = parsed.as_str().trim_end_matches('/').to_owned();
-        let connections = Connections::new(parsed.scheme() == "http");
+        let connections = Connections::new(&parsed);
         let connections = connections.map_err(|error| unreachable(&shown, error))?.into();
         Ok(Self(Arc::new(Endpoint { base, shown, connections })))
     }
@@ -113,18 +79,13 @@ impl Node {
         self.binary(response.map_err(|_| self.unreachable("it does not answer"))??).await
     }
 
-    /// Gets a value in the canonical encoding, or its JSON form `J` from a node that has only that.
-    pub(crate) async fn get_binary_or_json<T: BorshDeserialize, J: DeserializeOwned>(
+    /// As [`Self::get_binary`], for an answer that a node may take long to begin.
+    pub(crate) async fn get_long_binary<T: BorshDeserialize>(
         &self,
         path: &str,
         query: &impl Serialize,
-        of_json: impl FnOnce(J) -> T,
     ) -> Result<T> {
-        let response = self.ask_for_binary(path, query).await?;
-        if response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json") {
-            return self.json(response).await.map(of_json);
-        }
-        self.binary(response).await
+        self.binary(self.ask_for_binary(path, query).await?).await
     }
 
     /// Gets a stream of frames.
@@ -142,7 +103,8 @@ impl Node {
 
     /// Leaves its connections to the requests that are using them, and opens new ones.
     pub(crate) fn reconnect(&self) {
-        if let Ok(fresh) = Connections::new(self.url().starts_with("http:")) {
+        let url = Url::parse(self.url()).expect("it was parsed before");
+        if let Ok(fresh) = Connections::new(&url) {
             *self.0.connections.lock() = fresh;
         }
     }

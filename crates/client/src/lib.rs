@@ -14,6 +14,7 @@
 //! ```
 
 mod checksummed;
+mod connections;
 mod downloads;
 mod error;
 pub mod failover;

@@ -110,8 +110,7 @@ impl Node {
         id: AccountId,
         query: &StatementQuery,
     ) -> Result<StatementPage> {
-        let of_json = |record: StatementRecord| record.page.0;
-        self.get_binary_or_json(&fill(paths::STATEMENT, id), query, of_json).await
+        self.get_long_binary(&fill(paths::STATEMENT, id), query).await
     }
 
     pub async fn sent(&self, id: AccountId, from: Height, to: Height) -> Result<SentPage> {

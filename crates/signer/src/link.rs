@@ -129,10 +129,7 @@ pub struct Link {
 impl Link {
     /// Every later read and write also fails after `timeout`.
     pub fn dial(credential: &Credential, timeout: Duration) -> Result<Self> {
-        let connect = |address| TcpStream::connect_timeout(&address, timeout);
-        let mut attempts = credential.address.to_socket_addrs()?.map(connect);
-        let first = attempts.next().context("its name has no address")?;
-        let socket = first.or_else(|error| attempts.find_map(Result::ok).ok_or(error))?;
+        let socket = keyturn_dial::connect(credential.address.to_socket_addrs()?, timeout)?;
         socket.set_read_timeout(Some(timeout))?;
         socket.set_write_timeout(Some(timeout))?;
         let (mut link, exporter) = Self::handshake(tls()?.dial()?, socket)?;

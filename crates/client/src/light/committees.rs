@@ -3,10 +3,8 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use keyturn_api::{Encoded, ErrorCode, HandoverDiffs, NextCommittee};
-use keyturn_chain::{
-    Checkpoint, Committee, Handover, Header, Height, Schedule, Trust, TrustAnchor,
-};
+use keyturn_api::{Encoded, HandoverDiffs, NextCommittee};
+use keyturn_chain::{Checkpoint, Committee, Handover, Header, Schedule, Trust, TrustAnchor};
 use keyturn_crypto::{Hash, Suite};
 use keyturn_files::{AnchorError, AnchorFile};
 use tokio::time::timeout;
@@ -141,16 +139,8 @@ impl Light {
             return Ok(());
         };
         let mut trust = self.0.trust.read().clone();
-        let started = match node.next_committee(checkpoint.height).await {
-            Ok(NextCommittee { header, committee }) => {
-                trust.start_at_checkpoint(header.0, &committee.0)
-            }
-            // A node of an earlier release lacks the route. It gives every handover instead.
-            Err(error) if error.api_code() == Some(ErrorCode::NotFound) => {
-                trust.learn_checkpoint(self.unverified_header(node, checkpoint.height).await?)
-            }
-            Err(error) => return Err(error),
-        };
+        let NextCommittee { header, committee } = node.next_committee(checkpoint.height).await?;
+        let started = trust.start_at_checkpoint(header.0, &committee.0);
         started.map_err(|distrust| node.bad_answer(distrust))?;
         let anchoring = &self.0.anchoring;
         if let Some(stored) = &anchoring.required
@@ -297,11 +287,6 @@ impl Light {
         let read = async |node| Self::ancestor_from(trust, &node, block.height).await;
         Ok(Checkpoint::of(&*self.read_known(read).await?) == block)
     }
-
-    pub(super) async fn unverified_header(&self, node: &Node, height: Height) -> Result<Header> {
-        let header = node.block(height).await?.header;
-        Ok(header.ok_or_else(|| node.bad_answer("a block has no header"))?.0)
-    }
 }
 
 /// The next page of unverified handovers after `committee`, and the number of the node's newest.
@@ -309,20 +294,10 @@ pub(super) async fn handovers_after(
     node: &Node,
     committee: &Committee,
 ) -> Result<(Vec<Handover>, u32)> {
-    match node.handover_diffs(committee.number).await {
-        Ok(HandoverDiffs { newest, diffs }) => {
-            let mut page: Vec<Handover> = Vec::new();
-            for Encoded(diff) in diffs {
-                page.push(diff.apply(page.last().map_or(committee, |last| &last.committee)));
-            }
-            Ok((page, newest))
-        }
-        // A node of an earlier release lacks the route.
-        Err(error) if error.api_code() == Some(ErrorCode::NotFound) => {
-            let (page, more) = node.handovers(committee.number).await?;
-            let last = page.last().map_or(committee.number, |last| last.committee.number);
-            Ok((page, last.saturating_add(more.into())))
-        }
-        Err(error) => Err(error),
+    let HandoverDiffs { newest, diffs } = node.handover_diffs(committee.number).await?;
+    let mut page: Vec<Handover> = Vec::new();
+    for Encoded(diff) in diffs {
+        page.push(diff.apply(page.last().map_or(committee, |last| &last.committee)));
     }
+    Ok((page, newest))
 }

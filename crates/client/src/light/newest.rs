@@ -230,9 +230,9 @@ impl Light {
     }
 
     /// A node that sees no commits gives its state only if the query says that old state will do.
-    pub(super) async fn stale_if_allowed<T>(
+    pub(super) async fn stale_if_allowed<T, F: Future<Output = Result<T>>>(
         &self,
-        read: impl AsyncFn(Option<bool>) -> Result<T>,
+        read: impl Fn(Option<bool>) -> F,
     ) -> Result<T> {
         match read(None).await {
             Err(error)

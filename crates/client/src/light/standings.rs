@@ -26,13 +26,14 @@ impl Light {
         // A few take one round trip anyway. And a list is not answered from a state that is stale.
         if ids.len() > REQUESTS_AT_ONCE && !self.0.options.allow_stale {
             let lists = ids.chunks(StandingsQuery::MAX_IDS).map(|ids| self.standings_in_list(ids));
-            let mut lists = stream::iter(lists).buffer_unordered(REQUESTS_AT_ONCE);
+            let mut lists = stream::iter(Vec::from_iter(lists)).buffer_unordered(REQUESTS_AT_ONCE);
             while let Some(list) = lists.next().await.flatten() {
                 said.extend(list);
                 progress();
             }
         }
-        let rest = ids.iter().filter(|id| !said.contains_key(id)).map(async |&id| {
+        let rest = Vec::from_iter(ids.iter().copied().filter(|id| !said.contains_key(id)));
+        let rest = rest.into_iter().map(async |id| {
             self.proved_standing(id).await.map(|standing| (id, standing)).inspect(|_| progress())
         });
         let rest: Said =
@@ -41,8 +42,7 @@ impl Light {
         Ok(said)
     }
 
-    /// Those of `ids` on whose existence the nodes agree. `None` if one does not answer, as when it lacks
-    /// the route like those of release 0.2.
+    /// Those of `ids` on whose existence the nodes agree. `None` if one does not answer.
     async fn standings_in_list(&self, ids: &[AccountId]) -> Option<Said> {
         let mut lists = self.lists_of_all(ids).await?;
         if lists.iter().any(|list| !list.unknown.is_empty()) {

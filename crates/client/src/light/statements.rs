@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keyturn_api::{ErrorCode, StatementQuery};
-use keyturn_chain::{AccountId, Amount, Entry, Height, StatementPage};
+use keyturn_api::StatementQuery;
+use keyturn_chain::{AccountId, Amount, Entry, Height};
 use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
@@ -67,12 +67,17 @@ impl Light {
         from: Height,
         to: Height,
     ) -> Result<Statement> {
-        let (first, last) = (Some(from), Some(to));
-        let query =
-            StatementQuery { from: first, to: last, hash_before: known, ..Default::default() };
+        let query = |stale| StatementQuery {
+            from: Some(from),
+            to: Some(to),
+            hash_before: known,
+            stale,
+            ..Default::default()
+        };
         let read = async |node: Node| {
             let asked_at = Instant::now();
-            let page = self.unverified_page(&node, account, query).await?;
+            let ask = async |stale| node.statement_page(account, &query(stale)).await;
+            let page = self.stale_if_allowed(ask).await?;
             *self.0.page_time.lock() = asked_at.elapsed();
             let proved = page.check_after(known, &account, from, to);
             let proved = proved.map_err(|error| node.bad_answer(error))?;
@@ -96,30 +101,6 @@ impl Light {
         Ok(page)
     }
 
-    /// Sends `hash_before` only to a node that has pruned, because nodes of release 0.2 refuse it.
-    async fn unverified_page(
-        &self,
-        node: &Node,
-        account: AccountId,
-        query: StatementQuery,
-    ) -> Result<StatementPage> {
-        let ask = async |hash_before| {
-            let query = |stale| StatementQuery { hash_before, stale, ..query };
-            self.stale_if_allowed(async |stale| node.statement_page(account, &query(stale)).await)
-                .await
-        };
-        match ask(None).await {
-            Err(pruned)
-                if query.hash_before.is_some() && pruned.api_code() == Some(ErrorCode::Pruned) =>
-            {
-                ask(query.hash_before).await.map_err(|error| {
-                    if error.api_code() == Some(ErrorCode::Malformed) { pruned } else { error }
-                })
-            }
-            answer => answer,
-        }
-    }
-
     /// The verified time of each entry's block, in milliseconds since 1970.
     pub async fn times(&self, entries: &[Entry]) -> Result<Vec<u64>> {
         let blocks = entries.chunk_by(|one, next| one.height == next.height);
@@ -137,7 +118,10 @@ impl Light {
 }
 
 /// The first height up to `tip` from which `holds` is true, or the one after `tip`.
-async fn first_that(tip: Height, holds: impl AsyncFn(Height) -> Result<bool>) -> Result<Height> {
+async fn first_that<F: Future<Output = Result<bool>>>(
+    tip: Height,
+    holds: impl Fn(Height) -> F,
+) -> Result<Height> {
     let (mut low, mut high) = (Height::GENESIS, tip.next());
     while low < high {
         let step = high.since(low).div_ceil(SEARCH_PARTS);

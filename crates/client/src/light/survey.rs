@@ -34,7 +34,8 @@ impl Light {
             .or_else(|error| if error.is_conflict() { Err(error) } else { Ok(()) })?;
         let nodes = &self.pool().nodes;
         let asked = nodes.iter().map(|node| within_time(node, self.tip_after(node, saved)));
-        let answers: Vec<_> = stream::iter(asked).buffered(NODES_AT_ONCE).collect().await;
+        let answers: Vec<_> =
+            stream::iter(Vec::from_iter(asked)).buffered(NODES_AT_ONCE).collect().await;
         let tips: Vec<_> = nodes.iter().zip(answers).collect();
         let errors = tips.iter().filter_map(|(_, tip)| tip.as_ref().err());
         let gravest = errors.max_by_key(|error| error.gravity()).cloned();
@@ -85,7 +86,8 @@ impl Light {
     /// The validator that each node says it is, in the order of [`Survey::tips`].
     pub async fn said_validators(&self) -> Vec<Option<ValidatorId>> {
         let ask = async |node| within_time(node, node.status()).await.ok()?.validator;
-        stream::iter(&self.pool().nodes).map(ask).buffered(NODES_AT_ONCE).collect().await
+        let asked = Vec::from_iter(self.pool().nodes.iter().map(ask));
+        stream::iter(asked).buffered(NODES_AT_ONCE).collect().await
     }
 
     /// The block that `node` has as its last, which a hash path proves if a later one is trusted.

@@ -87,26 +87,6 @@ fn an_anchor_changes_no_receipt_file_and_hides_no_old_block() {
 }
 
 #[test]
-fn a_node_without_the_newer_routes_still_serves() {
-    let sandbox = Sandbox::new();
-    let net = migrated(&sandbox);
-    sandbox.ok("checkpoint take --min-nodes 1 --out march");
-    let lacks = |api: &str, route| Relay::new(api, route, Fault::Refuse(ErrorCode::NotFound));
-    let inner = lacks(&net.network.validators[0].api, "diffs");
-    let old = lacks(&inner.url, "next-committee");
-    for anchoring in ["", "--checkpoint march"] {
-        sandbox.forget_anchors();
-        for _ in 0..2 {
-            sandbox.ok(&format!("{PAY} --receipt paid {anchoring} --node {}", old.url));
-            assert_eq!(
-                sandbox.ok(&format!("receipt verify paid {anchoring}"))["suite"],
-                "ml-dsa-65"
-            );
-        }
-    }
-}
-
-#[test]
 fn a_damaged_anchor_is_named_and_one_that_cannot_be_kept_is_a_warning() {
     let sandbox = Sandbox::new();
     migrated(&sandbox);

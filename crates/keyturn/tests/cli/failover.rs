@@ -224,8 +224,6 @@ fn a_false_balance_or_a_shortened_statement_is_caught() {
         let beside_honest = sandbox.ok(&format!("{command} --node {},{honest}", liar.url));
         assert_eq!(beside_honest[field], sandbox.ok(command)[field]);
     }
-    let older = Relay::new(honest, "/statement", Fault::OnlyJson);
-    assert_eq!(sandbox.ok(&format!("account statement test:0 --node {}", older.url))["count"], 2);
 }
 
 #[test]

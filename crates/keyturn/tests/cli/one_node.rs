@@ -228,17 +228,3 @@ fn however_many_nodes_deny_a_receiver_the_one_that_knows_it_is_asked() {
     let urls = liars.each_ref().map(|relay| relay.url.as_str()).join(",");
     sandbox.ok(&format!("pay day.csv --from test:0 --dry-run --node {urls},{}", far.url));
 }
-
-#[test]
-fn a_checkpoint_proves_a_block_though_the_anchor_came_from_a_node_of_release_0_1() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
-    migrate(&net, Suite::HYBRID);
-    let old = Relay::new(api(&net, 0), "next-committee", Fault::Refuse(ErrorCode::NotFound));
-    sandbox.ok("checkpoint take --min-nodes 1 --out cp");
-    sandbox.forget_anchors();
-    wait_blocks(&net, 0, 2);
-    for command in ["light", "checkpoint prove --block 3 --out proof"] {
-        sandbox.ok(&format!("{command} --checkpoint cp --node {}", old.url));
-    }
-}

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use axum::body::{Body, Bytes};
 use axum::extract::Request;
-use axum::http::header::{ACCEPT, CONTENT_TYPE};
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_api::frames::{FrameReader, frame};
@@ -36,8 +35,6 @@ pub enum Fault {
     Refuse(ErrorCode),
     /// It has pruned what a query asks for `from` a height below this.
     PrunedBelow(u64),
-    /// It answers in JSON whatever is asked for, as release 0.1 does on some routes.
-    OnlyJson,
     /// It drops the query, as a node ignores one that it does not know.
     NoQuery,
     /// It gives the answer for this path.
@@ -198,12 +195,6 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
             Body::from_stream(futures_util::stream::unfold((), drip)).into_response()
         }
         Some(Fault::Refuse(code)) => refusal(code),
-        Some(Fault::OnlyJson) => {
-            let json = HeaderValue::from_static("application/json");
-            let answer =
-                onward.headers(HeaderMap::from_iter([(ACCEPT, json.clone())])).send().await?;
-            (answer.status(), [(CONTENT_TYPE, json)], answer.bytes().await?).into_response()
-        }
         Some(Fault::Edit(edit)) => {
             let answer = onward.send().await?;
             let (status, bytes) = (answer.status(), answer.bytes().await?);

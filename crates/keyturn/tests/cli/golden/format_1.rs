@@ -63,7 +63,7 @@ fn assert_every_depth_passes(sandbox: &Sandbox, source: &str) {
 }
 
 fn verify(sandbox: &Sandbox, words: &str) -> Value {
-    sandbox.ok(&format!("receipt verify --genesis genesis.json receipts/{words}"))
+    sandbox.ok(&format!("receipt verify --allow-rejected --genesis genesis.json receipts/{words}"))
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn a_node_starts_from_the_home_serves_its_past_and_goes_on() {
     assert_every_depth_passes(&sandbox, &format!("--node {}", net.network.validators[0].api));
     for (file, ..) in RECEIPTS {
         let id = verify(&sandbox, file)["id"].as_str().unwrap().to_owned();
-        let served = sandbox.ok(&format!("receipt get {id}"));
+        let served = sandbox.ok(&format!("receipt get {id} --allow-rejected"));
         assert_eq!(served["hash"], verify(&sandbox, file)["hash"]);
     }
     assert_eq!(sandbox.ok("account statement wallet")["count"], 3);

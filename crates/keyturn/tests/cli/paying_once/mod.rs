@@ -85,8 +85,10 @@ fn a_look_up_names_every_outcome_and_money_that_moved_counts_most() {
 
     let api = &net.network.validators[0].api;
     let pruned = Relay::new(api, HISTORY, Fault::Refuse(ErrorCode::Pruned));
-    let partly =
-        sandbox.ok(&format!("receipt get --from test:0 --reference rent --node {}", pruned.url));
+    let partly = sandbox.ok(&format!(
+        "receipt get --from test:0 --reference rent --allow-rejected --node {}",
+        pruned.url
+    ));
     assert_eq!(partly["complete"], false);
 }
 

@@ -1,0 +1,82 @@
+//! A server calls the client inside `tokio::spawn`. The compiler is the test: nothing here runs.
+#![expect(dead_code)]
+
+use keyturn_chain::{AccountId, Action, Header, Height, Reference, Subject, Transfer, TransferId};
+use keyturn_client::{
+    Client, Drawn, Light, Node, Payment, Payments, Record, Result, Search, Wallet,
+    require_unreplaced,
+};
+
+fn spawn(work: impl Future<Output = Result<()>> + Send + 'static) {
+    tokio::spawn(work);
+}
+
+fn reading_accounts(light: Light, id: AccountId) {
+    spawn(async move {
+        let (account, height) = light.account(id).await?;
+        light.account_with_block(id).await?;
+        light.said_standing(id).await?;
+        light.said_standings(&[id], || ()).await?;
+        light.is_said_to_exist(id).await?;
+        light.is_said_to_be_frozen(id).await?;
+        light.may_be_frozen(id).await?;
+        light.supply().await?;
+        require_unreplaced(&light, &account.keys).await?;
+        let statement = light.statement(id, Height(1), height).await?;
+        light.times(&statement.entries).await?;
+        light.first_height_at(0, height).await?;
+        let cursor = light.cursor_now(id).await?;
+        light.incoming(cursor, height).await?;
+        light.await_entries(cursor).await;
+        Ok(())
+    });
+}
+
+fn reading_blocks(light: Light, node: Node) {
+    spawn(async move {
+        let tip: Header = light.tip().await?;
+        light.header(node.status().await?.height).await?;
+        light.time(tip.height).await?;
+        light.suite_of(&tip).await?;
+        light.survey(Some(&tip)).await?;
+        light.said_validators().await;
+        light.learn_handovers(Vec::new()).await?;
+        light.commits(tip.height, true).next().await?;
+        light.prove(Subject::Block(tip.into())).await.map(drop)
+    });
+}
+
+fn looking_up(
+    light: Light,
+    sender: AccountId,
+    reference: Reference,
+    id: TransferId,
+    record: Record,
+) {
+    spawn(async move {
+        light.receipt(id).await?;
+        light.receipt_of(&record).await?;
+        light.lookup(sender, reference, Height(1)).await?;
+        light.outcomes(sender, &[reference], &Search::since(Height(1))).await.map(drop)
+    });
+}
+
+fn paying_one(light: Light, wallet: Wallet, payment: Payment, drawn: Drawn, action: Action) {
+    spawn(async move {
+        wallet.next_payment(&light).await?.send(payment, &[], None).await?;
+        wallet.next_payment(&light).await?.send_new(drawn, action).await.map(drop)
+    });
+}
+
+fn paying_many(client: Client, wallet: Wallet, list: Vec<Payment>, signed: Transfer) {
+    spawn(async move {
+        let (payer, search) = (wallet.payer(client.light()).await?, wallet.search(Height(1)));
+        let payments = Payments { list: &list, former: &[], search: Some(&search) };
+        client.height().await;
+        client.light().earlier_attempts(wallet.id, payments).await?;
+        client.pay(&payer, &list, None, |_| ()).await?;
+        client.pay_all(&payer, payments, |_, _| ()).await?;
+        client.submit(signed.clone(), None).answer().await;
+        client.pay_signed(vec![signed], payments, |_, _| ()).await.map(drop)
+    });
+}
