@@ -18,4 +18,4 @@ whatever they hold by then.
 Such a backup cannot reach the money. It holds exactly what a thief of the old keys holds, and the purpose of a rekey is that this is no longer enough. New
 keys that were derived from the backup, or made ahead and kept in it, would be the thief's too. Refusing to send until a second copy of the new keys exists
 would prove only that a directory exists, and would stop every script that rekeys today. So `account rekey` saves the keys first, and says to back up.
-`known_limit_a_backup_from_before_a_rekey_reaches_the_money` shows the limit, and is expected to fail.
+A rekey can now [take two steps](safe-defaults-for-clients.md#a-backup-before-a-rekey), with a backup between them.

@@ -51,6 +51,8 @@ Trusting a commit certificate is what [sync](sync.md) does already. No node vote
 
 ## Twice the saturation
 
+These runs [counted paid rows as busy](safe-defaults-for-clients.md#busy), so their rates are too low and their waits leave those rows out.
+
 Eight validators of one core got 70,000 Ed25519 or 19,000 lattice transfers a second for 20 s. A sender gave up after 0.1 s of "busy", so the waits are those
 of accepted transfers. In single climbs before these changes, such networks peaked at 38,400 and 8,600 a second.
 
