@@ -1,0 +1,63 @@
+# Version 5's orders, accounts and log
+
+## The problem
+
+Up to version 4 the chain holds a reference for one window, ten minutes by default. A program that repeats a payment later pays twice. Wallets made up for that with a record of all their orders,
+a search before each signature, and drafts that carry the account's history. Version 5 makes execution refuse the repeat. [The specification](../docs/specification/orders.md) has the result, and this entry the choices.
+
+## The log's entry
+
+| Option | Bytes | At 3,000/s | Why not |
+|---|---|---|---|
+| The sender's id, and a hash of the payment | 93 | 24 GB a day | Large, and one more hash for each payment |
+| A 16-byte hash of sender and reference as the key | 61 | 16 GB | A payer can find two of its own references with one key in 2^64 steps. The window compares exact references, so a verdict would depend on how far a node's index had got |
+| A 16-byte digest of the payment | 49 | 13 GB | In 2^64 steps a payer gets two payments with one digest, makes the small one and proves the large one |
+| **The sender's number, and the transfer's id** | **65** | **17 GB** | |
+
+The sizes are calculated. The id serves as the digest because its first 8 bytes show `last_valid` and the long life, which is all in which two attempts at a payment differ. A client puts those into its own order and
+compares ids. Execution has the id already, and a repeat learns the first attempt's id, which a separate digest could not give. The price of the number is an account proof in each log proof.
+
+## How look-ups reach execution
+
+The first idea was an overlay of recent entries above the index, with its own rules for uncommitted blocks. It is not needed. Lasting references stay in the window's table like all others, so only what is older than
+a window has to be looked up. An answer states the height through which the index was complete, and is good while the window reaches back to that height. So:
+
+- An index may lag by a window, and a batch is looked up once, as it arrives.
+- "No answer" is a state of the batch, and execution asserts that no batch is in it. There is no value that a failed read could turn into "unused".
+- A committed block is replayed without look-ups, as it is without signature checks.
+
+A handle to the index inside the state was the other option. It would have made execution fallible and let it read the disk between proposal and vote.
+
+## The floor
+
+The plain rule raises an account's floor when a reference is released. That writes each dated sender a second time, a window after its payment, in a block where it has no entry. Each held reference would also carry its
+time, 28 bytes for 20. Instead a payment schedules the rise in its sender's leaf, and the payments of half a window share one rise. Two rises are enough. A release then writes nothing, and the held references and their
+snapshots keep their bytes.
+
+The price is that the floor can reach a payment's time after half a window and not a whole one. With the defaults, a busy account's payment must arrive within five minutes of its creation. A `created` may be a quarter of
+a window ahead, so the worst wrong clock leaves the right ones two and a half minutes.
+
+`created` is compared with the parent's time. With the block's own, outcomes would depend on the proposer's clock, and a draft could no longer be executed before its proposal. The first block after a halt so drops fresh dated payments,
+and the second takes them.
+
+## Smaller choices
+
+- **A change of keys is lasting in a dated account too.** It must ignore the floor. With only the window to guard it, a long `Rekey` could have had two outcomes. The rule is then simple: an order enters the log exactly if it has no `created`.
+- **The kind is part of the id.** Otherwise anyone who saw a new account's keys could open it first, with the wrong kind.
+- **A `Cancel` is rejected, never settled.** A program that reads only the outcome of a reference then cannot take it for a payment.
+- **A plain order keeps its old bytes,** and the new form is refused for it. Two encodings of one payment would have two ids, and the log's test for "the same payment" would need to try both.
+- **The block's bound is a rate,** so a change of the block time does not change the growth. **An account's bound is for an epoch.** One for its whole life would lock its money in for good. What passes a bound is dropped,
+  because a rejection would itself be an entry.
+- **Details are in the statement's entry.** The id commits to them already, but a reader could check that only by rebuilding the order, which an opening's entry does not allow.
+
+## What comes next, and where it goes
+
+| Feature | Addition |
+|---|---|
+| Assets, suspension, held money | Fields of `Profile`: `asset`, `suspended`, `held`, `open_holds`. An account with no profile has asset 0 and none of the rest. An opener's asset is the new account's, so `Open` stays |
+| `Issue`, `Redeem`, `Suspend`, `Hold`, `Accept`, `Decline` | Variants of the action, from 6, in version 5's form alone, each with a role. They are lasting or dated as a payment is, and those that must ignore the floor are lasting as a change of keys is |
+| `held`, which must never verify as paid | A variant of `Outcome`. The log's outcome byte takes it from 255 downward, so reasons can still grow |
+| Open holds, supplies | Hashes beside `LogSummary`, under the state's one mark, and parts of the manifest beside its log |
+| Atomic bulks and terms | A variant of the action with its own witness. Settlement tries it on the tallies and takes those back, before any entry is made |
+| Closing and freezing by scheme | Governance's state. The gate asks `Rules::freezes(suite)` and `Rules::is_open_to(suite)`, and no order or leaf changes |
+| Longer signatures | `Transfer::max_bytes(version)` |
