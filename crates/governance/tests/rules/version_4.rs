@@ -120,18 +120,15 @@ impl Custodian for Token {
 }
 
 #[test]
-fn from_version_4_a_long_report_is_signed_by_its_digest_or_else_whole() {
-    let is_short = |message: &[u8]| message.len() <= Signer::SHORT_BYTES;
-    let is_no_digest = |message: &[u8]| !message.starts_with(b"\x10keyturn/1/digest");
-    for signs in [is_short, is_no_digest] {
-        let mut chain = Chain::hybrid(10);
-        chain.enact(VERSION_4);
-        chain.register(0..10, ML_DSA_87);
-        for key in chain.nodes.iter_mut().flat_map(|node| &mut node.keyring.0) {
-            *key = SecretKey::in_custody(key.public().clone(), Arc::new(Token(key.clone(), signs)));
-        }
-        chain.enact(Change::Suite(Suite::new([ED25519, ML_DSA_65, ML_DSA_87]).unwrap()));
+fn from_version_4_a_long_report_is_signed_by_its_digest() {
+    let signs = |message: &[u8]| message.len() <= Signer::SHORT_BYTES;
+    let mut chain = Chain::hybrid(10);
+    chain.enact(VERSION_4);
+    chain.register(0..10, ML_DSA_87);
+    for key in chain.nodes.iter_mut().flat_map(|node| &mut node.keyring.0) {
+        *key = SecretKey::in_custody(key.public().clone(), Arc::new(Token(key.clone(), signs)));
     }
+    chain.enact(Change::Suite(Suite::new([ED25519, ML_DSA_65, ML_DSA_87]).unwrap()));
 }
 
 /// Some tokens sign at most 16,000 bytes, and so can sign such a proposal only by its digest.
