@@ -124,6 +124,12 @@ impl Committee {
         }
     }
 
+    /// The earliest time of its block at `height`, whose parent has the time `parent_ms`.
+    pub fn earliest_time_ms(&self, height: Height, parent_ms: u64) -> u64 {
+        let set_back = self.lineage().and_then(|lineage| lineage.time_set_backs.get(&height));
+        set_back.map_or(parent_ms, |&time_ms| time_ms.min(parent_ms))
+    }
+
     /// The block time and size at its heights, on a network that started with `first`.
     pub fn block_settings(&self, first: BlockSettings) -> BlockSettings {
         self.terms().map_or(first, |terms| terms.blocks)

@@ -35,6 +35,7 @@ mod seat;
 mod sent;
 mod standing;
 mod state;
+mod time;
 mod transfer;
 mod trust_anchor;
 mod units;
@@ -70,6 +71,7 @@ pub use seat::{Occupant, SeatId};
 pub use sent::{Sent, SentOrder};
 pub use standing::{AccountKind, EpochCount, Memory, Profile, Standing};
 pub use state::{Account, AccountProof, ShortAccount, StateSummary};
+pub use time::format_time;
 pub use transfer::{
     AccountId, Action, Order, Outcome, Reason, Reference, Rekeying, Transfer, TransferId,
 };

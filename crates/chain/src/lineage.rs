@@ -1,6 +1,6 @@
 //! What each committee hands on to all later ones, from protocol version 5 on.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::Scheme;
@@ -14,8 +14,9 @@ use crate::{Height, Rejection};
 pub struct Lineage {
     /// The schemes that are retired for good. No proposal retires one, so it is empty.
     pub retired: BTreeSet<Scheme>,
-    /// The heights at which a proposal has set the time back. Each is a committee's first.
-    pub time_set_backs: BTreeSet<Height>,
+    /// The heights at which a proposal has set the time back, with the earliest time that it allowed
+    /// there. Each is a committee's first.
+    pub time_set_backs: BTreeMap<Height, u64>,
 }
 
 impl Lineage {
@@ -24,7 +25,7 @@ impl Lineage {
         if !self.retired.is_empty() {
             return Err(Rejection::Committee("it retires a scheme"));
         }
-        if self.time_set_backs.last().is_some_and(|last| *last > first_height) {
+        if self.time_set_backs.keys().next_back().is_some_and(|last| *last > first_height) {
             return Err(Rejection::Committee("it sets the time back after its first height"));
         }
         Ok(())

@@ -29,6 +29,7 @@ impl Governance {
             }
             Change::Keys(replacement) => self.check_replacement(replacement),
             Change::Grants(tree) => require(*tree != self.grants(), Refusal::NoChange),
+            Change::SetTimeBack(_) => Ok(()),
             Change::Parameters(parameters) => self.check_parameters(change, parameters),
         }
     }
@@ -96,7 +97,10 @@ impl Governance {
             }
         }
         let roster = Roster { number: old.number + 1, first_height, version, suite, members };
-        let lineage = old.lineage().cloned().unwrap_or_default();
+        let mut lineage = old.lineage().cloned().unwrap_or_default();
+        if let Some(Change::SetTimeBack(time_ms)) = slot.map(Slot::change) {
+            lineage.time_set_backs.insert(first_height, *time_ms);
+        }
         Committee::after(self.committee.version, roster, terms, lineage)
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
-pub use keyturn_payments::format_time;
+pub use keyturn_chain::format_time;
 
 use crate::failure::{BAD_INPUT, Result, WithCode};
 
@@ -41,6 +41,11 @@ impl When {
         let [start, end] = ends.map(|time| time.map(|it| it.as_millisecond().max(0) as u64));
         Ok(start.code(BAD_INPUT)?..end.code(BAD_INPUT)?)
     }
+}
+
+/// This machine's clock, in milliseconds since 1970.
+pub fn now_ms() -> u64 {
+    Timestamp::now().as_millisecond().max(0) as u64
 }
 
 pub fn time_zone(name: &str) -> Result<TimeZone, String> {

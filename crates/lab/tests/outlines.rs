@@ -125,7 +125,7 @@ impl Node {
         let done = self.perform(Task::Build {
             height,
             round,
-            correction_ms: 0,
+            dating: keyturn_protocol::Dating::Clock(0),
             candidates: batches.clone(),
         });
         let built = |done| if let Done::Built(block) = done { Some(block) } else { None };

@@ -1,17 +1,18 @@
-//! Block time, which dates payments and takes no part in validity.
+//! Block time, which dates payments. It follows from the clocks that blocks name, and no other.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{Domain, Hash};
+use keyturn_chain::{Committee, Height};
+use keyturn_crypto::{Domain, Hash, Rule};
 
-/// How many proposers' clocks have a say.
+/// How many proposers' clocks have a say before protocol version 5.
 pub const RECENT_CLOCKS: usize = 7;
-/// The most that time rises in one block: twice the longest pace that genesis allows.
-pub const MAX_STEP_MS: u64 = 120_000;
+/// The most that time rises in one such block: twice the longest pace that genesis allows.
+const MAX_STEP_MS: u64 = 120_000;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Clock {
     time_ms: u64,
-    /// Oldest first.
+    /// Oldest first. Protocol version 5 keeps none.
     recent_ms: Vec<u64>,
 }
 
@@ -24,13 +25,16 @@ impl Clock {
         self.time_ms
     }
 
-    /// What the last proposer's clock showed, or the time of genesis.
-    pub fn last_ms(&self) -> u64 {
-        self.recent_ms.last().copied().unwrap_or(self.time_ms)
+    /// The clock after `committee`'s block at `height`, whose proposer's clock showed `clock_ms`.
+    pub fn after(&self, committee: &Committee, height: Height, clock_ms: u64) -> Self {
+        if committee.version.has(Rule::ProposerTime) {
+            Self::starting_at(clock_ms.max(committee.earliest_time_ms(height, self.time_ms)))
+        } else {
+            self.toward_median(clock_ms)
+        }
     }
 
-    /// The clock after a block whose proposer's clock showed `clock_ms`.
-    pub fn after(&self, clock_ms: u64) -> Self {
+    fn toward_median(&self, clock_ms: u64) -> Self {
         let kept = &self.recent_ms[self.recent_ms.len().saturating_sub(RECENT_CLOCKS - 1)..];
         let recent_ms = [kept, &[clock_ms]].concat();
         let mut sorted = recent_ms.clone();
@@ -51,7 +55,7 @@ mod tests {
 
     fn times(clocks: &[u64]) -> Vec<u64> {
         let step = |clock: &mut Clock, &clock_ms| {
-            *clock = clock.after(clock_ms);
+            *clock = clock.toward_median(clock_ms);
             Some(clock.time_ms())
         };
         clocks.iter().scan(Clock::starting_at(100), step).collect()

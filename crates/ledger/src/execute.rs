@@ -197,7 +197,7 @@ impl State {
             return execution;
         }
         (Arc::make_mut(body).clock_ms, contents.clock_ms) = (clock_ms, clock_ms);
-        transition.clock = self.clock.after(clock_ms);
+        transition.clock = self.clock.after(self.committee(), self.height().next(), clock_ms);
         transition.summary.clock = transition.clock.digest();
         execution
     }
@@ -248,7 +248,7 @@ impl State {
         let mut governance = self.governance.clone();
         governance.keep_quotas(quotas);
         let controls = governance.run(round, controls);
-        let clock = self.clock.after(clock_ms);
+        let clock = self.clock.after(self.committee(), self.height().next(), clock_ms);
         let summary = StateSummary {
             log: log.as_ref().map(Log::summary),
             height,

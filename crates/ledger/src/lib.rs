@@ -40,7 +40,7 @@ pub use accounts::{AllocationError, Holding, Scratch, allocation, spill_keys_to}
 pub use admit::{Admissibility, Admitting};
 pub use batch::{Batch, Bundle};
 pub use block::{BatchRef, Block};
-pub use clock::{Clock, MAX_STEP_MS, RECENT_CLOCKS};
+pub use clock::RECENT_CLOCKS;
 pub use execute::Execution;
 pub use keyturn_chain::Place;
 pub use log::Log;

@@ -78,8 +78,8 @@ impl Redo {
         let State { references, governance, clock, window_blocks, .. } = &mut self.state;
         references.apply(references.change(height, *window_blocks, &used));
         governance.keep_quotas(quotas);
+        *clock = clock.after(governance.committee(), height, body.clock_ms);
         governance.run(round, body.controls.iter().map(|(control, _)| control));
-        *clock = clock.after(body.clock_ms);
         self.state.summary.height = height;
         logged
     }

@@ -84,6 +84,7 @@ impl Drafts {
 
 #[cfg(test)]
 mod tests {
+    use keyturn_chain::{AccountId, Action, Amount, Order, Reference, Transfer};
     use keyturn_ledger::Bundle;
 
     use super::*;
@@ -101,7 +102,15 @@ mod tests {
 
     #[test]
     fn a_draft_counts_once_its_batches_are_here_and_only_within_the_limits() {
-        let batch = Arc::new(Batch::new(ValidatorId(0), AT.0, Bundle::default()));
+        let (account, amount) = (AccountId([1; 32]), Amount(1));
+        let order = Order::new(
+            account,
+            Reference([0; 16]),
+            AT.0,
+            Action::Pay { receiver: account, amount },
+        );
+        let bundle = Bundle { transfers: vec![Transfer::bare(order)], ..Bundle::default() };
+        let batch = Arc::new(Batch::new(ValidatorId(0), AT.0, bundle));
         let limits = Limits { block: 2 * batch.bytes() as usize, share: 0, transfer: 32_768 };
         let (drafts, mut batch_store) = (drafted(&batch, 1), BatchStore::default());
         assert_eq!(drafts.batches(LEADER, AT, &batch_store, limits), None);

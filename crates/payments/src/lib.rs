@@ -13,11 +13,10 @@ mod notice;
 mod payroll;
 mod run;
 mod spellings;
-mod time;
 
 pub use error::{Error, Result};
 pub use forecast::{Forecast, Purpose, is_classical, is_frozen, may_be_frozen};
+pub use keyturn_chain::format_time;
 pub use notice::{Notice, Notify};
 pub use payroll::{Expected, Payroll, Row};
 pub use run::{Run, Sending, judge};
-pub use time::format_time;

@@ -21,4 +21,4 @@ pub use keyturn_storage::{Log, Record, Recovered};
 pub use message::{Cargo, Consensus, Feed, Message, Outgoing, Proposal, To, Want};
 pub use ready::{Gated, Ready, Released};
 pub use replica::*;
-pub use task::{Done, Task, Tip, Verdict};
+pub use task::{Dating, Done, Task, Tip, Verdict};

@@ -20,12 +20,11 @@ pub enum Task {
     PreVerify(Arc<Batch>, ValidatorId),
     /// Drop from a peer's forwarded bundle all that this node would not admit from a client.
     CheckForwarded(Peer, Bundle),
-    /// Execute those of `candidates` that can be verified in time, and waste little, into a new block
-    /// with this node's wall clock, plus the correction.
+    /// Execute those of `candidates` that can be verified in time, and waste little, into a new block.
     Build {
         height: Height,
         round: Round,
-        correction_ms: i64,
+        dating: Dating,
         candidates: Vec<Arc<Batch>>,
     },
     /// Execute these batches now, since a proposal will probably name just them. It is only a hint.
@@ -53,6 +52,24 @@ pub enum Task {
     /// Fetch no body above this height, since the replica gets the batches of those blocks. `None`
     /// lifts the limit.
     FetchUpTo(Option<Height>),
+}
+
+/// Where a new block's clock comes from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Dating {
+    /// This node's wall clock, plus so many milliseconds.
+    Clock(i64),
+    /// None, so that the block gets the earliest time that it can have.
+    Earliest,
+}
+
+impl Dating {
+    pub fn clock_ms(self, wall_ms: u64) -> u64 {
+        match self {
+            Self::Clock(correction_ms) => wall_ms.saturating_add_signed(correction_ms),
+            Self::Earliest => 0,
+        }
+    }
 }
 
 /// From the executor to the replica.
@@ -106,9 +123,8 @@ pub enum Verdict {
 pub struct Tip {
     pub height: Height,
     pub hash: Hash,
-    pub time_ms: u64,
-    /// The clock of the block's leader.
-    pub clock_ms: u64,
+    /// The earliest time that the open block can have.
+    pub earliest_ms: u64,
     /// It holds the open height's committee.
     pub schedule: Arc<Schedule>,
     pub leaders: Leaders,

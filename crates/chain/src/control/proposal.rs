@@ -56,6 +56,8 @@ pub enum Change {
     /// Replaces the list of [grants](super::Grant) in force.
     Grants(Tree),
     Parameters(Vec<Parameter>),
+    /// Lets the block at its activation have a time as early as this, in milliseconds since 1970.
+    SetTimeBack(u64),
 }
 
 impl Change {
@@ -67,6 +69,7 @@ impl Change {
             }
             Self::SuiteWithWindow(..) => Rule::LateKeyWindow.since(),
             Self::Grants(_) => Rule::Grants.since(),
+            Self::SetTimeBack(_) => Rule::ProposerTime.since(),
             Self::Parameters(_) => Rule::Parameters.since(),
         }
     }

@@ -326,6 +326,7 @@ pub enum Summary {
     SuiteWithWindow(Suite, u16),
     Grants(Tree),
     Parameters(Vec<Parameter>),
+    SetTimeBack(u64),
 }
 
 impl Change {
@@ -342,6 +343,7 @@ impl Change {
             },
             Self::Keys(new) => Summary::Keys(new.validator, new.keys.fingerprint()),
             Self::SuiteWithWindow(suite, epochs) => Summary::SuiteWithWindow(*suite, *epochs),
+            Self::SetTimeBack(time_ms) => Summary::SetTimeBack(*time_ms),
             Self::Grants(tree) => Summary::Grants(*tree),
             Self::Parameters(parameters) => Summary::Parameters(parameters.clone()),
         }
@@ -356,6 +358,9 @@ impl fmt::Display for Summary {
             Self::Keys(id, keys) => write!(f, "give validator {id} the keys {keys}"),
             Self::SuiteWithWindow(suite, epochs) => {
                 write!(f, "change the suite to {suite}, with {epochs} epochs for late keys")
+            }
+            Self::SetTimeBack(time_ms) => {
+                write!(f, "let the time fall back as far as {}", crate::format_time(*time_ms))
             }
             Self::Grants(Tree { size, root }) => {
                 write!(f, "grant new keys by the list of {size} with the root {root}")

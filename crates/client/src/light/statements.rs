@@ -112,8 +112,24 @@ impl Light {
 
     /// The first height whose block's time is `time_ms` or later, or the one after the trusted
     /// height `tip` if there is none up to that.
+    ///
+    /// A block counts as no later than any block after it at which the time was set back. So periods
+    /// that meet share no block and leave none out, however far the time had run ahead.
     pub async fn first_height_at(&self, time_ms: u64, tip: Height) -> Result<Height> {
-        first_that(tip, async |height| Ok(self.time(height).await? >= time_ms)).await
+        let mut earliest = Height::GENESIS;
+        let set_backs =
+            self.schedule().newest().lineage().cloned().unwrap_or_default().time_set_backs;
+        for (&height, _) in set_backs.range(..=tip).rev() {
+            if self.time(height).await? < time_ms {
+                earliest = height;
+                break;
+            }
+        }
+        first_that(
+            tip,
+            async |height| Ok(height >= earliest && self.time(height).await? >= time_ms),
+        )
+        .await
     }
 }
 

@@ -1,15 +1,21 @@
 //! Payments' dates after a late launch, and what clients make of blocks that look old.
 
-use std::time::SystemTime;
-
-use keyturn::localnet::Localnet;
+use keyturn::commands::block_on;
+use keyturn::localnet::{Init, Localnet};
 use keyturn_api::ErrorCode;
+use keyturn_chain::format_time;
+use keyturn_crypto::ProtocolVersion;
 use serde_json::Value;
 
+use crate::operators::{api, get, pass};
 use crate::relay::{Fault, Relay};
 use crate::support::{BINARY, Sandbox, quick, until};
 
 const PAY: &str = "transfer --from test:0 --to test:1 --amount 1 --reference rent";
+
+fn now_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
 
 /// The answer of a command whose clock is off by `offset`.
 fn with_clock(sandbox: &Sandbox, offset: &str, words: &str) -> Value {
@@ -25,10 +31,14 @@ fn with_clock(sandbox: &Sandbox, offset: &str, words: &str) -> Value {
 }
 
 /// Starts a network whose genesis is `age` old, and returns once it commits.
-fn launch_late(sandbox: &Sandbox, age: &str, validators: usize) -> Localnet {
+fn launch_late(sandbox: &Sandbox, age: &str, validators: usize, version: u16) -> Localnet {
     let port = keyturn::localnet::free_ports(2 * validators as u16).unwrap();
     let init = format!("localnet init --dir net --validators {validators} --base-port {port}");
-    with_clock(sandbox, &format!("-{age}"), &format!("{init} --accounts 10"));
+    with_clock(
+        sandbox,
+        &format!("-{age}"),
+        &format!("{init} --accounts 10 --protocol-version {version}"),
+    );
     let net = Localnet::open(&sandbox.path("net")).unwrap().with_binary(BINARY);
     crate::support::start_until_voting(&net);
     crate::support::wait_blocks(&net, 0, 1);
@@ -38,8 +48,8 @@ fn launch_late(sandbox: &Sandbox, age: &str, validators: usize) -> Localnet {
 #[test]
 fn the_first_payment_after_a_late_launch_has_the_true_time() {
     let sandbox = Sandbox::new();
-    let _net = launch_late(&sandbox, "3h", 4);
-    let sent_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let _net = launch_late(&sandbox, "3h", 4, 4);
+    let sent_ms = now_ms();
     until("it is paid", || sandbox.run(PAY).0 == 0);
     assert!(sandbox.ok(PAY)["time"].as_u64().unwrap() > sent_ms - 60_000);
 }
@@ -47,7 +57,7 @@ fn the_first_payment_after_a_late_launch_has_the_true_time() {
 #[test]
 fn a_payer_is_told_that_the_time_is_catching_up() {
     let sandbox = Sandbox::new();
-    let _net = launch_late(&sandbox, "999d", 4);
+    let _net = launch_late(&sandbox, "999d", 4, 4);
     let error = &sandbox.run(PAY).1["error"];
     assert_eq!(error["code"], "catching_up");
     assert!(error["message"].as_str().unwrap().contains("the blocks' time is behind"), "{error}");
@@ -56,7 +66,7 @@ fn a_payer_is_told_that_the_time_is_catching_up() {
 #[test]
 fn an_operator_is_told_that_the_time_is_catching_up() {
     let sandbox = Sandbox::new();
-    let _net = launch_late(&sandbox, "400d", 1);
+    let _net = launch_late(&sandbox, "400d", 1, 4);
     until("the status says so", || {
         let status = sandbox.command(BINARY).args(["status", "--home", "net/node0"]).output();
         String::from_utf8_lossy(&status.unwrap().stdout).contains("Payments wait")
@@ -72,4 +82,51 @@ fn a_payer_waits_for_the_first_commit_of_a_node_whose_newest_block_is_old() {
     let source = format!("--network net/network.json --node {}", relay.url);
     let paid = with_clock(&sandbox, "+1h", &format!("{PAY} {source}"));
     assert_eq!(paid["outcome"], "settled", "{paid}");
+}
+
+#[test]
+fn version_5_dates_the_first_payment_rightly_after_a_launch_that_is_years_late() {
+    let sandbox = Sandbox::new();
+    let _net = launch_late(&sandbox, "999d", 4, 5);
+    let sent_ms = now_ms();
+    let time_ms = sandbox.ok(PAY)["time"].as_u64().unwrap();
+    assert!((sent_ms..=now_ms()).contains(&time_ms));
+}
+
+#[test]
+fn statements_by_date_list_each_payment_once_after_the_time_was_set_back() {
+    const DAY_MS: u64 = 86_400_000;
+    let (sandbox, start_ms) = (Sandbox::new(), now_ms());
+    let init = Init { protocol_version: Some(ProtocolVersion::V5), ..quick(4) };
+    let net = sandbox.network(&init);
+    let pay = |name: &str| sandbox.ok(&format!("{PAY}-{name}"));
+    let before = pay("before");
+    net.stop(&net.all()).unwrap();
+    with_clock(&sandbox, "+30d", "localnet up --dir net");
+    let ahead = pay("ahead");
+    assert!(ahead["time"].as_u64().unwrap() > start_ms + 29 * DAY_MS);
+    net.stop(&net.all()).unwrap();
+    block_on(net.up()).unwrap();
+
+    let statement = |from_ms, to_ms| {
+        let [from, to] = [from_ms, to_ms].map(format_time);
+        sandbox.ok(&format!("account statement test:1 --from-date {from} --to-date {to}"))
+    };
+    let heights = |statement: &Value| -> Vec<Value> {
+        statement["entries"].as_array().unwrap().iter().map(|it| it["height"].clone()).collect()
+    };
+    let middle_ms = now_ms();
+    let first = statement(start_ms, middle_ms);
+    assert_eq!((heights(&first), &first["closed"]), (vec![before["height"].clone()], &true.into()));
+    assert_eq!(statement(start_ms, start_ms + DAY_MS)["closed"], false);
+
+    pass(&sandbox, 0..4, "--set-time-back");
+    until("the time is back", || get(&net, 0, "/v1/status")["time"].as_u64().unwrap() < now_ms());
+    let after = pay("after");
+    assert!((middle_ms..=now_ms()).contains(&after["time"].as_u64().unwrap()));
+    assert_eq!(statement(start_ms, middle_ms), first);
+    let second = statement(middle_ms, start_ms + DAY_MS);
+    assert_eq!(heights(&second), [ahead["height"].clone(), after["height"].clone()]);
+    sandbox
+        .ok(&format!("audit --genesis net/genesis.json --node {} --depth transfers", api(&net, 0)));
 }

@@ -65,6 +65,7 @@ impl Simulation {
         world.draw_dates();
         world.draw_goals();
         world.draw_version_4();
+        world.draw_set_back();
         world
     }
 

@@ -58,7 +58,12 @@ fn commit(genesis: &Genesis, store: ChainStore, batch: Batch, signers: &[Signer]
     let (round, batches) = (Round(0), vec![Arc::new(batch)]);
     // An executor opens its first height only after a first round of work.
     perform(&mut executor, Task::PreVerify(batches[0].clone(), ValidatorId(0)));
-    let build = Task::Build { height: FIRST, round, correction_ms: 0, candidates: batches.clone() };
+    let build = Task::Build {
+        height: FIRST,
+        round,
+        dating: keyturn_protocol::Dating::Clock(0),
+        candidates: batches.clone(),
+    };
     let Output::Done(Done::Built(block)) = perform(&mut executor, build).remove(1) else {
         panic!("the executor drafts and then builds the block");
     };

@@ -26,7 +26,7 @@ const MAX_BUILD_PATIENCE: Duration = Duration::from_millis(200);
 pub(super) type Open<'a> = (&'a State, &'a EpochCursor);
 
 pub(super) enum Work {
-    Build { round: Round, correction_ms: i64, candidates: Vec<Arc<Batch>>, since: Duration },
+    Build { round: Round, dating: crate::Dating, candidates: Vec<Arc<Batch>>, since: Duration },
     Speculate { round: Round, batches: Vec<Arc<Batch>> },
     Execute { block: Arc<Block>, batches: Vec<Arc<Batch>>, is_prepared: bool },
 }
@@ -111,11 +111,11 @@ impl Executions {
         };
         match (work, readiness) {
             (work, Readiness::Unfinished) => self.work.push(work),
-            (Work::Build { round, correction_ms, candidates, .. }, _) => {
+            (Work::Build { round, dating, candidates, .. }, _) => {
                 let batches = self.pre_verifier.select(state, round, &candidates);
                 let named = BatchRef::list(&batches);
                 out(Done::Drafted { height, round, batches: named.clone() });
-                let clock_ms = now.wall_ms.saturating_add_signed(correction_ms);
+                let clock_ms = dating.clock_ms(now.wall_ms);
                 let execution = self.run(state, round, clock_ms, &batches);
                 let (header, contents) = (execution.header(open.1), execution.contents);
                 self.keep(execution);

@@ -191,8 +191,8 @@ impl Executor {
         match task {
             Task::PreVerify(batch, link) => self.executions.pre_verifier.hint(&batch, link),
             Task::CheckForwarded(from, bundle) => self.forwarded.push(from, bundle),
-            Task::Build { height, round, correction_ms, candidates } => {
-                let work = Work::Build { round, correction_ms, candidates, since: now.monotonic };
+            Task::Build { height, round, dating, candidates } => {
+                let work = Work::Build { round, dating, candidates, since: now.monotonic };
                 self.queue(height, work, out);
             }
             Task::Speculate { height, round, batches } => {
@@ -292,9 +292,8 @@ impl Executor {
             let (height, hash, schedule) = (*height, *hash, schedule.clone());
             self.executions.pre_verifier.key_changes.skip_to(height);
             let (leaders, next_leaders) = (state.leaders(), state.likely_next_leaders());
-            let (time_ms, clock_ms) = (state.time_ms(), state.last_clock_ms());
-            let tip =
-                Tip { height, hash, time_ms, clock_ms, schedule, leaders, next_leaders, rekeyed };
+            let earliest_ms = state.committee().earliest_time_ms(height.next(), state.time_ms());
+            let tip = Tip { height, hash, earliest_ms, schedule, leaders, next_leaders, rekeyed };
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");
             let max_block_bytes = state.governance().block_settings().max_block_bytes;

@@ -1,19 +1,17 @@
-//! The time on which the validators' wall clocks agree (journal/bug-wrong-dates.md).
+//! The time on which the validators' wall clocks agree (journal/proposer-time.md).
 //!
-//! A block's time follows the last few leaders' clocks, whatever those weigh, and rises only by a
-//! step. So validators tell each other their clocks. The common time chooses what a leader proposes,
-//! and whom a voter skips in a fast round. Where the clocks do not agree, nothing goes by them.
+//! Validators tell each other their clocks. A node goes by its own, unless the common time shows that
+//! to be wrong.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyturn_chain::{Committee, ValidatorId};
 
-use super::time_lag::{Step, TimeLag};
-use super::tuning::{CLOCK_SLACK, CLOCK_SPREAD, CLOCK_STEP, RETELL_CLOCK_EVERY, TELL_CLOCK_EVERY};
+use super::tuning::{CLOCK_SPREAD, CLOCK_STEP, RETELL_CLOCK_EVERY, TELL_CLOCK_EVERY};
 use crate::effects::{EVERYONE, Effects, to};
 use crate::executor::Now;
-use crate::{Block, Consensus, To};
+use crate::{Consensus, To};
 
 /// A wall clock, as the milliseconds by which it is ahead of this node's monotonic one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,9 +39,8 @@ pub struct Clocks {
     /// Those of the linked validators.
     peers: BTreeMap<ValidatorId, Reading>,
     common: Option<Reading>,
-    /// Whether the clocks heard are no quorum, as on a follower.
+    /// Whether the clocks heard are no quorum.
     hears_few: bool,
-    lag: TimeLag,
     /// The number of the committee that `common` is of, unless a clock has changed since.
     weighed_in: Option<u32>,
     /// What all peers were last told, when that was, and who is owed it now.
@@ -96,48 +93,27 @@ impl Clocks {
         common.and_then(|common| (common.0 - self.own.0).try_into().ok()).unwrap_or(0)
     }
 
-    pub fn note_stall(&mut self) {
-        self.lag.note_stall();
+    /// This node's clock with its correction.
+    pub fn corrected_ms(&self, now: Duration) -> u64 {
+        self.own_ms(now).saturating_add_signed(self.correction_ms())
     }
 
-    pub fn note_block(&mut self, step: Step, block_time: Duration, now: Duration) {
-        if let Some(clock) = self.trusted() {
-            self.lag.note_block(step, clock.wall_ms(now), block_time);
-        }
+    pub fn own_ms(&self, now: Duration) -> u64 {
+        self.own.wall_ms(now)
     }
 
-    /// Whether blocks of `time_ms` have to catch up before they take payments.
-    pub fn is_behind(&self, time_ms: u64, block_time: Duration, now: Duration) -> bool {
-        let holds =
-            |clock: Reading| self.lag.holds_payments(time_ms, clock.wall_ms(now), block_time);
-        self.trusted().is_some_and(holds)
+    pub fn common_ms(&self, now: Duration) -> Option<u64> {
+        self.common.map(|common| common.wall_ms(now))
     }
 
-    pub fn may_hurry(&self) -> bool {
-        self.lag.may_hurry()
-    }
-
-    /// The clock by which payments wait. A node that hears too few goes by its own.
-    fn trusted(&self) -> Option<Reading> {
-        self.common.or(self.hears_few.then_some(self.own))
-    }
-
-    /// Whether a new block has a wrong clock, or payments with a wrong date. A leader whose clock is
-    /// this node's is never wrong.
-    pub fn misdates(&self, block: &Block, block_time: Duration, now: Duration) -> bool {
-        // A voter that skipped by its own clock could come to lead every block, and set the time.
-        let Some(common) = self.common else { return false };
-        let clock = Reading::new(block.contents.clock_ms, now);
-        let is_far = |other| !clock.is_within(CLOCK_SLACK, other);
-        let time_ms = block.header.time_ms.saturating_add(CLOCK_SLACK.as_millis() as u64);
-        (is_far(common) && is_far(self.own))
-            || (block.contents.transfers.size > 0 && self.is_behind(time_ms, block_time, now))
+    /// Whether this is a validator that has heard no quorum's clocks.
+    pub fn hears_few(&self) -> bool {
+        self.hears_few && self.me.is_some()
     }
 }
 
-/// The median by weight, if the clocks near it are most of those `heard` and a third of the committee.
-/// While a quorum is up, right clocks are both. Wrong ones under a third never are. Nor does one
-/// machine's clock overrule all others, whatever it weighs.
+/// The median by weight, if the clocks near it weigh a third of the committee. While a quorum is up,
+/// right clocks do. One machine's clock never overrules all others, whatever it weighs.
 fn common_of(heard: BTreeMap<ValidatorId, Reading>, committee: &Committee) -> Option<Reading> {
     let mut clocks = Vec::from_iter(heard.into_iter().map(|(id, clock)| (clock, id)));
     clocks.sort_unstable();
@@ -150,6 +126,6 @@ fn common_of(heard: BTreeMap<ValidatorId, Reading>, committee: &Committee) -> Op
     let near = clocks.iter().filter(|(clock, _)| clock.is_within(CLOCK_SPREAD, median));
     let is_alone = near.clone().count() == 1 && (clocks.len() > 1 || !committee.is_quorum(all));
     let near = committee.weight_of(near.map(|(_, id)| *id));
-    let is_enough = 2 * near.0 > all.0 && !near.is_under_a_third_of(committee.total_weight());
+    let is_enough = !near.is_under_a_third_of(committee.total_weight());
     (is_enough && !is_alone).then_some(median)
 }

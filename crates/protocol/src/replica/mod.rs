@@ -7,6 +7,7 @@ mod attendance;
 mod blocks;
 mod check;
 mod clocks;
+mod dating;
 mod early;
 mod health;
 mod inquiries;
@@ -26,7 +27,6 @@ mod returning;
 mod rounds;
 mod suspects;
 mod ticks;
-mod time_lag;
 mod tuning;
 mod vote_batcher;
 
@@ -103,12 +103,6 @@ struct Context {
 }
 
 impl Context {
-    fn watch_for_lost_time(&mut self) {
-        if self.fx.now >= self.peers.opened + stall_after(self.pacemaker.block) {
-            self.clocks.note_stall();
-        }
-    }
-
     /// Peers take a node for a validator if it holds its registered keys, be they a whole suite or not.
     fn lane(&self) -> Option<ValidatorId> {
         self.me.filter(|_| self.core.holds_registered_keys())
@@ -291,10 +285,6 @@ impl Replica {
                     self.cx.sources.on_unlinked(id, &mut self.cx.fx);
                     self.cx.clocks.forget(id);
                     self.roll_call.review(id, self.open_height(), &self.cx);
-                    // A machine that was suspended has lost its links, but no monotonic time.
-                    if self.cx.peers.validators().next().is_none() {
-                        self.cx.clocks.note_stall();
-                    }
                 }
                 self.cx.fx.task(Task::PeerGone(peer));
             }
@@ -386,7 +376,7 @@ impl Replica {
             stranded: follows && !self.cx.peers.validators().any(|(_, link)| link.voting),
             backlogged: self.cx.is_backlogged(),
             time_is_behind: !stalled
-                && self.rounds.as_ref().is_some_and(|it| it.time_is_behind(&self.cx)),
+                && self.rounds.as_ref().is_some_and(|it| it.calendar(&self.cx).holds_payments()),
             record_lost: self.cx.core.is_record_lost(),
             past_votes: self.cx.core.past_votes(),
             open_height,
@@ -481,7 +471,6 @@ impl Replica {
             return cx.peers.tell_executor(open, Duration::ZERO, &mut cx.fx);
         };
         let lane = cx.lane();
-        cx.watch_for_lost_time();
         cx.clocks.act(lane, &rounds.vote_set.committee, &mut cx.fx);
         self.ticks.act(rounds, cx);
         rounds.act(cx);

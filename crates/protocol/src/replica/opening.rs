@@ -11,7 +11,6 @@ use super::check::Unchecked;
 use super::outflow::{Fate, Progress};
 use super::repair::Repair;
 use super::rounds::Rounds;
-use super::time_lag::Step;
 use super::tuning::{
     BATCH_MARGIN, FALLING_BEHIND, REMIND_BLOCKS, overdue_after, relay_wait, sync_delay,
 };
@@ -33,10 +32,7 @@ impl Replica {
         let closed = self.rounds.take().filter(|_| blocks == 1);
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
         let expired = cx.batch_store.advance(open, committed.map(Arc::as_ref));
-        cx.watch_for_lost_time();
         let took = cx.fx.now.saturating_sub(std::mem::replace(&mut cx.peers.opened, cx.fx.now));
-        let clock_ms = tip.clock_ms;
-        let step = closed.as_ref().map(|it| Step { from_ms: it.time_ms(), clock_ms, took });
         cx.pre_verifying.advance(&cx.batch_store);
         if open.0 % REMIND_BLOCKS < blocks {
             cx.peers.remind_executor(open, &mut cx.fx);
@@ -76,10 +72,6 @@ impl Replica {
         let near = near.map(|(id, _)| Neighbour { id, is_prompt: cx.health.is_prompt(id) });
         let voter = cx.me.filter(|_| cx.core.is_voting());
         cx.sources.advance((open, cx.columns), voter, &Vec::from_iter(near), &mut cx.fx);
-        // An old block tells how far this node is behind, and not how far the chain's time is.
-        if let Some(step) = step.filter(|_| self.has_caught_up() && self.claimed_height() < open) {
-            self.cx.clocks.note_block(step, self.cx.pacemaker.block, self.cx.fx.now);
-        }
         self.roll_call.outdate();
         self.repair = Repair::default();
         self.restore_record();

@@ -155,14 +155,12 @@ pub const RETELL_CLOCK_EVERY: Duration = ms(1000);
 pub const CLOCK_SPREAD: Duration = ms(10_000);
 /// How far off a voter lets a leader's clock be: twice what an honest leader allows itself.
 pub const CLOCK_SLACK: Duration = CLOCK_SPREAD.saturating_mul(2);
-/// Blocks take no payments while their time is this far behind, on top of the blocks that it always
-/// trails by. It is more than twice what a voter allows a leader's clock.
+/// Before protocol version 5, blocks take no payments while their time is this far behind, on top of the
+/// blocks that it always trails by. It is more than twice what a voter allows a leader's clock.
 pub const LEAST_TIME_LAG: Duration = ms(45_000);
 /// A longer lag comes from clocks in the wrong year, and no halt. To make it up would stop payments
 /// for many days, and if it is the founders' clocks that were wrong, no operator could end that.
 pub const MAX_TIME_LAG: Duration = Duration::from_secs(5 * 365 * 86_400);
-/// Slow blocks count as the chain's pace, and no longer as halts, once this many had no quick run.
-pub const PACED_BLOCKS: usize = 12;
 
 // Leading
 

@@ -86,7 +86,7 @@ fn tasks_for_other_heights_are_ignored() {
     let early = Task::Build {
         height: Height(3),
         round: Round(0),
-        correction_ms: 0,
+        dating: keyturn_protocol::Dating::Clock(0),
         candidates: Vec::new(),
     };
     assert!(network.node.perform(old).is_empty() && network.node.perform(early).is_empty());

@@ -117,7 +117,12 @@ impl Network {
         let (height, batches) = (self.height().next(), batches.to_vec());
         match self
             .node
-            .perform(Task::Build { height, round: Round(0), correction_ms: 0, candidates: batches })
+            .perform(Task::Build {
+                height,
+                round: Round(0),
+                dating: keyturn_protocol::Dating::Clock(0),
+                candidates: batches,
+            })
             .as_slice()
         {
             [Done::Drafted { .. }, Done::Built(block), ..] => block.clone(),

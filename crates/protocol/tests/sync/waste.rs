@@ -91,8 +91,12 @@ fn work_for_a_later_round_displaces_an_unfinished_execution() {
     let task = proposal(&mut network, &[large], false);
     assert!(network.node.handle(vec![Input::Task(task)]).unwrap().is_empty());
 
-    let build =
-        Task::Build { height: OPEN, round: Round(1), correction_ms: 0, candidates: Vec::new() };
+    let build = Task::Build {
+        height: OPEN,
+        round: Round(1),
+        dating: keyturn_protocol::Dating::Clock(0),
+        candidates: Vec::new(),
+    };
     let dones = network.node.handle(vec![Input::Task(build)]).unwrap();
     assert_eq!(verdict(&dones), Some(Verdict::Declined));
     assert!(matches!(dones.last(), Some(Done::Built(_))));
@@ -103,7 +107,12 @@ fn a_leader_that_runs_out_of_time_names_the_small_batches_and_leaves_the_backlog
     let mut network = Network::new();
     let candidates = vec![network.batch(Vec::new(), 3000), network.batch(Vec::new(), 5)];
     let small = BatchRef::list(&candidates[1..]);
-    let build = Task::Build { height: OPEN, round: Round(0), correction_ms: 0, candidates };
+    let build = Task::Build {
+        height: OPEN,
+        round: Round(0),
+        dating: keyturn_protocol::Dating::Clock(0),
+        candidates,
+    };
     assert!(network.node.handle(vec![Input::Task(build)]).unwrap().is_empty());
 
     network.node.now += std::time::Duration::from_millis(100);

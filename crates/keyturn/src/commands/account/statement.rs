@@ -95,8 +95,11 @@ impl Args {
             is_closed = self.to.is_some();
         }
         if let Some(last) = self.date.or(self.to_date) {
-            let after = light.first_height_at(last.millis(&zone)?.end, tip).await?;
-            (to, is_closed) = (after.back(1), after <= tip);
+            let end_ms = last.millis(&zone)?.end;
+            let after = light.first_height_at(end_ms, tip).await?;
+            // If the blocks' time has run ahead, it can be set back into a period that has not truly ended.
+            let has_ended = end_ms <= crate::period::now_ms();
+            (to, is_closed) = (after.back(1), after <= tip && has_ended);
             if after <= from {
                 return Err(no_block());
             }

@@ -8,6 +8,7 @@ use keyturn_crypto::{ProtocolVersion, Suite};
 
 use crate::failure::{Result, USAGE, failure};
 use crate::operator::{Descriptor, ceremony, grants};
+use crate::period::now_ms;
 
 #[derive(Debug, clap::Args)]
 #[group(required = true, multiple = true)]
@@ -38,6 +39,9 @@ pub struct Action {
     /// the columns holder, old_keys and new_keys. It takes the place of any earlier list
     #[arg(long, value_name = "FILE")]
     grant_keys: Option<PathBuf>,
+    /// Let the blocks' time fall back to the present, after wrong clocks have run it ahead
+    #[arg(long)]
+    set_time_back: bool,
     /// What accounts with no post-quantum key may do
     #[arg(long, value_name = "open|closed|frozen")]
     classical_accounts: Option<ClassicalAccounts>,
@@ -88,6 +92,7 @@ impl Action {
             self.protocol_version.map(Change::Version),
             (members != Membership::default()).then_some(Change::Members(members)),
             self.replace_keys.as_deref().map(replacement).transpose()?,
+            self.set_time_back.then(|| Change::SetTimeBack(now_ms())),
             grants.map(|grants| Change::Grants(grants.tree())),
             (!parameters.is_empty()).then_some(Change::Parameters(parameters)),
         ];

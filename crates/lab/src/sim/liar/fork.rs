@@ -55,7 +55,12 @@ impl Fork {
         let committee = Some(tip.schedule.committee_at(height));
         let committee = committee.filter(|committee| committee.suite == Suite::CLASSICAL)?;
         self.clock_ms += 1;
-        self.perform(Some(Task::Build { height, round, correction_ms: 0, candidates: Vec::new() }));
+        self.perform(Some(Task::Build {
+            height,
+            round,
+            dating: keyturn_protocol::Dating::Clock(0),
+            candidates: Vec::new(),
+        }));
         let block = self.built.take()?;
         let statement = Statement { height, round, ballot: Ballot::Commit(block.header.hash()) };
         let signers = committee.keyed().map(|member| {

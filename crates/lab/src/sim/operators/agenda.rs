@@ -26,6 +26,8 @@ pub enum Goal {
     /// New keys for every validator that has none, and for every classical account.
     Grants,
     Version(ProtocolVersion),
+    /// From protocol version 5 on, lets the time fall back to the true one.
+    SetTimeBack,
     /// Some change of members or weights that keeps the liars under a third.
     Members,
     /// New keys for this machine's validator.
@@ -197,6 +199,9 @@ impl Simulation {
                 self.agenda.grants = Some(grants);
             }
             Goal::Suite(suite) => self.propose(Change::Suite(suite), None),
+            Goal::SetTimeBack if view.version.has(keyturn_crypto::Rule::ProposerTime) => {
+                self.set_time_back()
+            }
             Goal::Version(version) => self.propose(Change::Version(version), None),
             Goal::Keys(machine) if view.validator(self.machines[machine].validator).is_some() => {
                 self.replace_keys(machine, &signer);

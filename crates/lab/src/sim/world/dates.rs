@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use keyturn_chain::control::Change;
 use keyturn_chain::{Ballot, Body, Header, Height, Statement};
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, Rule};
 use keyturn_governance::Leaders;
 use keyturn_ledger::RECENT_CLOCKS;
 use keyturn_protocol::wiring::Mail;
@@ -12,6 +13,7 @@ use keyturn_protocol::{Consensus, Message};
 
 use super::{Simulation, trace};
 use crate::sim::judge::{Verdict, is_quorum, is_under_a_third, require};
+use crate::sim::operators::Goal;
 use crate::sim::rng::SimRng;
 use crate::sim::{Group, Kind, Seed, Tactic};
 
@@ -31,6 +33,8 @@ pub(super) struct Dates {
     unwitnessed: Height,
     /// The fastest clock of the blocks that could take any. Time can rise that far, and never falls.
     fastest_taken_ms: u64,
+    /// The time to which the operators have agreed to go back, until a block does so.
+    set_back_ms: Option<u64>,
 }
 
 impl Dates {
@@ -42,6 +46,7 @@ impl Dates {
             prepared_ms,
             unwitnessed,
             fastest_taken_ms,
+            set_back_ms: None,
         }
     }
 }
@@ -62,6 +67,18 @@ impl Simulation {
         self.dates.launch_delay = delay;
     }
 
+    /// Lets `span` pass on the wall clocks alone, which is all that machines that are off would notice.
+    pub fn pass_unseen(&mut self, span: Duration) {
+        assert!(self.machines.iter().all(|machine| machine.process.is_none()));
+        self.dates.launch_delay += span;
+    }
+
+    /// Has the operators propose that the time may fall back to the true one.
+    pub fn set_time_back(&mut self) {
+        self.dates.set_back_ms = Some(self.wall_ms());
+        self.propose(Change::SetTimeBack(self.wall_ms()), None);
+    }
+
     /// A late launch, and one wrong clock that the liars share with those whose clocks are off, so
     /// that they all pull the same way.
     pub(in crate::sim) fn draw_dates(&mut self) {
@@ -76,6 +93,12 @@ impl Simulation {
             let offset_ms = self.dates.rng.one_of([-86_400_000, -15_000, 15_000, 86_400_000]);
             trace!(self, Story, "the clocks of {suspects:?} are {offset_ms} ms ahead");
             suspects.for_each(|machine| self.machines[machine].clock.wall_offset_ms = offset_ms);
+        }
+    }
+
+    pub(in crate::sim) fn draw_set_back(&mut self) {
+        if self.dates.rng.percent(10) {
+            self.agenda.goals.push_back(Goal::SetTimeBack);
         }
     }
 
@@ -131,6 +154,9 @@ impl Simulation {
         let (height, committee) = (header.height, self.judge.committee_at(header.height));
         let true_ms = self.dates.prepared_ms.get(&header.hash()).copied();
         let true_ms = true_ms.unwrap_or_else(|| self.wall_ms());
+        if committee.version.has(Rule::ProposerTime) {
+            return self.check_proposers_time(header, body, true_ms);
+        }
         let block_time = self.genesis.block_settings(committee).block_time();
         let most_behind = MOST_BEHIND + block_time * RECENT_CLOCKS as u32;
         let is_ahead = Duration::from_millis(header.time_ms.saturating_sub(true_ms)) > MOST_AHEAD;
@@ -150,6 +176,36 @@ impl Simulation {
             Dates,
             "the payments of block {height} are dated {} ms late",
             i128::from(header.time_ms) - i128::from(true_ms)
+        )
+    }
+
+    /// Judges a block of protocol version 5 that was first prepared at `true_ms`.
+    fn check_proposers_time(&mut self, header: &Header, body: &Body, true_ms: u64) -> Verdict {
+        let Header { height, round, time_ms, .. } = *header;
+        let committee = self.judge.committee_at(height);
+        let mut earliest_ms = match height.back(1) {
+            Height::GENESIS => self.genesis.time_ms,
+            parent => self.header_at(parent).time_ms,
+        };
+        if let Some(&back_ms) = committee.lineage().and_then(|it| it.time_set_backs.get(&height)) {
+            let is_agreed = self.dates.set_back_ms.take() == Some(back_ms);
+            require!(is_agreed, Dates, "nobody has agreed to set the time back at {height}")?;
+            earliest_ms = earliest_ms.min(back_ms);
+        }
+        let is_proposers = time_ms == earliest_ms.max(body.clock_ms);
+        require!(is_proposers, Dates, "the time of block {height} is not its proposer's")?;
+
+        let error = Duration::from_millis(time_ms.abs_diff(true_ms));
+        let is_wrong = match time_ms > true_ms {
+            true => error > MOST_AHEAD && time_ms > earliest_ms,
+            false => error > MOST_BEHIND && round < Leaders::FAST_ROUNDS,
+        };
+        let is_promised =
+            is_under_a_third(self.weight_of(self.wrong_clocks(), committee), committee);
+        require!(
+            !(is_wrong && is_promised),
+            Dates,
+            "the time of block {height} is off by {error:?}"
         )
     }
 }

@@ -17,13 +17,10 @@ impl Rounds {
     pub(super) fn propose(&mut self, cx: &mut Context) {
         let (height, round) = (self.vote_set.height, self.round);
         let leader = self.leader(round);
-        // Time rises by a step a block, so blocks that only make up for it do not wait for their turn.
-        let catches_up = self.time_is_behind(cx);
-        let is_early = catches_up && cx.clocks.may_hurry() && !self.expects_commit;
         if Some(leader) != cx.me
             || self.building == Some(round)
             || !cx.core.may_propose()
-            || !(is_early || cx.fx.reached(self.starts))
+            || !cx.fx.reached(self.starts)
         {
             return;
         }
@@ -31,7 +28,7 @@ impl Rounds {
         let at_hand = |it: Proposal| Some((it.prepared, self.blocks.get(&it.block)?.clone()));
         if let Some((prepared, block)) = cx.core.earlier_proposals().into_iter().find_map(at_hand) {
             self.sign_proposal(block, prepared, cx);
-        } else if held.skips_between(None, round) && (catches_up || has_waited_for_lanes(cx)) {
+        } else if held.skips_between(None, round) && has_waited_for_lanes(cx) {
             let careful = round > Round(0) && self.entered > cx.pacemaker.due + 2 * LANE_PATIENCE;
             let mut candidates = cx.batch_store.choose(
                 leader,
@@ -40,10 +37,11 @@ impl Rounds {
                 careful,
                 |lane| cx.health.is_distrusted(lane),
             );
-            candidates.retain(|batch| !catches_up || batch.transfers.is_empty());
+            let calendar = self.calendar(cx);
+            let (dating, holds_payments) = (calendar.dating(round), calendar.holds_payments());
+            candidates.retain(|batch| !holds_payments || batch.transfers.is_empty());
             self.building = Some(round);
-            let correction_ms = cx.clocks.correction_ms();
-            cx.fx.task(Task::Build { height, round, correction_ms, candidates });
+            cx.fx.task(Task::Build { height, round, dating, candidates });
         }
     }
 

@@ -11,11 +11,11 @@ use std::time::Duration;
 use keyturn_chain::{Ballot, Certificate, Height, Round, Statement, ValidatorId, Verified, Vote};
 use keyturn_consensus::{Action, Certified, Input as CoreInput, Proposal, VoteSet};
 use keyturn_crypto::Hash;
-use keyturn_governance::Leaders;
 
 use super::Context;
 use super::blocks::Blocks;
 use super::check::Proposed;
+use super::dating::Calendar;
 use super::vote_batcher::VoteBatcher;
 use crate::broadcast::{Phase, Step};
 use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience, stall_after};
@@ -98,14 +98,14 @@ impl Rounds {
         }
     }
 
-    /// The time of the last block.
-    pub fn time_ms(&self) -> u64 {
-        self.tip.time_ms
-    }
-
-    /// Whether the open block would date payments too early, as after a long halt.
-    pub fn time_is_behind(&self, cx: &Context) -> bool {
-        cx.clocks.is_behind(self.tip.time_ms, cx.pacemaker.block, cx.fx.now)
+    pub fn calendar<'a>(&'a self, cx: &'a Context) -> Calendar<'a> {
+        Calendar {
+            clocks: &cx.clocks,
+            now: cx.fx.now,
+            committee: &self.vote_set.committee,
+            block_time: cx.pacemaker.block,
+            earliest_ms: self.tip.earliest_ms,
+        }
     }
 
     /// All that this node holds of `signer`'s statements, verified or not.
@@ -150,10 +150,7 @@ impl Rounds {
         };
         let is_new_here = prepared.is_some() || proposed.block.header.round == round;
         let leader = self.leader(round);
-        // Later rounds take any clock, so none can halt the chain.
-        let misdates = prepared.is_none()
-            && round < Leaders::FAST_ROUNDS
-            && cx.clocks.misdates(&proposed.block, cx.pacemaker.block, cx.fx.now);
+        let misdates = prepared.is_none() && self.calendar(cx).misdates(&proposed.block);
         if self.proposals.contains_key(&round)
             || !is_new_here
             || !self.blocks.add_proposed(block, proposed.block, leader, &self.vote_set, cx.limits)

@@ -1,9 +1,11 @@
 //! Payments get the right date, and no clock halts the chain. The judge checks each payment's date too.
 
+mod version_5;
+
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
-use keyturn_crypto::Scheme;
+use keyturn_crypto::{ProtocolVersion, Scheme};
 use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation, Summary, Trace};
 use keyturn_storage::Proofs;
 
@@ -14,7 +16,11 @@ const DAY: Duration = Duration::from_secs(86_400);
 
 /// The validators have not started. The first few have clocks that are ahead by `offsets_ms`.
 fn with_clocks(validators: usize, offsets_ms: &[i64]) -> Simulation {
-    let setup = Setup { outliers: false, ..Setup::new(validators) };
+    in_version(ProtocolVersion::FIRST, validators, offsets_ms)
+}
+
+fn in_version(version: ProtocolVersion, validators: usize, offsets_ms: &[i64]) -> Simulation {
+    let setup = Setup { version, outliers: false, ..Setup::new(validators) };
     let mut network = Simulation::found(Seed(1), setup);
     for (machine, offset_ms) in offsets_ms.iter().enumerate() {
         network.skew_clock(machine, 1_000_000, *offset_ms);
@@ -116,14 +122,14 @@ fn clocks_that_all_differ_cost_no_round_and_hold_no_payment() {
 }
 
 #[test]
-fn time_catches_up_with_a_late_launch_before_any_payment_and_faster_than_the_pace() {
+fn time_catches_up_with_a_late_launch_before_any_payment() {
     let mut network = with_clocks(4, &[-DAY_MS]);
     network.launch_late(DAY);
     network.set_load(50);
     network.start(0..4);
+    // A day takes 720 blocks to make up.
+    network.run_for(seconds(300));
     assert!(pay(&mut network, 1) < seconds(60));
-    let at_the_pace = Duration::from_millis(500) * network.height().0 as u32;
-    assert!(network.now() < at_the_pace / 2, "{:?}", network.now());
 }
 
 #[test]
@@ -167,15 +173,6 @@ fn validators_that_hear_no_clocks_hold_payments_by_their_own() {
 }
 
 #[test]
-fn a_fast_clock_that_hears_no_other_holds_its_nodes_payments_for_a_few_blocks() {
-    let mut network = with_clocks(4, &[DAY_MS]);
-    keep_clocks_from(&mut network, 0..1);
-    network.start(0..4);
-    assert!(pay(&mut network, 0) < seconds(5));
-    assert!(network.height() < Height(20));
-}
-
-#[test]
 fn a_needed_voter_skips_no_leader_by_its_own_fast_clock() {
     let mut network = with_clocks(4, &[DAY_MS]);
     keep_clocks_from(&mut network, 0..1);
@@ -185,44 +182,6 @@ fn a_needed_voter_skips_no_leader_by_its_own_fast_clock() {
     network.wait_for(|network| network.outcome_of(reference).is_some());
     assert!(network.height() < Height(9), "it took until {}", network.height());
     assert!(network.header_at(network.height()).round <= Round(2));
-}
-
-#[test]
-#[should_panic(expected = "dates: the payments of block")]
-fn known_limit_one_upgraded_validator_keeps_earlier_releases_from_dating_payments_early() {
-    // Validator 0 sees no lag, and so takes payments as an earlier release does.
-    let mut network = with_clocks(4, &[-DAY_MS]);
-    keep_clocks_from(&mut network, 0..4);
-    network.launch_late(DAY);
-    network.start(0..4);
-    pay(&mut network, 0);
-}
-
-#[test]
-#[should_panic(expected = "it holds its clients in vain")]
-fn known_limit_a_node_soon_stops_holding_payments_beside_a_quorum_that_takes_them() {
-    // The clocks that the others hear disagree, so they hold no payments, as an earlier release does.
-    let mut network = with_clocks(4, &[0, DAY_MS, 2 * DAY_MS, 3 * DAY_MS]);
-    network.impose(Rule::lose(1..4, 0..1).of_kinds([Kind::Clock]));
-    network.launch_late(99 * DAY);
-    network.start(0..4);
-    while network.height() < Height(20) {
-        pay(&mut network, 1);
-    }
-    assert!(!network.status(0).time_is_behind, "it holds its clients in vain");
-}
-
-/// A freeze's activation and the end of a late-key window are such heights.
-#[test]
-#[should_panic(expected = "the catch-up has used the notice")]
-fn known_limit_a_halt_leaves_blocks_for_orders_before_a_height_that_was_announced() {
-    let mut network = steady(1, 4);
-    let deadline = network.height() + 25;
-    pay(&mut network, 0);
-    assert!(network.height() + 15 < deadline);
-    halt(&mut network, seconds(3600));
-    pay(&mut network, 0);
-    assert!(network.height() < deadline, "the catch-up has used the notice");
 }
 
 #[test]
@@ -243,7 +202,6 @@ fn known_limit_a_payment_has_the_right_date_after_a_launch_that_is_ten_years_lat
     pay(&mut network, 0);
 }
 
-/// The tests of `TimeLag` follow such a catch-up to its end.
 #[test]
 fn a_launch_that_is_years_late_dates_no_payment_early() {
     for days in [101, 1500] {
@@ -288,40 +246,27 @@ fn clocks_that_jump_together_bring_no_height_forward_and_hold_payments_only_unti
 }
 
 #[test]
-#[should_panic(expected = "the clocks hold payments")]
-fn known_limit_most_clocks_hold_no_payment_if_they_are_set_forward_wrongly() {
-    // Every node sees the same clocks as when they are set forward rightly.
-    let mut network = with_clocks_set_forward(DAY_MS);
-    let reference = network.pay_at(0);
-    network.run_until(network.height() + 30);
-    assert!(network.outcome_of(reference).is_some(), "the clocks hold payments");
+#[should_panic(expected = "the halt holds payments")]
+fn known_limit_payments_settle_at_once_after_a_halt_before_version_5() {
+    let mut network = steady(1, 4);
+    halt(&mut network, seconds(3600));
+    let back = network.now();
+    pay(&mut network, 0);
+    assert!(network.now() < back + seconds(5), "the halt holds payments");
 }
 
 #[test]
-fn a_payment_has_the_right_date_after_a_halt_if_blocks_take_over_ten_seconds() {
+fn slow_blocks_after_a_halt_date_no_payment_early() {
     let mut network = steady(1, 4);
     halt(&mut network, seconds(3600));
     let slow = Rule::new(ALL, ALL, Effect::Lag(seconds(11)));
     network.impose(slow.of_kinds([Kind::Commit, Kind::Certificate, Kind::Sync]));
-    for _ in 0..12 {
+    network.set_load(5);
+    for _ in 0..45 {
         network.run_until(network.height().next());
     }
-    pay(&mut network, 0);
-}
-
-#[test]
-#[should_panic(expected = "no payment settles between the halts")]
-fn known_limit_a_chain_that_halts_again_before_it_has_caught_up_takes_payments_in_between() {
-    let mut network = steady(1, 4);
-    halt(&mut network, seconds(3600));
-    network.run_until(network.height().next());
-    let reference = network.pay_at(0);
-    // An hour takes 30 blocks to make up.
-    for _ in 0..3 {
-        network.run_until(network.height() + 20);
-        halt(&mut network, seconds(3600));
-    }
-    assert!(network.outcome_of(reference).is_some(), "no payment settles between the halts");
+    network.heal();
+    assert!(pay(&mut network, 0) < seconds(60));
 }
 
 /// Keeps all four validators down for `span`.
@@ -345,16 +290,6 @@ fn one_heavy_validators_fast_clock_holds_no_payment() {
     network.start(0..4);
     pay(&mut network, 0);
     assert!(network.height() < Height(10));
-}
-
-/// Every node sees the same clocks as in the story above.
-#[test]
-#[should_panic(expected = "the payment is dated early")]
-fn known_limit_one_heavy_validators_right_clock_dates_payments_against_all_others() {
-    let mut network = with_one_heavy(0..3, -DAY_MS);
-    network.launch_late(DAY);
-    network.start(0..4);
-    assert!(pay(&mut network, 0) < seconds(90), "the payment is dated early");
 }
 
 #[test]

@@ -1,0 +1,113 @@
+//! From protocol version 5 on, a block's time is its proposer's.
+
+use keyturn_chain::control::Change;
+use keyturn_protocol::{Consensus, Message};
+
+use super::*;
+
+fn started(validators: usize, offsets_ms: &[i64]) -> Simulation {
+    let mut network = in_version(ProtocolVersion::V5, validators, offsets_ms);
+    network.start(0..validators);
+    network.run_until(Height(8));
+    network
+}
+
+/// Pays at once, and returns how long that took.
+fn wait_for_a_payment(network: &mut Simulation) -> Duration {
+    let reference = network.pay_at(0);
+    network.wait_for(|network| network.outcome_of(reference).is_some())
+}
+
+#[test]
+fn a_payment_settles_with_the_right_date_within_five_seconds_of_a_weeks_halt() {
+    let mut network = started(4, &[]);
+    network.kill(0..4);
+    network.pass_unseen(7 * DAY);
+    network.start(0..4);
+    let back = network.now();
+    network.wait_until_voting(0);
+    let reference = network.pay_at(0);
+    network.wait_for(|network| network.outcome_of(reference).is_some());
+    assert!(network.now() < back + seconds(5), "{:?}", network.now() - back);
+    let (height, _) = network.outcome_of(reference).unwrap();
+    assert!(network.header_at(height).time_ms.abs_diff(network.wall_ms()) < 5_000);
+}
+
+#[test]
+fn a_launch_that_is_ten_years_late_has_the_right_time_from_its_first_block() {
+    let mut network = in_version(ProtocolVersion::V5, 4, &[-3650 * DAY_MS]);
+    network.launch_late(3650 * DAY);
+    network.start(0..4);
+    network.run_until(Height(1));
+    assert!(error(&network) < seconds(3));
+}
+
+#[test]
+fn the_first_block_after_a_halt_has_the_right_time_although_its_fast_rounds_fail() {
+    let mut network = in_version(ProtocolVersion::V5, 4, &[]);
+    network.launch_late(DAY);
+    network.impose(Rule::lose(ALL, ALL).only(|message| {
+        matches!(message, Message::Consensus(Consensus::Proposal(it)) if it.block.header.round < Round(6))
+    }));
+    network.start(0..4);
+    network.run_until(Height(1));
+    assert!(network.header_at(Height(1)).round >= Round(6));
+    assert!(error(&network) < seconds(3));
+}
+
+#[test]
+fn a_leader_with_a_wrong_clock_is_skipped_by_voters_that_hear_no_clocks() {
+    for offset_ms in [DAY_MS, -DAY_MS] {
+        for wrong in 0..4 {
+            let mut network = in_version(ProtocolVersion::V5, 4, &[]);
+            network.set_wall_clocks(wrong, offset_ms);
+            network.launch_late(DAY);
+            keep_clocks_from(&mut network, 0..4);
+            network.start(0..4);
+            for height in (1..30).map(Height) {
+                network.run_until(height);
+                assert!(error(&network) < seconds(5), "{:?} at {height}", error(&network));
+            }
+        }
+    }
+}
+
+#[test]
+fn wrong_clocks_that_hear_the_common_time_cost_no_round() {
+    let mut network = started(7, &[DAY_MS, -DAY_MS]);
+    network.run_until(Height(60));
+    assert!((9..60).all(|height| network.header_at(Height(height)).round == Round(0)));
+    assert!(error(&network) < seconds(1));
+}
+
+#[test]
+fn clocks_that_all_differ_stop_neither_blocks_nor_payments() {
+    let mut network = started(4, &[DAY_MS, 2 * DAY_MS, 3 * DAY_MS, -DAY_MS]);
+    wait_for_a_payment(&mut network);
+    assert_eq!(network.header_at(network.height()).time_ms, network.genesis().time_ms);
+}
+
+#[test]
+fn a_time_that_has_run_ahead_costs_no_round_and_a_proposal_sets_it_back() {
+    let mut network = started(4, &[3650 * DAY_MS; 4]);
+    network.set_wall_clocks(0..4, 0);
+    network.run_until(Height(12));
+    assert!(wait_for_a_payment(&mut network) < seconds(2));
+    assert_eq!(network.header_at(network.height()).round, Round(0));
+    assert!(error(&network) > 3649 * DAY);
+    network.set_time_back();
+    network.wait_for(|network| error(network) < seconds(3));
+    assert_eq!(network.committee_at(network.height()).first_height, network.height());
+    wait_for_a_payment(&mut network);
+    network.audit();
+}
+
+#[test]
+fn raising_the_version_ends_the_wait_for_the_time_to_catch_up() {
+    let mut network = in_version(ProtocolVersion::V4, 4, &[]);
+    network.launch_late(365 * DAY);
+    network.start(0..4);
+    network.wait_for(|network| network.height() > Height(1) && network.status(0).time_is_behind);
+    network.propose(Change::Version(ProtocolVersion::V5), None);
+    assert!(pay(&mut network, 0) < seconds(3));
+}

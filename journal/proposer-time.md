@@ -1,0 +1,41 @@
+# A block's time is its proposer's
+
+**Problem.** Up to version 4 the time is the median of seven proposers' clocks, and rises by at most two minutes a block. A halt therefore leaves a debt, and the chain must either misdate payments or refuse them.
+[Three](bug-wrong-dates.md) [fixes](bug-time-stopped-payments.md) [in a row](bug-holds-gave-up.md) grew a module that guessed why the time was behind, and seven known issues remained. None could be fixed under the step.
+
+**Decision.** In version 5 the time is the greater of the parent's and the proposer's clock, and voters judge it when they first prepare a block. [The specification](../docs/specification/time.md) has the rules.
+The step was the only bound on a liar in the later rounds, so a time that is far ahead is now refused in every round. The parent's time is never ahead, which leaves one proposal that all voters take.
+
+In the simulator, with four validators, a payment settles within 5 s of the end of a week's halt. Under version 4 that halt costs 5,040 blocks first.
+
+## Choices
+
+All of these were decided on paper, and the winners then tested.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What a leader proposes from round 6 | Its clock in every other turn of the committee, if it knows a common time. Else the parent's time | Always the parent's time, which was the first plan. The first height after a halt is the likeliest to lose six rounds, since leaders are still down, and its payments would be dated a week early. Always the clock: liars can show a leader a common time that a needed voter lacks, for good |
+| Which clock a voter goes by | The one that it would propose | Taking a block that is near either its own or the common clock, as version 4 does. A voter that knows its clock to be wrong would then vote for a liar who matches it |
+| How far a set-back may go | To the time that the proposal names | No floor at that height. A later round would then have no time that all voters take but the parent's, so one slow height or one liar would void the proposal |
+| Where a statement puts blocks that ran ahead | At the time of the block that set it back | The span of all blocks dated in the period: days overlap, and a bank books payments twice. The proposal's own time: a day that ended between the proposal and its activation would gain payments after it was read as closed |
+
+A day that the blocks' time has passed but the true time has not can still gain payments, so a client now also needs its own clock to call a period closed.
+
+## A wrong guess
+
+The common time first kept version 4's condition that the clocks near it be most of those heard. A missing common time had cost nothing then. In seed 202, two of four clocks were right and two were wrong in opposite directions.
+Nobody had a common time, so each height took up to seven rounds, and a standby missed its 5 s. Safety needs only that those clocks weigh a third, so the other condition is gone.
+
+## What it costs
+
+- If there is no common time and no quorum's clocks agree, every height takes seven rounds and the time stands still. Version 4 took any clock then, at no cost in rounds. Payments go on in both.
+- A faulty leader of round 6 or later can keep the parent's time, and so date one block's payments before a halt.
+- A quorum's wrong clocks move the time at once, where the step used to slow them. That is why the set-back exists.
+
+## Earlier versions
+
+They keep their step, so payments must still wait there. The module of causes, paces and hurried blocks (309 lines with its tests) is replaced by one comparison with no state.
+The dates are as safe as before, and the wait is longer: six minutes for each day of a halt at the default pace, and for as long as blocks take over about ten seconds each. A validator with a fast clock that hears no quorum refuses its own clients' payments.
+
+A lag of five years still holds nothing, since it looks the same as clocks in the wrong year. The tests that are expected to fail are
+`known_limit_payments_settle_at_once_after_a_halt_before_version_5` and `known_limit_a_payment_has_the_right_date_after_a_launch_that_is_ten_years_late`.
