@@ -18,3 +18,5 @@
 For the links between newcomers no fix was tried, and none is shown to be impossible.
 
 Of two newcomers that need each other, the first must reach every ready member, since it cannot know that the other runs. `known_limit_two_newcomers_need_no_link_to_a_member_that_they_could_do_without` shows the postponement that this can cost.
+
+**Replaced.** [Accepted handovers](accepted-handovers.md) took the place of this fix and its tests.

@@ -22,7 +22,7 @@ lock-in to the activation have no fix, since a node cannot tell lost keys from a
 **What lost.** A message that withdraws a report needs a new protocol version, and would not help the networks that have yet to migrate. Today's rules allow one withdrawal: to register
 another key, which nobody has shown. But a node must not make keys, and the file that its operator puts back would then be the wrong one. A window of a few blocks would let every wave of restarts postpone a change.
 
-**Expected to fail:** `known_limit_keys_that_are_lost_between_their_report_and_the_cut_off_postpone_the_switch`, `known_limit_keys_that_are_lost_after_the_lock_in_do_not_halt_the_chain`, `known_limit_a_switch_at_the_least_min_ready_outlasts_the_failure_of_one_in_ten`.
+**Expected to fail:** `known_limit_before_version_5_keys_that_are_lost_between_their_report_and_the_cut_off_postpone_the_switch`, `known_limit_before_version_5_keys_that_are_lost_after_the_lock_in_do_not_halt_the_chain`, `known_limit_a_switch_at_the_least_min_ready_outlasts_the_failure_of_one_in_ten`.
 [Why there is no fallback](forgetting-votes.md#halts-that-have-no-fix) is argued with the other halts.
 
 **A lost passphrase or PIN** counts as ready too. A node, or a signer with key files, does not look at the passphrase's file again once its keys are open. No fix for that was tried.

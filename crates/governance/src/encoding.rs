@@ -4,7 +4,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::Epochs;
+use keyturn_chain::{Epochs, LastingLimits};
 use keyturn_crypto::{Domain, Hash, Rule};
 
 use crate::Governance;
@@ -31,6 +31,8 @@ impl Governance {
             height,
             committee,
             successor,
+            candidacy,
+            lasting,
             records,
             agenda,
             used_keys,
@@ -45,7 +47,7 @@ impl Governance {
         if self.has_form_5() {
             return Hash::of(
                 Domain::new("keyturn/1/governance-5"),
-                &(fields, policy, seats.hash()),
+                &(fields, policy, seats.hash(), candidacy.as_ref().map(|it| it.hash()), lasting),
             );
         }
         let domain = Domain::new("keyturn/1/governance");
@@ -60,7 +62,8 @@ impl BorshSerialize for Governance {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.network.serialize(writer)?;
         if self.has_form_5() {
-            (VERSION_5, &self.policy, &self.seats).serialize(writer)?;
+            (VERSION_5, &self.policy, &self.seats, &self.candidacy, self.lasting)
+                .serialize(writer)?;
         } else if let Some(policy) = &self.policy {
             (HAS_POLICY, policy).serialize(writer)?;
         }
@@ -72,9 +75,10 @@ impl BorshSerialize for Governance {
 impl BorshDeserialize for Governance {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (network, form) = read(reader)?;
-        let (mut policy, mut seats) = Default::default();
+        let (mut policy, mut seats, mut candidacy) = Default::default();
+        let mut lasting = LastingLimits::FIRST;
         match form {
-            VERSION_5 => (policy, seats) = read(reader)?,
+            VERSION_5 => (policy, seats, candidacy, lasting) = read(reader)?,
             HAS_POLICY => policy = Some(read(reader)?),
             _ => {}
         }
@@ -82,6 +86,8 @@ impl BorshDeserialize for Governance {
             network,
             epochs: if matches!(form, VERSION_5 | HAS_POLICY) { read(reader)? } else { form },
             origin: None,
+            candidacy,
+            lasting,
             policy,
             seats,
             height: read(reader)?,

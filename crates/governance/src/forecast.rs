@@ -38,6 +38,9 @@ impl Governance {
     /// approvals there, and the rest do not.
     pub(crate) fn forecasts(&self) -> Forecasts {
         let mut start = self.clone();
+        if let Some(candidacy) = start.candidacy.take() {
+            start.adopt(&candidacy);
+        }
         let agenda = start.agenda.edit();
         agenda.closed.clear();
         agenda.open.retain(|it| self.has_quorum(it));

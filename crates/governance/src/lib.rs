@@ -2,6 +2,7 @@
 
 mod agenda;
 mod cached;
+mod candidacy;
 mod changes;
 mod dead_end;
 mod encoding;
@@ -15,6 +16,7 @@ mod quotas;
 mod readiness;
 mod registration;
 mod seats;
+mod summons;
 mod turnover;
 mod used_keys;
 mod view;
@@ -25,17 +27,19 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use dead_end::DeadEnd;
 use keyturn_chain::control::{BlockSettings, Change, Control, Dropped, Refusal, Request, Ruling};
-use keyturn_chain::{Committee, Epochs, Genesis, Height, Round, ValidatorId};
+use keyturn_chain::{Committee, Epochs, Genesis, Height, LastingLimits, Round, ValidatorId};
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, PublicKey, Rule, Scheme};
 pub use late_keys::ErasedClaim;
 pub use leaders::Leaders;
 pub use quotas::{Overbooked, Quotas};
-pub use readiness::{Colleagues, Reporter};
+pub use readiness::Reporter;
 pub use seats::Seats;
+pub use summons::Summons;
 pub use used_keys::{KeyChunk, UsedKeys};
 
 use self::agenda::Agenda;
 use self::cached::Cached;
+use self::candidacy::Candidacy;
 use self::leaders::Bench;
 use self::parameters::Policy;
 
@@ -49,14 +53,17 @@ pub struct Governance {
     height: Height,
     /// The committee of the next height.
     committee: Arc<Committee>,
-    /// From a cut-off to its epoch's end: the next epoch's committee, if that differs.
+    /// From a cut-off to its epoch's end: the next epoch's committee, if that differs, unless a
+    /// candidate takes its place.
     successor: Option<Arc<Committee>>,
+    candidacy: Option<Candidacy>,
     records: Cached<BTreeMap<ValidatorId, ValidatorRecord>>,
     agenda: Cached<Agenda>,
     /// The fingerprint of every key that was ever registered or scheduled.
     pub used_keys: UsedKeys,
     bench: Cached<Bench>,
     policy: Option<Cached<Policy>>,
+    lasting: LastingLimits,
     seats: Cached<Seats>,
 }
 
@@ -102,11 +109,13 @@ impl Governance {
             origin: Some(Origin::of(genesis)),
             height: Height::GENESIS,
             successor: None,
+            candidacy: None,
             records: Cached::default(),
             agenda: Cached::new(Agenda::new(ValidatorId(committee.members.len() as u32))),
             used_keys: keys.map(PublicKey::fingerprint).collect(),
             bench: Cached::default(),
             policy: None,
+            lasting: LastingLimits::FIRST,
             seats: Cached::default(),
             committee,
         }
@@ -142,6 +151,7 @@ impl Governance {
     }
 
     /// The newest committee that is fixed: the next epoch's after a cut-off, else the present one.
+    /// A [candidate](Self::candidate) is not fixed.
     pub fn upcoming(&self) -> &Arc<Committee> {
         self.successor.as_ref().unwrap_or(&self.committee)
     }

@@ -3,6 +3,7 @@
 use keyturn_chain::control::{Control, Dropped, Notice, Word};
 
 use crate::Governance;
+use crate::candidacy::Answer;
 
 impl Governance {
     pub(crate) fn take_notice(&mut self, control: &Control, notice: Notice) -> Result<(), Dropped> {
@@ -15,7 +16,12 @@ impl Governance {
         match notice.word {
             Word::Seat { previous, new } => self.claim_seat(control, previous, new),
 
-            Word::Accept { .. } | Word::Decline { .. } => Err(Dropped::StaleNotice),
+            Word::Accept { candidate, seat } => {
+                self.take_answer(control, candidate, (notice.after, Answer::Accepted(seat)))
+            }
+            Word::Decline { candidate } => {
+                self.take_answer(control, candidate, (notice.after, Answer::Declined))
+            }
         }
     }
 }

@@ -5,7 +5,7 @@ use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::control::{AccountRules, BlockSettings, Change, Parameter, Refusal};
-use keyturn_chain::{Committee, Tree, merkle};
+use keyturn_chain::{Committee, LastingLimits, Tree, merkle};
 
 use crate::cached::Cached;
 use crate::quotas::Used;
@@ -24,6 +24,11 @@ impl Governance {
     /// The rules for the next block, if that is of protocol version 3 or later.
     pub fn account_rules(&self) -> &AccountRules {
         self.policy.as_ref().map_or(&AccountRules::FIRST, |policy| &policy.accounts)
+    }
+
+    /// The bounds on lasting references in the next block.
+    pub fn lasting_limits(&self) -> LastingLimits {
+        self.lasting
     }
 
     /// The block time and size of the next height.
@@ -54,13 +59,15 @@ impl Governance {
     pub(crate) fn parameters_after(
         &self,
         change: Option<&Change>,
-    ) -> (AccountRules, BlockSettings) {
-        let (mut accounts, mut blocks) =
-            (self.account_rules().clone(), self.settings_of(self.upcoming()));
+    ) -> (AccountRules, BlockSettings, LastingLimits) {
+        let (mut accounts, mut blocks, mut lasting) =
+            (self.account_rules().clone(), self.settings_of(self.upcoming()), self.lasting);
         if let Some(Change::Parameters(parameters)) = change {
-            parameters.iter().for_each(|parameter| parameter.apply(&mut accounts, &mut blocks));
+            parameters
+                .iter()
+                .for_each(|parameter| parameter.apply(&mut accounts, &mut blocks, &mut lasting));
         }
-        (accounts, blocks)
+        (accounts, blocks, lasting)
     }
 
     pub(crate) fn check_parameters(
@@ -69,11 +76,13 @@ impl Governance {
         parameters: &[Parameter],
     ) -> Result<(), Refusal> {
         let (old, new) = (self.parameters_after(None), self.parameters_after(Some(change)));
-        let (accounts, blocks) = &new;
+        let (accounts, blocks, lasting) = &new;
         let mut named = HashSet::new();
         let is_each_once = parameters.iter().all(|one| named.insert(mem::discriminant(one)));
         let openers = accounts.openers.as_ref().map_or(0, |openers| openers.len());
-        let is_in_range = blocks.is_in_range() && openers <= AccountRules::MAX_OPENERS;
+        let is_in_range = blocks.is_in_range()
+            && openers <= AccountRules::MAX_OPENERS
+            && lasting.per_second.min(lasting.per_account) > 0;
         require(is_each_once && is_in_range, Refusal::BadParameter)?;
         require(blocks.is_a_step_from(old.1), Refusal::TooLargeAStep)?;
         require(new != old, Refusal::NoChange)
@@ -86,7 +95,7 @@ impl Governance {
             Change::Parameters(_) => self.grants(),
             _ => return self.policy.clone(),
         };
-        let (accounts, _) = self.parameters_after(Some(change));
+        let (accounts, ..) = self.parameters_after(Some(change));
         let quotas_used = self.quotas_used().cloned().unwrap_or_default();
         Some(Cached::new(Policy { accounts, grants, quotas_used }))
     }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::control::view::Ending;
+use keyturn_chain::control::view::{Delay, Ending};
 use keyturn_chain::control::{Change, Proposal, ProposalId, Refusal, Request, Ruling, Share};
 use keyturn_chain::{Height, ValidatorId, Weight};
 use keyturn_crypto::Rule;
 
-use crate::agenda::Motion;
+use crate::agenda::{Motion, Slot};
 use crate::{Governance, Judgement, require};
 
 impl Governance {
@@ -63,7 +63,9 @@ impl Governance {
             return require(ending != Ending::Activated, Refusal::Closed)
                 .map(|()| Ruling::Unchanged);
         }
-        require(self.agenda.locked().is_none_or(|slot| slot.motion.id != id), Refusal::LockedIn)?;
+        // A proposal that has locked in is final, unless it has only fixed a candidate.
+        let is_locked = self.agenda.locked().is_some_and(|slot| slot.motion.id == id);
+        require(!is_locked || self.candidacy.is_some(), Refusal::LockedIn)?;
         let agenda = self.agenda.edit();
         let motion = agenda.motion_mut(id).ok_or(Refusal::UnknownProposal)?;
         motion.approvals.remove(&validator);
@@ -73,6 +75,7 @@ impl Governance {
         if self.committee.is_quorum(self.committee.weight_of(motion.cancellations.iter().copied()))
         {
             agenda.close(Ending::Cancelled, self.height, |motion| motion.id == id);
+            self.candidacy.take_if(|_| is_locked);
         }
         Ok(Ruling::Applied)
     }
@@ -95,6 +98,14 @@ impl Governance {
 
     pub(crate) fn has_quorum(&self, motion: &Motion) -> bool {
         self.committee.is_quorum(self.approved_weight(motion))
+    }
+
+    /// From protocol version 5, a proposal takes effect only while a quorum still approves it.
+    pub(crate) fn lost_approval(&self, slot: &Slot) -> Option<Delay> {
+        let (approved, needed) =
+            (self.approved_weight(&slot.motion), self.committee.total_weight().least_quorum());
+        (self.has(Rule::AcceptedHandovers) && approved < needed)
+            .then_some(Delay::NotApproved { approved, needed })
     }
 
     /// Gives a free slot to the oldest proposal that more than two thirds approve.

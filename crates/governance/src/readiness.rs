@@ -1,8 +1,8 @@
 //! Readiness: the chain's rule for it, and the node's side that reports it.
 
 use keyturn_chain::control::{Author, Control, ProposalId, Readiness, Refusal, Ruling};
-use keyturn_chain::{Committee, Height, ValidatorId};
-use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, PublicKey, Signer, try_signing};
+use keyturn_chain::{Height, ValidatorId};
+use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, PublicKey, Rule, Signer, try_signing};
 
 use crate::agenda::Slot;
 use crate::{Governance, Judgement, require};
@@ -16,35 +16,6 @@ const REPORTS_A_BLOCK: usize = 24;
 /// admits one. It is still long enough for a node to restart, and never under the least.
 const REPORTING_PART: u64 = 16;
 const LEAST_REPORTING_BLOCKS: u64 = 40;
-
-/// The committee that the pending proposal would give, as one of its new seats must reach it.
-#[derive(Debug)]
-pub struct Colleagues {
-    next: Committee,
-    /// These cannot prove to each other who they are until they are seated, so a report stands in
-    /// for the link.
-    new_seats: Vec<ValidatorId>,
-    /// Those that have reported ready, and the new seat that asks.
-    ready: Vec<ValidatorId>,
-    /// Whether the cut-off is so near that a member which has not reported is taken to be down.
-    is_late: bool,
-}
-
-impl Colleagues {
-    /// The members that a new seat does not reach, unless it is in a quorum without them.
-    pub fn lacking(&self, reaches: impl Fn(ValidatorId) -> bool) -> Vec<ValidatorId> {
-        let is_new = |id: &ValidatorId| self.new_seats.contains(id);
-        let members = self.next.keyed().map(|member| member.id);
-        let (mut reached, lacking): (Vec<_>, Vec<_>) =
-            members.partition(|id| if is_new(id) { self.ready.contains(id) } else { reaches(*id) });
-        // Of newcomers that need each other, one must report first. It may if it reaches all that are
-        // ready, since those are a quorum if the proposal locks in.
-        if self.is_late && !lacking.iter().any(|id| self.ready.contains(id)) {
-            reached.extend(lacking.iter().copied().filter(is_new));
-        }
-        if self.next.is_quorum(self.next.weight_of(reached)) { Vec::new() } else { lacking }
-    }
-}
 
 impl Governance {
     pub(crate) fn report_ready(&mut self, validator: ValidatorId, report: &Readiness) -> Judgement {
@@ -72,14 +43,17 @@ impl Governance {
         shown.is_some_and(|shown| !shown.is_empty() && shown.contains(&key.fingerprint()))
     }
 
-    /// Whether `validator` has reported ready for `slot`, and shown all of `keys`.
+    /// Whether `validator` has reported ready for `slot`, and shown all of `keys`. From protocol
+    /// version 5, a cancellation takes the report back.
     pub(crate) fn is_ready(&self, slot: &Slot, validator: ValidatorId, keys: &Keys) -> bool {
-        slot.reported.contains(&validator) && keys.iter().all(|key| self.is_shown(validator, key))
+        slot.reported.contains(&validator)
+            && keys.iter().all(|key| self.is_shown(validator, key))
+            && !(self.has(Rule::AcceptedHandovers) && self.has_cancelled(slot, validator))
     }
 
     /// Whether the pending proposal gives `validator` a whole set of new keys.
     pub fn seats_anew(&self, validator: ValidatorId) -> bool {
-        self.agenda.undecided().is_some_and(|slot| slot.keys_for(validator).is_some())
+        self.new_seats().any(|(id, _)| id == validator)
     }
 
     /// The validators to which the pending proposal gives a whole set of new keys, with those keys.
@@ -87,22 +61,11 @@ impl Governance {
         self.agenda.slot.iter().flat_map(Slot::new_seats)
     }
 
-    pub fn colleagues(&self, new_seat: ValidatorId) -> Colleagues {
-        let slot = self.agenda.undecided();
-        let next = self.plan(slot);
-        let ready =
-            next.keyed().filter(|it| slot.is_some_and(|slot| self.is_ready(slot, it.id, &it.keys)));
-        Colleagues {
-            new_seats: self.new_seats().map(|(id, _)| id).collect(),
-            ready: ready.map(|it| it.id).chain([new_seat]).collect(),
-            is_late: slot.is_some_and(|slot| !self.has_time_to_report(slot.motion.activation)),
-            next,
-        }
-    }
-
-    /// Whether a report for `activation` could be lost now, and still be repeated.
-    fn has_time_to_report(&self, activation: Height) -> bool {
-        self.epochs.cut_off_for(activation).since(self.height) > 2 * TRANSIT_BLOCKS
+    /// Whether `validator` should now send what must commit by the block at `last`. Validators take
+    /// turns for as long as a message could be lost, and still be repeated.
+    pub(crate) fn is_turn_of(&self, validator: ValidatorId, last: Height) -> bool {
+        last.since(self.height) <= 2 * TRANSIT_BLOCKS
+            || (self.height + u64::from(validator.0)).0.is_multiple_of(self.report_spread())
     }
 
     /// Whether those that are ready for the pending proposal are no quorum without `validator`.
@@ -157,7 +120,9 @@ impl Governance {
             let (version, suite) = self.rules_after(slot.map(Slot::change));
             let keys = self.coming_keys(validator, slot, held);
             let owed = match slot {
-                Some(slot) => !self.is_ready(slot, validator, &keys),
+                Some(slot) => {
+                    !self.is_ready(slot, validator, &keys) && !self.has_cancelled(slot, validator)
+                }
                 None => {
                     let working = &self.upcoming().member(validator)?.keys;
                     let rotated =
@@ -193,9 +158,7 @@ impl Reporter {
     ) -> Option<Control> {
         let Governance { network, height, committee, .. } = governance;
         let activation = governance.reporting_for()?;
-        let has_time = governance.has_time_to_report(activation);
-        let turn = (*height + u64::from(validator.0)).0.is_multiple_of(governance.report_spread());
-        if has_time && !turn {
+        if !governance.is_turn_of(validator, governance.epochs.cut_off_for(activation)) {
             return None;
         }
         let (proposal, coming) = governance.owed_report(validator, keyring, newest, activation)?;

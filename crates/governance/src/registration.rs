@@ -41,8 +41,9 @@ impl Governance {
             self.keys_of(validator)
                 .any(|it| it.scheme == scheme && usable.contains(&it.fingerprint()))
         };
+        let committees = self.candidate().into_iter().chain([self.upcoming()]);
         let mut scheduled =
-            self.upcoming().member(validator).into_iter().flat_map(|it| it.keys.iter());
+            committees.filter_map(|it| it.member(validator)).flat_map(|it| it.keys.iter());
         scheduled.any(|key| !usable.contains(&key.fingerprint()))
             || self.keys_of(validator).any(|key| !can_use(key.scheme))
     }
@@ -53,7 +54,14 @@ impl Governance {
             KeyError::Weak(_) => Refusal::WeakKey,
         })?;
         let may_repeat = Committee::may_repeat(key, self.committee.version, self.upcoming().suite);
-        require(may_repeat || !self.used_keys.contains(&key.fingerprint()), Refusal::DuplicateKey)
+        require(may_repeat || !self.is_taken(key), Refusal::DuplicateKey)
+    }
+
+    /// A candidate's keys count as used only once it takes over, but nobody else may get them before.
+    fn is_taken(&self, key: &PublicKey) -> bool {
+        let mut coming = self.candidate().into_iter().flat_map(|candidate| &candidate.members);
+        self.used_keys.contains(&key.fingerprint())
+            || coming.any(|member| member.keys.get(key.scheme) == Some(key))
     }
 
     /// The fingerprints of its registered and scheduled keys, except those of a replacement.

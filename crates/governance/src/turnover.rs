@@ -1,14 +1,16 @@
 //! What happens by height alone: the cut-off, the handover and the activation.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keyturn_chain::control::view::{Delay, Ending};
 use keyturn_chain::control::{Change, Replacement};
-use keyturn_chain::{Committee, Height};
+use keyturn_chain::{Committee, Height, ValidatorId};
 use keyturn_crypto::Rule;
 
 use crate::Governance;
 use crate::agenda::{Motion, Slot};
+use crate::candidacy::Candidacy;
 
 impl Governance {
     pub(crate) fn open_block(&mut self) {
@@ -47,36 +49,58 @@ impl Governance {
             self.cut_off();
         }
         if self.epochs.is_last(self.height) {
+            self.settle_candidacy();
             self.hand_over();
         }
     }
 
-    /// Fixes the next epoch's committee.
+    /// Fixes the next epoch's committee, or from protocol version 5 the candidate for it.
     fn cut_off(&mut self) {
         let activation = self.epochs.next_open_start(self.height);
         let next_chance = activation + self.epochs.0;
-        let successor = self.decide(activation, next_chance).or_else(|| {
-            // Late registrations, rotations and the end of a late-key window need no proposal.
-            Some(self.plan(None)).filter(|next| {
-                next.members != self.committee.members
-                    || next.trusts_old_keys() != self.committee.trusts_old_keys()
-            })
-        });
-
+        let mut successor = self.decide(activation, next_chance).or_else(|| self.routine_plan());
         self.close_lapsed(next_chance);
-
         self.records.edit().values_mut().for_each(|record| record.shown.clear());
+        if self.has(Rule::AcceptedHandovers) {
+            // With no key shown, this plan rotates none. All who vote now can vote in it, so it
+            // needs no acceptance.
+            let planned = std::mem::replace(&mut successor, self.routine_plan());
+            let differs = self.agenda.locked().is_some() || planned != successor;
+            self.candidacy = planned.filter(|_| differs).map(Candidacy::new);
+        }
+        self.fix_successor(successor.map(Arc::new), &BTreeSet::new());
+    }
+
+    /// The committee that late registrations, rotations and the end of a late-key window give, if
+    /// there are any. They need no proposal.
+    fn routine_plan(&self) -> Option<Committee> {
+        Some(self.plan(None)).filter(|next| {
+            next.members != self.committee.members
+                || next.trusts_old_keys() != self.committee.trusts_old_keys()
+        })
+    }
+
+    /// Schedules the keys of `successor`. Its members with none lose what they have registered,
+    /// unless they are among the `claimants`.
+    pub(crate) fn fix_successor(
+        &mut self,
+        successor: Option<Arc<Committee>>,
+        claimants: &BTreeSet<ValidatorId>,
+    ) {
         let ends_late_keys = self.has(Rule::LateKeyWindow);
         for member in successor.iter().flat_map(|next| &next.members) {
             member.keys.iter().for_each(|key| self.used_keys.insert(key.fingerprint()));
             if let Some(record) = self.records.edit().get_mut(&member.id) {
                 record.registered.retain(|&scheme, key| member.keys.get(scheme) != Some(key));
-                if ends_late_keys && member.keys.suite().is_none() {
+                if ends_late_keys
+                    && member.keys.suite().is_none()
+                    && !claimants.contains(&member.id)
+                {
                     record.registered.clear();
                 }
             }
         }
-        self.successor = successor.map(Arc::new);
+        self.successor = successor;
     }
 
     /// Closes the proposals that have not locked in, and whose deadlines are before `next_chance`.
@@ -97,7 +121,9 @@ impl Governance {
         let needed = slot.needed(next.total_weight());
         let delay = match self.check_change(slot.change()) {
             Err(refusal) => Some(Delay::Refused(refusal)),
-            Ok(()) => (ready < needed).then_some(Delay::NotReady { ready, needed }),
+            Ok(()) => self
+                .lost_approval(slot)
+                .or((ready < needed).then_some(Delay::NotReady { ready, needed })),
         };
 
         let slot = self.agenda.edit().slot.as_mut()?;
@@ -115,6 +141,7 @@ impl Governance {
         let Some(next) = self.successor.take() else { return };
         if let Some(slot) = self.agenda.locked() {
             self.policy = self.policy_after(slot.change());
+            self.lasting = self.parameters_after(Some(slot.change())).2;
         }
         let dropped =
             |scheme| self.committee.suite.contains(scheme) && !next.suite.contains(scheme);
@@ -128,7 +155,6 @@ impl Governance {
             record.registered.retain(|&scheme, _| !dropped(scheme) && replaced != Some(id));
             next.member(id).is_some() || slot.is_some_and(|slot| slot.keys_for(id).is_some())
         });
-        self.seats.edit().hand_over(&self.committee, &next, []);
         self.committee = next;
     }
 }

@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::control::Change;
 use keyturn_chain::control::view::{
-    Delay, GovernanceView, KeyState, KeyView, NotReady, OperatorView, ParametersView, PastProposal,
-    PendingView, ProposalView, Stage, ValidatorView,
+    CandidateView, Delay, GovernanceView, KeyState, KeyView, NotReady, OperatorView,
+    ParametersView, PastProposal, PendingView, ProposalView, Stage, ValidatorView,
 };
 use keyturn_chain::{Committee, Height, Member, ValidatorId, Weight, encode};
 use keyturn_crypto::{PublicKey, Rule, Scheme};
 
 use crate::Governance;
 use crate::agenda::{Closed, Motion, Slot};
+use crate::candidacy::{Answer, Candidacy, Tally};
 use crate::forecast::Forecasts;
 use crate::readiness::TRANSIT_BLOCKS;
 
@@ -45,6 +46,7 @@ impl Governance {
             // A proposal, its approvals and the reports go through blocks one after another.
             earliest_activation: self.epochs.next_open_start(self.height + 3 * TRANSIT_BLOCKS),
             pending: outlook.map(|outlook| self.pending_view(outlook, &forecasts)),
+            candidate: self.candidacy.as_ref().map(|candidacy| self.candidate_view(candidacy)),
             open: self
                 .agenda
                 .open
@@ -57,6 +59,7 @@ impl Governance {
             parameters: self.has(Rule::Parameters).then(|| ParametersView {
                 blocks: self.block_settings(),
                 accounts: self.account_rules().clone(),
+                lasting: self.has(Rule::LastingReferences).then_some(self.lasting),
                 quotas: self.quotas_view(),
                 late_keys_until: self.late_keys_until(),
                 grants: self.grants().size,
@@ -74,7 +77,30 @@ impl Governance {
         Some(change.map_or(until, |slot| until.min(slot.motion.activation)))
     }
 
+    fn candidate_view(&self, candidacy: &Candidacy) -> CandidateView {
+        let (next, Tally { accepted, declined }) = (&candidacy.committee, self.tally(candidacy));
+        let members = next.keyed().map(|member| member.id);
+        let obstacle =
+            self.shortfall(candidacy).filter(|it| !matches!(it, Delay::NotAccepted { .. }));
+        CandidateView {
+            committee: next.hash(),
+            first_height: next.first_height,
+            accepts_from: self.accepts_from(next.first_height),
+            total_weight: next.total_weight(),
+            accepted_weight: next.weight_of(accepted.iter().copied()),
+            needed_weight: next.total_weight().least_quorum(),
+            silent: members.filter(|id| !accepted.contains(id) && !declined.contains(id)).collect(),
+            accepted: accepted.into_iter().collect(),
+            declined: declined.into_iter().collect(),
+            obstacle: obstacle.map(|delay| delay.to_string()),
+        }
+    }
+
     fn outlook<'a>(&self, slot: &'a Slot) -> Outlook<'a> {
+        if let Some(candidacy) = self.candidacy.as_ref().filter(|_| slot.locked) {
+            let ready = self.tally(candidacy).ready_for(slot);
+            return Outlook { slot, next: Committee::clone(&candidacy.committee), ready };
+        }
         let next =
             if slot.locked { Committee::clone(self.upcoming()) } else { self.plan(Some(slot)) };
         // A postponement asks everyone to report again. Nobody is to be chased until that is due.
@@ -123,11 +149,18 @@ impl Governance {
 
     fn why_not_ready(&self, slot: &Slot, next: &Committee, member: &Member) -> String {
         let opens = self.reports_from(slot.motion.activation);
+        let answer = self.candidacy.as_ref().and_then(|candidacy| candidacy.answer_of(member.id));
         match next.suite.schemes().iter().find(|&&scheme| member.keys.get(scheme).is_none()) {
             Some(_) if self.has(Rule::LateKeyWindow) && self.is_keyless(member.id) => {
                 "it has no keys, and needs new ones by proposal".to_owned()
             }
             Some(scheme) => format!("no {scheme} key is registered"),
+            None if self.has_cancelled(slot, member.id) => {
+                "it has asked to cancel the proposal".to_owned()
+            }
+            None if slot.locked && answer == Some(Answer::Declined) => {
+                "its node has declined: it lacks a private key, or needs a newer build".to_owned()
+            }
             None if slot.locked => "its node had not reported ready at the cut-off".to_owned(),
             None if self.height < opens && matches!(slot.delay, Some(Delay::NotReady { .. })) => {
                 format!(
@@ -229,8 +262,9 @@ impl Governance {
                 keys.push((key, state));
             }
         };
-        for (committee, state) in
-            [(&self.committee, KeyState::Active), (self.upcoming(), KeyState::Scheduled)]
+        let scheduled = [self.upcoming()].into_iter().chain(self.candidate());
+        let scheduled = scheduled.map(|committee| (committee, KeyState::Scheduled));
+        for (committee, state) in [(&self.committee, KeyState::Active)].into_iter().chain(scheduled)
         {
             let member = committee.member(id).into_iter();
             member.flat_map(|member| member.keys.iter()).for_each(|key| add(key, state));

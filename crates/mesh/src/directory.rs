@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Committee, ValidatorId};
-use keyturn_crypto::{Domain, Hash, Signable, Signatures};
+use keyturn_chain::ValidatorId;
+use keyturn_crypto::{Domain, Hash, Keys, Signable, Signatures};
 
 use super::fault::Fault;
 use crate::PeerAddress;
@@ -44,7 +44,7 @@ pub enum Source {
 #[derive(Default)]
 pub struct Directory {
     addresses: BTreeMap<ValidatorId, PeerAddress>,
-    /// Only those by keys of the newest committee. An address outlives its announcement.
+    /// Only those by current keys. An address outlives its announcement.
     announcements: BTreeMap<ValidatorId, Announcement>,
 }
 
@@ -67,13 +67,13 @@ impl Directory {
         self.announcements.get(&validator).filter(|held| held.whereabouts.time_ms > time_ms)
     }
 
-    /// Takes `new` if `committee` holds the keys that signed it and it is news. Returns whether that
+    /// Takes `new` if its validator's current `keys` signed it and it is news. Returns whether that
     /// changed an address. Other keys are no fault, since the two nodes may be in different epochs.
     pub fn take(
         &mut self,
         new: Announcement,
         source: Source,
-        committee: &Committee,
+        keys: Option<&Keys>,
         network: &Hash,
     ) -> Result<bool, Fault> {
         let Whereabouts { validator, time_ms, ref address } = new.whereabouts;
@@ -81,22 +81,21 @@ impl Directory {
             Source::Signer => self.announcements.get(&validator) != Some(&new),
             Source::Relay => time_ms > self.time_of(validator),
         };
-        let member = committee.member(validator).filter(|_| is_news);
-        let Some(member) = member.filter(|member| member.keys.fingerprint() == new.keys) else {
+        let Some(keys) = keys.filter(|keys| is_news && keys.fingerprint() == new.keys) else {
             return Ok(false);
         };
         let address: PeerAddress =
             address.parse().map_err(|_| Fault::Misbehaved("it announced what is no address"))?;
-        (member.keys.verify(network, &new.whereabouts, &new.signatures))
+        keys.verify(network, &new.whereabouts, &new.signatures)
             .map_err(|_| Fault::Misbehaved("it sent a forged announcement"))?;
         self.announcements.insert(validator, new);
         Ok(self.addresses.insert(validator, address.clone()) != Some(address))
     }
 
-    /// Forgets what keys outside `committee` have signed.
-    pub fn keep_to(&mut self, committee: &Committee) {
+    /// Forgets what other keys than each validator's `current` ones have signed.
+    pub fn keep_to<'a>(&mut self, current: impl Fn(ValidatorId) -> Option<&'a Keys>) {
         self.announcements.retain(|validator, held| {
-            committee.member(*validator).is_some_and(|it| it.keys.fingerprint() == held.keys)
+            current(*validator).is_some_and(|keys| keys.fingerprint() == held.keys)
         });
     }
 }

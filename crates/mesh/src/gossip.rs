@@ -42,7 +42,7 @@ impl Mesh {
     /// Gives the dialer the configured addresses, and those that members have announced.
     pub(super) fn retarget(&mut self) {
         let is_other_member = |id: ValidatorId| {
-            Some(id) != self.credentials.validator && self.credentials.newest().member(id).is_some()
+            Some(id) != self.credentials.validator && self.credentials.current_keys(id).is_some()
         };
         let announced = self.directory.addresses().iter();
         let announced = announced.filter(|(id, _)| self.discovers() && is_other_member(**id));
@@ -51,7 +51,7 @@ impl Mesh {
         self.dialer.set_addresses(announced.chain(configured).collect());
     }
 
-    /// Only members form the full mesh, and new seats, which try their links before they report ready.
+    /// Only members form the full mesh, and new seats, which try their links before they accept.
     /// Anyone else would take a guest's slot at every validator.
     fn discovers(&self) -> bool {
         let member = self.credentials.validator.and_then(|id| self.credentials.newest().member(id));
@@ -68,8 +68,8 @@ impl Mesh {
         }
         let new_seats = self.board.new_seats.lock().take();
         if let Some(new_seats) = new_seats.filter(|it| *it != self.credentials.new_seats) {
-            self.credentials.new_seats = new_seats;
-            self.retarget();
+            self.credentials.set_new_seats(new_seats);
+            self.use_new_credentials();
         }
         self.use_learned();
         self.sign_address();
@@ -161,8 +161,8 @@ impl Mesh {
         self.link(id)?.credit -= SIGNATURE_COST_BYTES as isize;
         let is_own = Peer::Validator(announcement.whereabouts.validator) == from;
         let source = if is_own { Source::Signer } else { Source::Relay };
-        let (committee, network) = (self.credentials.newest(), &self.credentials.network);
-        if self.directory.take(announcement, source, committee, network)? {
+        let keys = self.credentials.current_keys(announcement.whereabouts.validator);
+        if self.directory.take(announcement, source, keys, &self.credentials.network)? {
             self.has_learned = true;
         }
         Ok(())

@@ -60,9 +60,12 @@ pub struct Credentials {
     /// The recent ones, newest first. They may be ahead of the ledger, so that a node which is
     /// still loading or fetching its state already knows its peers and is known by them.
     pub(super) committees: VecDeque<Committee>,
-    /// The keys that the pending proposal would seat. They earn a guest a place of its own, and the
-    /// members' addresses.
+    /// The keys that the pending proposal would seat. A newcomer's earn it a validator's links, so that
+    /// the next committee can try all of its links before it accepts. A replacement's earn only a
+    /// guest's place of its own, and the members' addresses, since the old keys may still vote.
     pub(super) new_seats: BTreeMap<ValidatorId, Keys>,
+    /// Rises whenever the committees or the new seats change.
+    edition: u64,
 }
 
 /// This validator's keys of the newest committee for which it has all their private halves.
@@ -76,13 +79,46 @@ pub struct Prover {
 impl Credentials {
     pub fn new(genesis: &Genesis, validator: Option<ValidatorId>, keyring: Keyring) -> Self {
         let committees = [genesis.committee()].into();
-        Self { validator, keyring, network: genesis.hash(), committees, new_seats: BTreeMap::new() }
+        Self {
+            validator,
+            keyring,
+            network: genesis.hash(),
+            committees,
+            new_seats: BTreeMap::new(),
+            edition: 0,
+        }
     }
 
     /// Adds the next committee of the schedule.
     pub fn push(&mut self, committee: Committee) {
         self.committees.push_front(committee);
         self.committees.truncate(RECENT_COMMITTEES);
+        self.edition += 1;
+    }
+
+    pub(super) fn set_new_seats(&mut self, new_seats: BTreeMap<ValidatorId, Keys>) {
+        self.new_seats = new_seats;
+        self.edition += 1;
+    }
+
+    /// The newest committee's members, and the newcomers of the pending proposal.
+    pub(super) fn validators(&self) -> impl Iterator<Item = ValidatorId> {
+        let newcomers = self.new_seats.keys().filter(|id| self.newcomer_keys(**id).is_some());
+        self.newest().members.iter().map(|member| member.id).chain(newcomers.copied())
+    }
+
+    /// The keys by which one of [`Self::validators`] is known now.
+    pub(super) fn current_keys(&self, validator: ValidatorId) -> Option<&Keys> {
+        let member = self.newest().member(validator);
+        member.map(|member| &member.keys).or_else(|| self.newcomer_keys(validator))
+    }
+
+    /// The ledger names the new seats, and may be so far behind that one has since come and gone.
+    fn newcomer_keys(&self, validator: ValidatorId) -> Option<&Keys> {
+        let is_new = || self.committees.iter().all(|it| it.member(validator).is_none());
+        self.new_seats
+            .get(&validator)
+            .filter(|keys| keys.suite() == Some(self.newest().suite) && is_new())
     }
 
     pub fn newest(&self) -> &Committee {
@@ -122,12 +158,13 @@ impl Credentials {
     /// scheme of the suite at that time: a forger may have the others. No later window undoes that.
     fn recent_keys(&self, validator: ValidatorId) -> impl Iterator<Item = &Keys> {
         let closed = self.committees.iter().find(|committee| !committee.trusts_old_keys());
-        self.committees.iter().filter_map(move |committee| {
+        let seated = self.committees.iter().filter_map(move |committee| {
             let keys = &committee.member(validator)?.keys;
             let required = closed.filter(|closed| closed.number >= committee.number);
             let mut schemes = required.into_iter().flat_map(|closed| closed.suite.schemes());
             schemes.all(|&scheme| keys.get(scheme).is_some()).then_some(keys)
-        })
+        });
+        seated.chain(self.newcomer_keys(validator))
     }
 }
 
@@ -156,10 +193,10 @@ pub struct Identity {
     coming: Option<(ValidatorId, Keys)>,
     /// A proof by keys that this node's schedule does not hold yet.
     kept: Option<Proof>,
-    /// The number of the newest committee when the kept proof was last tried.
-    tried_with: Option<u32>,
-    /// The number of the last committee that was seen to hold the proved keys.
-    current_in: Option<u32>,
+    /// The edition of the credentials when the kept proof was last tried.
+    tried_with: Option<u64>,
+    /// The last edition that was seen to hold the proved keys.
+    current_in: Option<u64>,
     /// While this is above zero, the peer counts as the validator that it proved to be.
     grace_ticks: u32,
 }
@@ -202,12 +239,12 @@ impl Identity {
     }
 
     pub fn has_untried_proof(&self, credentials: &Credentials) -> bool {
-        self.kept.is_some() && self.tried_with < Some(credentials.newest().number)
+        self.kept.is_some() && self.tried_with < Some(credentials.edition)
     }
 
     /// Verifies the kept proof, which `end` signed, if the schedule has its keys by now.
     pub fn try_proof(&mut self, credentials: &Credentials, end: End) -> Result<(), Fault> {
-        self.tried_with = Some(credentials.newest().number);
+        self.tried_with = Some(credentials.edition);
         let Some(proof @ Proof { validator, keys, .. }) = &self.kept else { return Ok(()) };
         let mut recent = credentials.recent_keys(*validator);
         let Some(keys) = recent.find(|recent| recent.fingerprint() == *keys) else { return Ok(()) };
@@ -241,10 +278,9 @@ impl Identity {
 
     fn renew(&mut self, credentials: &Credentials) {
         let Some((validator, keys)) = &self.proved else { return };
-        let newest = credentials.newest();
-        let holds_them = || newest.member(*validator).is_some_and(|member| member.keys == *keys);
-        if self.current_in == Some(newest.number) || holds_them() {
-            self.current_in = Some(newest.number);
+        let holds_them = || credentials.current_keys(*validator) == Some(keys);
+        if self.current_in == Some(credentials.edition) || holds_them() {
+            self.current_in = Some(credentials.edition);
             self.grace_ticks = GRACE_TICKS;
         }
     }

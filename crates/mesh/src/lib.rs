@@ -212,8 +212,12 @@ impl Mesh {
     /// Takes the next committees of the schedule, and proves this node's keys again if they changed.
     pub fn extend_schedule(&mut self, committees: impl IntoIterator<Item = Committee>) {
         committees.into_iter().for_each(|committee| self.credentials.push(committee));
+        self.use_new_credentials();
+    }
+
+    fn use_new_credentials(&mut self) {
         self.prover = self.credentials.prover();
-        self.directory.keep_to(self.credentials.newest());
+        self.directory.keep_to(|validator| self.credentials.current_keys(validator));
         self.retarget();
         self.reroute();
         self.queue_proofs();

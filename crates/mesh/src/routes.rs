@@ -121,8 +121,7 @@ impl Mesh {
     }
 
     pub(super) fn other_members(&self) -> impl Iterator<Item = ValidatorId> {
-        let members = self.credentials.newest().members.iter().map(|member| member.id);
-        members.filter(|id| Some(*id) != self.credentials.validator)
+        self.credentials.validators().filter(|id| Some(*id) != self.credentials.validator)
     }
 
     /// For the API and the metrics.

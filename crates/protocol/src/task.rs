@@ -7,7 +7,7 @@ use keyturn_chain::control::Control;
 use keyturn_chain::{AccountId, Certificate, Height, Round, Schedule, ValidatorId, Verified};
 use keyturn_consensus::NextSeat;
 use keyturn_crypto::Hash;
-use keyturn_governance::{Colleagues, Leaders};
+use keyturn_governance::{Leaders, Summons};
 use keyturn_ledger::{Batch, Bundle};
 
 use crate::{BatchRef, Block, Peer};
@@ -99,9 +99,10 @@ pub enum Done {
     LaterCommittee(Height),
     /// Sync has stored the header of the open height with this certificate, and has no body for it.
     Certified(Arc<Verified<Certificate>>),
-    /// A control message that the node signed by itself, for its lane. A new seat that is needed also
-    /// gets the members with which it would have to make a quorum.
-    Offer(Control, NextSeat, Option<Arc<Colleagues>>),
+    /// A control message that the node signed by itself, for its lane.
+    Offer(Control, NextSeat),
+    /// A candidate committee waits for this node to accept or decline.
+    Summons(Arc<Summons>),
     /// This validator has sent many transfers that their senders' keys have not signed, among them
     /// one of each of these accounts. None of them has lately changed keys.
     Forgeries(ValidatorId, Vec<AccountId>),

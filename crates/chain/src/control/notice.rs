@@ -20,8 +20,9 @@ pub struct Notice {
 pub enum Word {
     /// Gives the validator's seat to `new`, if `previous` holds it. Its present keys sign this.
     Seat { previous: Option<SeatId>, new: SeatId },
-    /// The guard `seat` can vote in the candidate. The validator's keys there sign this.
-    Accept { candidate: Hash, seat: SeatId },
+    /// The node can vote in the candidate, through the guard `seat` if that has an id.
+    /// The validator's keys there sign this.
+    Accept { candidate: Hash, seat: Option<SeatId> },
     /// The node could not vote in the candidate. The validator's present keys sign this.
     Decline { candidate: Hash },
 }

@@ -7,10 +7,11 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::{ProtocolVersion, Rule};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::AccountId;
+use crate::{AccountId, LastingLimits};
 
 /// A new value for one parameter.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,6 +21,8 @@ pub enum Parameter {
     Openers(Option<BTreeSet<AccountId>>),
     BlockMs(u32),
     MaxBlockBytes(u32),
+    LastingPerSecond(u32),
+    LastingPerAccount(u32),
 }
 
 /// What accounts with no post-quantum key may do.
@@ -104,13 +107,30 @@ impl BlockSettings {
 }
 
 impl Parameter {
-    pub fn apply(&self, accounts: &mut AccountRules, blocks: &mut BlockSettings) {
+    /// The first protocol version that has it.
+    pub fn since(&self) -> ProtocolVersion {
+        match self {
+            Self::LastingPerSecond(_) | Self::LastingPerAccount(_) => {
+                Rule::LastingReferences.since()
+            }
+            _ => Rule::Parameters.since(),
+        }
+    }
+
+    pub fn apply(
+        &self,
+        accounts: &mut AccountRules,
+        blocks: &mut BlockSettings,
+        lasting: &mut LastingLimits,
+    ) {
         match self {
             Self::ClassicalAccounts(state) => accounts.classical = *state,
             Self::MaxAccounts(count) => accounts.max_accounts = *count,
             Self::Openers(openers) => accounts.openers.clone_from(openers),
             Self::BlockMs(ms) => blocks.block_ms = *ms,
             Self::MaxBlockBytes(bytes) => blocks.max_block_bytes = *bytes,
+            Self::LastingPerSecond(count) => lasting.per_second = *count,
+            Self::LastingPerAccount(count) => lasting.per_account = *count,
         }
     }
 }
@@ -128,6 +148,12 @@ impl fmt::Display for Parameter {
             }
             Self::BlockMs(ms) => write!(f, "make a block due every {ms} ms"),
             Self::MaxBlockBytes(bytes) => write!(f, "limit a block to {bytes} bytes"),
+            Self::LastingPerSecond(count) => {
+                write!(f, "limit lasting references to {count} a second")
+            }
+            Self::LastingPerAccount(count) => {
+                write!(f, "limit each account to {count} lasting references an epoch")
+            }
         }
     }
 }

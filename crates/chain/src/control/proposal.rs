@@ -70,7 +70,9 @@ impl Change {
             Self::SuiteWithWindow(..) => Rule::LateKeyWindow.since(),
             Self::Grants(_) => Rule::Grants.since(),
             Self::SetTimeBack(_) => Rule::ProposerTime.since(),
-            Self::Parameters(_) => Rule::Parameters.since(),
+            Self::Parameters(all) => {
+                all.iter().map(Parameter::since).fold(Rule::Parameters.since(), Ord::max)
+            }
         }
     }
 

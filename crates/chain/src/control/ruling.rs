@@ -93,7 +93,7 @@ pub enum Refusal {
     NeedlessWindow,
     #[error(
         "a parameter is named twice or is out of range: a block takes 20 to 60,000 ms and 1 to 64 \
-         MiB, and at most 1,024 accounts are openers"
+         MiB, at most 1,024 accounts are openers, and no limit on lasting references is 0"
     )]
     BadParameter,
     #[error("the block time and the block's size at most double or halve at a time")]

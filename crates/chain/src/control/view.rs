@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 use super::{
     AccountRules, BlockSettings, Change, ClassicalAccounts, Parameter, ProposalId, Refusal, Share,
 };
-use crate::{Height, Tree, ValidatorId, Weight};
+use crate::{Height, LastingLimits, Tree, ValidatorId, Weight};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GovernanceView {
@@ -31,6 +31,8 @@ pub struct GovernanceView {
     pub earliest_activation: Height,
     /// The approved proposal.
     pub pending: Option<PendingView>,
+    /// From protocol version 5: the committee that takes over at this epoch's end, if it accepts.
+    pub candidate: Option<CandidateView>,
     /// The proposals that wait for approvals, or for the pending one to end. Oldest first.
     pub open: Vec<ProposalView>,
     /// The latest closed proposals, oldest first.
@@ -42,11 +44,35 @@ pub struct GovernanceView {
     pub parameters: Option<ParametersView>,
 }
 
+/// The committee of the pending proposal if that has locked in, and else of rotated keys.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CandidateView {
+    #[schema(value_type = String)]
+    pub committee: Hash,
+    pub first_height: Height,
+    /// The height from which nodes accept. They decline at any time.
+    pub accepts_from: Height,
+    /// These weights are the candidate's.
+    pub total_weight: Weight,
+    pub accepted_weight: Weight,
+    /// The weight that must accept.
+    pub needed_weight: Weight,
+    pub accepted: Vec<ValidatorId>,
+    /// Those whose nodes have declined, or whose operators have asked to cancel the proposal.
+    pub declined: Vec<ValidatorId>,
+    /// The members with keys that have done neither.
+    pub silent: Vec<ValidatorId>,
+    /// Why it would not take over even if all the silent members that were ready accepted.
+    pub obstacle: Option<String>,
+}
+
 /// What proposals set from protocol version 3 on.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ParametersView {
     pub blocks: BlockSettings,
     pub accounts: AccountRules,
+    /// Absent before protocol version 5.
+    pub lasting: Option<LastingLimits>,
     /// None while there is a list of openers.
     pub quotas: Option<QuotasView>,
     /// While a late-key window is open: the height from which members that have not registered
@@ -174,6 +200,7 @@ pub struct PendingView {
 pub enum Stage {
     Approved,
     Postponed,
+    /// It has passed its cut-off. That is final, unless there is a `candidate`.
     Locked,
 }
 
@@ -194,6 +221,12 @@ pub enum Delay {
     NotReady { ready: Weight, needed: Weight },
     #[error("at the cut-off, {0}")]
     Refused(Refusal),
+    #[error("only weight {approved} still approved it, and it takes {needed}")]
+    NotApproved { approved: Weight, needed: Weight },
+    #[error("validators declined, which left weight {ready} ready, and it takes {needed}")]
+    Declined { ready: Weight, needed: Weight },
+    #[error("weight {accepted} of the new committee accepted it, and it takes {needed}")]
+    NotAccepted { accepted: Weight, needed: Weight },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -291,7 +324,7 @@ impl KeyView {
 pub enum KeyState {
     /// In the committee: it signs votes and control messages.
     Active,
-    /// In the next epoch's committee.
+    /// In the next epoch's committee, or in the candidate for it.
     Scheduled,
     /// It waits for its scheme's activation, a cut-off, or its node's report that it is ready.
     Registered,

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use keyturn_chain::control::view::{Ending, GovernanceView, PendingView};
 use keyturn_chain::control::{
-    Applicant, Author, Change, Control, Proposal, ProposalId, Refusal, Request, Ruling, Share,
+    Applicant, Author, Change, Control, Notice, Proposal, ProposalId, Refusal, Request, Ruling,
+    Share, UnsignedNotice,
 };
 use keyturn_chain::{
     Allocation, Amount, Ballot, Certificate, Epochs, Founder, Genesis, Handover, HandoverDiff,
@@ -29,6 +30,7 @@ pub struct Node {
     pub up: bool,
     pub newest: ProtocolVersion,
     reporter: Reporter,
+    answered: Option<Notice>,
 }
 
 pub struct Chain {
@@ -47,7 +49,7 @@ pub struct Chain {
 impl Node {
     fn new(keys: &[SecretKey]) -> Self {
         let (newest, reporter) = (ProtocolVersion::newest(), Reporter::default());
-        Self { keyring: Keyring(keys.to_vec()), up: true, newest, reporter }
+        Self { keyring: Keyring(keys.to_vec()), up: true, newest, reporter, answered: None }
     }
 }
 
@@ -241,9 +243,23 @@ impl Chain {
     fn reports(&mut self) -> Vec<Control> {
         let nodes = (0..).map(ValidatorId).zip(&mut self.nodes).filter(|(_, node)| node.up);
         let report = |(id, node): (_, &mut Node)| {
-            node.reporter.report(&self.governance, id, &node.keyring, node.newest)
+            let summons = self.governance.summons(id, &node.keyring, node.newest);
+            let answer = summons.and_then(|summons| {
+                let (notice, keys) = summons.answer(summons.is_able, None, node.answered)?;
+                let (signer, suite) =
+                    (node.keyring.signer(keys).ok()?, self.governance.committee().suite);
+                node.answered = Some(notice);
+                Some(
+                    UnsignedNotice { validator: id, suite, notice }
+                        .sign(self.schedule.network(), &signer),
+                )
+            });
+            node.reporter
+                .report(&self.governance, id, &node.keyring, node.newest)
+                .into_iter()
+                .chain(answer)
         };
-        nodes.filter_map(report).collect()
+        nodes.flat_map(report).collect()
     }
 
     fn hand_over(&mut self) -> Result<(), Rejection> {

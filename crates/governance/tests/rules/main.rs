@@ -1,5 +1,6 @@
 //! The schedule's rules and the leader rotation, on a chain with no network or transfers.
 
+mod acceptance;
 mod activation;
 mod chain;
 mod dead_ends;

@@ -147,3 +147,18 @@ fn a_validator_has_one_open_proposal_and_cannot_flood_out_the_record_of_activati
     assert_eq!(chain.ending(ids[98]), Some(Ending::Replaced));
     assert_eq!(chain.ending(activated), Some(Ending::Activated));
 }
+
+#[test]
+fn validators_that_have_cancelled_do_not_report_ready() {
+    let mut chain = Chain::new(4);
+    chain.register(0..4, ML_DSA_65);
+    let id = chain.propose(0, Proposal { activation: Height(50), ..chain.terms(HYBRID) }).unwrap();
+    chain.all(1..3, Request::Approve(id));
+    chain.all(1..3, Request::Cancel(id));
+    chain.run_until(60);
+    assert_eq!((chain.ending(id), chain.pending().ready_weight.0), (None, 20));
+
+    chain.all(1..3, Request::Approve(id));
+    chain.run_until(80);
+    assert_eq!(chain.ending(id), Some(Ending::Activated));
+}

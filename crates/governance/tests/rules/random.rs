@@ -2,8 +2,8 @@
 
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::control::{Change, Control, Membership, Parameter, Replacement, Request};
-use keyturn_chain::{ValidatorId, Weight};
-use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_chain::{Member, ValidatorId, Weight};
+use keyturn_crypto::{ProtocolVersion, PublicKey, Suite};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -55,12 +55,29 @@ fn control(chain: &mut Chain, id: u32, random: &mut StdRng) -> Option<Control> {
     Some(chain.author(id).sign(request))
 }
 
+/// Just after a cut-off, some nodes lose the keys that only the candidate has.
+fn lose_coming_keys(chain: &mut Chain, random: &mut StdRng) {
+    let (present, Some(candidate)) = (chain.governance.committee(), chain.governance.candidate())
+    else {
+        return;
+    };
+    for member in candidate.members.iter().filter(|_| random.random_ratio(1, 4)) {
+        let stays = |key: &PublicKey| {
+            let holds = |member: &Member| member.keys.get(key.scheme) == Some(key);
+            !holds(member) || present.member(member.id).is_some_and(holds)
+        };
+        chain.nodes[member.id.0 as usize].keyring.0.retain(|key| stays(key.public()));
+    }
+}
+
 #[test]
 fn no_run_of_requests_schedules_a_committee_whose_nodes_cannot_form_a_quorum() {
     let mut activations = 0;
-    for seed in 0..8 {
+    for seed in 0..16 {
         let (mut chain, mut random) = (Chain::new(7), StdRng::seed_from_u64(seed));
-        if seed % 2 == 1 {
+        if seed >= 8 {
+            chain.enact(Change::Version(ProtocolVersion::V5));
+        } else if seed % 2 == 1 {
             chain.enact(VERSION_3);
         }
         for _ in 0..250 {
@@ -72,6 +89,9 @@ fn no_run_of_requests_schedules_a_committee_whose_nodes_cannot_form_a_quorum() {
             let arrived: Vec<_> = arrived.cloned().collect();
             chain.nodes.iter_mut().for_each(|node| node.keyring.0.extend(arrived.clone()));
             chain.block(&controls);
+            if chain.height() % 10 == 5 {
+                lose_coming_keys(&mut chain, &mut random);
+            }
 
             let committee = chain.governance.committee();
             let able = committee.keyed().filter(|member| {
@@ -83,5 +103,5 @@ fn no_run_of_requests_schedules_a_committee_whose_nodes_cannot_form_a_quorum() {
         let past = chain.view().past;
         activations += past.iter().filter(|past| past.ending == Ending::Activated).count();
     }
-    assert!(activations >= 20, "only {activations} proposals activated");
+    assert!(activations >= 40, "only {activations} proposals activated");
 }

@@ -1,5 +1,6 @@
 //! The `keyturn` binary as users run it, against real networks on this machine.
 
+mod acceptance;
 mod addresses;
 mod anchors;
 mod approvals;

@@ -10,6 +10,7 @@ use keyturn_files::AnchorFile;
 use keyturn_node::{Config, Home};
 use rustix::process::Signal;
 
+use crate::acceptance::{of_version_5, postponed_because};
 use crate::operators::{activation, api, get, homes, pass, postponed};
 use crate::signer::{Signer, move_key, operating, succeed};
 use crate::support::{BINARY, Sandbox, height, quick, reason, until, wait_blocks};
@@ -293,12 +294,12 @@ fn a_node_that_has_stopped_beside_a_thief_reports_ready_for_its_new_keys() {
 #[test]
 fn a_needed_new_seat_that_reaches_only_one_validator_postpones_the_change_until_it_reaches_more() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(3));
+    let net = sandbox.network(&of_version_5(3, 20));
     net.home(2).write_config(&Config { discover: false, ..net.home(2).config().unwrap() }).unwrap();
     let _spare = start_spare(&sandbox, &net);
     sandbox.ok(&format!("key replace --home spare --out request.json --node {}", api(&net, 0)));
     let id = pass(&sandbox, 0..3, "--replace-keys request.json");
-    postponed(&sandbox, &net, 2);
+    postponed_because(&net, "weight 2 of the new committee accepted");
     let log = || fs::read_to_string(sandbox.path("spare.log")).unwrap();
     until("it says why", || log().contains("add their addresses to `peers` lacking=[1]"));
     wait_blocks(&net, 0, 2 * net.genesis().unwrap().epoch_blocks);

@@ -123,8 +123,7 @@ impl Simulation {
     /// such a committee, if `min_ready` is low.
     pub(super) fn needs_liars(&self) -> bool {
         let open = self.judge.committee_at(self.honest_height().next());
-        let committees: [&Committee; 3] =
-            [open, self.judge.committee(), self.judge.state.governance().upcoming()];
+        let committees: [&Committee; 3] = [open, self.judge.committee(), self.judge.coming()];
         committees.into_iter().any(|committee| !self.can_decide(self.honest(), committee))
     }
 

@@ -235,8 +235,7 @@ impl Simulation {
     pub(super) fn revive(&mut self, group: Group) {
         for machine in group {
             let standing = self.process(machine).map(|process| &process.status.standing);
-            let is_old =
-                self.machines[machine].binary < self.judge.state.governance().upcoming().version;
+            let is_old = self.machines[machine].binary < self.judge.coming().version;
             if standing == Some(&Standing::Twin) {
                 self.kill(machine);
             } else if standing.is_none() && is_old {

@@ -241,7 +241,7 @@ impl Simulation {
         let guarded = self.guarded();
         let doubtful = if self.setup.piles_up { doubtful - guarded } else { doubtful | guarded };
         let doubtful = doubtful | machine.into();
-        let (now, next) = (self.judge.committee(), self.judge.state.governance().upcoming());
+        let (now, next) = (self.judge.committee(), self.judge.coming());
         let is_safe =
             [now, next].iter().all(|it| is_under_a_third(self.weight_of(doubtful, it), it));
         let moves_on = is_quorum(self.weight_of(self.voters() - machine.into(), now), now);

@@ -129,7 +129,8 @@ fn before_a_switch(keyed: usize, stage: Stage) -> Simulation {
 
 #[test]
 #[should_panic(expected = "the chain locks in on keys that are gone")]
-fn known_limit_keys_that_are_lost_between_their_report_and_the_cut_off_postpone_the_switch() {
+fn known_limit_before_version_5_keys_that_are_lost_between_their_report_and_the_cut_off_postpone_the_switch()
+ {
     let mut network = before_a_switch(10, Stage::Approved);
     network.withhold_keys(0..4, Scheme::ML_DSA_65);
     network.run_until(ACTIVATION.back(1));
@@ -138,7 +139,7 @@ fn known_limit_keys_that_are_lost_between_their_report_and_the_cut_off_postpone_
 
 #[test]
 #[should_panic(expected = "the switch has no fallback")]
-fn known_limit_keys_that_are_lost_after_the_lock_in_do_not_halt_the_chain() {
+fn known_limit_before_version_5_keys_that_are_lost_after_the_lock_in_do_not_halt_the_chain() {
     let mut network = before_a_switch(10, Stage::Locked);
     network.withhold_keys(0..4, Scheme::ML_DSA_65);
     network.run_until(ACTIVATION.back(1));

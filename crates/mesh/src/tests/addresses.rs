@@ -105,7 +105,25 @@ fn only_a_guest_with_the_keys_of_a_new_seat_is_told_the_addresses_and_dials_them
     }
     run_until(&mut nodes, |nodes| nodes[3].peers == [0, 1, 2].map(validator).into());
     assert!(nodes[4].mesh.directory.addresses().is_empty());
+    assert!(!nodes[0].peers.contains(&validator(5)));
+}
+
+#[test]
+fn newcomers_link_as_validators_to_members_and_each_other_while_their_proposal_is_pending() {
+    let mut nodes = vec![discovering(0, &[])];
+    let first = [nodes[0].address];
+    nodes.extend([4, 5].map(|id| discovering(id, &first)));
+    run_until(&mut nodes, |nodes| nodes[0].peers.len() == 2);
     assert!(!nodes[0].peers.contains(&validator(4)));
+    let seats = [4, 5].map(|id| (ValidatorId(id), signer(id, Suite::CLASSICAL).keys()));
+    nodes.iter().for_each(|node| *node.mesh.board.new_seats.lock() = Some(seats.clone().into()));
+    run_until(&mut nodes, |nodes| {
+        nodes[0].peers == [4, 5].map(validator).into()
+            && nodes[1].peers == [0, 5].map(validator).into()
+    });
+
+    *nodes[0].mesh.board.new_seats.lock() = Some([].into());
+    run_until(&mut nodes, |nodes| !nodes[0].peers.contains(&validator(4)));
 }
 
 #[test]
@@ -129,8 +147,9 @@ fn only_the_newest_announcement_by_a_members_current_keys_counts() {
         prover.announce(Whereabouts { validator: id, time_ms, address: address.into() }).unwrap()
     };
     let mut directory = Directory::default();
-    let mut take = |announcement, source, committee| {
-        let taken = directory.take(announcement, source, committee, &genesis.hash());
+    let mut take = |announcement, source, committee: &keyturn_chain::Committee| {
+        let keys = committee.member(id).map(|member| &member.keys);
+        let taken = directory.take(announcement, source, keys, &genesis.hash());
         taken.map(|_| directory.addresses()[&id].to_string()).ok()
     };
     assert_eq!(take(at(5, "a.test:1"), Source::Relay, &classical).unwrap(), "a.test:1");

@@ -113,12 +113,12 @@ fn is_new_seat_let_in(known: Option<u32>, has_empty_disk: bool) -> bool {
     nodes.push(new);
     let is_in = |nodes: &[TestNode]| nodes[0].peers.len() > MAX_GUESTS_A_HOST;
     run_until(&mut nodes, |nodes| is_in(nodes) || nodes[0].refused() > 0);
-    assert!(!nodes[0].peers.contains(&validator(4)));
+    assert_eq!(nodes[0].peers.contains(&validator(4)), is_in(&nodes));
     is_in(&nodes)
 }
 
 #[test]
-fn only_the_keys_of_a_new_seat_earn_a_guest_a_place_of_its_own() {
+fn only_the_keys_of_a_new_seat_earn_a_place_of_its_own() {
     for has_empty_disk in [false, true] {
         assert!(is_new_seat_let_in(Some(4), has_empty_disk));
         assert!(!is_new_seat_let_in(Some(5), has_empty_disk));

@@ -312,7 +312,7 @@ impl Executor {
         Ok(())
     }
 
-    /// Reports ready for a coming change, or warns that this build cannot run it.
+    /// Reports ready for a coming change and has its candidate answered, or warns that this build cannot run it.
     fn look_ahead(
         &mut self,
         governance: &keyturn_governance::Governance,
@@ -334,9 +334,12 @@ impl Executor {
                 true => NextSeat::New,
                 false => NextSeat::Kept,
             };
-            let colleagues =
-                (seat == NextSeat::NewAndNeeded).then(|| Arc::new(governance.colleagues(id)));
-            out(Output::Done(Done::Offer(control, seat, colleagues)));
+            out(Output::Done(Done::Offer(control, seat)));
+        }
+        if let Some(summons) =
+            validator.and_then(|id| governance.summons(id, keyring, *newest_version))
+        {
+            out(Output::Done(Done::Summons(Arc::new(summons))));
         }
     }
 }

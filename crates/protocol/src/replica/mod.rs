@@ -9,6 +9,7 @@ mod check;
 mod clocks;
 mod dating;
 mod early;
+mod handover;
 mod health;
 mod inquiries;
 mod interface;
@@ -38,12 +39,12 @@ use std::time::Duration;
 pub use attendance::Attendance;
 pub use check::{Check, Checked};
 pub use interface::{Event, Input, Settings, Status};
-use keyturn_chain::control::{BlockSettings, Control, Request};
+use keyturn_chain::control::{BlockSettings, Control, Notice, Request};
 use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
 pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, SeatIds, Standing};
 use keyturn_consensus::{Core, Input as CoreInput, Start, Unused, VoteSet};
 use keyturn_crypto::Hash;
-use keyturn_ledger::{Batch, Bundle};
+use keyturn_ledger::Batch;
 use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
 pub use outlook::Outlook;
 pub use tuning::Tuning;
@@ -200,6 +201,10 @@ pub struct Replica {
     /// The part of the signing record that is for heights that are not open yet.
     recorded: Vec<Record>,
     was_voting: bool,
+    network: keyturn_crypto::Hash,
+    keyring: keyturn_crypto::Keyring,
+    /// The last answer that it sent to a candidate committee.
+    answered: Option<Notice>,
     waited: Waited,
 }
 
@@ -214,7 +219,7 @@ impl Replica {
                 other => recorded.push(other),
             }
         }
-        let (signer, record_lost) = (Arc::new(keyring), record.lost);
+        let (signer, record_lost) = (Arc::new(keyring.clone()), record.lost);
         let unused = Unused {
             fresh_keys: record.fresh_keys,
             is_copy: record.is_unused_copy,
@@ -264,6 +269,9 @@ impl Replica {
             suspects: Suspects::default(),
             recorded,
             was_voting: false,
+            network: genesis.hash(),
+            keyring,
+            answered: None,
             waited: Waited::default(),
         }
     }
@@ -294,7 +302,10 @@ impl Replica {
             Input::Offer { bundle, again: false } => self.cx.own_lane.offer(bundle, self.cx.limits),
             Input::Offer { bundle, again: true } => self.ticks.offer_again(bundle, &mut self.cx),
             Input::Withdraw(names) => self.cx.own_lane.withdraw(names),
-            Input::Keys(keyring) => self.step(CoreInput::Keys(Arc::new(keyring))),
+            Input::Keys(keyring) => {
+                self.keyring = keyring.clone();
+                self.step(CoreInput::Keys(Arc::new(keyring)));
+            }
             Input::StrangeKeys(keys) => self.step(CoreInput::StrangeKeys(keys)),
             Input::Resume => self.step(CoreInput::Resume),
             Input::Goodbye => self.step(CoreInput::Stop),
@@ -571,7 +582,7 @@ impl Replica {
             (Done::Forgeries(peer, _) | Done::ControlFlood(peer), _) if Some(peer) == cx.me => {}
             (Done::Forgeries(peer, senders), _) => self.suspects.add(peer, senders),
             (Done::ControlFlood(peer), _) => cx.convict(peer),
-            (Done::Offer(Control { request: Request::Ready(report), .. }, seat, _), _)
+            (Done::Offer(Control { request: Request::Ready(report), .. }, seat), _)
                 if !cx.core.can_pledge(seat, &report.keys) =>
             {
                 let (standing, record_lost) = (cx.core.standing(), cx.core.is_record_lost());
@@ -581,20 +592,8 @@ impl Replica {
                     "this node does not report ready, since it could not vote at the activation"
                 );
             }
-            (Done::Offer(control, _, colleagues), _) => {
-                let reaches = |id| cx.peers.validator(id).is_some_and(|link| link.voting);
-                let lacking = colleagues.map(|it| it.lacking(reaches)).unwrap_or_default();
-                if !lacking.is_empty() {
-                    return tracing::warn!(
-                        lacking = ?Vec::from_iter(lacking.iter().map(|id| id.0)),
-                        "this node does not report ready yet, since it has links to too few \
-                         validators that vote; if that lasts, have them list this node, or add their \
-                         addresses to `peers`"
-                    );
-                }
-                let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
-                cx.own_lane.carry(bundle, cx.limits);
-            }
+            (Done::Offer(control, _), _) => self.offer_own(control),
+            (Done::Summons(summons), _) => self.answer_candidate(&summons),
             (Done::Drafted { height, round, batches }, Some(rounds))
                 if height == rounds.vote_set.height =>
             {

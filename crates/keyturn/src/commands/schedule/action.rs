@@ -60,6 +60,12 @@ pub struct Action {
     /// Change the most bytes of a block, to at most double or half
     #[arg(long, value_name = "BYTES")]
     max_block_bytes: Option<u32>,
+    /// Limit the lasting references that all accounts add in a second. Every node keeps them for ever
+    #[arg(long, value_name = "N")]
+    lasting_per_second: Option<u32>,
+    /// Limit the lasting references that one account adds in an epoch
+    #[arg(long, value_name = "N")]
+    lasting_per_account: Option<u32>,
 }
 
 impl Action {
@@ -82,6 +88,8 @@ impl Action {
             openers.or(self.any_opener.then_some(None)).map(Parameter::Openers),
             self.block_ms.map(Parameter::BlockMs),
             self.max_block_bytes.map(Parameter::MaxBlockBytes),
+            self.lasting_per_second.map(Parameter::LastingPerSecond),
+            self.lasting_per_account.map(Parameter::LastingPerAccount),
         ];
         let parameters: Vec<_> = parameters.into_iter().flatten().collect();
         let changes = [

@@ -8,7 +8,7 @@ use keyturn_chain::control::view::{
     GovernanceView, NotReady, ParametersView, PendingView, ProposalView, QuotasView, ValidatorView,
 };
 use keyturn_chain::control::{AccountRules, ClassicalAccounts, ProposalId};
-use keyturn_chain::{Amount, Epochs, Era, Height, Weight};
+use keyturn_chain::{Amount, Epochs, Era, Height, LastingLimits, Weight};
 use keyturn_client::Node;
 use serde::Serialize;
 use serde_json::Value;
@@ -184,6 +184,13 @@ impl Shown<'_> {
                 out,
                 "  quotas      beyond {common_until} accounts only those of genesis open others, \
                  by {count} quotas of {each}, of which {used_up} are used up"
+            )?;
+        }
+        if let Some(LastingLimits { per_second, per_account }) = set.lasting {
+            writeln!(
+                out,
+                "  references  at most {per_second} lasting ones a second, and {per_account} an epoch \
+                 from one account"
             )?;
         }
         writeln!(out, "  classical   {classical}: {}", self.classical)?;

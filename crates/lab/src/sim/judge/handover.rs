@@ -6,23 +6,29 @@ use keyturn_chain::control::view::Stage;
 use keyturn_chain::control::{
     AccountRules, BlockSettings, Change, Proposal, ProposalId, Readiness, Request, Ruling,
 };
-use keyturn_chain::{Body, Committee, Genesis, Header, Height, Member, ValidatorId};
-use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
+use keyturn_chain::{Body, Committee, Genesis, Header, Height, LastingLimits, Member, ValidatorId};
+use keyturn_crypto::{Hash, ProtocolVersion, Scheme, Suite};
 use keyturn_governance::Governance;
 
+use super::acceptance::{Backing, Candidacy, needs_no_acceptance};
 use super::weights::total_weight;
 use super::{Verdict, is_quorum, require, weight_where};
 
 /// What the control messages in blocks have asked for.
 pub struct Mandates {
+    network: Hash,
     epoch_blocks: u64,
     proposals: BTreeMap<ProposalId, (Proposal, BTreeSet<ValidatorId>)>,
     cancellations: BTreeSet<(ProposalId, ValidatorId)>,
     reports: Vec<(Height, ValidatorId, Readiness)>,
     /// The rules that the chain has announced as locked in, and their first height.
     locked: Option<(Height, ProtocolVersion, Suite)>,
+    /// From version 5: the candidate that the chain has announced.
+    candidacy: Option<Candidacy>,
+    /// The proposal behind it, if any, and who was ready for that at the cut-off.
+    nominated: Option<(ProposalId, BTreeSet<ValidatorId>)>,
     /// What only an activated list of parameters may change.
-    parameters: (AccountRules, BlockSettings),
+    parameters: (AccountRules, BlockSettings, LastingLimits),
     /// From this height on, a member that is not keyed has no keys at all.
     window_ends: Option<Height>,
 }
@@ -30,13 +36,16 @@ pub struct Mandates {
 impl Mandates {
     pub fn new(genesis: &Genesis) -> Self {
         Self {
+            network: genesis.hash(),
             epoch_blocks: genesis.epoch_blocks,
-            parameters: (AccountRules::FIRST, genesis.first_block_settings()),
+            parameters: (AccountRules::FIRST, genesis.first_block_settings(), LastingLimits::FIRST),
             window_ends: None,
             proposals: BTreeMap::new(),
             cancellations: BTreeSet::new(),
             reports: Vec::new(),
             locked: None,
+            candidacy: None,
+            nominated: None,
         }
     }
 
@@ -56,7 +65,11 @@ impl Mandates {
         if height.0 % self.epoch_blocks == self.epoch_blocks / 2 {
             let pending = governance.view().pending.filter(|it| it.state == Stage::Locked);
             let terms = pending.map(|pending| pending.terms);
+            self.nominate(old, governance, terms.as_ref().map(|terms| terms.proposal))?;
             self.locked = terms.map(|terms| (terms.activation_height, terms.version, terms.suite));
+        }
+        if old.version >= ProtocolVersion::V5 && next.0.is_multiple_of(self.epoch_blocks) {
+            self.check_acceptance(next, old, new)?;
         }
         let locked = self.locked.take_if(|(activation, ..)| *activation <= next);
         let due = locked.unwrap_or((next, old.version, old.suite));
@@ -72,6 +85,76 @@ impl Mandates {
         if old == new { Ok(()) } else { self.check_change(next, old, new) }
     }
 
+    /// Notes the candidate of a cut-off, with the proposal that has `locked` in.
+    fn nominate(
+        &mut self,
+        old: &Committee,
+        governance: &Governance,
+        locked: Option<ProposalId>,
+    ) -> Verdict {
+        let Some(candidate) = governance.candidate() else { return Ok(()) };
+        let first = candidate.first_height;
+        let ready = |id| {
+            let is_ready = |member: &&Member| {
+                let own = || self.reports_for(first).filter(|(by, _)| *by == member.id);
+                let is_shown = |key: Hash| own().any(|(_, report)| report.keys.contains(&key));
+                own().any(|(_, report)| report.proposal == Some(id))
+                    && member.keys.iter().all(|key| is_shown(key.fingerprint()))
+                    && !self.cancels(id, member.id)
+            };
+            candidate.keyed().filter(is_ready).map(|member| member.id).collect()
+        };
+        self.nominated = locked.map(|id| (id, ready(id)));
+        self.candidacy = Some(Candidacy::new(Committee::clone(candidate)));
+        let approved = |id| weight_where(old, |member| self.approves(id, member.id));
+        let is_approved = locked.is_none_or(|id| is_quorum(approved(id), old));
+        require!(is_approved, Activation, "what locks in for {first} has lost its approvals")
+    }
+
+    fn check_acceptance(&mut self, first: Height, old: &Committee, new: &Committee) -> Verdict {
+        let members = || old.members.iter().map(|member| member.id);
+        let backing = self.nominated.take().map(|(id, ready)| Backing {
+            approvals: members().filter(|by| self.approves(id, *by)).collect(),
+            cancellations: members().filter(|by| self.cancels(id, *by)).collect(),
+            min_ready: self.proposals.get(&id).map_or(0, |(proposal, _)| proposal.min_ready.0),
+            ready,
+        });
+        match self.candidacy.take().filter(|it| it.succeeds(old, backing.as_ref())) {
+            Some(accepted) => require!(
+                *new == accepted.committee,
+                Activation,
+                "the committee that has accepted does not take over at {first}"
+            ),
+            None => {
+                self.locked = None;
+                let is_plain = needs_no_acceptance(old, new)
+                    && (old == new
+                        || old.members != new.members
+                        || !new.trusts_old_keys() && old.trusts_old_keys());
+                require!(
+                    is_plain,
+                    Activation,
+                    "a committee that has not accepted takes over at {first}"
+                )
+            }
+        }
+    }
+
+    fn approves(&self, id: ProposalId, by: ValidatorId) -> bool {
+        self.proposals.get(&id).is_some_and(|(_, approvals)| approvals.contains(&by))
+            && !self.cancellations.contains(&(id, by))
+    }
+
+    /// Whether `by` has cancelled the proposal `id`, with keys that the proposal does not replace.
+    fn cancels(&self, id: ProposalId, by: ValidatorId) -> bool {
+        self.cancellations.contains(&(id, by)) && !self.replaces(id, by)
+    }
+
+    fn replaces(&self, id: ProposalId, validator: ValidatorId) -> bool {
+        let change = self.proposals.get(&id).map(|(proposal, _)| &proposal.change);
+        matches!(change, Some(Change::Keys(new)) if new.validator == validator)
+    }
+
     fn check_parameters(
         &mut self,
         first: Height,
@@ -79,16 +162,27 @@ impl Mandates {
         new: &Committee,
         governance: &Governance,
     ) -> Verdict {
-        let now = (governance.account_rules().clone(), governance.block_settings());
-        let (mut accounts, before) = std::mem::replace(&mut self.parameters, now.clone());
+        let now = (
+            governance.account_rules().clone(),
+            governance.block_settings(),
+            governance.lasting_limits(),
+        );
+        let (mut accounts, before, mut lasting) =
+            std::mem::replace(&mut self.parameters, now.clone());
         let mut blocks = before;
-        if (&accounts, blocks) == (&now.0, now.1) {
+        if (&accounts, blocks, lasting) == (&now.0, now.1, now.2) {
             return Ok(());
         }
         if let Some(Change::Parameters(parameters)) = self.mandate(first, old, new) {
-            parameters.iter().for_each(|parameter| parameter.apply(&mut accounts, &mut blocks));
+            parameters
+                .iter()
+                .for_each(|parameter| parameter.apply(&mut accounts, &mut blocks, &mut lasting));
         }
-        require!((accounts, blocks) == now, Activation, "height {first} has other parameters")?;
+        require!(
+            (accounts, blocks, lasting) == now,
+            Activation,
+            "height {first} has other parameters"
+        )?;
         let is_step = |a: u32, b: u32| a.max(b) <= 2 * a.min(b);
         let is_gradual = is_step(before.block_ms, blocks.block_ms)
             && is_step(before.max_block_bytes, blocks.max_block_bytes);
@@ -136,6 +230,19 @@ impl Mandates {
                     }
                 }
                 (Request::Ready(report), ..) => self.reports.push((height, id, report.clone())),
+                (Request::Notice(notice), ..) if Candidacy::read(*notice).is_some() => {
+                    let is_replaced =
+                        self.nominated.iter().any(|(name, _)| self.replaces(*name, id));
+                    let kept = committee.signer(id).ok().filter(|_| !is_replaced);
+                    let Some(candidacy) = &mut self.candidacy else {
+                        return require!(false, Replay, "block {height} answers no candidate");
+                    };
+                    candidacy.note(
+                        (&self.network, height),
+                        (control, *notice),
+                        kept.map(|it| &it.keys),
+                    )?;
+                }
                 _ => {}
             }
         }

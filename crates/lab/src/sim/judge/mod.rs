@@ -3,6 +3,7 @@
 //! It counts weights, splits signatures and keeps balances by itself, so that a bug in the product
 //! cannot excuse itself.
 
+mod acceptance;
 mod certificate;
 mod conduct;
 mod findings;
@@ -128,6 +129,12 @@ impl Judge {
 
     pub fn block(&self, height: Height) -> Option<&(Header, Arc<Body>)> {
         self.blocks.get(height.0.checked_sub(1)? as usize)
+    }
+
+    /// The committee that the last cut-off has fixed, or made the candidate, or else the present one.
+    pub fn coming(&self) -> &Arc<Committee> {
+        let governance = self.state.governance();
+        governance.candidate().unwrap_or(governance.upcoming())
     }
 
     /// The committee of the open height.

@@ -137,7 +137,7 @@ impl Simulation {
     }
 
     pub(in crate::sim) fn tend_forger(&mut self) {
-        let is_safe = [self.judge.committee(), self.judge.state.governance().upcoming()]
+        let is_safe = [self.judge.committee(), self.judge.coming()]
             .into_iter()
             .all(|committee| self.is_safe(committee));
         self.tend_fork();

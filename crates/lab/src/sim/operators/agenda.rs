@@ -10,9 +10,9 @@ use keyturn_chain::control::{
 use keyturn_chain::{Committee, Epochs, Height, Member, Roster, ValidatorId, Weight};
 use keyturn_crypto::{Hash, Keyring, Owner, ProtocolVersion, Rule, SecretKey, Signer, Suite};
 
-use crate::sim::Simulation;
 use crate::sim::judge::is_under_a_third;
 use crate::sim::world::trace;
+use crate::sim::{Group, Simulation};
 
 /// What the operators have agreed to bring about.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -116,6 +116,26 @@ impl Simulation {
         change
     }
 
+    /// Has the operators propose the network's first newcomers, and gives their machines, not started.
+    pub fn add_validators(&mut self, weights: &[u64], activation: Height) -> Group {
+        let (mut members, mut machines) = (Membership::default(), Vec::new());
+        for (id, weight) in (self.genesis.validators.len() as u32..).zip(weights) {
+            let (signer, name) =
+                (self.new_signer(self.judge.committee().suite), format!("newcomer {id}"));
+            members.add.push(Applicant::sign(self.judge.network(), name, Weight(*weight), &signer));
+            machines.push(self.join(ValidatorId(id), Keyring(signer.secrets().to_vec())));
+        }
+        self.propose(Change::Members(members), Some(activation));
+        machines.into_iter().collect()
+    }
+
+    /// Sets up a machine as `keyturn join` does, whose record begins with the keys that it makes.
+    fn join(&mut self, validator: ValidatorId, keyring: Keyring) -> usize {
+        let machine = self.add_machine(validator, keyring);
+        self.machines[machine].disk.log.held.lost = false;
+        machine
+    }
+
     pub(super) fn tend_motion(&mut self, view: &GovernanceView) {
         if let Some(motion) = &mut self.agenda.motion {
             let added = view.validators.iter().find(|added| added.weight == Weight(0));
@@ -130,9 +150,7 @@ impl Simulation {
                 self.agenda.goals.pop_front();
             }
             if let Some((validator, keyring)) = newcomer {
-                let machine = self.add_machine(validator, keyring);
-                // As `join` does, with the keys that it makes.
-                self.machines[machine].disk.log.held.lost = false;
+                let machine = self.join(validator, keyring);
                 self.start(machine);
             }
         }

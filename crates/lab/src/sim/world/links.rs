@@ -84,16 +84,30 @@ impl Simulation {
 
     /// A node proves its keys of the newest committee for which it holds them all.
     fn proof(&self, machine: usize) -> Option<Keys> {
+        let newcomer = self.newcomer_keys(machine, machine);
         let (committees, machine) = (&self.process(machine)?.committees, &self.machines[machine]);
         let members = committees.iter().rev().filter_map(|each| each.member(machine.validator));
         let is_held = |keys: &&Keys| machine.usable_keys().signer(keys).is_ok();
-        members.map(|member| &member.keys).find(is_held).cloned()
+        members.map(|member| &member.keys).chain(&newcomer).find(is_held).cloned()
     }
 
     fn accepts(&self, near: usize, far: usize, keys: &Keys) -> bool {
         let newest = self.process(near).and_then(|process| process.committees.last());
         let member = newest.and_then(|newest| newest.member(self.machines[far].validator));
         member.is_some_and(|it| it.keys == *keys || self.forges_proof(far, &it.keys))
+            || self.newcomer_keys(near, far).is_some_and(|coming| coming == *keys)
+    }
+
+    /// The keys of the validator of `far`, if `near` knows of an approved proposal that adds it.
+    fn newcomer_keys(&self, near: usize, far: usize) -> Option<Keys> {
+        let (process, validator) = (self.process(near)?, self.machines[far].validator);
+        if process.committees.iter().any(|each| each.member(validator).is_some()) {
+            return None;
+        }
+        let ledger = process.executor.ledger();
+        let ledger = ledger.read();
+        let mut seats = ledger.as_ref()?.state.governance().new_seats();
+        seats.find(|(id, _)| *id == validator).map(|(_, keys)| keys.clone())
     }
 
     fn open_end(&mut self, near: usize, far: usize, is_proved: bool) {

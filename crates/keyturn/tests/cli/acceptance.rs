@@ -1,0 +1,103 @@
+//! Real nodes accept or decline the next committee, from protocol version 5 on.
+
+use std::fs;
+
+use keyturn::localnet::{Init, Localnet};
+use keyturn_crypto::ProtocolVersion;
+use keyturn_node::{Config, Home};
+use serde_json::json;
+
+use crate::history::{new_home, start_home, status};
+use crate::operators::{activation, api, get, homes, pass};
+use crate::support::{Sandbox, quick, until, wait_blocks};
+
+pub fn of_version_5(validators: usize, epoch_blocks: u64) -> Init {
+    Init {
+        protocol_version: Some(ProtocolVersion::V5),
+        epoch_blocks: Some(epoch_blocks),
+        ..quick(validators)
+    }
+}
+
+pub fn postponed_because(net: &Localnet, cause: &str) {
+    until(cause, || {
+        let schedule = get(net, 0, "/v1/schedule");
+        schedule["pending"]["postponed_because"].as_str().is_some_and(|why| why.contains(cause))
+    });
+}
+
+/// Has all report ready for the hybrid suite, and waits for its cut-off. Gives the proposal and its height.
+fn nominate_hybrid(sandbox: &Sandbox, net: &Localnet) -> (String, u64) {
+    let all = 0..net.all().len();
+    sandbox.ok(&format!("key register {} --scheme ml-dsa-65", homes(all.clone())));
+    let (id, mut first) = (pass(sandbox, all, "--suite hybrid --min-ready 1"), None);
+    until("there is a candidate", || {
+        first = get(net, 0, "/v1/schedule")["candidate"]["first_height"].as_u64();
+        first.is_some()
+    });
+    (id, first.unwrap())
+}
+
+#[test]
+fn key_files_that_go_after_the_cut_off_postpone_the_switch_until_they_are_put_back() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&of_version_5(4, 160));
+    let (id, first) = nominate_hybrid(&sandbox, &net);
+    let places = [2, 3].map(|index| {
+        [format!("net/node{index}/keys/ml-dsa-65.0.key"), format!("{index}.key")]
+            .map(|it| sandbox.path(&it))
+    });
+    places.iter().for_each(|[key, aside]| fs::rename(key, aside).unwrap());
+    until("both decline", || {
+        get(&net, 0, "/v1/schedule")["candidate"]["declined"] == json!([2, 3])
+    });
+    postponed_because(&net, "declined");
+    wait_blocks(&net, 0, 5);
+    assert_eq!(get(&net, 0, "/v1/status")["suite"], "ed25519");
+
+    places.iter().for_each(|[key, aside]| fs::rename(aside, key).unwrap());
+    assert!(activation(&sandbox, &net, &id) > first);
+    wait_blocks(&net, 3, 5);
+}
+
+#[test]
+fn a_switch_is_on_time_although_three_of_ten_nodes_die_after_the_cut_off() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&of_version_5(10, 100));
+    let (id, first) = nominate_hybrid(&sandbox, &net);
+    net.kill(&[7, 8, 9]).unwrap();
+    assert_eq!(activation(&sandbox, &net, &id), first);
+    wait_blocks(&net, 0, 5);
+}
+
+#[test]
+fn two_needed_newcomers_join_only_once_they_reach_each_other() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&of_version_5(7, 20));
+    net.kill(&[5, 6]).unwrap();
+    let node = format!("--node {}", api(&net, 0));
+    for name in ["elm", "fir"] {
+        let files = format!("--home {name} --out {name}.json --genesis net/genesis.json");
+        sandbox.ok(&format!("join --operator {name} --weight 1 {files} {node}"));
+    }
+    let id = pass(&sandbox, 0..5, "--add elm.json --add fir.json --min-ready 0.7");
+    until("it is approved", || get(&net, 0, "/v1/schedule")["pending"].is_object());
+    let members = Vec::from_iter(net.network.validators.iter().map(|it| it.p2p.clone()));
+    // Without discovery each dials only the members, as if a firewall stood between the two.
+    let [(elm, elms_node), (fir, _)] = ["elm", "fir"].map(|name| {
+        new_home(&sandbox, name, &members, &node);
+        let home = Home::new(sandbox.path(name));
+        home.write_config(&Config { discover: false, ..home.config().unwrap() }).unwrap();
+        start_home(&sandbox, &net, name)
+    });
+    postponed_because(&net, "weight 5 of the new committee accepted");
+    wait_blocks(&net, 0, 25);
+    assert!(fs::read_to_string(elm.dir().join("log")).unwrap().contains("lacking=[5, 6, 8]"));
+
+    let mut config = elm.config().unwrap();
+    config.peers.push(fir.config().unwrap().p2p.into());
+    elm.write_config(&config).unwrap();
+    activation(&sandbox, &net, &id);
+    until("the newcomer votes", || status(&elms_node).is_some_and(|status| status.voting));
+    wait_blocks(&net, 0, 5);
+}

@@ -1,0 +1,69 @@
+//! Accepts or declines the committee that a cut-off has made the candidate.
+
+use keyturn_chain::control::{Control, Notice, UnsignedNotice};
+use keyturn_consensus::{NextSeat, Standing};
+use keyturn_crypto::{Keys, PublicKey, try_signing};
+use keyturn_governance::Summons;
+use keyturn_ledger::Bundle;
+
+use super::Replica;
+
+impl Replica {
+    pub(super) fn answer_candidate(&mut self, summons: &Summons) {
+        let Some(accepts) = self.would_accept(summons) else { return };
+        let Some((notice, keys)) = summons.answer(accepts, self.cx.core.seat_id(), self.answered)
+        else {
+            return;
+        };
+        if !summons.is_able {
+            tracing::warn!(
+                "this node declines the next committee, since it lacks a key or the protocol \
+                 version of it"
+            );
+        }
+        self.answered = Some(notice);
+        self.send_notice(notice, keys);
+    }
+
+    fn send_notice(&mut self, notice: Notice, keys: &Keys) {
+        if let Some((validator, rounds)) = self.cx.me.zip(self.rounds.as_ref())
+            && let Ok(signer) = self.keyring.signer(keys)
+        {
+            let suite = rounds.vote_set.committee.suite;
+            let sign = || UnsignedNotice { validator, suite, notice }.sign(&self.network, &signer);
+            try_signing(sign).into_iter().for_each(|control| self.offer_own(control));
+        }
+    }
+
+    /// Whether this node accepts or declines, unless it stays silent.
+    fn would_accept(&self, summons: &Summons) -> Option<bool> {
+        // Only a node that votes declines. A standby or a forgotten copy may lack keys that it has.
+        let decline =
+            (self.cx.core.standing() == Standing::Voting && !summons.is_new_seat).then_some(false);
+        if !summons.is_able {
+            return decline;
+        }
+        let seat = if summons.is_new_seat { NextSeat::New } else { NextSeat::Kept };
+        let keys = Vec::from_iter(summons.coming.iter().map(PublicKey::fingerprint));
+        if !self.cx.core.can_pledge(seat, &keys) {
+            return None;
+        }
+        let unreached = summons.unreached(|id| Some(self.cx.peers.validator(id)?.voting));
+        if unreached.is_empty() {
+            return Some(true);
+        }
+        tracing::warn!(
+            lacking = ?Vec::from_iter(unreached.iter().map(|id| id.0)),
+            "this node does not accept the next committee, since it has links to too few of its \
+             members; if that lasts, have them list this node, or add their addresses to `peers`"
+        );
+        // It takes back an acceptance of its own. After a restart, its links are still coming up.
+        summons.has_accepted(self.answered).then_some(false)
+    }
+
+    /// Sends a control message that this node has signed by itself.
+    pub(super) fn offer_own(&mut self, control: Control) {
+        let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
+        self.cx.own_lane.carry(bundle, self.cx.limits);
+    }
+}
