@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keyturn_chain::control::Change;
 use keyturn_chain::control::view::{
     CandidateView, Delay, GovernanceView, KeyState, KeyView, NotReady, OperatorView,
-    ParametersView, PastProposal, PendingView, ProposalView, Stage, ValidatorView,
+    ParametersView, PastProposal, PendingView, ProposalView, Prospect, Stage, ValidatorView,
 };
 use keyturn_chain::{Committee, Height, Member, ValidatorId, Weight, encode};
 use keyturn_crypto::{PublicKey, Rule, Scheme};
@@ -35,7 +35,7 @@ impl Governance {
             members.chain(added).map(|member| self.validator_view(member, outlook)).collect();
         let next_open = self.epochs.next_open_start(self.height.next());
         let forecasts = self.forecasts();
-        GovernanceView {
+        let mut view = GovernanceView {
             network: self.network,
             height: self.height,
             epoch_blocks: self.epochs.0,
@@ -65,7 +65,9 @@ impl Governance {
                 grants: self.grants().size,
                 grants_root: self.grants().root,
             }),
-        }
+        };
+        view.foretell();
+        view
     }
 
     /// The end of the open late-key window, which a change of suite brings forward.
@@ -104,8 +106,7 @@ impl Governance {
         let next =
             if slot.locked { Committee::clone(self.upcoming()) } else { self.plan(Some(slot)) };
         // A postponement asks everyone to report again. Nobody is to be chased until that is due.
-        let asked_at = self.reports_from(slot.motion.activation).back(1);
-        let renewing = self.height.since(asked_at) < self.report_spread() + TRANSIT_BLOCKS;
+        let renewing = !self.are_reports_due(slot);
         let ready = next.keyed().filter(|member| {
             let stands = (slot.locked || renewing) && slot.counted.contains(&member.id);
             stands || self.is_ready(slot, member.id, &member.keys)
@@ -121,11 +122,15 @@ impl Governance {
         let total_weight = next.total_weight();
         let ready_weight = next.weight_of(ready.iter().copied());
         let not_ready = next.members.iter().filter(|member| !ready.contains(&member.id));
-        let not_ready = not_ready.map(|member| NotReady {
-            validator: member.id,
-            operator: member.operator.clone(),
-            weight: member.weight,
-            reason: self.why_not_ready(slot, next, member),
+        let not_ready = not_ready.map(|member| {
+            let excuse = self.excuse(slot, next, member);
+            NotReady {
+                validator: member.id,
+                operator: member.operator.clone(),
+                weight: member.weight,
+                done: excuse.is_some(),
+                reason: excuse.unwrap_or_else(|| self.why_not_ready(slot, next, member)),
+            }
         });
         PendingView {
             terms: self.proposal_view(&slot.motion, forecasts),
@@ -147,6 +152,34 @@ impl Governance {
         }
     }
 
+    /// Whether every node has had the time to report ready for `slot`.
+    fn are_reports_due(&self, slot: &Slot) -> bool {
+        let asked_at = self.reports_from(slot.motion.activation).back(1);
+        self.height.since(asked_at) >= self.report_spread() + TRANSIT_BLOCKS
+    }
+
+    /// Why `member` is not ready, if its operator has nothing to do about that.
+    fn excuse(&self, slot: &Slot, next: &Committee, member: &Member) -> Option<String> {
+        if !next.is_keyed(member) {
+            let has_key =
+                |scheme: &Scheme| self.keys_of(member.id).any(|key| key.scheme == *scheme);
+            let has_registered = slot.locked
+                && member.keys.suite().is_some()
+                && next.suite.schemes().iter().all(has_key)
+                && next.trusts_old_keys();
+            return has_registered.then(|| {
+                "it registered after the cut-off, and gets its vote an epoch later".to_owned()
+            });
+        }
+        if self.has_cancelled(slot, member.id) {
+            return Some("it has asked to cancel the proposal".to_owned());
+        }
+        let opens = self.reports_from(slot.motion.activation);
+        let has_missed = matches!(slot.delay, Some(Delay::NotReady { .. }));
+        (!slot.locked && !has_missed && !self.are_reports_due(slot))
+            .then(|| format!("nodes report ready from height {opens} on"))
+    }
+
     fn why_not_ready(&self, slot: &Slot, next: &Committee, member: &Member) -> String {
         let opens = self.reports_from(slot.motion.activation);
         let answer = self.candidacy.as_ref().and_then(|candidacy| candidacy.answer_of(member.id));
@@ -155,9 +188,6 @@ impl Governance {
                 "it has no keys, and needs new ones by proposal".to_owned()
             }
             Some(scheme) => format!("no {scheme} key is registered"),
-            None if self.has_cancelled(slot, member.id) => {
-                "it has asked to cancel the proposal".to_owned()
-            }
             None if slot.locked && answer == Some(Answer::Declined) => {
                 "its node has declined: it lacks a private key, or needs a newer build".to_owned()
             }
@@ -168,10 +198,9 @@ impl Governance {
                      height {opens} on"
                 )
             }
-            None if self.height < opens => format!("nodes report ready from height {opens} on"),
             None if slot.keys_for(member.id).is_some() => {
-                "its node has not reported ready: it may be down, lack a private key or links to \
-                 enough validators, or run in another home than the one that made its keys"
+                "its node has not reported ready: it may be down, lack a private key, or run in \
+                 another home than the one that made its keys"
                     .to_owned()
             }
             None => "its node has not reported ready: it may be down, lack a private key, or need \
@@ -222,6 +251,7 @@ impl Governance {
                 .map(|it| it.id)
                 .filter(lacks_key)
                 .collect(),
+            prospect: Prospect::default(),
             cancellations: motion.cancellations.iter().copied().collect(),
             cancelled_weight: self.committee.weight_of(motion.cancellations.iter().copied()),
         }
@@ -241,6 +271,7 @@ impl Governance {
 
     fn validator_view(&self, member: &Member, outlook: Option<&Outlook<'_>>) -> ValidatorView {
         let id = member.id;
+        let registered = outlook.is_some_and(|outlook| outlook.next.signer(id).is_ok());
         ValidatorView {
             validator: id,
             operator: member.operator.clone(),
@@ -250,7 +281,8 @@ impl Governance {
             benched: self.bench.holds(&member.operator),
             keys: self.key_views(id),
             approved: outlook.is_some_and(|outlook| outlook.slot.motion.approvals.contains(&id)),
-            registered: outlook.is_some_and(|outlook| outlook.next.signer(id).is_ok()),
+            registered,
+            new_seat: registered && self.kept_keys(id).is_none(),
             ready: outlook.is_some_and(|outlook| outlook.ready.contains(&id)),
         }
     }

@@ -7,6 +7,7 @@ mod grant;
 mod notice;
 mod parameters;
 mod proposal;
+mod prospect;
 mod ruling;
 pub mod view;
 

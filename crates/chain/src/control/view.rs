@@ -7,6 +7,7 @@ use keyturn_crypto::{Hash, Keyring, ProtocolVersion, PublicKey, Scheme, SecretKe
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use super::prospect::{ClassicalEffect, Prospect};
 use super::{
     AccountRules, BlockSettings, Change, ClassicalAccounts, Parameter, ProposalId, Refusal, Share,
 };
@@ -111,6 +112,10 @@ impl GovernanceView {
         self.pending.iter().map(|pending| &pending.terms).chain(&self.open)
     }
 
+    pub fn all_live_mut(&mut self) -> impl Iterator<Item = &mut ProposalView> {
+        self.pending.iter_mut().map(|pending| &mut pending.terms).chain(&mut self.open)
+    }
+
     /// The pending proposal, then the approved ones that will follow it.
     pub fn coming(&self) -> impl Iterator<Item = &ProposalView> {
         let following = self.open.iter().filter(|it| it.has_quorum && it.earliest.is_some());
@@ -170,6 +175,8 @@ pub struct ProposalView {
     pub dead_end: Option<String>,
     /// If it changes the suite: the validators that have yet to register a key for that.
     pub unregistered: Vec<ValidatorId>,
+    #[serde(default)]
+    pub prospect: Prospect,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -210,12 +217,15 @@ pub struct NotReady {
     pub operator: String,
     pub weight: Weight,
     pub reason: String,
+    /// Whether its operator has nothing to do about that, as long as its node runs.
+    #[serde(default)]
+    pub done: bool,
 }
 
 /// Why a proposal was postponed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Delay {
-    #[error("it was approved after the cut-off")]
+    #[error("its turn came after the cut-off: it waited for approvals, or behind another proposal")]
     LateApproval,
     #[error("weight {ready} was registered and ready at the cut-off, and it takes {needed}")]
     NotReady { ready: Weight, needed: Weight },
@@ -290,10 +300,13 @@ pub struct ValidatorView {
     pub benched: bool,
     /// Every key that it needs now or may need later.
     pub keys: Vec<KeyView>,
-    /// These three are about the pending proposal, and false if there is none.
+    /// These four are about the pending proposal, and false if there is none.
     pub approved: bool,
     pub registered: bool,
     pub ready: bool,
+    /// Whether it gets its vote, or all new keys, only with the change. It need not vote before.
+    #[serde(default)]
+    pub new_seat: bool,
 }
 
 impl ValidatorView {

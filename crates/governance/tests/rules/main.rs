@@ -12,6 +12,7 @@ mod membership;
 mod messages;
 mod parameters;
 mod proposals;
+mod prospects;
 mod random;
 mod stolen_keys;
 mod version_4;

@@ -79,7 +79,10 @@ fn a_late_approval_postpones_to_the_next_height_that_is_still_open() {
     chain.all(1..4, Request::Approve(id));
     let pending = chain.pending();
     assert_eq!((pending.state, pending.terms.activation_height), (Stage::Postponed, Height(40)));
-    assert_eq!(pending.postponed_because.unwrap(), "it was approved after the cut-off");
+    assert_eq!(
+        pending.postponed_because.unwrap(),
+        "its turn came after the cut-off: it waited for approvals, or behind another proposal"
+    );
     chain.run_until(40);
     assert_eq!(chain.ending(id), Some(Ending::Activated));
 }

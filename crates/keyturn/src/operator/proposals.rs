@@ -33,8 +33,7 @@ pub fn derive(view: &GovernanceView, live: &ProposalView) -> Option<Proposal> {
 /// Replaces what `view` says that its open and pending proposals do by what their bytes say.
 pub fn correct(view: &mut GovernanceView) {
     let derived = Vec::from_iter(view.all_live().map(|live| derive(view, live)));
-    let pending = view.pending.iter_mut().map(|pending| &mut pending.terms);
-    for (live, proposal) in pending.chain(&mut view.open).zip(derived) {
+    for (live, proposal) in view.all_live_mut().zip(derived) {
         let Some(Proposal { change, activation, min_ready, deadline }) = proposal else {
             (live.action, live.grants_root) = (UNKNOWN_ACTION.to_owned(), None);
             continue;
@@ -49,6 +48,7 @@ pub fn correct(view: &mut GovernanceView) {
             live.activation_height = activation;
         }
     }
+    view.foretell();
 }
 
 /// The validators whose keys the pending proposal replaces, or an approved one that follows it.

@@ -5,8 +5,9 @@ use std::io::Write;
 use keyturn::localnet::Init;
 use keyturn::operator::Terms;
 use keyturn_api::paths;
+use keyturn_chain::Height;
 use keyturn_chain::control::{Change, ClassicalAccounts, Parameter};
-use keyturn_crypto::{Scheme, Suite};
+use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
@@ -72,7 +73,7 @@ async fn an_open_proposal_shows_its_cut_off_and_who_lacks_a_key_and_then_the_lat
 #[ignore = "needs Chromium"]
 async fn a_freeze_shows_what_it_would_catch_and_that_a_pending_migration_voids_it() {
     let net = with_a_laggard().await;
-    let far = Terms { at: Some(keyturn_chain::Height(100_000)), ..Terms::default() };
+    let far = Terms { at: Some(Height(100_000)), ..Terms::default() };
     let hybrid = operator(&net, 0).propose(Change::Suite(Suite::HYBRID), far).await.unwrap();
     operator(&net, 1).approve(hybrid.proposal).await.unwrap();
     let freeze = Change::Parameters(vec![Parameter::ClassicalAccounts(ClassicalAccounts::Frozen)]);
@@ -115,4 +116,44 @@ async fn the_page_shows_as_voting_only_those_that_its_node_sees_and_tells_an_err
     let page = render(&failing.await).await;
     assert_has(part(&page, "alarm"), &["/v1/schedule gave 500: bad disk"]);
     assert!(!page.contains("does not answer"), "{page}");
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn the_page_says_that_a_proposal_unfreezes_accounts_and_where_it_lapses() {
+    let net = with_a_laggard().await;
+    let make = |state| Change::Parameters(vec![Parameter::ClassicalAccounts(state)]);
+    net.localnet.enact(make(ClassicalAccounts::Frozen), Terms::default()).await.unwrap();
+    let terms = Terms { deadline: Some(Height(100_000)), ..Terms::default() };
+    operator(&net, 0).propose(make(ClassicalAccounts::Closed), terms).await.unwrap();
+    let page = render(&net.url(0, paths::PAGE)).await;
+    assert_has(part(&page, "open"), &["would unfreeze 20 accounts", "lapses at height 99,995,"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn the_page_follows_a_candidate_and_does_not_chase_a_new_seat_that_is_ready() {
+    let net = Net::up(&Init { protocol_version: Some(ProtocolVersion::V5), ..settings(4) }).await;
+    let change = Change::Keys(operator(&net, 3).replacement().await.unwrap());
+    let far = Terms { at: Some(Height(100_000)), ..Terms::default() };
+    let proposal = operator(&net, 0).propose(change, far).await.unwrap().proposal;
+    for index in [1, 2] {
+        net.reach(0, operator(&net, index).approve(proposal).await.unwrap().height).await;
+    }
+    let url = stand_in(&net, |_, answers| {
+        let lost = json!({"validator": 3, "operator": "", "weight": 1, "reason": "no_key"});
+        answers[paths::NETWORK]["missing"] = json!([lost]);
+        let schedule = &mut answers[paths::SCHEDULE];
+        schedule["validators"][1]["operator"] = json!("<b>South</b>");
+        schedule["candidate"] = json!({
+            "first_height": 100_000, "accepts_from": 0, "total_weight": 4, "accepted_weight": 2,
+            "needed_weight": 3, "accepted": [0, 3], "declined": [1], "silent": [2], "obstacle": null,
+        });
+    });
+    let page = render(&url.await).await;
+    assert!(!part(&page, "pending").contains("Whom to chase"), "{page}");
+    assert_has(
+        part(&page, "candidate"),
+        &["if 75% of its weight accepts", ">50%<", "Declined: &lt;b&gt;South"],
+    );
 }

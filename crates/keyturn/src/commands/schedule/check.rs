@@ -67,7 +67,7 @@ pub async fn report(link: &NodeAccess, suite: Suite, min_ready: Share) -> Result
             true => "the pending proposal replaces its keys, so it must register again".to_owned(),
             false => obstacle(&view, suite, member)?,
         };
-        Some(NotReady { validator, operator, weight, reason })
+        Some(NotReady { validator, operator, weight, reason, done: false })
     };
     let not_ready: Vec<_> = committee.validators.iter().filter_map(late).collect();
     let total: Weight = committee.validators.iter().map(|member| member.weight).sum();

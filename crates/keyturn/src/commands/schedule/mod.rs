@@ -46,7 +46,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         grant_keys: Option<PathBuf>,
     },
-    /// Ask to cancel a proposal; more than two thirds must, before it locks in
+    /// Take back an approval, and ask to cancel the proposal, which takes more than two thirds
     Cancel(Ballot),
     /// Show the eras, the proposals, and whom they wait for
     Show(Source),

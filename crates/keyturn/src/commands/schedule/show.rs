@@ -5,10 +5,11 @@ use std::fmt::{self, Write};
 
 use keyturn_api::{ErrorCode, ScheduleReport, StateQuery, Supply, paths};
 use keyturn_chain::control::view::{
-    GovernanceView, NotReady, ParametersView, PendingView, ProposalView, QuotasView, ValidatorView,
+    CandidateView, ClassicalEffect, GovernanceView, NotReady, ParametersView, PendingView,
+    ProposalView, QuotasView,
 };
-use keyturn_chain::control::{AccountRules, ClassicalAccounts, ProposalId};
-use keyturn_chain::{Amount, Epochs, Era, Height, LastingLimits, Weight};
+use keyturn_chain::control::{AccountRules, ProposalId};
+use keyturn_chain::{Amount, Epochs, Era, Height, LastingLimits, ValidatorId, Weight};
 use keyturn_client::Node;
 use serde::Serialize;
 use serde_json::Value;
@@ -118,6 +119,7 @@ impl Shown<'_> {
                 writeln!(out, "\nNothing is pending. The earliest activation is at {earliest}.")?;
             }
         }
+        view.candidate.iter().try_for_each(|candidate| self.write_candidate(out, candidate))?;
         for open in &view.open {
             self.write_open(out, open)?;
         }
@@ -145,7 +147,7 @@ impl Shown<'_> {
             Some(why) => writeln!(out, "  activation  none: {why}")?,
             None => writeln!(out, "  activation  {}", self.when(terms.activation_height))?,
         }
-        writeln!(out, "  deadline    {}", self.when(terms.deadline))?;
+        self.write_deadline(out, terms)?;
         writeln!(out, "  registered  {}", share(pending.registered_weight))?;
         let (ready, needed) = (share(pending.ready_weight), share(pending.needed_weight));
         writeln!(out, "  ready       {ready}; it takes {needed}")?;
@@ -207,10 +209,46 @@ impl Shown<'_> {
     }
 
     fn write_catch(&self, out: &mut String, proposal: &ProposalView) -> fmt::Result {
-        match proposal.classical_accounts {
-            Some(ClassicalAccounts::Frozen) => writeln!(out, "  freezes     {}", self.classical),
-            _ => Ok(()),
+        match proposal.prospect.classical {
+            Some(ClassicalEffect::Freezes) => writeln!(out, "  freezes     {}", self.classical),
+            Some(ClassicalEffect::Unfreezes) => {
+                writeln!(out, "  unfreezes   {}: their Ed25519 keys can pay again", self.classical)
+            }
+            None => Ok(()),
         }
+    }
+
+    fn write_deadline(&self, out: &mut String, proposal: &ProposalView) -> fmt::Result {
+        writeln!(out, "  deadline    height {}", proposal.deadline)?;
+        match proposal.prospect.lapses_at {
+            Some(at) => {
+                writeln!(out, "  lapses      at {}, unless it gets through by then", self.when(at))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn write_candidate(&self, out: &mut String, candidate: &CandidateView) -> fmt::Result {
+        let CandidateView { accepts_from, declined, silent, .. } = candidate;
+        writeln!(
+            out,
+            "\nThe next committee takes over at {} if it accepts",
+            self.when(candidate.first_height)
+        )?;
+        if self.view.height < *accepts_from {
+            writeln!(out, "  accepts     from {}", self.when(*accepts_from))?;
+        } else {
+            let [accepted, needed] = [candidate.accepted_weight, candidate.needed_weight]
+                .map(|it| share(it, candidate.total_weight));
+            writeln!(out, "  accepted    {accepted}; it takes {needed}")?;
+            if !silent.is_empty() {
+                writeln!(out, "  silent      {}", operators(self.view, silent))?;
+            }
+        }
+        if !declined.is_empty() {
+            writeln!(out, "  declined    {}", operators(self.view, declined))?;
+        }
+        candidate.obstacle.iter().try_for_each(|why| writeln!(out, "  would fail  {why}"))
     }
 
     fn write_open(&self, out: &mut String, open: &ProposalView) -> fmt::Result {
@@ -230,10 +268,10 @@ impl Shown<'_> {
                 open.min_ready
             )?;
         }
-        writeln!(out, "  deadline    height {}", open.deadline)?;
+        self.write_deadline(out, open)?;
         open.dead_end.iter().try_for_each(|why| writeln!(out, "  refuse it   {why}"))?;
         if !open.unregistered.is_empty() {
-            let keyless = operators(view, |each| open.unregistered.contains(&each.validator));
+            let keyless = operators(view, &open.unregistered);
             writeln!(out, "  lack a key  {keyless}")?;
         }
         let share = |weight| share(weight, view.total_weight);
@@ -241,17 +279,16 @@ impl Shown<'_> {
             (share(open.approved_weight), share(view.total_weight.least_quorum()));
         writeln!(out, "  approved    {approved}; it takes {needed}")?;
         self.write_catch(out, open)?;
-        let awaited = match (open.approved_weight.is_quorum_of(view.total_weight), &open.voided_by)
-        {
-            (true, Some(_)) => "the pending proposal to be cancelled, or to lapse".to_owned(),
-            (true, None) if obstacle.is_some() => String::new(),
-            (true, None) => "the pending proposal to end".to_owned(),
-            _ => operators(view, |each| each.keyed && !open.approvals.contains(&each.validator)),
-        };
-        if awaited.is_empty() {
-            return Ok(());
+        if !open.prospect.awaited.is_empty() {
+            writeln!(out, "  waits for   {}", operators(view, &open.prospect.awaited))?;
         }
-        writeln!(out, "  waits for   {awaited}")
+        match &open.prospect.behind {
+            _ if open.has_quorum && open.voided_by.is_some() => {
+                writeln!(out, "  waits for   the pending proposal to be cancelled, or to lapse")
+            }
+            Some(action) => writeln!(out, "  comes after the proposal to {action}"),
+            None => Ok(()),
+        }
     }
 
     fn when(&self, height: Height) -> String {
@@ -266,9 +303,9 @@ impl Shown<'_> {
     }
 }
 
-/// The names of the operators of the validators that `picks` picks.
-fn operators(view: &GovernanceView, picks: impl Fn(&ValidatorView) -> bool) -> String {
-    let picked = view.validators.iter().filter(|each| picks(each));
+/// The names of the operators of these validators.
+fn operators(view: &GovernanceView, ids: &[ValidatorId]) -> String {
+    let picked = view.validators.iter().filter(|each| ids.contains(&each.validator));
     Vec::from_iter(BTreeSet::from_iter(picked.map(|each| each.operator.as_str()))).join(", ")
 }
 

@@ -209,7 +209,7 @@ function showLateKeys(schedule) {
   show("late", element("p", "names", terms), ...blameLists(validators.filter(isLate), total, () => "has yet to register"));
 }
 
-function showTimeline({ eras, pending, height, suite, epoch_blocks: epochBlocks }) {
+function showTimeline({ eras, pending, candidate, height, suite, epoch_blocks: epochBlocks }) {
   const segment = (suite, blocks, label, state = "") => {
     const name = eraName(suite);
     const box = element("div", "", element("strong", "", name), element("small", "", suite));
@@ -224,7 +224,7 @@ function showTimeline({ eras, pending, height, suite, epoch_blocks: epochBlocks 
   });
   if (pending && pending.suite !== suite) {
     const from = `From ${number(pending.activation_height)}`;
-    const label = pending.state === "locked" ? from : `${from}, if ready`;
+    const label = pending.state !== "locked" ? `${from}, if ready` : candidate ? `${from}, if accepted` : from;
     segments.push(segment(pending.suite, epochBlocks, label, "coming"));
   }
   show("timeline", ...segments);
@@ -241,21 +241,24 @@ function bar(label, weight, needed, total) {
 const areDue = (pending, height) =>
   pending.state === "locked" || height >= pending.reports_from || (pending.state === "postponed" && pending.ready_weight > 0);
 
+// Those who should vote now, and do not. A new seat has no vote to miss.
+const downOf = (validators, missing) => validators.filter((one) => missing.has(one.validator) && !one.new_seat);
+
 // Those who must register come first. Before reports are due, a running node has nothing to do.
 function chaseList({ pending, validators, height }, missing) {
   const registered = new Set(validators.filter((one) => one.registered).map((one) => one.validator));
-  const areReportsDue = areDue(pending, height);
-  const keyless = pending.not_ready.filter((one) => !registered.has(one.validator));
+  const down = new Set(downOf(validators, missing).map((one) => one.validator));
+  const keyless = pending.not_ready.filter((one) => !registered.has(one.validator) && !one.done);
   const unready = pending.not_ready.filter(
-    (one) => registered.has(one.validator) && (areReportsDue || missing.has(one.validator)),
+    (one) => registered.has(one.validator) && ((areDue(pending, height) && !one.done) || down.has(one.validator)),
   );
-  const gone = validators.filter((one) => one.ready && missing.has(one.validator));
+  const gone = validators.filter((one) => one.ready && down.has(one.validator));
   if (keyless.length + unready.length + gone.length === 0) {
     if (isHalted) return [element("h3", "bad", "Nothing moves until blocks commit again")];
     const isEarly = pending.not_ready.length > 0;
-    return [element("h3", "good", isEarly ? "Nobody has anything to do yet" : "Everyone is ready")];
+    return [element("h3", "good", isEarly ? "Nobody has anything to do now" : "Everyone is ready")];
   }
-  const whyUnready = (one) => REASONS[missing.get(one.validator)] ?? one.reason;
+  const whyUnready = (one) => (down.has(one.validator) && REASONS[missing.get(one.validator)]) || one.reason;
   return [
     element("h3", "", "Whom to chase"),
     ...blameLists(keyless, pending.total_weight, (one) => one.reason),
@@ -263,13 +266,16 @@ function chaseList({ pending, validators, height }, missing) {
   ];
 }
 
-const freezes = (proposal) => proposal?.classical_accounts === "frozen";
+const classicalEffect = (proposal) => proposal?.prospect.classical;
 
 function freezeCatch(proposal, supply) {
-  if (!freezes(proposal) || !supply) return "";
+  if (!classicalEffect(proposal) || !supply) return "";
   const accounts = supply.suites.find((one) => one.suite === "ed25519")?.accounts ?? 0;
   const money = `${number(BigInt(supply.classical))} of the supply of ${number(BigInt(supply.total))}`;
-  return element("p", "warn", `It would freeze ${number(accounts)} accounts, which hold ${money}.`);
+  const caught = `${number(accounts)} accounts, which hold ${money}.`;
+  return classicalEffect(proposal) === "freezes"
+    ? element("p", "warn", `It would freeze ${caught}`)
+    : element("p", "bad", `It would unfreeze ${caught} Their Ed25519 keys could pay again.`);
 }
 
 function cancelRequests({ cancellations, cancelled_weight: weight }, { validators, total_weight: total }) {
@@ -281,16 +287,39 @@ function cancelRequests({ cancellations, cancelled_weight: weight }, { validator
 
 const hindered = (one) => element("p", "bad", `As things stand it does not activate: ${one.obstacle}.`);
 
+const lapse = ({ prospect }, height) =>
+  element("p", "faint", prospect.lapses_at ? `It lapses at ${when(prospect.lapses_at, height)}, unless it gets through by then.` : "");
+
+function showCandidate({ candidate, validators, height }) {
+  if (!candidate) return show("candidate");
+  const { total_weight: total, needed_weight: needed } = candidate;
+  const names = (className, label, ids) => {
+    const operators = byOperator(validators.filter((one) => ids.includes(one.validator))).map(([operator]) => operator);
+    return element("p", className, ids.length > 0 ? `${label}: ${operators.join(", ")}.` : "");
+  };
+  const progress = height < candidate.accepts_from
+    ? [element("p", "faint", `Nodes accept from ${when(candidate.accepts_from, height)}.`)]
+    : [element("div", "bars", ...bar("Accepted", candidate.accepted_weight, needed, total)), names("faint", "Silent", candidate.silent)];
+  show(
+    "candidate",
+    element("h3", "", "The next committee"),
+    element("p", "", `It takes over at ${when(candidate.first_height, height)}, if ${percent(needed, total)} of its weight accepts.`),
+    ...progress,
+    names("warn", "Declined", candidate.declined),
+    element("p", "bad", candidate.obstacle ? `As things stand it does not take over: ${candidate.obstacle}.` : ""),
+  );
+}
+
 function showPending(schedule, missing, supply) {
   const { pending, height, validators, total_weight: present } = schedule;
-  document.getElementById("approved").hidden = !pending && schedule.open.length > 0;
+  document.getElementById("approved").hidden = !pending && !schedule.candidate && schedule.open.length > 0;
   if (!pending) return show("pending", element("p", "faint", "No proposal is approved and waiting."));
   const { state, total_weight: total, needed_weight: needed } = pending;
   // A validator that reported ready and then stopped voting is no margin.
-  const spare = pending.spare_weight - weightOf(validators.filter((one) => one.ready && missing.has(one.validator)));
+  const spare = pending.spare_weight - weightOf(downOf(validators, missing).filter((one) => one.ready));
   const at = (target) => when(target, height);
   const plan = state === "locked"
-    ? `It activates at ${at(pending.activation_height)}.`
+    ? `It activates at ${at(pending.activation_height)}${schedule.candidate ? ", if the next committee accepts" : ""}.`
     : `If ${percent(needed, total)} of the weight is ready at ${at(pending.cut_off)}, ` +
       `it activates at height ${number(pending.activation_height)}.`;
   const margin = spare < 0
@@ -316,7 +345,7 @@ function showPending(schedule, missing, supply) {
       : element("p", "faint", `Nodes report ready from ${at(pending.reports_from)}.`),
     freezeCatch(pending, supply),
     cancelRequests(pending, schedule),
-    element("p", "faint", `The deadline is ${at(pending.deadline)}.`),
+    lapse(pending, height),
     element("p", "faint", "Proposal ", element("code", "", pending.proposal)),
     ...chaseList(schedule, missing),
   );
@@ -339,16 +368,17 @@ function showProposals(schedule, supply) {
     if (one.obstacle) return hindered(one);
     const start = one.earliest;
     const cutOff = `Its cut-off is at ${when(cutOffFor(start, schedule), height)}.`;
-    const times = `It can activate at ${when(start, height)}, and lapses at ${when(one.deadline, height)}.`;
-    return element("p", "", one.has_quorum ? "It is approved, and waits for the pending proposal to end." : `${cutOff} ${times}`);
+    const behind = one.prospect.behind ? `It comes after the proposal to ${one.prospect.behind}. ` : "";
+    return element("p", "", `${behind}${cutOff} It can activate at ${when(start, height)}.`);
   };
   const collecting = (one) => {
-    const awaited = validators.filter((it) => !one.has_quorum && it.weight > 0 && !one.approvals.includes(it.validator));
+    const awaited = validators.filter((it) => one.prospect.awaited.includes(it.validator));
     const keyless = validators.filter((it) => one.unregistered.includes(it.validator));
     return entry(
       one,
       `${percent(one.approved_weight, total)} approve`,
       plan(one),
+      lapse(one, height),
       element("p", "bad", one.dead_end ? `Do not approve: ${one.dead_end}.` : ""),
       freezeCatch(one, supply),
       cancelRequests(one, schedule),
@@ -386,11 +416,11 @@ async function refresh() {
     blockMs = genesis.block_ms;
     samples.length = rates.length = 0;
     schedule = undefined;
-    for (const id of ["timeline", "late", "pending", "voters", "open", "proposals"]) show(id);
+    for (const id of ["timeline", "late", "pending", "candidate", "voters", "open", "proposals"]) show(id);
   }
   // A node that has not caught up gives no schedule. The last one still says who the validators are.
   if (status.caught_up) schedule = await get("v1/schedule");
-  const wantsSupply = status.caught_up && [schedule.pending, ...schedule.open].some(freezes);
+  const wantsSupply = status.caught_up && [schedule.pending, ...schedule.open].some(classicalEffect);
   const supply = wantsSupply ? await get("v1/supply?stale=true") : undefined;
   blockMs = schedule?.parameters?.blocks.block_ms ?? blockMs;
   isHalted = network.halted;
@@ -403,6 +433,7 @@ async function refresh() {
   showTimeline(schedule);
   showLateKeys(schedule);
   showPending(schedule, missing, supply);
+  showCandidate(schedule);
   showProposals(schedule, supply);
   showVoters(schedule, missing, network.unknown);
 }
