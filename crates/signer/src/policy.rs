@@ -35,7 +35,7 @@ pub fn check(role: Role, suite: Suite, message: &[u8], fields: &[u8]) -> Result<
             vote = Some(statement);
             Role::Node
         }
-        b"answer" | b"link" | b"address" | b"ready" => Role::Node,
+        b"answer" | b"link" | b"address" | b"ready" | b"notice" => Role::Node,
         b"control" => role_for(&decode(body)?),
         b"digest" => {
             let (kind, _owner, digest): (String, Hash, Hash) = decode(body)?;
