@@ -13,7 +13,6 @@ use keyturn_governance::Governance;
 
 use crate::clock::Clock;
 use crate::listing::Listing;
-use crate::lookup::REQUIRES_ANSWERS;
 use crate::rules::Rules;
 use crate::settle::{Form, Settled, references_of};
 use crate::simulation::{self, ExecutionKey};
@@ -119,11 +118,8 @@ impl State {
         batches_hash: Hash,
         batches: &[PreVerified],
     ) -> Execution {
-        let is_answered = || batches.iter().all(|batch| batch.query(self).is_none());
-        assert!(
-            !REQUIRES_ANSWERS || is_answered(),
-            "no reference counts as free without a look-up"
-        );
+        let is_answered = batches.iter().all(|batch| batch.query(self).is_none());
+        assert!(is_answered, "no reference counts as free without a look-up");
         let execute = || {
             let batches = self.finish_pre_verifying(batches, |verifying| verifying.run(1));
             self.execute_batches(round, clock_ms, batches_hash, &batches)

@@ -13,9 +13,6 @@ use keyturn_crypto::Hash;
 use crate::gate::Gated;
 use crate::{Admissibility, Audited, Execution, Mismatch, State};
 
-/// Whether execution refuses a batch that lacks its answer. It is off until the executor gives them.
-pub(crate) const REQUIRES_ANSWERS: bool = false;
-
 /// The lasting references of some transfers, for an index to look up on any thread.
 #[derive(Debug, Clone)]
 pub struct Query {
@@ -92,7 +89,9 @@ impl Used {
 
 impl State {
     pub fn query<'a>(&self, transfers: impl IntoIterator<Item = &'a Transfer>) -> Query {
-        let orders = Vec::from_iter(transfers.into_iter().map(|transfer| &transfer.order));
+        let orders = transfers.into_iter().map(|transfer| &transfer.order);
+        let orders =
+            Vec::from_iter(orders.filter(|it| it.names().any(|(_, created)| created.is_none())));
         let numbers = self.accounts.numbers(orders.iter().map(|order| &order.sender));
         let mut keys = Vec::with_capacity(orders.len());
         for (order, number) in orders.iter().zip(numbers) {

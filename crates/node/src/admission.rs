@@ -11,6 +11,7 @@ pub use keyturn_mempool::admission::Client;
 use keyturn_mempool::admission::{Admission, Lookups, Member, Reply, RequestId, Ticket};
 use keyturn_protocol::executor::Committed;
 use keyturn_protocol::wiring::admission::{self as wiring, CHECKED_AT_ONCE, Dispatch};
+use keyturn_storage::ChainReader;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime;
 use tokio::sync::mpsc::UnboundedSender;
@@ -105,7 +106,11 @@ impl AdmissionShell {
                 inner.wakes_at = Duration::ZERO;
             } else if let Some(check) = inner.admission.take_check(CHECKED_AT_ONCE * cores) {
                 let verdicts = MutexGuard::unlocked(&mut inner, || {
-                    wiring::judge(&self.handle.ledger, &check, cores)
+                    wiring::judge(
+                        (&self.handle.ledger, &*self.handle.store.references()),
+                        &check,
+                        cores,
+                    )
                 });
                 inner.admission.checked(self.handle.origin.elapsed(), check, verdicts);
                 self.act(&mut inner);
@@ -153,7 +158,11 @@ impl AdmissionShell {
                 continue;
             }
             let block = self.reader.block(repeats.height).await;
-            self.drive(|admission, _| repeats.answer(admission, block));
+            for unproved in self.drive(|admission, _| repeats.answer(admission, block)) {
+                let proofs =
+                    self.reader.prove_uses(unproved.sender, unproved.references.clone()).await;
+                self.drive(|admission, _| unproved.answer(admission, proofs));
+            }
         }
     }
 }

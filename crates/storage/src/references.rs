@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::merkle::{self, Frontier, Levels};
 use keyturn_chain::{Height, LogEntry, LogKey, Rejection};
 use keyturn_crypto::Hash;
+use keyturn_ledger::{Answer, Query};
 
 /// A store need not keep the nodes of smaller subtrees.
 pub const LOG_PAGE_ENTRIES: u64 = 64;
@@ -78,10 +79,11 @@ pub trait ReferenceLog: Debug + Send + Sync {
         match self.frontier(size) {
             Ok(own) if own == *tree => _ = self.confirmed(Some(Confirmed { height, size })),
             Ok(_) => {
-                return Err(crate::damaged(format_args!(
-                    "its log of references is not that of block {height}. Remove the folder \
-                     `references`, and the node fetches the log again"
-                )));
+                let cause = format!(
+                    "it is not the log of block {height}. Move the folder data/references away, and \
+                     the node fetches the log again"
+                );
+                return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
             }
             Err(_) if self.damaged_segment().is_some() => return Ok(false),
             Err(error) => return Err(error),
@@ -98,6 +100,19 @@ pub trait ReferenceLog: Debug + Send + Sync {
             false => height,
         };
         Ok(Uses { through, entries })
+    }
+
+    /// `None` while the index lags too far for `query`, or damage hides a part of the answer.
+    fn answer(&self, query: Query) -> Option<Answer> {
+        // So an index that is being built is not searched in vain.
+        self.through().filter(|through| *through >= query.needs_through())?;
+        let Uses { through, entries } = self.find(query.keys()).ok()?;
+        query.answer(through, entries.iter().map(|it| it.map(|(_, it)| it.place())).collect()).ok()
+    }
+
+    /// The height up to which [`Self::find`] answers, unless damage hides that.
+    fn through(&self) -> Option<Height> {
+        self.find(&[]).ok().map(|uses| uses.through)
     }
 
     /// The path of an entry in `tree`, all of whose entries it holds.

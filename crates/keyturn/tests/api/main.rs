@@ -14,6 +14,7 @@ mod monitoring;
 mod page;
 mod page_of_proposals;
 mod reading;
+mod references;
 #[path = "../shared/scratch.rs"]
 mod scratch;
 mod sent;

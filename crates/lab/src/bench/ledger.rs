@@ -137,7 +137,13 @@ impl Bench {
             let (batches, receive) =
                 self.time(|| sent.iter().map(received).collect::<Result<Vec<_>, _>>());
             let batches = batches?;
-            let (pre_verified, pre_verify) = self.time(|| state.pre_verify(&batches));
+            let (mut pre_verified, pre_verify) = self.time(|| state.pre_verify(&batches));
+            // Every reference here is new. `bench references` times the index.
+            for batch in &mut pre_verified {
+                let Some(query) = batch.query(&state) else { continue };
+                let unused = vec![None; query.keys().len()];
+                batch.take_answer(query.answer(state.height(), unused)?);
+            }
             let (block, execute) =
                 self.time(|| state.execute(Round(0), 0, Hash::default(), &pre_verified));
             if self.args.forged == 0 && block.body.transfers.len() != self.args.transfers as usize {

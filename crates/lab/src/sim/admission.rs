@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode, Progress};
 use keyturn_chain::{Genesis, Height, Order, Transfer};
-use keyturn_mempool::admission::{Admission, Client, RequestId};
+use keyturn_mempool::admission::{Admission, Client, RequestId, Unproved};
 use keyturn_protocol::Input;
 use keyturn_protocol::executor::{Committed, Shared};
 use keyturn_protocol::wiring::admission::{self as wiring, CHECKED_AT_ONCE, Dispatch};
@@ -64,7 +64,7 @@ impl<T: Clone> AdmissionShell<T> {
     /// Judges the oldest transfers that need it, and says whether there were any.
     pub fn check_some(&mut self, now: Duration) -> bool {
         let Some(check) = self.admission.take_check(CHECKED_AT_ONCE) else { return false };
-        let verdicts = wiring::judge(&self.ledger, &check, 1);
+        let verdicts = wiring::judge((&self.ledger, &*self.chain.log()), &check, 1);
         self.admission.checked(now, check, verdicts);
         true
     }
@@ -94,7 +94,11 @@ impl<T: Clone> AdmissionShell<T> {
             let places = lookups.payments().map(|(_, order)| self.find(order)).collect();
             for repeats in lookups.found(&mut self.admission, places) {
                 let block = self.block(repeats.height);
-                repeats.answer(&mut self.admission, block);
+                for unproved in repeats.answer(&mut self.admission, block) {
+                    let (log, Unproved { sender, references, .. }) = (self.chain.log(), &unproved);
+                    let proofs = wiring::prove_uses((&self.ledger, &*log), sender, references);
+                    unproved.answer(&mut self.admission, proofs);
+                }
             }
         }
     }
@@ -115,13 +119,15 @@ impl<T: Clone> AdmissionShell<T> {
     fn find(&self, order: &Order) -> Result<(Height, u32), ApiError> {
         let tip = wiring::look_at(&self.ledger, |applied| applied.height)?;
         let (id, mut settled, mut missing, mut rejected) = (order.id(), None, None, None);
-        for height in (id.first_valid(self.window_blocks).0.max(1)..=tip.0).map(Height) {
+        let is_dated = order.details.created.is_some();
+        let first = if is_dated { Height::GENESIS } else { id.first_valid(self.window_blocks) };
+        for height in (first.0.max(1)..=tip.0).map(Height) {
             let Ok(block) = self.block(height).map_err(|it| missing = Some(Err(it))) else {
                 continue;
             };
             let mut listed = (0..).zip(&block.body.transfers);
             match listed.find(|(_, (it, _))| order.is_same_payment(&it.order)) {
-                Some((at, (it, _))) if it.order.id() == id => return Ok((height, at)),
+                Some((at, (it, _))) if is_dated || it.order.id() == id => return Ok((height, at)),
                 Some((at, (_, keyturn_chain::Outcome::Settled))) => {
                     settled = settled.or(Some(Ok((height, at))))
                 }

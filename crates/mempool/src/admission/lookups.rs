@@ -3,16 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keyturn_api::{ApiError, ErrorCode};
-use keyturn_chain::{Height, Order};
+use keyturn_api::{ApiError, ErrorCode, LogProofs};
+use keyturn_chain::{AccountId, Height, Order, Reference};
 use keyturn_ledger::Place;
 
 use super::{Admission, Committed, Denial, Member};
 
+/// A proof from the log takes about a kilobyte, so this bounds a frame and a turn at the disk.
+const MAX_PROVED_AT_ONCE: usize = 256;
+
 /// The reads of the chain that find the first receipts of resent transfers.
 ///
 /// A shell first searches for each of [`Self::payments`] in its index, and then loads the blocks that
-/// [`Self::found`] names.
+/// [`Self::found`] names. For one that it lacks, it turns to the log of references.
 #[derive(Default)]
 pub struct Lookups {
     /// By block, so that each is loaded once.
@@ -69,6 +72,12 @@ impl Lookups {
         {
             match (place, denial) {
                 (Ok((height, position)), _) => self.at(height).answers.push((member, position)),
+                // That refusal leaves open whether the payment has an outcome, so a node that prunes may give it.
+                (Err(miss), Denial::Refused(error))
+                    if (miss.code, error.code) == (ErrorCode::Pruned, ErrorCode::TooOld) =>
+                {
+                    refused.push((member, error))
+                }
                 (Err(error), _) if error.code != ErrorCode::NotFound => {
                     refused.push((member, error))
                 }
@@ -86,19 +95,60 @@ impl Repeats {
         self.holders.iter().chain(&self.answers).any(|it| admission.request_of(it.0).is_some())
     }
 
-    pub fn answer(self, admission: &mut Admission, block: Result<Arc<Committed>, ApiError>) {
+    /// With no block, it returns the payments that the log can answer, by sender.
+    #[must_use]
+    pub fn answer(
+        self,
+        admission: &mut Admission,
+        block: Result<Arc<Committed>, ApiError>,
+    ) -> Vec<Unproved> {
         let Self { height, holders, answers } = self;
-        match block {
+        let error = match block {
             Ok(block) => {
                 admission.repeat(&block, holders);
                 admission.answer(&block, answers);
+                return Vec::new();
             }
-            Err(error) => {
-                let held = format!("a transfer at height {height} holds this reference");
-                let error = error.code.because(format!("{held}, but {error}"));
-                let all = holders.into_iter().chain(answers);
-                admission.refuse(all.map(|(member, _)| (member, error.clone())).collect());
+            Err(error) => error,
+        };
+        let held = format!("a transfer at height {height} holds this reference");
+        let error = error.code.because(format!("{held}, but {error}"));
+        let (mut by_sender, mut refused) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (member, _) in holders.into_iter().chain(answers) {
+            match admission.waiting.order_of(member).filter(|it| it.details.created.is_none()) {
+                Some(order) => {
+                    by_sender.entry(order.sender).or_default().push((member, order.reference))
+                }
+                None => refused.push((member, error.clone())),
             }
         }
+        admission.refuse(refused);
+        let mut unproved = Vec::new();
+        for (sender, payments) in by_sender {
+            for some in payments.chunks(MAX_PROVED_AT_ONCE) {
+                let (members, references) = some.iter().copied().unzip();
+                unproved.push(Unproved { sender, references, members, error: error.clone() });
+            }
+        }
+        unproved
+    }
+}
+
+/// Payments of one sender, whose references were used in a block that the node lacks.
+pub struct Unproved {
+    pub sender: AccountId,
+    pub references: Vec<Reference>,
+    members: Vec<Member>,
+    /// Why it lacks the block.
+    error: ApiError,
+}
+
+impl Unproved {
+    /// The indexes in `proofs` are places in [`Self::references`]. The log lacks those that were used
+    /// before protocol version 5.
+    pub fn answer(self, admission: &mut Admission, proofs: Result<Option<LogProofs>, ApiError>) {
+        let answer = |proofs| admission.waiting.answer_from_log(&self.members, proofs);
+        let error = proofs.map(|proofs| proofs.map(answer)).err().unwrap_or(self.error);
+        admission.refuse(self.members.into_iter().map(|member| (member, error.clone())).collect());
     }
 }

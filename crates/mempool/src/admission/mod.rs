@@ -29,7 +29,7 @@ use keyturn_ledger::{Admissibility, Place, Refusal, cost};
 pub use self::committed::Committed;
 use self::delivery::{Delivery, Moment};
 use self::gathering::Gathering;
-pub use self::lookups::{Lookups, Repeats};
+pub use self::lookups::{Lookups, Repeats, Unproved};
 pub use self::openings::{Census, OpeningRation};
 pub use self::reply::Reply;
 pub use self::shares::{Client, Places};
@@ -243,6 +243,7 @@ impl Admission {
             window.note_block(noted, census.block_time, census.share());
             is_full = window.block_share.adapt(&block.body, census);
             self.openings.observe(census);
+            self.waiting.logs_since = census.logs_since;
         }
         self.delivery.note_block(Moment { time: now, height: block.header.height }, front, is_full);
         if self.waiting.hand_back(|offer| self.delivery.is_stuck(offer), delivery::UNHEARD) {

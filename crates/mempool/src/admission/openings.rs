@@ -35,6 +35,8 @@ pub struct Census {
     pub lanes: usize,
     pub block_time: Duration,
     pub capacity: Capacity,
+    /// The first height that the log of references covers.
+    pub logs_since: Option<Height>,
 }
 
 impl Census {
@@ -55,6 +57,7 @@ impl Census {
             lanes: committee.members.len(),
             block_time: state.governance().block_settings().block_time(),
             capacity: state.capacity(),
+            logs_since: state.log().map(|log| log.since),
         }
     }
 }

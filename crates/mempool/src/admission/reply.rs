@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use keyturn_api::{ApiError, Inclusion, JointProgress, JointReceipts, Listing, Progress, Receipts};
+use keyturn_api::{
+    ApiError, Inclusion, JointProgress, JointReceipts, Listing, LogProofs, Progress, Receipts,
+};
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{Contents, Header, Outcome, Transfer};
 
@@ -14,6 +16,7 @@ use crate::queue::size;
 pub enum Reply {
     Committed(Arc<Prover>, Vec<(u32, Found)>),
     Failed(Vec<(u32, ApiError)>),
+    Logged(Box<LogProofs>),
 }
 
 /// The transfer of a block that holds a payment's reference.
@@ -40,15 +43,23 @@ impl Prover {
 }
 
 impl Reply {
-    /// The bytes of the transfers that it quotes. Unlike the rest of a reply, they have no bound in the
+    /// The bytes of the transfers or the account that it quotes. Unlike the rest of a reply, they have no bound in the
     /// length of the request, so a shell makes room for them before it gives the reply a form.
     pub fn quoted_bytes(&self) -> usize {
-        let Self::Committed(_, found) = self else { return 0 };
-        found.iter().filter_map(|(_, it)| it.other.as_ref()).map(size).sum()
+        match self {
+            Self::Committed(_, found) => {
+                found.iter().filter_map(|(_, it)| it.other.as_ref()).map(size).sum()
+            }
+            Self::Logged(proofs) => {
+                borsh::object_length(&proofs.sender).unwrap_or_default() * proofs.inclusions.len()
+            }
+            Self::Failed(_) => 0,
+        }
     }
 
     pub fn with_paths(self) -> Progress {
         match self {
+            Self::Logged(proofs) => Progress::Logged(proofs),
             Self::Failed(errors) => Progress::Failed(errors),
             Self::Committed(block, listings) => {
                 let with_path = |(index, Found { other, outcome, position })| {
@@ -65,6 +76,7 @@ impl Reply {
 
     pub fn with_joint_proof(self) -> JointProgress {
         match self {
+            Self::Logged(proofs) => JointProgress::Logged(proofs),
             Self::Failed(errors) => JointProgress::Failed(errors),
             Self::Committed(block, listings) => {
                 let Prover { header, contents, levels } = &*block;

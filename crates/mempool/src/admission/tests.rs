@@ -85,6 +85,7 @@ impl Entry {
         let mut admission = Admission::new(&genesis);
         admission.set_condition(false, None);
         let census = Census {
+            logs_since: None,
             height: Height::GENESIS,
             version: ProtocolVersion(1),
             accounts: 1,

@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_api::{ApiError, ErrorCode};
+use keyturn_api::{ApiError, ErrorCode, LogProofs};
 use keyturn_chain::{Height, Order, Outcome, Reference, Transfer};
+use keyturn_crypto::Rule;
 use keyturn_ledger::{Admissibility, Place, Refusal};
 use smallvec::SmallVec;
 
@@ -104,6 +105,8 @@ pub struct Waiting {
     last_number: u64,
     /// For how long the ledger holds a reference.
     window_blocks: u64,
+    /// The first height whose lasting references the ledger never forgets.
+    pub logs_since: Option<Height>,
 }
 
 /// Results by request, oldest first, so that each request gets one frame for all of them.
@@ -217,6 +220,35 @@ impl Waiting {
         attempt.open[place as usize].and(attempt.waiters.first()).map(|waiter| waiter.request)
     }
 
+    /// The payment, while it has had no result.
+    pub fn order_of(&self, Member { ticket, place }: Member) -> Option<Order> {
+        let attempt = self.attempts.get(&ticket.attempt)?;
+        attempt.open[place as usize].map(|_| attempt.transfer.order.member(place as usize))
+    }
+
+    fn first_valid(&self, order: &Order) -> Height {
+        order.last_valid.back(order.life_blocks(self.window_blocks)).max(Height(1))
+    }
+
+    /// Whether the log has the outcome of this payment, if it has had one.
+    fn is_logged(&self, order: &Order) -> bool {
+        let is_new =
+            |since| order.since().has(Rule::LastingReferences) || self.first_valid(order) >= since;
+        order.details.created.is_none() && self.logs_since.is_some_and(is_new)
+    }
+
+    /// Whether the payment may have had an outcome that the ledger no longer knows.
+    fn may_be_forgotten(&self, order: &Order, denial: &Denial) -> bool {
+        use ErrorCode::{AfterRetired, Expired, OutOfTurn, TooOld};
+        match denial {
+            _ if self.is_logged(order) => false,
+            Denial::Refused(it) => matches!(it.code, Expired | OutOfTurn | AfterRetired | TooOld),
+            Denial::Held(holder) => {
+                self.first_valid(order) < holder.height.back(self.window_blocks)
+            }
+        }
+    }
+
     pub fn has_unchecked(&self) -> bool {
         !self.unchecked.is_empty()
     }
@@ -240,9 +272,8 @@ impl Waiting {
     /// that the ledger has yet to see, or has forgotten. This asks for what rules out each.
     fn may_deny(&mut self, member: Member, denial: Denial) -> bool {
         let Member { ticket, place } = member;
-        if self.current(ticket).is_none_or(|it| it.open[place as usize].is_none()) {
-            return false;
-        }
+        let Some(order) = self.current(ticket).and(self.order_of(member)) else { return false };
+        let may_be_forgotten = self.may_be_forgotten(&order, &denial);
         let attempt = self.attempts.get_mut(&ticket.attempt).expect("it is current");
         if attempt.doubt == Doubt::Unasked {
             attempt.doubt = Doubt::Asked;
@@ -251,15 +282,9 @@ impl Waiting {
         if attempt.doubt != Doubt::Confirmed {
             return false;
         }
-        let order = &attempt.transfer.order;
-        let first_valid = order.last_valid.back(order.life_blocks(self.window_blocks));
-        let may_be_forgotten = match &denial {
-            Denial::Refused(it) => matches!(it.code, ErrorCode::Expired | ErrorCode::OutOfTurn),
-            Denial::Held(holder) => first_valid < holder.height.back(self.window_blocks),
-        };
         if may_be_forgotten && let Entry::Vacant(search) = attempt.searches.entry(place) {
             search.insert(ticket.check);
-            self.outputs.push(Output::Search(member, order.member(place as usize), denial));
+            self.outputs.push(Output::Search(member, order, denial));
         }
         !may_be_forgotten
     }
@@ -489,6 +514,19 @@ impl Waiting {
         }
         let prover = Prover::of(block);
         self.send(results, |listings| Reply::Committed(prover.clone(), listings));
+    }
+
+    /// The indexes in `proofs` are places in `members`.
+    pub fn answer_from_log(&mut self, members: &[Member], proofs: LogProofs) {
+        let (LogProofs { header, sender, inclusions }, mut results) = (proofs, Results::new());
+        for (at, inclusion) in inclusions {
+            let Member { ticket, place } = members[at as usize];
+            self.close(ticket.attempt, place, &mut results, |_| inclusion);
+        }
+        self.send(results, |inclusions| {
+            let (header, sender) = (header.clone(), sender.clone());
+            Reply::Logged(Box::new(LogProofs { header, sender, inclusions }))
+        });
     }
 
     /// Gives every waiter for a payment its result, unless it has had one. An attempt ends with its

@@ -34,7 +34,15 @@ impl App {
     /// Sync stores headers long before the replica hears of their blocks, so its word is not enough.
     pub fn is_caught_up(&self) -> bool {
         let (known, own) = (self.known_height(), self.handle.reached.read().height);
-        self.handle.view.borrow().status.caught_up && !Status::is_left_behind(own, known)
+        self.handle.view.borrow().status.caught_up
+            && !Status::is_left_behind(own, known)
+            && !self.lacks_references()
+    }
+
+    /// Whether its index ends before the window that its ledger holds. It can then judge no lasting payment.
+    pub fn lacks_references(&self) -> bool {
+        let needed = self.handle.reached.read().height.back(self.handle.genesis.window_blocks);
+        self.handle.store.references().through() < Some(needed)
     }
 
     /// Whether this is a validator with its signing record, which sees no commits and knows of no
@@ -49,7 +57,11 @@ impl App {
     pub fn require_caught_up(&self) -> Result<(), ApiError> {
         let vouched_for = admission::require_caught_up(&self.handle.view.borrow().status);
         vouched_for.map_err(|error| self.blame_disk(error))?;
-        if self.is_caught_up() { Ok(()) } else { Err(self.lacks(self.known_height())) }
+        match self.is_caught_up() {
+            true => Ok(()),
+            false if self.lacks_references() => Err(admission::lacks_references()),
+            false => Err(self.lacks(self.known_height())),
+        }
     }
 
     /// Passes once the ledger has every block that the node knew of at the call.

@@ -6,7 +6,7 @@ use keyturn_api::{Earliest, Status};
 use keyturn_chain::Height;
 use keyturn_protocol::Standing;
 use keyturn_protocol::executor::Reached;
-use keyturn_protocol::wiring::admission::STRANDED;
+use keyturn_protocol::wiring::admission::{STRANDED, lacks_references};
 use keyturn_storage::{ChainReader, Proofs};
 
 use super::App;
@@ -38,6 +38,7 @@ impl App {
             None => match (standing, signer_trouble) {
                 (Some(standing), Some(trouble)) => Some(format!("{standing}: {trouble}")),
                 (None, Some(trouble)) => Some(format!("missing key: {trouble}")),
+                (None, None) if self.lacks_references() => Some(lacks_references().message),
                 (Some(Standing::CatchingUp), None) if lacks_voted_blocks => Some(format!(
                     "catching up: it has voted at height {voted_at}, and waits for a node that \
                      has the blocks before that"

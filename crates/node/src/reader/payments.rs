@@ -9,10 +9,11 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use keyturn_api::{ApiError, ErrorCode};
+use keyturn_api::{ApiError, ErrorCode, LogProofs};
 use keyturn_archive::index::Key;
 use keyturn_chain::{AccountId, Body, Height, Order, Outcome, Reference};
-use keyturn_storage::Proofs;
+use keyturn_protocol::wiring::admission::prove_uses;
+use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 
 use super::newest::bytes_in_memory;
@@ -63,7 +64,7 @@ struct Seeker {
 
 /// Why a search ends at a block.
 enum End {
-    Settled { position: u32 },
+    Decided { position: u32 },
     AllowanceSpent,
 }
 
@@ -102,8 +103,10 @@ impl Seeker {
             }
         };
         match listed.filter(|(_, order, _)| self.order.is_same_payment(order)) {
-            Some((position, _, Outcome::Settled)) => {
-                return Ok(Some((height, End::Settled { position })));
+            Some((position, order, outcome))
+                if outcome == Outcome::Settled || order.details.created.is_some() =>
+            {
+                return Ok(Some((height, End::Decided { position })));
             }
             Some((position, ..)) => _ = self.rejected.set((height, position)),
             None => {}
@@ -114,16 +117,34 @@ impl Seeker {
 }
 
 impl Reader {
+    /// As [`prove_uses`].
+    pub async fn prove_uses(
+        &self,
+        sender: AccountId,
+        references: Vec<Reference>,
+    ) -> Result<Option<LogProofs>, ApiError> {
+        let ledger = self.shared.handle.ledger.clone();
+        self.slowly(move |store| {
+            Ok(prove_uses((&ledger, &*store.references()), &sender, &references))
+        })
+        .await?
+    }
+
     /// The height and position of `order`, or else of an attempt that settled its payment: one from
     /// while it was valid, or else a later one. Another attempt's rejection denies the payment, so it is
     /// the result only if the search has seen every block, and `order` has expired.
+    ///
+    /// A dated payment has only one outcome ever, so any attempt at it will do, however early.
     pub async fn find_payment(
         &self,
         order: &Order,
         allowance: Allowance,
     ) -> Result<(Height, u32), ApiError> {
         let (id, last) = (order.id(), order.last_valid);
-        let first = id.first_valid(self.shared.handle.genesis.window_blocks);
+        let first = match order.details.created {
+            Some(_) => Height::GENESIS,
+            None => id.first_valid(self.shared.handle.genesis.window_blocks),
+        };
         let has_expired = last <= self.tip()?;
         let mut miss = match self.find_transfer(id).await {
             Err(miss) if matches!(miss.code, ErrorCode::NotFound | ErrorCode::Pruned) => miss,
@@ -147,7 +168,7 @@ impl Reader {
                 },
             );
             match end.await {
-                Ok((height, End::Settled { position })) => return Ok((height, position)),
+                Ok((height, End::Decided { position })) => return Ok((height, position)),
                 Ok((_, End::AllowanceSpent)) => {
                     return Err(ErrorCode::Undecided.because(
                         "the search for a receipt has read all that one request may; send the same \

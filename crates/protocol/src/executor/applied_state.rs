@@ -8,13 +8,15 @@ use keyturn_ledger::{Execution, Mismatch, State, StateSize};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
 use super::loading::{LoadStep, Loading, Reach, damage_or_stop};
+use super::logging::Logging;
 use super::snapshots::{self, Snapshots};
 use super::{Applied, Chain, Committed, Failure, Output, Reached, Shared, Stop};
-use keyturn_storage::Proofs;
+use keyturn_storage::{Proofs, ReferenceLog};
 
 pub(crate) struct AppliedState {
     pub genesis: Genesis,
     pub snapshots: Snapshots,
+    pub logging: Logging,
     shared: Shared,
     /// It rises before the state shows a block, so that no reader of the state is ahead of it.
     pub reached: Arc<RwLock<Reached>>,
@@ -32,10 +34,11 @@ pub(crate) struct AppliedState {
 }
 
 impl AppliedState {
-    pub fn new(genesis: &Genesis, snapshot_work: u64) -> Self {
+    pub fn new(genesis: &Genesis, snapshot_work: u64, log: Arc<dyn ReferenceLog>) -> Self {
         Self {
             genesis: genesis.clone(),
             snapshots: Snapshots::new(snapshot_work),
+            logging: Logging::new(log),
             shared: Shared::default(),
             reached: Arc::new(RwLock::new(Reached::genesis(genesis))),
             position: None,
@@ -157,6 +160,7 @@ impl AppliedState {
         chain.cover(height)?;
         let (position, schedule) = (chain.cursor_after(height)?, chain.schedule().clone());
         let (hash, header) = (position.parent(), chain.header_of_state(height)?);
+        self.logging.follow(&state)?;
         self.position = Some(position);
         let applied = Applied { state, height, hash, header, schedule };
         self.reached.write().raise_to(&applied);
@@ -271,7 +275,7 @@ impl AppliedState {
         Ok(work)
     }
 
-    /// If it fails, it has changed nothing.
+    /// If it fails for damage that peers can mend, it has changed nothing.
     fn apply(&mut self, chain: &Chain, header: Header, execution: Execution) -> Result<u64, Stop> {
         let (hash, work) = (header.hash(), snapshots::work(&execution.body));
         let position = self.position.as_mut().expect("a block is applied to a state");
@@ -280,10 +284,12 @@ impl AppliedState {
         } else {
             position.push(hash);
         }
+        self.logging.add(&execution.logged)?;
         let mut shared = self.shared.write();
         let applied = shared.as_mut().expect("a block is applied to a state");
         applied.state.apply(execution);
         (applied.height, applied.hash, applied.header) = (header.height, hash, Some(header));
+        self.logging.follow(&applied.state)?;
         applied.schedule = chain.schedule().clone();
         self.reached.write().raise_to(applied);
         if self.snapshots.count(work, applied.state.size()) {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use keyturn_chain::{Body, EpochCursor, Genesis, Height, Round};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Execution, State};
+use keyturn_storage::ReferenceLog;
 
 use super::Now;
 use super::pre_verifier::{PreVerifier, Readiness};
@@ -43,6 +44,13 @@ impl Work {
     }
 }
 
+/// Why a committed block has no execution.
+pub(super) enum Unexecuted {
+    /// Its batches may hold a repeat that only the index of references would show.
+    AwaitsIndex,
+    OtherHeader,
+}
+
 pub(super) struct Executions {
     pub pre_verifier: PreVerifier,
     /// The height that `work` is for.
@@ -56,8 +64,8 @@ pub(super) struct Executions {
 }
 
 impl Executions {
-    pub fn new(genesis: &Genesis, cores: usize) -> Self {
-        let pre_verifier = PreVerifier::new(genesis, cores);
+    pub fn new(genesis: &Genesis, cores: usize, log: Arc<dyn ReferenceLog>) -> Self {
+        let pre_verifier = PreVerifier::new(genesis, cores, log);
         Self {
             pre_verifier,
             height: Height::GENESIS,
@@ -145,23 +153,29 @@ impl Executions {
     }
 
     /// As [`Self::take`], for a block that a quorum has committed. Their honest members have verified
-    /// it, so a node that is behind first tries without the signatures that it has not reached, as
-    /// sync would. Otherwise the slowest nodes would fall further behind with each block.
+    /// it, so a node that is behind first tries without the signatures and look-ups that it has not
+    /// reached, as sync would. Otherwise the slowest nodes would fall further behind with each block.
     pub fn take_certified(
         &mut self,
         open @ (state, cursor): Open<'_>,
         block: &Block,
         batches: &[Arc<Batch>],
-    ) -> Option<Execution> {
+    ) -> Result<Execution, Unexecuted> {
         let (round, named) = (block.header.round, names(batches));
         let known = self.pre_verifier.verdicts(batches);
-        if self.find(round, named).is_none() && self.pre_verifier.is_far_behind(&known) {
+        let needs_index = || known.iter().any(|batch| batch.query(state).is_some());
+        if self.find(round, named).is_none()
+            && (self.pre_verifier.is_far_behind(&known) || needs_index())
+        {
             let execution = state.execute_trusting(round, block.contents.clock_ms, named, &known);
             if execution.header(cursor) == block.header {
-                return Some(execution);
+                return Ok(execution);
+            }
+            if !self.pre_verifier.look_up_now(state, batches) {
+                return Err(Unexecuted::AwaitsIndex);
             }
         }
-        self.take(open, block, batches)
+        self.take(open, block, batches).ok_or(Unexecuted::OtherHeader)
     }
 
     /// The block's execution, if it gives exactly its header.

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{AccountId, ValidatorId};
-use keyturn_ledger::{Batch, PreVerified, cost};
+use keyturn_chain::{AccountId, Height, ValidatorId};
+use keyturn_ledger::{Batch, PreVerified, Query, State, cost};
 
 use super::key_changes::KeyChanges;
 
@@ -20,6 +20,8 @@ pub(super) struct Inspection {
     /// What the other bad signatures cost. That is load and not waste: any client can bring it
     /// about, and can cost more with as many bytes of valid rekeys.
     excused: Duration,
+    /// The height of a state, and what that still needs of the index of references.
+    lookup: Option<(Height, Option<Query>)>,
 }
 
 impl Inspection {
@@ -30,6 +32,7 @@ impl Inspection {
             is_reported: false,
             forged: Vec::new(),
             excused: Duration::ZERO,
+            lookup: None,
         }
     }
 
@@ -46,8 +49,24 @@ impl Inspection {
         (self.batch().lane(), self.link)
     }
 
-    pub fn is_finished(&self) -> bool {
-        self.verdicts.cost_left().is_zero()
+    /// Whether `state` can execute it at once.
+    pub fn is_finished(&self, state: &State) -> bool {
+        self.batch().transfers.is_empty()
+            || matches!(self.lookup, Some((height, None)) if height == state.height())
+    }
+
+    /// Its signatures come first, so that a batch of forgeries costs no read.
+    fn plan_lookup(&mut self, state: &State) {
+        self.lookup.take_if(|(height, _)| *height != state.height());
+        if self.lookup.is_none() && self.verdicts.cost_left().is_zero() {
+            self.lookup = Some((state.height(), self.verdicts.query(state)));
+        }
+    }
+
+    /// What `state` needs of the index, once that is all that is left.
+    pub fn take_query(&mut self, state: &State) -> Option<Query> {
+        self.plan_lookup(state);
+        self.lookup.take_if(|(_, query)| query.is_some())?.1
     }
 
     pub fn waste(&self) -> Duration {
@@ -74,8 +93,11 @@ impl Inspection {
         &self.forged
     }
 
-    /// Sorts the bad signatures that have been found so far.
-    pub fn excuse(&mut self, key_changes: &KeyChanges) {
+    /// Takes stock after new verdicts or an answer: sorts the bad signatures that have been found so
+    /// far, and sees whether it is finished.
+    pub fn review(&mut self, state: &State, key_changes: &KeyChanges) {
+        self.lookup = None;
+        self.plan_lookup(state);
         (self.forged, self.excused) = Default::default();
         for transfer in self.verdicts.badly_signed() {
             if key_changes.includes(&transfer.order.sender) {
@@ -89,6 +111,6 @@ impl Inspection {
     /// As [`PreVerified::reopen`].
     pub fn reopen(&mut self) {
         self.verdicts.reopen();
-        (self.forged, self.excused) = Default::default();
+        (self.forged, self.excused, self.lookup) = Default::default();
     }
 }

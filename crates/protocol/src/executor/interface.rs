@@ -140,6 +140,8 @@ pub type Shared = Arc<RwLock<Option<Applied>>>;
 pub enum Stop {
     #[error("the chain store failed: {0}")]
     Storage(io::Error),
+    #[error("cannot keep the log of references: {0}")]
+    References(io::Error),
     #[error("the genesis or a stored handover is not valid: {0}")]
     Schedule(Rejection),
     #[error(

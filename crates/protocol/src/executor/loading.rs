@@ -8,11 +8,12 @@ use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 
-use keyturn_chain::{Body, Genesis, Header, Height, decode};
+use keyturn_chain::{Body, Genesis, Header, Height, LogEntry, decode};
 use keyturn_ledger::{
     Manifest, Part, PartFile, Rebuild, Redo, Restore, SnapshotError, State, StateSize,
 };
 
+use super::logging::LogTip;
 use super::snapshots::{self, SinceFull, Snapshots};
 use super::{Chain, Failure, Stop};
 use keyturn_storage::Proofs;
@@ -28,6 +29,8 @@ pub(super) struct Loading {
     stage: Stage,
     /// The parts of which only the outlines were read.
     unread: RefCell<Vec<Arc<dyn PartFile>>>,
+    /// What the bodies have added to the log since the state was last proved.
+    logged: Vec<LogEntry>,
 }
 
 /// Which bodies are redone.
@@ -70,7 +73,14 @@ impl Loading {
             chain.storage.increment().filter(|&at| at > full && chain.can_hold_state(at));
         let (from, is_increment) = (increment.unwrap_or(full), increment.is_some());
         chain.storage.release_bodies(from);
-        Some(Self { from, is_increment, reach, stage: Stage::Manifest, unread: RefCell::default() })
+        Some(Self {
+            from,
+            is_increment,
+            reach,
+            stage: Stage::Manifest,
+            unread: RefCell::default(),
+            logged: Vec::new(),
+        })
     }
 
     /// The height and the size of the state so far, if it waits for a peer's body of the next height.
@@ -96,7 +106,7 @@ impl Loading {
         else {
             panic!("no body is awaited")
         };
-        redo.add(header.round, body);
+        self.logged.extend(redo.add(header.round, body));
         let is_due = snapshots.count(snapshots::work(body), redo.size());
         if is_due && !snapshots.skip_if_increment(redo.size()) {
             return self.take_snapshot(redo, chain, snapshots);
@@ -233,7 +243,7 @@ impl Loading {
             let height = redo.height().next();
             match chain.storage.body(height).map_err(damage_or_stop) {
                 Ok(Some(body)) => {
-                    redo.add(chain.header(height)?.round, &body);
+                    self.logged.extend(redo.add(chain.header(height)?.round, &body));
                     let work = snapshots::work(&body);
                     if snapshots.count(work, redo.size()) {
                         return self.take_snapshot(redo, chain, snapshots);
@@ -248,37 +258,40 @@ impl Loading {
     }
 
     fn take_snapshot(
-        self,
+        mut self,
         redo: Box<Redo>,
         chain: &Chain,
         snapshots: &mut Snapshots,
     ) -> Result<LoadStep, Stop> {
-        let Some(mut state) = proved(*redo, chain)? else { return Ok(self.start_again()) };
+        let Some(mut state) = self.prove(*redo, chain)? else { return Ok(self.start_again()) };
         snapshots.take(chain, &mut state);
         self.go_on(Redo::new(state).into(), chain)
     }
 
-    fn finish(self, redo: Box<Redo>, chain: &Chain) -> Result<LoadStep, Stop> {
-        let loaded = proved(*redo, chain)?.map(|state| LoadStep::Loaded(state.into()));
+    fn finish(mut self, redo: Box<Redo>, chain: &Chain) -> Result<LoadStep, Stop> {
+        let loaded = self.prove(*redo, chain)?.map(|state| LoadStep::Loaded(state.into()));
         Ok(loaded.unwrap_or_else(|| self.start_again()))
     }
 
     fn start_again(self) -> LoadStep {
         LoadStep::Going(Self { reach: Reach::Stored(self.from), stage: Stage::Manifest, ..self })
     }
-}
 
-/// The state, if it has the root that the chain names for its height.
-fn proved(redo: Redo, chain: &Chain) -> Result<Option<State>, Stop> {
-    let height = redo.height();
-    let state = redo.finish(chain.header_of_state(height)?.as_ref());
-    if state.is_err() {
-        tracing::warn!(
-            height = height.0,
-            "the disk does not give the state, so each part is checked and each body executed"
-        );
+    /// The state, if it has the root that the chain names for its height. Only then does the log get
+    /// its entries.
+    fn prove(&mut self, redo: Redo, chain: &Chain) -> Result<Option<State>, Stop> {
+        let (height, logged) = (redo.height(), std::mem::take(&mut self.logged));
+        let Ok(state) = redo.finish(chain.header_of_state(height)?.as_ref()) else {
+            tracing::warn!(
+                height = height.0,
+                "the disk does not give the state, so each part is checked and each body executed"
+            );
+            return Ok(None);
+        };
+        let first = LogTip::of(&state).tree.size() - logged.len() as u64;
+        chain.storage.references().append(first, &logged).map_err(Stop::References)?;
+        Ok(Some(state))
     }
-    Ok(state.ok())
 }
 
 /// The outline, if one was asked for and found.

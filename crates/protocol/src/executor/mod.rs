@@ -13,6 +13,7 @@ mod interface;
 mod job;
 mod key_changes;
 mod loading;
+mod logging;
 mod overflow;
 mod pre_verifier;
 mod slice;
@@ -25,7 +26,7 @@ use std::time::Duration;
 
 use applied_state::AppliedState;
 use chain::{Chain, Landing};
-use executions::{Executions, Work};
+use executions::{Executions, Unexecuted, Work};
 use fetch::Fetcher;
 use forwarded::Forwarded;
 use interface::Failure;
@@ -44,11 +45,17 @@ use trusted::RequiredBlock;
 use crate::{Block, Done, Task, Tip};
 use keyturn_storage::ChainWriter;
 
+/// Between two tries at a deferred commit, each of which executes the block.
+const COMMIT_PAUSE: Duration = Duration::from_millis(250);
+
 pub struct Executor {
     settings: Settings,
     chain: Chain,
     applied_state: AppliedState,
     executions: Executions,
+    /// A commit that waits for the index of references, unless sync brings its block first, and when
+    /// it is tried again.
+    deferred: Option<(Duration, Task)>,
     forwarded: Forwarded,
     fetcher: Fetcher,
     reporter: Reporter,
@@ -70,11 +77,13 @@ impl Executor {
         storage: impl ChainWriter + Send + 'static,
     ) -> Result<Self, Stop> {
         let chain = Chain::open(genesis, Box::new(storage), &settings)?;
-        let mut applied_state = AppliedState::new(genesis, settings.snapshot_work);
+        let log = chain.storage.references();
+        let mut applied_state = AppliedState::new(genesis, settings.snapshot_work, log.clone());
         applied_state.load(&chain);
         Ok(Self {
             applied_state,
-            executions: Executions::new(genesis, settings.workers.get()),
+            executions: Executions::new(genesis, settings.workers.get(), log),
+            deferred: None,
             forwarded: Forwarded::new(genesis),
             fetcher: Fetcher::new(genesis, &settings, &chain)?,
             reporter: Reporter::default(),
@@ -110,13 +119,16 @@ impl Executor {
     /// When [`Self::handle`] is next due, if no input comes first. It may be in the past.
     pub fn wake_at(&self) -> Duration {
         let pre_verifier = &self.executions.pre_verifier;
-        let can_go_on =
-            !pre_verifier.is_verifying() && (self.is_working() || pre_verifier.has_work());
+        let can_go_on = !pre_verifier.is_verifying()
+            && pre_verifier.index_due.is_none()
+            && (self.is_working() || pre_verifier.has_work());
         let is_busy = self.applied_state.is_loading() || can_go_on || self.forwarded.has_work();
         if is_busy {
             Duration::ZERO
         } else {
-            self.fetcher.wake_at().min(self.executions.deadline())
+            let retries =
+                pre_verifier.index_due.into_iter().chain(self.deferred.as_ref().map(|it| it.0));
+            retries.fold(self.fetcher.wake_at().min(self.executions.deadline()), Duration::min)
         }
     }
 
@@ -129,14 +141,20 @@ impl Executor {
     ) -> Result<(), Stop> {
         self.fetcher.begin(now);
         let mut responses = Vec::new();
-        for input in inputs {
+        self.executions.pre_verifier.index_due.take_if(|due| *due <= now.monotonic);
+        let deferred = self.deferred.take_if(|(due, _)| *due <= now.monotonic);
+        for input in deferred.map(|(_, task)| Input::Task(task)).into_iter().chain(inputs) {
             match input {
                 Input::Task(task) => self.perform(now, task, out)?,
                 Input::Response(peer, response) => responses.push((peer, response)),
                 Input::Arriving(peer) => self.fetcher.note_arriving(peer),
                 Input::Verified(slice) => {
                     let state = self.applied_state.state();
-                    self.executions.pre_verifier.on_verified(state.as_deref(), slice);
+                    self.executions.pre_verifier.on_verified(
+                        now.monotonic,
+                        state.as_deref(),
+                        slice,
+                    );
                 }
                 Input::Keys(keyring) => self.settings.keyring = keyring,
             }
@@ -202,7 +220,7 @@ impl Executor {
                 self.queue(block.header.height, Work::Execute { block, batches, is_prepared }, out);
             }
             Task::Commit { block, batches, certificate } => {
-                match self.commit(&block, &batches, certificate) {
+                match self.commit(now, &block, &batches, certificate) {
                     // Its header is stored, so sync applies the block once peers have mended that.
                     Err(stop)
                         if self.chain.can_mend(&stop)
@@ -220,7 +238,8 @@ impl Executor {
 
     fn commit(
         &mut self,
-        block: &Block,
+        now: Now,
+        block: &Arc<Block>,
         batches: &[Arc<Batch>],
         certificate: Arc<Verified<Certificate>>,
     ) -> Result<(), Stop> {
@@ -230,8 +249,18 @@ impl Executor {
             return Ok(());
         }
         let Some((state, cursor)) = self.applied_state.open(height) else { return Ok(()) };
-        let execution = self.executions.take_certified((&state, cursor), block, batches);
-        let execution = execution.ok_or(Stop::Diverged(height, Mismatch::Header("hash")))?;
+        let execution = match self.executions.take_certified((&state, cursor), block, batches) {
+            Ok(execution) => execution,
+            Err(Unexecuted::OtherHeader) => {
+                return Err(Stop::Diverged(height, Mismatch::Header("hash")));
+            }
+            Err(Unexecuted::AwaitsIndex) => {
+                let task =
+                    Task::Commit { block: block.clone(), batches: batches.to_vec(), certificate };
+                self.deferred = Some((now.monotonic + COMMIT_PAUSE, task));
+                return Ok(());
+            }
+        };
         drop(state);
         let stored = self.chain.commit(header, &certificate, execution.next_committee());
         if let Some(conflict) = Failure::lie(stored)? {

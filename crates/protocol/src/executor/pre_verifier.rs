@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use keyturn_chain::{Committee, Genesis, Height, Round, ValidatorId};
 use keyturn_crypto::Hash;
-use keyturn_ledger::{Batch, PreVerified, State, Verifying};
+use keyturn_ledger::{Answer, Batch, PreVerified, Query, State, Verdicts, Verifying};
+use keyturn_storage::ReferenceLog;
 
 use super::inspection::Inspection;
 use super::key_changes::KeyChanges;
@@ -35,8 +36,13 @@ const SLICE: Duration = Duration::from_millis(8);
 /// gets small slices of its own.
 pub(super) const MANY_FORGERIES: usize = 16;
 const FORGER_SLICE: Duration = Duration::from_micros(500);
+/// The pause after the index of references could not answer.
+const INDEX_PAUSE: Duration = Duration::from_millis(50);
 
 pub(super) struct PreVerifier {
+    log: Arc<dyn ReferenceLog>,
+    /// When the index is asked again, if it has just failed.
+    pub index_due: Option<Duration>,
     cores: usize,
     max_block_bytes: u32,
     bytes: u64,
@@ -63,8 +69,10 @@ pub(super) enum Readiness {
 }
 
 impl PreVerifier {
-    pub fn new(genesis: &Genesis, cores: usize) -> Self {
+    pub fn new(genesis: &Genesis, cores: usize, log: Arc<dyn ReferenceLog>) -> Self {
         Self {
+            log,
+            index_due: None,
             cores,
             max_block_bytes: genesis.max_block_bytes,
             bytes: 0,
@@ -111,14 +119,19 @@ impl PreVerifier {
     }
 
     /// Takes the verdicts on the oldest slice.
-    pub fn on_verified(&mut self, state: Option<&State>, slice: VerifiedSlice) {
+    pub fn on_verified(&mut self, now: Duration, state: Option<&State>, slice: VerifiedSlice) {
         self.verifying.pop_front();
-        if let Some(state) = state {
-            self.take_verdicts(state, slice);
+        let Some(state) = state else { return };
+        self.take_verdicts(state, slice.parts);
+        for (batch, answer) in slice.answers {
+            match answer {
+                Some(answer) => self.take_answer(state, &batch, answer),
+                None => self.index_due = Some(now + INDEX_PAUSE),
+            }
         }
     }
 
-    fn take_verdicts(&mut self, state: &State, VerifiedSlice(parts): VerifiedSlice) {
+    fn take_verdicts(&mut self, state: &State, parts: impl IntoIterator<Item = Verdicts>) {
         for verdicts in parts {
             let mut held = Vec::from_iter(verdicts.batches().map(|hash| self.held.remove(&hash)));
             state.take_verdicts(
@@ -126,7 +139,7 @@ impl PreVerifier {
                 held.iter_mut().map(|it| Some(&mut it.as_mut()?.verdicts)),
             );
             for mut held in held.into_iter().flatten() {
-                held.excuse(&self.key_changes);
+                held.review(state, &self.key_changes);
                 self.held.insert(held.batch().hash(), held);
             }
         }
@@ -177,7 +190,7 @@ impl PreVerifier {
     ) -> Vec<Arc<Batch>> {
         let (committee, leader) = (state.committee(), state.leaders().of(round));
         let held = candidates.iter().filter_map(|batch| self.held.get(&batch.hash()));
-        let verified = held.filter(|held| held.is_finished());
+        let verified = held.filter(|held| held.is_finished(state));
         let mut verified = by_share(verified, committee, |held| held.waste().as_nanos());
         // So a batch that is dearer than its lane's share gets in when that lane leads.
         verified.sort_by_key(|held| held.batch().lane() != leader);
@@ -237,6 +250,22 @@ impl PreVerifier {
         batches.iter().map(|batch| known(batch).unwrap_or_else(|| batch.clone().into())).collect()
     }
 
+    /// Does at once the look-ups that `batches` still need, and says whether the index could answer.
+    pub fn look_up_now(&mut self, state: &State, batches: &[Arc<Batch>]) -> bool {
+        let log = self.log.clone();
+        batches.iter().all(|batch| {
+            let Some(query) = self.hold(batch).verdicts.query(state) else { return true };
+            log.answer(query).map(|answer| self.take_answer(state, &batch.hash(), answer)).is_some()
+        })
+    }
+
+    fn take_answer(&mut self, state: &State, batch: &Hash, answer: Answer) {
+        if let Some(held) = self.held.get_mut(batch) {
+            held.verdicts.take_answer(answer);
+            held.review(state, &self.key_changes);
+        }
+    }
+
     /// Whether more than a slice of `batches` is still to be verified.
     pub fn is_far_behind(&self, batches: &[PreVerified]) -> bool {
         batches.iter().map(PreVerified::cost_left).sum::<Duration>() > SLICE * self.cores as u32
@@ -260,21 +289,41 @@ impl PreVerifier {
     /// batches that are unfinished.
     fn verify_slice(&mut self, state: &State, mut wanted: BTreeSet<Hash>) -> BTreeSet<Hash> {
         for _ in self.verifying.len()..self.cores {
-            let slice = self.next_slice(state, &wanted);
-            if slice.parts.iter().all(Verifying::is_known) {
-                self.take_verdicts(state, slice.run());
-            } else {
-                self.verifying.push_back(slice.parts.iter().flat_map(Verifying::batches).collect());
-                self.slices.push(slice);
+            let mut parts = self.next_parts(state, &wanted);
+            if parts.iter().all(Verifying::is_known) {
+                self.take_verdicts(state, parts.drain(..).map(|part| part.run(1)));
+            }
+            let queries = self.next_queries(state, &wanted);
+            let verified = parts.iter().flat_map(Verifying::batches);
+            let batches = BTreeSet::from_iter(verified.chain(queries.iter().map(|it| it.0)));
+            if !batches.is_empty() {
+                self.verifying.push_back(batches);
+                self.slices.push(Slice {
+                    parts,
+                    cores: self.cores,
+                    queries,
+                    log: self.log.clone(),
+                });
             }
         }
-        wanted.retain(|hash| !self.held[hash].is_finished());
+        wanted.retain(|hash| !self.held[hash].is_finished(state));
         wanted
     }
 
+    fn next_queries(&mut self, state: &State, wanted: &BTreeSet<Hash>) -> Vec<(Hash, Query)> {
+        let free = wanted.iter().filter(|hash| self.index_due.is_none() && self.is_free(hash));
+        let free = Vec::from_iter(free.copied()).into_iter();
+        free.filter_map(|hash| Some((hash, self.held.get_mut(&hash)?.take_query(state)?))).collect()
+    }
+
+    /// Whether no slice that is under way has a part of this batch.
+    fn is_free(&self, batch: &Hash) -> bool {
+        !self.verifying.iter().any(|slice| slice.contains(batch))
+    }
+
     /// The shortest batches go first, so that a lane which sends too much delays only itself.
-    fn next_slice(&self, state: &State, wanted: &BTreeSet<Hash>) -> Slice {
-        let free = wanted.iter().filter(|hash| !self.verifying.iter().any(|it| it.contains(hash)));
+    fn next_parts(&self, state: &State, wanted: &BTreeSet<Hash>) -> Vec<Verifying> {
+        let free = wanted.iter().filter(|hash| self.is_free(hash));
         let mut batches = Vec::from_iter(free.map(|hash| &self.held[hash].verdicts));
         batches.sort_by_key(|batch| batch.cost_left());
         let (apart, together): (Vec<_>, Vec<_>) =
@@ -283,8 +332,7 @@ impl PreVerifier {
         let least = SLICE * self.cores as u32;
         let slice = (self.last_block / 4).clamp(least, 4 * least);
         let parts = [(together, slice), (apart, FORGER_SLICE)].into_iter();
-        let parts = parts.filter_map(|(all, most)| state.start_verifying(all, most)).collect();
-        Slice { parts, cores: self.cores }
+        parts.filter_map(|(all, most)| state.start_verifying(all, most)).collect()
     }
 
     /// Forgets what is of no use once `height` has committed, with the batches `named` in it. Call

@@ -30,6 +30,11 @@ pub fn serve<R: ChainReader + ?Sized>(chain: &R, request: Request) -> io::Result
         Ask::Part { height, index } => {
             chain.snapshot_part(height, index)?.map_or(Reply::Nothing, Reply::Part)
         }
+        Ask::LogSegment { number, size } => {
+            // The store notes a segment that it cannot read, and fetches it again.
+            let segment = chain.references().segment(number, size).ok().flatten();
+            segment.map_or(Reply::Nothing, Reply::LogSegment)
+        }
         Ask::Certificate { height } => {
             chain.certificate(height)?.map_or(Reply::Nothing, Reply::Certificate)
         }

@@ -9,7 +9,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::Hash;
 
-use keyturn_storage::{Extent, Stock};
+use keyturn_storage::{Extent, LogSegment, Stock};
 
 /// A reply takes no further epoch, handover or body once it is this long.
 pub(crate) const REPLY_BYTES: usize = 1 << 20;
@@ -52,6 +52,9 @@ pub enum Ask {
     AnyBodies { first: Height, count: u8, offset: u32, certificates: bool },
     /// To read back these epochs, which the asker would prune. It too follows an answer to `Stock`.
     Promise { first: u64, count: u8 },
+    /// A segment of the log of references, as that stood with `size` entries. Only a chain of protocol
+    /// version 5 has any, and every peer that has reached it can read this.
+    LogSegment { number: u64, size: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -95,6 +98,7 @@ pub enum Reply {
     },
     /// What the sender keeps for good, and has just read back.
     Promise(Stock),
+    LogSegment(LogSegment),
 }
 
 /// An empty item takes twenty times the memory that it takes on the wire, so the count is checked first.
@@ -140,7 +144,8 @@ pub struct Piece {
 
 impl Ask {
     pub(crate) fn is_bulk(&self) -> bool {
-        matches!(self, Self::Runs { .. } | Self::Part { .. }) || self.bodies().is_some()
+        matches!(self, Self::Runs { .. } | Self::Part { .. } | Self::LogSegment { .. })
+            || self.bodies().is_some()
     }
 
     pub(crate) fn bodies(&self) -> Option<Range<Height>> {

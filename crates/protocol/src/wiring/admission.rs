@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use keyturn_api::{ApiError, ErrorCode};
+use keyturn_api::{ApiError, ErrorCode, LogInclusion, LogProofs};
+use keyturn_chain::{AccountId, LogKey, Reference};
 use keyturn_ledger::{Admissibility, Bundle};
 use keyturn_mempool::admission::{
     Admission, Census, Check, Lookups, Output, Reply, RequestId, Ticket, catching_up,
 };
+use keyturn_storage::ReferenceLog;
 
 use crate::executor::{Applied, Shared};
 use crate::{Input, Standing, Status};
@@ -27,11 +29,48 @@ pub fn census(ledger: &Shared) -> Option<Census> {
     look_at(ledger, |applied| Census::of(&applied.state)).ok()
 }
 
-/// For [`Admission::checked`]. The ledger is free again while the signatures are verified, on
-/// up to `cores` threads.
-pub fn judge(ledger: &Shared, check: &Check, cores: usize) -> Result<Vec<Admissibility>, ApiError> {
-    let admitting = look_at(ledger, |applied| applied.state.admit_many(&check.transfers))?;
+/// For [`Admission::checked`]. The ledger is free again while the references are looked up, and while
+/// the signatures are verified, on up to `cores` threads.
+pub fn judge(
+    (ledger, log): (&Shared, &dyn ReferenceLog),
+    check: &Check,
+    cores: usize,
+) -> Result<Vec<Admissibility>, ApiError> {
+    let mut admitting = look_at(ledger, |applied| applied.state.admit_many(&check.transfers))?;
+    if let Some(query) = admitting.query() {
+        admitting.take_answer(log.answer(query).ok_or_else(lacks_references)?);
+    }
     Ok(admitting.on_cores(cores).verify_members(&check.transfers))
+}
+
+/// What a node says while it cannot tell which lasting references are used.
+pub fn lacks_references() -> ApiError {
+    ErrorCode::CatchingUp
+        .because("catching up: the node is fetching or indexing the log of references")
+}
+
+/// Proves those of a sender's `references` that the ledger's log has, each by its place among them.
+/// `None` means that it has none.
+pub fn prove_uses(
+    (ledger, log): (&Shared, &dyn ReferenceLog),
+    sender: &AccountId,
+    references: &[Reference],
+) -> Result<Option<LogProofs>, ApiError> {
+    let known = look_at(ledger, |Applied { state, header, .. }| {
+        Some((header.clone()?, state.prove_account(sender)?, state.log()?.frontier.clone()))
+    })?;
+    let Some((header, sender, tree)) = known else { return Ok(None) };
+    let keys = references.iter().map(|&reference| LogKey { sender: sender.position, reference });
+    let uses = log.find(&Vec::from_iter(keys)).ok().filter(|it| it.through >= header.height);
+    let mut inclusions = Vec::new();
+    for (at, found) in (0..).zip(uses.ok_or_else(lacks_references)?.entries) {
+        let Some((index, entry)) = found.filter(|(index, _)| *index < tree.size()) else {
+            continue;
+        };
+        let path = log.path(index, &tree).map_err(|_| lacks_references())?;
+        inclusions.push((at, LogInclusion { entry, index, path }));
+    }
+    Ok((!inclusions.is_empty()).then_some(LogProofs { header, sender, inclusions }))
 }
 
 /// What a shell carries for admission: to a request's client, or to the replica.

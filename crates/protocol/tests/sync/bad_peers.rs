@@ -143,6 +143,7 @@ fn certificates(reply: &mut Reply) -> Vec<&mut Certificate> {
         | Reply::NextCommittee(_)
         | Reply::EpochStart(_)
         | Reply::Promise(_)
+        | Reply::LogSegment(_)
         | Reply::Stock { .. } => Vec::new(),
     }
 }

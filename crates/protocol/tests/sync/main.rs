@@ -10,6 +10,7 @@ mod increments;
 mod network;
 mod node;
 mod passing;
+mod references;
 mod restarts;
 mod serving;
 mod signatures;

@@ -35,7 +35,7 @@ pub fn secret(scheme: Scheme, name: &str, number: u32) -> SecretKey {
     SecretKey::from_seed(scheme, &Hash::raw(format!("{name} {number}").as_bytes()).0)
 }
 
-fn account(number: u32) -> Signer {
+pub fn account(number: u32) -> Signer {
     secret(Scheme::ED25519, "account", number % ACCOUNTS).into()
 }
 
@@ -54,6 +54,10 @@ impl Network {
 
     /// Beside those that pay each other, it has this many accounts that do nothing.
     pub fn with_idle_accounts(idle: u32) -> Self {
+        Self::of(ProtocolVersion::FIRST, idle)
+    }
+
+    pub fn of(version: ProtocolVersion, idle: u32) -> Self {
         let schemes = [Scheme::ED25519, Scheme::ML_DSA_65];
         let keyring = |id| Keyring(schemes.map(|scheme| secret(scheme, "validator", id)).into());
         let keyrings: Vec<_> = (0..VALIDATORS).map(keyring).collect();
@@ -65,7 +69,7 @@ impl Network {
         let accounts = || signers.iter().map(|signer| (signer.keys(), Amount(1 << 30)));
         let (founders, funds) = (keyrings.iter().map(founder).collect(), allocation(accounts()));
         let genesis = Genesis::new("test".to_owned(), 0, founders, funds.unwrap());
-        let genesis = Genesis { epoch_blocks: 10, window_blocks: 10, ..genesis };
+        let genesis = Genesis { epoch_blocks: 10, window_blocks: 10, version, ..genesis };
         let disk = MemoryChain::new(&genesis);
         let state = State::genesis(&genesis, accounts()).unwrap();
         disk.put_snapshot(Height::GENESIS, state.freeze().into_parts());

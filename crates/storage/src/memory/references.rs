@@ -167,8 +167,10 @@ impl ReferenceLog for MemoryLog {
         self.0.lock().found_damaged.first().copied()
     }
 
-    fn mend(&self, segment: u64, _: &[LogEntry]) -> io::Result<()> {
-        let held = &mut *self.0.lock();
+    fn mend(&self, segment: u64, entries: &[LogEntry]) -> io::Result<()> {
+        let (held, first) = (&mut *self.0.lock(), (segment * LogSegment::ENTRIES) as usize);
+        let is_same = held.entries.lock().list[first..].iter().zip(entries).all(|(a, b)| a == b);
+        assert!(is_same, "a segment is mended with the entries that it had");
         held.spoilt.remove(&segment);
         held.found_damaged.remove(&segment);
         Ok(())

@@ -55,6 +55,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(transfers::submit))
         .routes(routes!(transfers::transfer))
         .routes(routes!(transfers::reference))
+        .routes(routes!(transfers::log_entry))
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::standings))
         .routes(routes!(accounts::supply))

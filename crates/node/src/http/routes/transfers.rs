@@ -31,7 +31,8 @@ const JSON_COPIES: usize = 8;
 
 /// Submits one or many signed transfers, and answers after the commit with a result for each payment.
 ///
-/// A resend gets the first receipt. In binary, the body is a list of transfers; the status comes as
+/// A resend gets the first receipt, or a proof from the log if the node lacks that block.
+/// In binary, the body is a list of transfers; the status comes as
 /// soon as the node has taken them, and frames of results follow.
 #[utoipa::path(
     post, path = paths::TRANSFERS, tag = "transfers",
@@ -225,11 +226,47 @@ pub async fn reference(
     app.require_current(query.stale).await?;
     let from = query.from.unwrap_or_default();
     let (tip, held) = reader.ledger(|at| (at.height, at.state.find(&sender, &reference)))?;
+    let held = match held {
+        // That is the last use, and spares a search of all history.
+        None => reader
+            .prove_uses(sender, vec![reference])
+            .await
+            .ok()
+            .flatten()
+            .map(|it| it.inclusions[0].1.entry.place()),
+        held => held,
+    };
     let (height, position) = match held.filter(|place| place.height >= from) {
         Some(place) => (place.height, place.position),
         None => reader.find_reference(sender, reference, from..=tip).await?,
     };
     record(&reader, height, position).await
+}
+
+/// What became of a lasting reference, proved from the log. A node needs no body for this.
+///
+/// The log has each reference that was used under protocol version 5 or later. Nothing proves that it
+/// lacks one.
+#[utoipa::path(
+    get, path = paths::LOG_ENTRY, tag = "transfers",
+    params(
+        ("id" = String, Path, description = "The sender's account."),
+        ("reference" = String, Path, description = "The reference that the sender chose."),
+    ),
+    responses((status = OK, body = LogRecord)),
+)]
+pub async fn log_entry(
+    Path((sender, reference)): Path<(AccountId, Reference)>,
+    blocks: HeldBlocks,
+) -> Answer<Json<LogRecord>> {
+    let search = async |reader: Reader| {
+        let absent = || ErrorCode::NotFound.because("the log has no such reference");
+        let proofs = reader.prove_uses(sender, vec![reference]).await?;
+        let LogProofs { header, sender, mut inclusions } = proofs.ok_or_else(absent)?;
+        let (_, inclusion) = inclusions.pop().ok_or_else(absent)?;
+        Ok(Json(LogRecord::new(inclusion.proof(&sender), header)))
+    };
+    blocks.find(search).await
 }
 
 async fn record(reader: &Reader, height: Height, position: u32) -> Answer<Json<TransferRecord>> {

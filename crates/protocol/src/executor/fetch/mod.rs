@@ -9,6 +9,7 @@ mod certificates;
 mod fetcher;
 mod fork;
 mod headers;
+mod log;
 mod mend;
 mod past;
 mod peers;

@@ -11,6 +11,7 @@ use keyturn_storage::KeptBlocks;
 use super::backfill::Backfill;
 use super::bodies::{Bodies, Copies};
 use super::headers::Headers;
+use super::log::LogFetch;
 use super::past::Past;
 use super::peers::Peers;
 use super::snapshot::Snapshot;
@@ -35,6 +36,7 @@ pub(crate) struct Fetcher {
     past: Past,
     bodies: Bodies,
     snapshot: Snapshot,
+    log: LogFetch,
     backfill: Backfill,
     /// As [`Task::FetchUpTo`](crate::Task::FetchUpTo) has last said.
     pub last_to_fetch: Option<Height>,
@@ -58,6 +60,7 @@ impl Fetcher {
             headers: Headers::default(),
             bodies: Bodies::new(genesis, settings.archive),
             snapshot: Snapshot::IDLE,
+            log: LogFetch::default(),
             backfill: Backfill::new(KeptBlocks {
                 bodies: settings.body_blocks,
                 signatures: settings.signature_blocks,
@@ -109,6 +112,7 @@ impl Fetcher {
         if is_unfinished || self.headers.has_work(chain) {
             self.peers.wake_by(Duration::ZERO);
         }
+        self.log.step(chain, applied_state, &mut self.peers)?;
         if applied_state.height() == Some(chain.height()) {
             let filled =
                 self.backfill.step((chain, applied_state), &mut self.peers, &mut self.bodies, out);

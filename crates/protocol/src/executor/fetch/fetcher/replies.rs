@@ -126,6 +126,9 @@ impl Fetcher {
             (Ask::Part { height, index }, Reply::Part(part)) => {
                 self.snapshot.on_part((chain, applied_state), now, (height, index), &part)
             }
+            (Ask::LogSegment { number, size }, Reply::LogSegment(segment)) => {
+                self.log.on_segment((number, size), segment)
+            }
             (Ask::Certificate { height }, Reply::Certificate(certificate)) => {
                 self.bodies.lacking.on_certificate(chain, height, certificate)
             }

@@ -1,0 +1,68 @@
+//! Faults of the log of references and of its index cost time, and never a right answer.
+
+use keyturn_crypto::ProtocolVersion;
+use keyturn_lab::sim::{Setup, Simulation};
+use keyturn_storage::{MemoryLog, ReferenceLog};
+
+use crate::running_with;
+
+const ALL: [usize; 4] = [0, 1, 2, 3];
+
+/// A network whose first references are older than its window.
+fn aged(seed: u64) -> Simulation {
+    let mut network = running_with(seed, Setup { version: ProtocolVersion::V5, ..Setup::new(4) });
+    network.set_load(100);
+    run_two_windows(&mut network);
+    network
+}
+
+fn run_two_windows(network: &mut Simulation) {
+    network.run_until(network.height() + 2 * network.genesis().window_blocks);
+}
+
+/// Every node has the whole log again, and gets a payment settled.
+fn recovers(network: &mut Simulation) {
+    let height = network.height();
+    network.wait_for(|it| ALL.iter().all(|&at| it.chain_of(at).log().through() >= Some(height)));
+    network.wait_until_voting(ALL);
+    for machine in ALL {
+        let reference = network.pay_at(machine);
+        network.wait_for(|it| it.outcome_of(reference).is_some());
+    }
+    run_two_windows(network);
+    network.audit();
+}
+
+#[test]
+fn a_node_whose_index_stalls_follows_the_chain_and_comes_back() {
+    for seed in 0..3 {
+        let mut network = aged(seed);
+        network.chain_of(3).log().stall_index(true);
+        let stalled_at = network.height();
+        run_two_windows(&mut network);
+        run_two_windows(&mut network);
+        let (height, window) = (network.height(), network.genesis().window_blocks);
+        assert!(network.chain_of(3).log().through() < Some(stalled_at + window));
+        network.wait_for(|it| it.status(3).open_height > height);
+        network.chain_of(3).log().stall_index(false);
+        recovers(&mut network);
+    }
+}
+
+#[test]
+fn a_power_cut_that_harms_every_nodes_log_or_index_needs_no_operator() {
+    let harms: [fn(&MemoryLog); 4] = [
+        MemoryLog::lose_index,
+        |log| log.cut(0),
+        |log| log.cut(log.size() / 2),
+        |log| log.spoil(0),
+    ];
+    for (seed, harm) in (0..).zip(harms) {
+        let mut network = aged(seed);
+        network.wait_for(|it| ALL.iter().all(|&at| it.chain_of(at).backup().log().size() > 1));
+        network.cut_power(ALL);
+        ALL.iter().for_each(|&machine| harm(&network.chain_of(machine).log()));
+        network.start(ALL);
+        recovers(&mut network);
+    }
+}
