@@ -5,6 +5,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use keyturn_chain::{LogKey, Reference};
+use keyturn_store::TableSizes;
 use rustix::fs::{Advice, fadvise};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
@@ -13,29 +15,34 @@ const SENDERS: u64 = 1_000_000;
 /// One look-up in so many is of a reference that was used.
 const REPEAT_EVERY: u64 = 100;
 
-/// An account's number, most significant byte first, and a reference.
-pub type Key = [u8; 20];
+/// So many are added at a time before the first block.
+const FILL_STEP: usize = 100_000;
 
-/// A table from each key to its place in the log.
-pub trait Contender: Sized {
-    fn open(dir: &Path) -> Result<Self>;
-    /// Takes the first keys, which rise, in the quickest way that it has.
-    fn fill(&mut self, keys: impl Iterator<Item = (Key, u64)>) -> Result<()>;
-    /// Takes again those of the first `size` keys that it had only in memory.
-    fn recover(&mut self, _keys: Keys, _size: u64) {}
-    /// Does what it would do in the background after a start.
-    fn warm(&mut self) -> Result<()> {
-        Ok(())
-    }
-    fn insert(&mut self, keys: impl Iterator<Item = (Key, u64)>) -> Result<()>;
-    fn find(&self, keys: &[Key]) -> Result<Vec<Option<u64>>>;
+/// A table from each key to its index in the log.
+pub trait Store: Sized {
+    /// How many new keys of one block it may take for old ones.
+    const MOST_COLLISIONS: usize = 0;
+
+    fn open(dir: &Path, sizes: TableSizes) -> Result<Self>;
+    /// Takes those of the first `size` keys that it lacks.
+    fn grow_to(&self, keys: Keys, size: u64) -> Result<()>;
+    /// Does a step of a node's background work, and says whether more waits.
+    fn maintain(&self) -> Result<bool>;
+    fn find(&self, keys: &[LogKey]) -> Result<Vec<Option<u64>>>;
 }
 
-/// The keys of one run. The first `held` rise, and the later ones fall anywhere among them.
+/// The keys of one run.
 #[derive(Clone, Copy)]
 pub struct Keys {
-    pub held: u64,
     pub seed: u64,
+}
+
+pub struct Plan {
+    pub keys: Keys,
+    pub sizes: TableSizes,
+    pub references: u64,
+    pub rates: Vec<u64>,
+    pub blocks: u64,
 }
 
 impl Keys {
@@ -44,20 +51,12 @@ impl Keys {
         ((wide >> 64) as u64 ^ wide as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9)
     }
 
-    fn at(self, place: u64) -> Key {
-        let rank = match place < self.held {
-            true => place * (u64::MAX / self.held),
-            false => self.scatter(!place),
-        };
-        let spread = u128::from(rank) * u128::from(SENDERS);
-        let mut key = [0; 20];
-        key[..12].copy_from_slice(&spread.to_be_bytes()[4..]);
-        key[12..].copy_from_slice(&self.scatter(place).to_be_bytes());
-        key
-    }
-
-    pub fn each(self, places: Range<u64>) -> impl Iterator<Item = (Key, u64)> {
-        places.map(move |place| (self.at(place), place))
+    pub fn at(self, index: u64) -> LogKey {
+        let reference = u128::from(self.scatter(index)) << 64 | u128::from(index);
+        LogKey {
+            sender: (self.scatter(!index) % SENDERS) as u32,
+            reference: Reference(reference.to_be_bytes()),
+        }
     }
 }
 
@@ -89,13 +88,16 @@ struct AtRate {
     bytes_written: f64,
 }
 
-pub fn run<C: Contender>(dir: &Path, keys: Keys, rates: &[u64], blocks: u64) -> Result<Figures> {
-    let (start, mut store) = (Usage::now()?, C::open(dir)?);
-    store.fill(keys.each(0..keys.held))?;
-    drop(store);
-    let mut store: C = reopen(dir, keys, keys.held)?;
-    store.warm()?;
-    let (fill, mut size, mut at_rates) = (start.until_now()?, keys.held, Vec::new());
+pub fn run<S: Store>(dir: &Path, plan: &Plan) -> Result<Figures> {
+    let Plan { keys, sizes, references, ref rates, blocks } = *plan;
+    let (start, store) = (Usage::now()?, S::open(dir, sizes)?);
+    let grow_to = |size| {
+        store.grow_to(keys, size)?;
+        while store.maintain()? {}
+        anyhow::Ok(())
+    };
+    (0..references).step_by(FILL_STEP).chain([references]).try_for_each(grow_to)?;
+    let (fill, mut size, mut at_rates) = (start.until_now()?, references, Vec::new());
     for &rate in rates {
         let (count, start) = (rate.div_ceil(2), Usage::now()?);
         let (mut waits, mut find_cpu, mut own_cpu) = (Vec::new(), Duration::ZERO, Duration::ZERO);
@@ -107,8 +109,8 @@ pub fn run<C: Contender>(dir: &Path, keys: Keys, rates: &[u64], blocks: u64) -> 
             waits.push(began.elapsed());
             find_cpu += cpu(ClockId::ThreadCPUTime) - evicted;
             own_cpu += evicted - before;
-            store.insert(keys.each(size..size + count))?;
             size += count;
+            grow_to(size)?;
         }
         let used = start.until_now()?;
         let each = |total: f64| rounded(total / (count * blocks) as f64);
@@ -126,11 +128,12 @@ pub fn run<C: Contender>(dir: &Path, keys: Keys, rates: &[u64], blocks: u64) -> 
     }
     drop(store);
     let (disk_bytes, start) = (evict(dir)?, Usage::now()?);
-    let store: C = reopen(dir, keys, size)?;
+    let store = S::open(dir, sizes)?;
+    store.grow_to(keys, size)?;
     look_up(&store, keys, size..size + rates.first().map_or(1, |rate| rate.div_ceil(2)))?;
     let restart = start.until_now()?;
     Ok(Figures {
-        references: keys.held,
+        references,
         fill_s: rounded(fill.wall.as_secs_f64()),
         fill_cpu_s: rounded(fill.cpu.as_secs_f64()),
         rates: at_rates,
@@ -142,19 +145,21 @@ pub fn run<C: Contender>(dir: &Path, keys: Keys, rates: &[u64], blocks: u64) -> 
     })
 }
 
-fn reopen<C: Contender>(dir: &Path, keys: Keys, size: u64) -> Result<C> {
-    let mut store = C::open(dir)?;
-    store.recover(keys, size);
-    Ok(store)
-}
-
 /// Looks up the keys of the `new` places and some earlier ones, and checks every answer.
-fn look_up(store: &impl Contender, keys: Keys, new: Range<u64>) -> Result<()> {
+fn look_up<S: Store>(store: &S, keys: Keys, new: Range<u64>) -> Result<()> {
     let repeats = new.clone().step_by(REPEAT_EVERY as usize).map(|at| keys.scatter(at) % new.start);
     let places = Vec::from_iter(new.clone().chain(repeats));
     let found = store.find(&Vec::from_iter(places.iter().map(|&place| keys.at(place))))?;
-    let expected = places.iter().map(|&place| (place < new.start).then_some(place));
-    ensure!(found.into_iter().eq(expected), "a look-up gave a wrong answer");
+    // The index alone may name another key with the same hash, which the log would rule out.
+    let wrong = Vec::from_iter(
+        places
+            .iter()
+            .zip(found)
+            .filter(|&(&place, found)| found != (place < new.start).then_some(place)),
+    );
+    let are_collisions =
+        wrong.len() <= S::MOST_COLLISIONS && wrong.iter().all(|(place, _)| **place >= new.start);
+    ensure!(are_collisions, "a look-up gave a wrong answer");
     Ok(())
 }
 
