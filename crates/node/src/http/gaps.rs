@@ -23,7 +23,7 @@ impl App {
         let newest = |heights: &RangeSet<u64>| {
             Some(Height(heights.last()?.start)..=Height(heights.last()?.end - 1))
         };
-        // Clients of earlier releases refuse a status with a kind that they do not know.
+        // Clients of release 0.3 refuse a status with a kind that they do not know.
         let unsigned = newest(&missing.signatures).map(|heights| {
             let gap = self.gap(HistoryKind::Bodies, heights);
             HistoryGap {

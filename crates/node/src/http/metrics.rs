@@ -12,6 +12,7 @@ use keyturn_ledger::Holding;
 use keyturn_mempool::admission::Admission;
 use keyturn_protocol::executor::Committed;
 use keyturn_protocol::{Event, Standing};
+use keyturn_storage::ChainReader;
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -186,6 +187,16 @@ impl Scrape {
         self.gauge("history_gaps", help, status.history_gaps.len() as u64);
         let help = "Epochs that it would prune if a peer said that it keeps them for good";
         self.gauge("epochs_without_keeper", help, app.handle.store.epochs_without_keeper());
+        let (log, unindexed) =
+            (app.handle.store.references(), app.handle.store.unindexed_references());
+        let used = app.reader.ledger(|at| at.state.log().map_or(0, |log| log.frontier.size()));
+        self.gauge(
+            "references",
+            "The lasting references that the chain has used",
+            used.unwrap_or(0),
+        );
+        self.gauge("references_stored", "Those that its log holds", log.size());
+        self.gauge("references_indexed", "Those that its index holds", log.size() - unindexed);
         let room = app.handle.store.disk_room();
         if let Some(room) = room {
             self.gauge("disk_free_bytes", "The free room where its data is", room.free_bytes);

@@ -173,6 +173,11 @@ impl ChainStore {
         Ok(store)
     }
 
+    /// How many entries of the log of references its index has yet to take.
+    pub fn unindexed_references(&self) -> u64 {
+        self.0.references.unindexed()
+    }
+
     /// As [`Self::maintain`] last found it.
     pub fn disk_room(&self) -> Option<DiskRoom> {
         self.0.disk.room()

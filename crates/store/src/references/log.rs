@@ -83,6 +83,11 @@ impl Log {
         Ok(entries)
     }
 
+    /// Has the system fetch an entry in the background.
+    pub fn read_ahead(&self, index: u64) {
+        self.pages.read_ahead(index / LOG_PAGE_ENTRIES);
+    }
+
     pub fn subtree(&self, indexes: Range<u64>) -> io::Result<Hash> {
         if indexes.end - indexes.start < LOG_PAGE_ENTRIES {
             return Ok(Levels::new(merkle::leaves(self.entries(indexes)?)).root());

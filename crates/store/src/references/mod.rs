@@ -110,6 +110,7 @@ impl ReferenceLog for References {
     fn search(&self, keys: &[LogKey]) -> io::Result<(u64, Vec<Option<Logged>>)> {
         let (searched, candidates) = self.index.find(keys.iter().map(LogKey::to_bytes))?;
         let mut found = vec![None; keys.len()];
+        candidates.iter().for_each(|(_, index)| self.log.read_ahead(*index));
         for (at, index) in candidates {
             let entry = self.log.entries(index..index + 1)?[0];
             if entry.key == keys[at] {

@@ -83,6 +83,10 @@ impl Pages {
         self.frame(page, page_start(page), PAGE_BYTES)
     }
 
+    pub fn read_ahead(&self, page: u64) {
+        cache::read_ahead(&self.file, page_start(page)..page_start(page + 1));
+    }
+
     /// The root of a whole subtree over `pages`.
     pub fn root(&self, pages: Range<u64>) -> io::Result<Hash> {
         let (last, level) = (pages.end - 1, u64::from((pages.end - pages.start).ilog2()));
