@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use keyturn::localnet::Init;
 use keyturn::operator::Terms;
 use keyturn_api::limits::{MAX_REQUEST_BYTES, MAX_TRANSFERS};
 use keyturn_api::paths::{self, fill};
@@ -10,7 +11,7 @@ use keyturn_api::{
 };
 use keyturn_chain::{Body, Certificate, HeaderRun, Height, History, encode};
 use keyturn_client::Frames;
-use keyturn_crypto::Suite;
+use keyturn_crypto::{ProtocolVersion, Suite};
 use serde_json::json;
 
 use crate::harness::{ACCOUNTS, BALANCE, Net, fits, settings, until};
@@ -26,7 +27,7 @@ async fn all<T: borsh::BorshDeserialize>(net: &Net, path: &str, from: u64, to: u
 
 #[tokio::test]
 async fn every_described_route_answers_as_described() {
-    let net = Net::up(&settings(1)).await;
+    let net = Net::up(&Init { protocol_version: Some(ProtocolVersion::V5), ..settings(1) }).await;
     let transfer = net.pay(0, 1, 5, 1);
     net.submit(0, &transfer).await.ok();
     let activation = net.localnet.migrate(Suite::HYBRID, Terms::default()).await.unwrap();
@@ -36,6 +37,7 @@ async fn every_described_route_answers_as_described() {
         fill(paths::ACCOUNT, sender),
         format!("{}?ids={sender},{}", paths::STANDINGS, "ab".repeat(32)),
         fill(&fill(paths::REFERENCE, sender), transfer.order.reference),
+        fill(&fill(paths::LOG_ENTRY, sender), transfer.order.reference),
         fill(paths::STATEMENT, sender),
         fill(paths::SENT, sender) + &format!("?from=1&to={tip}"),
         fill(paths::BLOCK, 0),
@@ -207,7 +209,7 @@ async fn the_stream_in_json_resumes_at_any_height() {
 
 #[tokio::test]
 async fn the_archive_routes_prove_the_chain_from_genesis() {
-    let net = Net::up(&keyturn::localnet::Init { keep_certificates: true, ..settings(1) }).await;
+    let net = Net::up(&Init { keep_certificates: true, ..settings(1) }).await;
     net.reach(0, Height(25)).await;
     let (schedule, epochs) = (net.schedule().await, net.genesis.epochs());
     let mut history = History::new(epochs, net.genesis.hash());

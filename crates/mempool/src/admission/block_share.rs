@@ -24,10 +24,15 @@ impl BlockShare {
     /// one it may hold only a lane's part of that, which then grows by a quarter with each block.
     pub fn adapt(&mut self, block: &Body, Census { capacity, lanes, .. }: Census) -> bool {
         let openings = block.transfers.iter().filter(|(it, _)| is_opening(it)).count();
-        // A long bulk is dropped whole, so room that is too small for one counts as used.
-        let outcomes = block.transfers.len() + Order::MAX_MEMBERS - 1;
+        let lasting = block.transfers.iter().filter(|(it, _)| it.order.details.created.is_none());
+        let counts =
+            [(lasting.count(), capacity.lasting), (block.transfers.len(), capacity.outcomes)];
+        let fullness =
+            |&(used, limit): &(usize, usize)| ((used as u128) << u64::BITS) / limit as u128;
+        let (payments, room) = counts.into_iter().max_by_key(fullness).expect("there are two");
         let measures = [
-            (&mut self.most.transfers, outcomes, capacity.outcomes),
+            // A long bulk is dropped whole, so room that is too small for one counts as used.
+            (&mut self.most.transfers, payments + Order::MAX_MEMBERS - 1, room),
             (&mut self.most.openings, openings, capacity.openings),
         ];
         let mut is_full = false;

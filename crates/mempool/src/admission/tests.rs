@@ -522,6 +522,18 @@ fn an_opening_that_reaches_no_block_is_handed_back_unless_blocks_are_full_of_ope
 }
 
 #[test]
+fn a_payment_is_kept_while_blocks_are_full_of_lasting_references() {
+    for (created, is_kept) in [(None, true), (Some(1), false)] {
+        let (mut entry, mut other) = (Entry::new(), pay(9, 5));
+        (entry.census.capacity.lasting, other.order.details.created) = (1000, created);
+        let call = entry.send(&[&pay(1, 5)]);
+        entry.admit_all();
+        (0..6).for_each(|_| _ = entry.commit(&[&other; 1000]));
+        assert_eq!(entry.results(call).is_empty(), is_kept);
+    }
+}
+
+#[test]
 fn what_full_blocks_drop_is_not_handed_back_and_a_light_client_is_offered_again_first() {
     let (mut entry, flood, light) = (Entry::new(), [opening(0), opening(1)], pay(1, 5));
     entry.commit(&[]);
