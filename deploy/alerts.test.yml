@@ -272,6 +272,8 @@ tests:
       - {series: 'keyturn_archive_failing{instance="slow"}', values: 0+0x70}
       - {series: 'keyturn_archive_epochs_behind{instance="slow"}', values: 5+0x70}
       - {series: 'keyturn_archive_damage_total{instance="slow"}', values: 0+0x30 1+0x40}
+      - {series: 'keyturn_archive_forked{instance="slow"}', values: 0+0x30 1+0x40}
+      - {series: 'keyturn_archive_unpruned_cold_epochs{instance="slow"}', values: 0+0x30 1+0x40}
       - {series: 'keyturn_archive_gaps{instance="slow"}', values: 0+0x30 1+0x40}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -281,3 +283,5 @@ tests:
           - {labels: '{alertname="KeyturnArchiveBehind"}', value: 1}
           - {labels: '{alertname="KeyturnArchiveDamaged"}', value: 1}
           - {labels: '{alertname="KeyturnArchiveHasGaps"}', value: 1}
+          - {labels: '{alertname="KeyturnArchiveTooCold"}', value: 1}
+          - {labels: '{alertname="KeyturnArchiveForked"}', value: 1}

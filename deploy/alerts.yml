@@ -159,7 +159,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot read or write its archive"
-          description: "`keyturn status` has the cause. The node votes on and prunes nothing, so its disk fills."
+          description: "`keyturn status` has the cause, which may be a mount that does not answer. The node votes on and prunes nothing, so its disk fills."
       - alert: KeyturnArchiveBehind
         expr: keyturn_archive_epochs_behind > 2 and keyturn_archive_failing == 0
         for: 1h
@@ -179,7 +179,20 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The archive of {{ $labels.instance }} lacks history that the node cannot supply"
-          description: "`keyturn status` names the heights. Add a node or an archive that has them to `mend_from` in config.toml, and restart."
+          description: "`keyturn status` names the heights. Add a node that has them to `peers`, or an archive to `mend_from` and restart."
+      - alert: KeyturnArchiveTooCold
+        expr: keyturn_archive_unpruned_cold_epochs > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot prune {{ $value }} epochs that are in cold storage"
+          description: It cannot read them back, so its disk fills. Restore them and restart the node, and let the bucket's lifecycle rule wait longer than the node's retention.
+      - alert: KeyturnArchiveForked
+        expr: keyturn_archive_forked == 1
+        labels: {severity: page}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} holds two histories"
+          description: The chain has forked, or has gone on without blocks that it had committed. The archive keeps both. `keyturn audit` names a block of each, so audit each with `--checkpoint`.
 
   - name: keyturn-migration
     rules:

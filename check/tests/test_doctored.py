@@ -665,7 +665,8 @@ def a_failed_store_goes_unreported(r: Record) -> Record:
 @breaks(archives.prunes_only_what_is_stored, "the store lacked")
 def a_node_trusts_a_write_that_was_not_kept(r: Record) -> Record:
     old = last(r, "store")
-    kept = [change for change in old.answer["changes"] if "000000000005.bodies" not in change[2]]
+    fifth = f"parts/{6 * Facts(r).genesis.epoch_blocks - 1:012}"
+    kept = [c for c in old.answer["changes"] if not (fifth in c[2] and c[2].endswith(".bodies"))]
     return answering(r, old, changes=kept)
 
 

@@ -61,11 +61,11 @@ async def damaged_store(f: Faults) -> None:
     await f.blocks(max(0, 3 * EPOCH_BLOCKS - f.tap.height))
     await _await_archived(f)
     objects = f.net.store.objects
-    lost, changed = f.random.sample([f"main/bodies/{epoch:012}.bodies" for epoch in range(3)], 2)
+    first = sorted(key for key in objects if key.endswith(".bodies"))[:3]
+    lost, changed = f.random.sample(first, 2)
     async with f.noted("damaged_store", f.net.archivers):
-        objects.pop(lost, None)
-        if changed in objects:
-            objects[changed] = garbled(objects[changed])
+        del objects[lost]
+        objects[changed] = garbled(objects[changed])
 
 
 async def inspect_the_store(f: Faults) -> None:

@@ -49,12 +49,20 @@ def prunes_only_what_is_stored(facts: Facts, tally: Tally) -> None:
 
 def _whole_by(facts: Facts, report: Exchange) -> list[float]:
     """For each epoch, when the store had been given the headers and bodies up to its end."""
-    first: dict[str, float] = {}
+    size, first = facts.genesis.epoch_blocks, dict[tuple[str, int], float]()
     for time, _, key in report.answer["changes"]:
-        first.setdefault(key, time)
-    epochs = range(len(facts.headers) // facts.genesis.epoch_blocks + 1)
-    keys = ((f"main/{kind}/{e:012}.{kind}" for kind in ("headers", "bodies")) for e in epochs)
-    return list(accumulate((max(first.get(key, math.inf) for key in two) for two in keys), max))
+        name, _, kind = key.rpartition("/")[2].partition(".")
+        if kind in ("headers", "bodies"):
+            start, end, *_ = name.split("-")
+            for height in range(int(start), int(end if kind == "bodies" else start) + 1):
+                first.setdefault((kind, height), time)
+
+    def whole_at(epoch: int) -> float:
+        heights = range(max(1, epoch * size), (epoch + 1) * size)
+        needed = [("headers", heights[-1]), *(("bodies", height) for height in heights)]
+        return max(first.get(item, math.inf) for item in needed)
+
+    return list(accumulate(map(whole_at, range(len(facts.headers) // size + 1)), max))
 
 
 def history_outlasts_the_store(facts: Facts, tally: Tally) -> None:

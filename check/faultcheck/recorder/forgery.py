@@ -63,7 +63,7 @@ async def audit_forgeries(tap: Tap, genesis: Path) -> None:
             await audit({"forgery": name, "anchored": True, "at": 1}, "--checkpoint", checkpoint)
         for era in true["eras"]:
             epoch = era["from_height"] // tap.genesis.epoch_blocks
-            path = Path(archive, f"headers/{epoch:012}.headers")
+            path = sorted(Path(archive).glob("manifests/*.headers"))[epoch]
             original = path.read_bytes()
             for name, forge in FORGERIES.items():
                 path.write_bytes(_resealed(original, forge))

@@ -1,5 +1,5 @@
-//! Whose archive a place is. A writer replaces what it takes for damage, so it must not start on
-//! another network's objects, or on files that only have the same names, as a node's own do.
+//! Whose archive a place is. A writer must not start among files that have another use, and a node
+//! must not prune into a bare mount point, an export, or an older copy of its archive.
 
 use std::io;
 use std::path::Path;
@@ -7,30 +7,45 @@ use std::path::Path;
 use bytes::Bytes;
 use keyturn_chain::{Format, Genesis};
 use keyturn_crypto::Hash;
+use keyturn_history::{Span, Witnesses};
+use keyturn_store::Preamble;
 
-use crate::bucket::{damaged, if_present, is_loss};
-use crate::index::Span;
-use crate::{Archive, Kind};
+use crate::errors::{damaged, if_present};
+use crate::index::IndexId;
+use crate::names::{self, GENESIS, MANIFESTS, NODES, PARTS};
+use crate::{Archive, Kind, Lineage, if_intact, is_cold, is_loss, old_layout};
 
-pub(crate) const GENESIS: &str = "genesis.json";
-/// Earlier releases take a place with an unknown name for no archive, unless that starts with a dot.
-pub(crate) const ID: &str = ".id";
-const ID_TAG: [u8; 4] = *b"arid";
-/// What an archive has at its top beside a folder for each [`Kind`], and what a file system puts there.
-const OTHER_NAMES: [&str; 4] = [GENESIS, "index", "damaged", "lost+found"];
+/// What an archive has at its top, and what a file system puts there.
+const NAMES: [&str; 5] = [GENESIS, MANIFESTS, PARTS, NODES, "lost+found"];
 const OF_ANOTHER_NETWORK: &str = "the archive is of another network";
 
-/// Random bytes that the first node gives an archive, which tell it from others of its network.
-pub type ArchiveId = Hash;
-
-fn is_own(name: &str) -> bool {
-    Kind::ALL.map(Kind::name).into_iter().chain(OTHER_NAMES).chain([ID]).any(|own| own == name)
+/// Random bytes that a node leaves in its archive as `nodes/ID`, to know it again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Mark {
+    /// The node has had no archive, and takes any place that is empty or of its network.
+    Drawn(Hash),
+    Left(Hash),
 }
 
-/// Whether the entry `name` belongs to an archive in `directory`. One mark may be a file of the user's.
+impl Mark {
+    pub fn id(self) -> Hash {
+        let (Self::Drawn(id) | Self::Left(id)) = self;
+        id
+    }
+
+    fn name(self) -> String {
+        format!("{NODES}/{}", self.id())
+    }
+}
+
+fn is_own(name: &str) -> bool {
+    NAMES.contains(&name) || old_layout::has_name(name)
+}
+
+/// Whether the entry `name` belongs to an archive in `directory`. One sign may be a file of the user's.
 pub fn keeps(directory: &Path, name: &str) -> bool {
-    let marks = [GENESIS, ID, Kind::Headers.name()].into_iter();
-    is_own(name) && marks.filter(|mark| directory.join(mark).exists()).count() > 1
+    let signs = [GENESIS, MANIFESTS, PARTS, old_layout::ID, Kind::Headers.name()].into_iter();
+    is_own(name) && signs.filter(|sign| directory.join(sign).exists()).count() > 1
 }
 
 fn genesis_file(genesis: &Genesis) -> io::Result<Bytes> {
@@ -39,6 +54,13 @@ fn genesis_file(genesis: &Genesis) -> io::Result<Bytes> {
 
 fn refuse(cause: impl Into<String>) -> io::Result<()> {
     Err(io::Error::new(io::ErrorKind::InvalidInput, cause.into()))
+}
+
+fn not_its_own(why: &str) -> io::Result<()> {
+    refuse(format!(
+        "the archive is not the one that this node has filled, since {why}: put that one back. \
+         Or, to use this place for good, remove archive.id and data/archive.roots and restart"
+    ))
 }
 
 impl Archive {
@@ -51,54 +73,99 @@ impl Archive {
         }
         if claimed.is_none() {
             self.require_own_objects()?;
-            self.bucket().create(GENESIS, genesis_file(genesis)?)?;
+            self.bucket().put(GENESIS, genesis_file(genesis)?, false)?;
             claimed = self.claimed_network()?;
         }
-        if claimed == Some(self.network()) { Ok(()) } else { refuse(OF_ANOTHER_NETWORK) }
-    }
-
-    /// Writes the genesis file over a damaged one, for a caller that knows whose archive this is.
-    pub fn mend_genesis(&self, genesis: &Genesis) -> io::Result<()> {
-        self.bucket().ensure(GENESIS, genesis_file(genesis)?)
-    }
-
-    /// Its id, unless it has none that is intact.
-    pub fn id(&self) -> io::Result<Option<ArchiveId>> {
-        match self.bucket().get(ID).and_then(|bytes| self.unwrap(ID_TAG, ID, &bytes)) {
-            Err(error) if is_loss(&error) => Ok(None),
-            id => id.map(Some),
+        match claimed {
+            Some(network) if network == self.network() => Ok(()),
+            Some(_) => refuse(OF_ANOTHER_NETWORK),
+            None => Err(io::Error::other(format!("{GENESIS} does not read back"))),
         }
     }
 
-    /// Gives it `id` unless it has one, and returns the one that it then has.
-    pub fn name(&self, id: ArchiveId) -> io::Result<ArchiveId> {
-        let bytes = self.wrap(ID_TAG, &id)?;
-        self.bucket().create(ID, bytes.clone())?;
-        self.id()?.map_or_else(|| self.bucket().ensure(ID, bytes).map(|()| id), Ok)
+    /// Fails unless the place is the archive that the node has written to, or the node has had none.
+    /// It then sees to the genesis file and to the node's mark.
+    pub(crate) fn recognize(
+        &self,
+        genesis: &Genesis,
+        mark: Mark,
+        (lineage, witnesses): (&dyn Lineage, &Witnesses),
+    ) -> io::Result<()> {
+        let network = match self.claimed_network() {
+            Err(error) if !is_loss(&error) && !is_cold(&error) => return Err(error),
+            network => network,
+        };
+        let is_marked = self.bucket().has(&mark.name())?;
+        // Release 0.3 gave an archive one id, which all its nodes kept.
+        if is_marked || (mark == Mark::Left(mark.id()) && self.old_id()? == Some(mark.id())) {
+            self.require_traces(lineage, witnesses)?;
+            match network {
+                Ok(Some(network)) if network != self.network() => refuse(OF_ANOTHER_NETWORK)?,
+                Ok(Some(_)) => {}
+                Err(error) if is_cold(&error) => {}
+                _ => self.bucket().ensure(GENESIS, genesis_file(genesis)?)?,
+            }
+        } else if mark == Mark::Drawn(mark.id()) && witnesses.first.is_none() {
+            self.claim(genesis)?;
+        } else if network?.is_none() {
+            not_its_own("it has no genesis.json")?;
+        } else if witnesses.first.is_none() {
+            not_its_own(&format!("it lacks {}", mark.name()))?;
+        } else {
+            // The mark is lost, and only nodes write indexes.
+            for &epoch in witnesses.first.iter().chain(&witnesses.newest) {
+                let [name, old] = IndexId::of(Span::epoch(epoch), lineage)?.root_names();
+                if !self.bucket().has(&name)? && !self.bucket().has(&old)? {
+                    not_its_own(&format!("it lacks epoch {epoch}, or is no node's archive"))?;
+                }
+            }
+            self.claim(genesis)?;
+        }
+        if !is_marked {
+            self.bucket().ensure(&mark.name(), self.wrap(*b"mark", 0, &mark.id())?)?;
+        }
+        Ok(())
     }
 
-    /// Whether a node has indexed `epoch` here.
-    pub fn has_index_of(&self, epoch: u64) -> io::Result<bool> {
-        Ok(self.bucket().size(&Span::epoch(epoch).root_name())?.is_some())
+    /// The same before and after each job, with a few small requests and no write.
+    pub(crate) fn require_own(
+        &self,
+        mark: Mark,
+        (lineage, witnesses): (&dyn Lineage, &Witnesses),
+    ) -> io::Result<()> {
+        match self.bucket().has(&mark.name())? {
+            true => self.require_traces(lineage, witnesses),
+            false => not_its_own(&format!("it lacks {}", mark.name())),
+        }
     }
 
-    /// Whether any of the objects is here that complete `epoch`.
-    pub fn has_trace_of(&self, epoch: u64) -> io::Result<bool> {
-        let (headers, bodies) =
-            (self.series(Kind::Headers, epoch), self.series(Kind::Bodies, epoch));
-        let has = |name: String| io::Result::Ok(self.bucket().size(&name)?.is_some());
-        Ok(has(headers.name(headers.first_key()))?
-            || has(bodies.table_name())?
-            || self.has_index_of(epoch)?)
+    fn require_traces(&self, lineage: &dyn Lineage, witnesses: &Witnesses) -> io::Result<()> {
+        for &epoch in &witnesses.newest {
+            // Damage to the disk may have taken the block by which it is named.
+            let Some(block) = if_present(lineage.end_of(epoch))? else { continue };
+            let has_manifest = || {
+                let before = epoch.checked_sub(1).map(|it| lineage.end_of(it)).transpose()?;
+                let parent = before.map_or(self.network(), |block| block.hash);
+                self.bucket().has(&names::RunId { last: block, parent }.name())
+            };
+            if !has_manifest().unwrap_or(false)
+                && self.bucket().list(&names::folder(block))?.is_empty()
+                && !self.has_old_trace_of(epoch)?
+            {
+                not_its_own(&format!("it lacks epoch {epoch}"))?;
+            }
+        }
+        Ok(())
     }
 
     /// An archive in use may have its owner's notes beside it. A node's home has a genesis file too,
     /// but no headers.
     fn require_no_other_use(&self, has_genesis: bool) -> io::Result<()> {
-        let names = self.bucket().names("")?;
-        let is_in_use = has_genesis && names.iter().any(|name| name == Kind::Headers.name());
+        let names = self.top_names()?;
+        let has_headers =
+            names.iter().any(|name| name == MANIFESTS || name == Kind::Headers.name());
         let is_expected = |name: &str| name.starts_with('.') || is_own(name);
-        match names.iter().find(|name| !is_in_use && !is_expected(name)) {
+        match names.iter().find(|name| !(has_genesis && has_headers || is_expected(name))) {
             Some(name) => refuse(format!(
                 "{} is not an archive, and it holds {name:?}: name a new or empty place",
                 self.bucket().location()
@@ -109,14 +176,15 @@ impl Archive {
 
     /// For an archive that has lost its genesis file. Each object names its network.
     fn require_own_objects(&self) -> io::Result<()> {
-        for kind in Kind::ALL {
-            let Some(&number) = self.numbers(kind)?.first() else { continue };
-            match self.series(kind, number).items::<()>().and_then(|mut it| it.next_payload()) {
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                    return refuse(format!("{OF_ANOTHER_NETWORK}: {error}"));
+        let manifests = self.bucket().list(MANIFESTS)?.into_iter().take(old_layout::KINDS.len());
+        for name in manifests.map(|name| format!("{MANIFESTS}/{name}")).chain(self.old_samples()?) {
+            let start = if_intact(self.bucket().get_range(&name, 0..Preamble::BYTES as u64))?;
+            for kind in old_layout::KINDS {
+                let start = start.as_deref().unwrap_or_default();
+                let found = Preamble::parse(Path::new(&name), kind.tag(), start)?;
+                if let Some(other) = found.filter(|found| found.owner != self.network()) {
+                    refuse(format!("{OF_ANOTHER_NETWORK}: {name} is of {}", other.owner))?;
                 }
-                Err(error) if !is_loss(&error) => return Err(error),
-                _ => {}
             }
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::io;
 use std::str::FromStr;
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Aws};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Aws, Checksum};
 use object_store::azure::{AzureConfigKey as Azure, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey as Google};
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
@@ -17,7 +17,7 @@ use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 pub type Variables = BTreeMap<String, String>;
 
 /// A store, and the texts that no message may repeat.
-pub(crate) type Connection = (Box<dyn ObjectStore>, Vec<String>);
+pub(crate) type Client = (Box<dyn ObjectStore>, Vec<String>);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Cloud {
@@ -38,7 +38,7 @@ impl Cloud {
     }
 
     /// It sends no request.
-    pub(crate) fn connect(self, bucket: &str, variables: &Variables) -> io::Result<Connection> {
+    pub(crate) fn connect(self, bucket: &str, variables: &Variables) -> io::Result<Client> {
         match self {
             Self::S3 => s3(bucket, variables),
             Self::Google => google(bucket, variables),
@@ -47,7 +47,7 @@ impl Cloud {
     }
 }
 
-fn s3(bucket: &str, variables: &Variables) -> io::Result<Connection> {
+fn s3(bucket: &str, variables: &Variables) -> io::Result<Client> {
     let settings = Settings::<Aws>::read("AWS_", variables);
     let sources: [&[_]; _] = [
         &[Aws::AccessKeyId],
@@ -64,12 +64,14 @@ fn s3(bucket: &str, variables: &Variables) -> io::Result<Connection> {
     let secrets = [Aws::AccessKeyId, Aws::SecretAccessKey, Aws::Token];
     let endpoint = settings.get(&Aws::S3Endpoint).or(settings.get(&Aws::Endpoint));
     let endpoint = Endpoint::parse("AWS_ENDPOINT_URL", endpoint)?;
-    let builder = settings.apply(AmazonS3Builder::new(), AmazonS3Builder::with_config);
+    // A bucket with Object Lock refuses a write that has no checksum.
+    let builder = AmazonS3Builder::new().with_checksum_algorithm(Checksum::SHA256);
+    let builder = settings.apply(builder, AmazonS3Builder::with_config);
     let builder = builder.with_allow_http(endpoint.is_plain).with_retry(retry());
     Ok((Box::new(builder.with_bucket_name(bucket).build()?), settings.secrets(&secrets, endpoint)))
 }
 
-fn google(bucket: &str, variables: &Variables) -> io::Result<Connection> {
+fn google(bucket: &str, variables: &Variables) -> io::Result<Client> {
     let settings = Settings::<Google>::read("GOOGLE_", variables);
     let sources: [&[_]; _] = [
         &[Google::ApplicationCredentials],
@@ -90,7 +92,7 @@ fn google(bucket: &str, variables: &Variables) -> io::Result<Connection> {
     Ok((Box::new(builder.with_bucket_name(bucket).build()?), settings.secrets(&secrets, endpoint)))
 }
 
-fn azure(container: &str, variables: &Variables) -> io::Result<Connection> {
+fn azure(container: &str, variables: &Variables) -> io::Result<Client> {
     let settings = Settings::<Azure>::read("AZURE_", variables);
     let sources: [&[_]; _] = [
         &[Azure::AccessKey],

@@ -1,205 +1,127 @@
 //! Completes a series. Uploads, exports, reading back, scrubbing and mending are all this one walk.
 //!
-//! A repair only adds. Most are a new part. Where the damaged frame is a part's first, that name is
-//! taken, so the part's other frames first go into new parts, and it is then replaced by one frame.
-//! All writers agree on that frame, so none can undo another's repair.
+//! What is lacking goes into new parts. Each ends with the frame that takes it past 8 MiB, or with the
+//! last of a run of lacking keys. So writers that find the same lacking write the same objects.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use bytes::Bytes;
+use keyturn_chain::Checkpoint;
+use keyturn_store::{Head, Preamble};
+use rangemap::RangeSet;
 
-use crate::bucket::{damaged, is_loss, is_unreadable};
-use crate::cursor::{Check, Cursor};
-use crate::part::{Frame, Part};
-use crate::{Place, Series};
+use crate::part::{Frame, Place};
+use crate::{Archive, Check, Kind, Supply, is_cold, is_loss, names};
 
-/// A part ends with the frame that takes it past this size. It goes up in one request, so a crash
-/// leaves it whole or absent, and an upload resumes with the next.
-pub(crate) const PART_BYTES: usize = 8 << 20;
-/// A walk replaces at most this many parts, and leaves any others to the next.
-const MAX_REPLACED: usize = 64;
+/// A part goes up in one request, so a crash leaves it whole or absent, and an upload resumes with
+/// the next.
+const PART_BYTES: usize = 8 << 20;
 
 /// What a series has of the keys that were walked.
 #[derive(Debug, Default)]
 pub struct Filled {
-    /// For each key, the place from which it was read and passed the check.
-    pub places: Vec<Option<Place>>,
-    /// The first damage that was met, whether or not it was mended. An [unreadable](is_unreadable)
-    /// object goes before any other.
+    /// The keys that were read and passed the check, each with its place.
+    pub(crate) places: Vec<(u64, Place)>,
+    /// The keys that neither the series nor the supply has.
+    pub lacking: RangeSet<u64>,
+    /// Whether the rest are in cold storage.
+    pub is_cold: bool,
+    /// Whether it had any of them before.
+    pub(crate) was_begun: bool,
+    /// The first damage that no other part made up for, whether or not it was then mended.
     pub damage: Option<io::Error>,
 }
 
 /// A value that is encoded already.
-#[derive(Debug)]
-pub struct Encoded(pub Bytes);
+struct Encoded<'a>(&'a [u8]);
 
-impl BorshSerialize for Encoded {
+impl BorshSerialize for Encoded<'_> {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&self.0)
+        writer.write_all(self.0)
     }
 }
 
-struct Walk<'a> {
-    series: &'a Series,
-    keys: Range<u64>,
-    supply: &'a mut dyn FnMut(u64) -> io::Result<Option<Bytes>>,
-    check: Check<'a>,
-    cursor: Cursor,
-    /// The parts that are to be replaced, each with the right payload of its first key.
-    condemned: BTreeMap<u64, (Option<Part>, Bytes)>,
-    /// The keys of the last part that it sent.
-    written: Range<u64>,
-    filled: Filled,
+/// The part that is being put together.
+struct Draft<'a> {
+    archive: &'a Archive,
+    kind: Kind,
+    block: Checkpoint,
+    bytes: Vec<u8>,
+    /// Each with the offset of its payload.
+    frames: Vec<(Head, u64)>,
 }
 
-/// Turns a loss into `None`.
-fn if_intact(frame: io::Result<Option<Frame>>) -> io::Result<Option<Frame>> {
-    frame.or_else(|error| if is_loss(&error) { Ok(None) } else { Err(error) })
-}
+impl Draft<'_> {
+    fn add(&mut self, key: u64, payload: &[u8], filled: &mut Filled) -> io::Result<()> {
+        if self.frames.last().is_some_and(|(last, _)| last.key + 1 != key) {
+            self.write(filled)?;
+        }
+        let preamble = Preamble::new(self.kind.tag(), self.archive.network());
+        if self.frames.is_empty() {
+            self.bytes = preamble.to_bytes();
+        }
+        let offset = (self.bytes.len() + Head::BYTES) as u64;
+        self.frames
+            .push((preamble.framing().push(&mut self.bytes, key, &Encoded(payload))?, offset));
+        if self.bytes.len() >= PART_BYTES { self.write(filled) } else { Ok(()) }
+    }
 
-impl Walk<'_> {
-    fn place_of(&mut self, key: u64) -> io::Result<Option<Place>> {
-        let (frame, damage) = match self.cursor.find(key, self.check) {
-            // Writing again what has just failed to read back would never end.
-            Err(error) if self.written.contains(&key) || !is_loss(&error) => return Err(error),
-            Err(error) => (None, Some(error)),
-            Ok(None) => (None, None),
-            Ok(Some(Frame { place, flaw: None, .. })) => return Ok(Some(place)),
-            Ok(Some(Frame { place, payload, flaw, .. })) => (Some((place, payload)), flaw),
+    /// Writes it, and reads it back.
+    fn write(&mut self, filled: &mut Filled) -> io::Result<()> {
+        let Some((first, _)) = self.frames.first() else { return Ok(()) };
+        let keys = first.key..first.key + self.frames.len() as u64;
+        let name = Arc::<str>::from(names::part(self.kind, self.block, &keys, &self.bytes));
+        self.archive.bucket().ensure(&name, std::mem::take(&mut self.bytes).into())?;
+        let place = |(head, offset): (Head, _)| {
+            (head.key, Place { name: name.clone(), offset, len: head.len })
         };
-        if self.filled.damage.is_none() || damage.as_ref().is_some_and(is_unreadable) {
-            self.filled.damage = damage;
-        }
-        let payload = match frame {
-            Some((place, _)) if !self.series.archive.bucket().repairs() => return Ok(Some(place)),
-            Some((_, payload)) => Some(payload),
-            None => self.obtain(key)?,
-        };
-        let Some(payload) = payload else { return Ok(None) };
-        if self.cursor.leave_out(key) {
-            if self.condemned.len() < MAX_REPLACED {
-                self.condemned.insert(key, (Part::open(self.series, key)?, payload));
-            }
-            return Ok(None);
-        }
-        self.write_part(key, payload)?;
-        self.read_back(key).map(Some)
-    }
-
-    /// From a part that is to be replaced, or else from the caller.
-    fn obtain(&mut self, key: u64) -> io::Result<Option<Bytes>> {
-        for part in self.condemned.values_mut().rev().filter_map(|(part, _)| part.as_mut()) {
-            if let Some(frame) = if_intact(part.checked(key, self.check))? {
-                return Ok(Some(frame.payload));
-            }
-        }
-        (self.supply)(key)
-    }
-
-    fn write_part(&mut self, start: u64, first: Bytes) -> io::Result<()> {
-        let preamble = self.series.preamble();
-        let end = self.cursor.next_start_after(start).unwrap_or(u64::MAX).min(self.keys.end);
-        let (mut bytes, mut key, mut next) = (preamble.to_bytes(), start, Some(first));
-        while let Some(payload) = next.take() {
-            preamble.framing().push(&mut bytes, key, &Encoded(payload))?;
-            key += 1;
-            if key < end && bytes.len() < PART_BYTES {
-                next = self.obtain(key)?;
-            }
-        }
-        self.written = start..key;
-        self.series.put(start, bytes.into(), false)
-    }
-
-    fn read_back(&mut self, start: u64) -> io::Result<Place> {
-        self.cursor.add_part(start);
-        let found = self.cursor.find(start, self.check)?.filter(|it| it.place.part == start);
-        let lost = || damaged(&self.series.name(start), "it does not read back");
-        found.map(|frame| frame.place).ok_or_else(lost)
-    }
-
-    /// Replaces the part that starts at `start`, unless that may be all that holds some later frame.
-    fn replace(&mut self, start: u64, payload: Bytes) -> io::Result<Option<Place>> {
-        (self.check)(start, &payload)?;
-        if let Some(mut old) = Part::open(self.series, start)? {
-            // Another writer may have been quicker.
-            if let Some(Frame { place, flaw: None, .. }) =
-                if_intact(old.checked(start, self.check))?
-            {
-                return Ok(Some(place));
-            }
-            for key in start + 1..self.series.end_key() {
-                let frame = match self.filled.places.get((key - self.keys.start) as usize) {
-                    Some(Some(_)) => continue,
-                    Some(None) => old.checked(key, self.check),
-                    None => old.frame(key),
-                };
-                if frame.as_ref().is_err_and(is_unreadable) || if_intact(frame)?.is_some() {
-                    return Ok(None);
-                }
-            }
-        }
-        self.series.put_one((start, start), &Encoded(payload), true)?;
-        self.read_back(start).map(Some)
+        filled.places.extend(self.frames.drain(..).map(place));
+        Ok(())
     }
 }
 
-impl Series {
-    /// Reads each of `keys`, which start with the series' first, and shows it to `check`. What is
-    /// absent or fails is taken from `supply`, written, and read back.
+impl Archive {
+    /// Reads each of rising `keys` in the [series](Self::series) of `blocks`, and shows it to `check`.
+    /// What is absent or fails is taken from `supply`, written under the first block, and read back.
     ///
-    /// In a repair, `check` may pass a key more than once and out of order. An error from it that is
-    /// no [loss](is_loss) ends the walk, as does any from `supply`.
-    pub fn fill<T: BorshSerialize>(
+    /// `check` may pass a key more than once. The walk fails if a part cannot be read for now and
+    /// `supply` cannot make up for it, since that is no lack.
+    pub fn fill(
         &self,
-        keys: Range<u64>,
-        mut supply: impl FnMut(u64) -> io::Result<Option<T>>,
-        mut check: impl FnMut(u64, &[u8]) -> io::Result<()>,
+        (kind, blocks): (Kind, &[Checkpoint]),
+        keys: impl IntoIterator<Item = u64>,
+        mut supply: Supply<'_>,
+        check: Check<'_>,
     ) -> io::Result<Filled> {
-        let mut walk = Walk {
-            series: self,
-            keys: keys.clone(),
-            supply: &mut |key| supply(key)?.map(|it| Ok(borsh::to_vec(&it)?.into())).transpose(),
-            check: &mut check,
-            cursor: Cursor::new(self)?,
-            condemned: BTreeMap::new(),
-            written: 0..0,
-            filled: Filled::default(),
-        };
-        for key in keys.clone() {
-            let place = walk.place_of(key)?;
-            walk.filled.places.push(place);
+        let (block, mut filled) = (blocks[0], Filled::default());
+        let mut series = self.series(kind, block.height, blocks)?;
+        let mut draft = Draft { archive: self, kind, block, bytes: Vec::new(), frames: Vec::new() };
+        for key in keys {
+            let (payload, trouble) = match series.find(key, check) {
+                Ok(Some(Frame { place, flaw: None, .. })) => {
+                    filled.was_begun = true;
+                    filled.places.push((key, place));
+                    continue;
+                }
+                Err(error) if is_cold(&error) => {
+                    filled.is_cold = true;
+                    continue;
+                }
+                Ok(Some(Frame { payload, flaw, .. })) => (Some(payload), flaw),
+                found => (supply(key, check)?, found.err()),
+            };
+            match (&payload, trouble) {
+                (None, Some(error)) if !is_loss(&error) => {
+                    return draft.write(&mut filled).and(Err(error));
+                }
+                (_, trouble) => filled.damage = filled.damage.or(trouble.filter(is_loss)),
+            }
+            match payload {
+                Some(payload) => draft.add(key, &payload, &mut filled)?,
+                None => filled.lacking.insert(key..key + 1),
+            }
         }
-        while let Some((start, (_, payload))) = walk.condemned.pop_last() {
-            walk.filled.places[(start - keys.start) as usize] = walk.replace(start, payload)?;
-        }
-        Ok(walk.filled)
-    }
-
-    pub(crate) fn put(&self, key: u64, bytes: Bytes, replaces: bool) -> io::Result<()> {
-        let (bucket, name) = (self.archive.bucket(), self.name(key));
-        if replaces {
-            bucket.replace(&name, bytes)
-        } else if bytes.len() >= PART_BYTES && bucket.size(&name)?.is_some() {
-            // Another writer was quicker, and the store would say so only after the upload.
-            Ok(())
-        } else {
-            bucket.create(&name, bytes)
-        }
-    }
-
-    /// Writes a part that starts at `start` and has one frame.
-    pub(crate) fn put_one(
-        &self,
-        (start, key): (u64, u64),
-        value: &impl BorshSerialize,
-        replaces: bool,
-    ) -> io::Result<()> {
-        let mut bytes = self.preamble().to_bytes();
-        self.preamble().framing().push(&mut bytes, key, value)?;
-        self.put(start, bytes.into(), replaces)
+        draft.write(&mut filled).map(|()| filled)
     }
 }

@@ -1,6 +1,7 @@
-//! Archives: a network's history as immutable objects, in a directory or an object store.
+//! Archives: a network's history as objects that never change, in a directory or an object store.
 //!
-//! Reading is strict, and every byte is under a checksum. An object that is absent gives
+//! An object's name fixes what it holds, so any number of writers, and both halves of a fork, can
+//! share an archive with no lock. Every byte is under a checksum. An object that is absent gives
 //! [`NotFound`](std::io::ErrorKind::NotFound), one that ends inside a frame
 //! [`UnexpectedEof`](std::io::ErrorKind::UnexpectedEof), and any changed byte
 //! [`InvalidData`](std::io::ErrorKind::InvalidData). An error of a read starts with the object's
@@ -9,21 +10,37 @@
 mod archive;
 mod bucket;
 mod cache;
+mod catalog;
 mod claim;
 mod clouds;
-mod cursor;
+mod connection;
+mod copy;
+mod errors;
 mod fill;
 pub mod index;
 mod location;
+mod manifest;
+mod names;
+mod old_layout;
 mod part;
 mod series;
+mod supply;
 mod table;
+mod worker;
 
-pub use archive::{Archive, Inventory};
-pub use bucket::{Bucket, Traffic, is_loss, is_unreadable};
-pub use claim::{ArchiveId, keeps};
+pub use archive::{Archive, Lineage};
+pub use bucket::{Bucket, Read, Store, Traffic};
+pub use catalog::{Catalog, Inventory};
+pub use claim::{Mark, keeps};
 pub use clouds::{Cloud, Variables};
-pub use fill::{Encoded, Filled};
+pub use connection::Access;
+pub use copy::{CopiedBodies, verified_body};
+pub use errors::{COLD, if_intact, is_cold, is_loss};
+pub use fill::Filled;
 pub use location::Location;
-pub use series::{Items, Kind, Place, Series};
+pub use manifest::agree;
+pub use names::{Kind, RunId};
+pub use series::{Check, Series};
+pub use supply::{Supplier, Supply, any_of, checked};
 pub use table::Tables;
+pub use worker::Worker;

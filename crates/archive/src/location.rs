@@ -7,7 +7,7 @@ use std::{fmt, io};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 
-use crate::clouds::{Cloud, Connection, Variables};
+use crate::clouds::{Client, Cloud, Variables};
 
 /// A directory, or `s3://BUCKET/PREFIX`, with `gs` for Google Cloud and `az` for Azure.
 #[derive(Clone, PartialEq, Eq)]
@@ -33,14 +33,14 @@ impl Location {
     }
 
     /// Makes the directory, if it is one. A bucket must exist.
-    pub fn prepare(&self) -> io::Result<()> {
+    pub(crate) fn prepare(&self) -> io::Result<()> {
         let Self::Directory(dir) = self else { return Ok(()) };
         keyturn_files::files::create_directory(dir, 0o777)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot create {self}: {error}")))
     }
 
     /// It sends no request.
-    pub(crate) fn connect(&self, variables: &Variables) -> io::Result<Connection> {
+    pub(crate) fn connect(&self, variables: &Variables) -> io::Result<Client> {
         match self {
             Self::Directory(dir) if !dir.is_dir() => {
                 Err(io::Error::new(io::ErrorKind::NotFound, format!("{self} is not a directory")))

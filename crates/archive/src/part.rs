@@ -1,75 +1,75 @@
 //! Reads one object of a series. Damage to a frame hides no other.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use keyturn_store::{Head, Preamble};
 
-use crate::bucket::{
-    READ_BYTES, cut_short, damaged, if_present, is_loss, is_unreadable, unreadable,
-};
-use crate::{Kind, Place, Series};
+use crate::bucket::READ_BYTES;
+use crate::errors::{cut_short, damaged};
+use crate::{Archive, Bucket, Kind, is_loss};
+
+/// Where a frame's payload is.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Place {
+    /// Of its part.
+    pub name: Arc<str>,
+    pub offset: u64,
+    pub len: u32,
+}
 
 /// A frame whose checksums are right.
 #[derive(Debug)]
 pub(crate) struct Frame {
     pub place: Place,
     pub payload: Bytes,
-    /// The key that follows it.
-    pub next: u64,
     /// What is wrong with the bytes just before or after it.
     pub flaw: Option<io::Error>,
 }
 
 #[derive(Debug)]
 pub(crate) struct Part {
-    series: Series,
-    start: u64,
+    bucket: Bucket,
+    kind: Kind,
+    preamble: Preamble,
+    name: Arc<str>,
+    /// The key after the last that it can have.
+    end: u64,
     size: u64,
     offset: u64,
     /// The bytes from `offset` on that have been fetched.
     ahead: Bytes,
     /// The key that follows the last frame which was passed.
     next: u64,
-    /// Why the store gives no more of it, though it gives other objects.
-    unreadable: Option<String>,
 }
 
 impl Part {
-    /// The part that starts at `start`, if there is one.
-    pub fn open(series: &Series, start: u64) -> io::Result<Option<Self>> {
-        let ((size, ahead), unreadable) =
-            match if_present(series.archive.bucket().open_object(&series.name(start))) {
-                Ok(None) => return Ok(None),
-                Ok(Some(opened)) => (opened, None),
-                Err(error) if is_unreadable(&error) => {
-                    (Default::default(), Some(error.to_string()))
-                }
-                Err(error) => return Err(error),
-            };
-        let series = series.clone();
-        Ok(Some(Self { series, start, size, offset: 0, ahead, next: start, unreadable }))
-    }
-
-    pub fn name(&self) -> String {
-        self.series.name(self.start)
+    pub fn open(
+        archive: &Archive,
+        kind: Kind,
+        name: Arc<str>,
+        keys: Range<u64>,
+    ) -> io::Result<Self> {
+        let (bucket, preamble) =
+            (archive.bucket().clone(), Preamble::new(kind.tag(), archive.network()));
+        let ((size, ahead), Range { start: next, end }) = (bucket.open_object(&name)?, keys);
+        Ok(Self { bucket, kind, preamble, name, end, size, offset: 0, ahead, next })
     }
 
     /// The next bytes, which stay next. So no length can claim more than the object has.
     fn peek(&mut self, len: usize) -> io::Result<Bytes> {
         if len as u64 > self.size - self.offset {
-            return Err(cut_short(&self.name()));
+            return Err(cut_short(&self.name));
         }
         if self.ahead.len() < len {
             let mut ahead = BytesMut::from(&self.ahead[..]);
             while ahead.len() < len {
                 let from = self.offset + ahead.len() as u64;
                 let range = from..self.size.min(from + READ_BYTES);
-                let read = self.series.archive.bucket().read_range_of(&self.name(), range);
-                ahead.extend_from_slice(&read.inspect_err(|error| {
-                    self.unreadable = is_unreadable(error).then(|| error.to_string());
-                })?);
+                ahead.extend_from_slice(&self.bucket.get_range(&self.name, range)?);
             }
             self.ahead = ahead.freeze();
         }
@@ -86,14 +86,14 @@ impl Part {
     }
 
     fn broken(&self) -> io::Error {
-        damaged(&self.name(), format_args!("the checksum fails from byte {} on", self.offset))
+        damaged(&self.name, format_args!("the checksum fails from byte {} on", self.offset))
     }
 
     /// Passes the preamble, and says what is wrong with it. It fails if that is of another format.
     fn pass_preamble(&mut self) -> io::Result<Option<io::Error>> {
-        let (preamble, name) = (self.series.preamble(), self.name());
+        let (preamble, name) = (self.preamble, self.name.clone());
         let starts =
-            self.peek(Preamble::BYTES).and_then(|it| preamble.starts(Path::new(&name), &it));
+            self.peek(Preamble::BYTES).and_then(|it| preamble.starts(Path::new(&*name), &it));
         let flaw = match starts {
             Ok(is_right) => (!is_right).then(|| self.broken()),
             Err(error) if is_loss(&error) => Some(error),
@@ -105,12 +105,12 @@ impl Part {
 
     fn head(&mut self) -> io::Result<Head> {
         let bytes = self.peek(Head::BYTES)?;
-        self.series.preamble().framing().head(&bytes).ok_or_else(|| self.broken())
+        self.preamble.framing().head(&bytes).ok_or_else(|| self.broken())
     }
 
     /// Moves on to the next bytes that are the head of a frame of this series, or to the end.
     fn find_head(&mut self) -> io::Result<()> {
-        let (framing, keys) = (self.series.preamble().framing(), self.next..self.series.end_key());
+        let (framing, keys) = (self.preamble.framing(), self.next..self.end);
         let is_head = |bytes: &[u8]| {
             let key = u64::from_le_bytes(*bytes.first_chunk().expect("a head is longer"));
             keys.contains(&key) && framing.head(bytes).is_some()
@@ -132,13 +132,13 @@ impl Part {
     /// ends below that, and an error if damage lies where the frame would be.
     pub fn frame(&mut self, key: u64) -> io::Result<Option<Frame>> {
         let mut flaw = None;
-        if self.offset == 0 && self.unreadable.is_none() {
+        if self.offset == 0 {
             flaw = self.pass_preamble()?;
         }
-        while self.unreadable.is_none() && self.offset < self.size {
+        while self.offset < self.size {
             let head = match self.head() {
                 Ok(head) => head,
-                Err(error) if is_loss(&error) && !is_unreadable(&error) => {
+                Err(error) if is_loss(&error) => {
                     flaw.get_or_insert(error);
                     self.find_head()?;
                     continue;
@@ -146,13 +146,13 @@ impl Part {
                 Err(error) => return Err(error),
             };
             // A frame of headers has the key of its last.
-            if head.key == key || (self.series.kind == Kind::Headers && head.key > key) {
+            if head.key == key || (self.kind == Kind::Headers && head.key > key) {
                 // Damage before an earlier key's place is that key's.
                 return self.take(head, flaw.filter(|_| self.next == key)).map(Some);
             }
             if self.next == key {
                 let cause = format_args!("it holds {}, not {key}", head.key);
-                flaw.get_or_insert(damaged(&self.name(), cause));
+                flaw.get_or_insert(damaged(&self.name, cause));
             }
             if head.key > key {
                 break;
@@ -162,7 +162,7 @@ impl Part {
             }
             self.skip(head.frame_bytes());
         }
-        self.unreadable.clone().map(unreadable).or(flaw).map_or(Ok(None), Err)
+        flaw.map_or(Ok(None), Err)
     }
 
     fn take(&mut self, head: Head, mut flaw: Option<io::Error>) -> io::Result<Frame> {
@@ -174,13 +174,13 @@ impl Part {
         if !head.matches(&payload) {
             return Err(broken);
         }
-        if self.next == self.series.end_key() && self.offset < self.size {
+        if self.next == self.end && self.offset < self.size {
             match self.head() {
                 Err(error) if !is_loss(&error) => return Err(error),
                 after => flaw = flaw.or(after.err()),
             }
         }
-        let place = Place { kind: self.series.kind, part: self.start, offset, len: head.len };
-        Ok(Frame { place, payload, next: self.next, flaw })
+        let place = Place { name: self.name.clone(), offset, len: head.len };
+        Ok(Frame { place, payload, flaw })
     }
 }

@@ -1,190 +1,179 @@
-//! A series: the frames of one kind and one epoch, or of one snapshot, in one or more parts.
+//! A series: the frames of one kind and one epoch, or of one snapshot, in any number of parts.
 //!
-//! The first part is `KIND/NUMBER.KIND`, and one that starts at a later key is `KIND/NUMBER/KEY.KIND`.
-//! At each key, a part that starts there takes over, and where that ends an earlier one goes on. So
-//! a new part can extend a series, fill a hole or stand in for a damaged frame, and hides nothing.
+//! Parts may overlap. Each key is read from the first part that has a good frame of it, so a new part
+//! can fill a hole or stand in for a damaged frame, and no part hides another.
 
-use std::collections::BTreeMap;
-use std::io;
-use std::marker::PhantomData;
+use std::cmp::Reverse;
+use std::ops::Range;
+use std::sync::Arc;
+use std::{io, iter};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use bytes::Bytes;
-use keyturn_store::Preamble;
+use keyturn_chain::{Checkpoint, Height};
 
-use crate::Archive;
-use crate::bucket::{absent, damaged};
-use crate::cursor::Cursor;
-use crate::part::Frame;
+use crate::errors::{cut_short, damaged, if_present, most_hopeful};
+use crate::part::{Frame, Part};
+use crate::{Archive, Kind, Supply, if_intact, is_loss, names};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Kind {
-    Headers,
-    Handovers,
-    Certificates,
-    Bodies,
-    /// Bodies without their signatures, where no writer had those. They stand apart, so that they
-    /// keep out no whole copy.
-    Unsigned,
-    /// Numbered by height, with the manifest at key 0 and then the chunks.
-    Snapshots,
+/// Tells whether a payload is the right one for its key. An error that is no [loss](is_loss) ends
+/// the reading.
+pub type Check<'a> = &'a mut dyn FnMut(u64, &[u8]) -> io::Result<()>;
+
+/// It reads rising keys.
+#[derive(Debug)]
+pub struct Series {
+    /// In the order in which they are tried.
+    parts: Vec<Listed>,
 }
 
-impl Kind {
-    pub(crate) const ALL: [Self; 6] = [
-        Self::Headers,
-        Self::Handovers,
-        Self::Certificates,
-        Self::Bodies,
-        Self::Unsigned,
-        Self::Snapshots,
-    ];
+#[derive(Debug)]
+struct Listed {
+    archive: Archive,
+    kind: Kind,
+    name: Arc<str>,
+    keys: Range<u64>,
+    /// A name in the old layout has only the first key, so such a part may end before `keys` do.
+    is_exact: bool,
+    state: State,
+}
 
-    pub(crate) fn name(self) -> &'static str {
-        self.name_and_tag().0
+#[derive(Debug)]
+enum State {
+    Unopened,
+    Open(Box<Part>),
+    /// It is absent, or has no later key.
+    Spent,
+    /// The store does not give it.
+    Withheld(io::ErrorKind, String),
+}
+
+impl Listed {
+    fn frame(&mut self, key: u64) -> io::Result<Option<Frame>> {
+        let frame = self.read(key);
+        if let Err(error) = &frame
+            && !is_loss(error)
+        {
+            self.state = State::Withheld(error.kind(), error.to_string());
+        }
+        frame
     }
 
-    fn name_and_tag(self) -> (&'static str, [u8; 4]) {
-        match self {
-            Self::Headers => ("headers", *b"head"),
-            Self::Handovers => ("handovers", *b"hand"),
-            Self::Certificates => ("certificates", *b"cert"),
-            Self::Bodies => ("bodies", *b"body"),
-            Self::Unsigned => ("unsigned", *b"body"),
-            Self::Snapshots => ("snapshots", *b"snap"),
+    fn read(&mut self, key: u64) -> io::Result<Option<Frame>> {
+        if let State::Unopened = self.state {
+            let part = Part::open(&self.archive, self.kind, self.name.clone(), self.keys.clone());
+            self.state = if_present(part)?.map_or(State::Spent, |part| State::Open(part.into()));
+        }
+        match &mut self.state {
+            State::Open(part) => match part.frame(key)? {
+                None if self.is_exact => Err(cut_short(&self.name)),
+                frame => Ok(frame),
+            },
+            State::Withheld(kind, cause) => Err(io::Error::new(*kind, cause.clone())),
+            State::Unopened | State::Spent => Ok(None),
         }
     }
+}
 
-    /// The number in the name of an object of this kind.
-    pub(crate) fn number_in(self, name: &str) -> Option<u64> {
-        name.strip_suffix(self.name())?.strip_suffix('.')?.parse().ok()
+impl Archive {
+    /// The parts of one kind of the epoch of `height`, or of the snapshot at it: those in the folders
+    /// of `blocks`, and then those that earlier releases wrote.
+    pub fn series(&self, kind: Kind, height: Height, blocks: &[Checkpoint]) -> io::Result<Series> {
+        let mut parts = Vec::new();
+        let mut add = |(keys, name): (Range<u64>, String), is_exact| {
+            let (archive, name) = (self.clone(), name.into());
+            parts.push(Listed { archive, kind, name, keys, is_exact, state: State::Unopened });
+        };
+        for &block in blocks {
+            let folder = names::folder(block);
+            let named = |name| Some((names::keys_of(kind, name)?, format!("{folder}/{name}")));
+            let listed = self.bucket().list(&folder)?;
+            let mut found = Vec::from_iter(listed.iter().map(String::as_str).filter_map(named));
+            found.extend((kind == Kind::Snapshots).then(|| (0..1, names::manifest(kind, block))));
+            // A repair lies within the part that it mends, so this puts it first.
+            found.sort_by_key(|(keys, name)| (Reverse(keys.start), keys.end, name.clone()));
+            found.into_iter().for_each(|part| add(part, true));
+        }
+        self.old_parts(kind, height)?.into_iter().rev().for_each(|part| add(part, false));
+        Ok(Series { parts })
     }
 }
 
-/// Where a frame's payload is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Place {
-    pub kind: Kind,
-    /// The first key of its part.
-    pub(crate) part: u64,
-    pub(crate) offset: u64,
-    pub(crate) len: u32,
-}
-
-#[derive(Debug, Clone)]
-pub struct Series {
-    pub(crate) archive: Archive,
-    pub(crate) kind: Kind,
-    pub(crate) number: u64,
+impl FromIterator<Series> for Series {
+    /// Reads several copies as one.
+    fn from_iter<I: IntoIterator<Item = Series>>(copies: I) -> Self {
+        Self { parts: copies.into_iter().flat_map(|copy| copy.parts).collect() }
+    }
 }
 
 impl Series {
-    pub(crate) fn first_key(&self) -> u64 {
-        match self.kind {
-            Kind::Snapshots => 0,
-            _ => self.archive.epochs().first_header(self.number).0,
+    /// Whether the names of its parts claim all of `keys`.
+    pub fn claims(&self, mut keys: Range<u64>) -> bool {
+        keys.all(|key| self.parts.iter().any(|part| part.is_exact && part.keys.contains(&key)))
+    }
+
+    /// The best frame of `key` that passes `check`. It is `None` if no part has had one.
+    pub(crate) fn find(&mut self, key: u64, check: Check<'_>) -> io::Result<Option<Frame>> {
+        self.parts.retain(|part| key < part.keys.end && !matches!(part.state, State::Spent));
+        let (mut flawed, mut failure) = (None, None);
+        for part in self.parts.iter_mut().filter(|part| part.keys.contains(&key)) {
+            let error = match part.frame(key) {
+                Ok(None) => continue,
+                Err(error) => error,
+                Ok(Some(frame)) => match check(key, &frame.payload) {
+                    Ok(()) if frame.flaw.is_none() => return Ok(Some(frame)),
+                    Ok(()) => {
+                        flawed.get_or_insert(frame);
+                        continue;
+                    }
+                    Err(error) if is_loss(&error) => damaged(&part.name, error),
+                    Err(error) => return Err(error),
+                },
+            };
+            failure = Some(most_hopeful(failure, error));
+        }
+        flawed.map(Ok).or(failure.map(Err)).transpose()
+    }
+
+    /// The payload of `key` that passes `check`.
+    pub fn get(&mut self, key: u64, check: Check<'_>) -> io::Result<Option<Bytes>> {
+        Ok(self.find(key, check)?.map(|frame| frame.payload))
+    }
+
+    /// It gives nothing for a key whose frames are all lost.
+    pub fn into_supply(mut self) -> Supply<'static> {
+        Box::new(move |key, check| Ok(if_intact(self.get(key, check))?.flatten()))
+    }
+
+    /// The frame of `key`, where any changed byte beside the frame is an error too.
+    fn get_flawless(&mut self, key: u64) -> io::Result<Option<Frame>> {
+        match self.find(key, &mut |_, _| Ok(()))? {
+            Some(Frame { flaw: Some(flaw), .. }) => Err(flaw),
+            frame => Ok(frame),
         }
     }
 
-    /// The key after the last that it can have.
-    pub(crate) fn end_key(&self) -> u64 {
-        let last = || self.archive.epochs().last(self.number).0;
-        match self.kind {
-            Kind::Snapshots => u64::MAX,
-            Kind::Handovers => self.first_key() + 1,
-            // The last block's is with the headers.
-            Kind::Certificates => last(),
-            Kind::Headers | Kind::Bodies | Kind::Unsigned => last().saturating_add(1),
+    /// Its values from that of `key` on. It ends at the first hole, or after the first error.
+    pub fn items<T: BorshDeserialize>(mut self, key: u64) -> impl Iterator<Item = io::Result<T>> {
+        let mut next = Some(key);
+        iter::from_fn(move || {
+            let key = next.take()?;
+            Some(self.get_flawless(key).transpose()?.and_then(
+                |Frame { place, payload, .. }| {
+                    let value =
+                        borsh::from_slice(&payload).map_err(|it| damaged(&place.name, it))?;
+                    next = Some(key + 1);
+                    Ok(value)
+                },
+            ))
+        })
+    }
+
+    /// Checks the checksums of all that it has of `keys`, also past holes. Says whether it has them all.
+    pub fn check(mut self, mut keys: Range<u64>) -> io::Result<bool> {
+        if self.parts.is_empty() {
+            return Ok(keys.is_empty());
         }
-    }
-
-    pub(crate) fn folder(&self) -> String {
-        format!("{}/{:012}", self.kind.name(), self.number)
-    }
-
-    /// The name of the part that starts at `key`.
-    pub(crate) fn name(&self, key: u64) -> String {
-        let (folder, kind) = (self.folder(), self.kind.name());
-        match key == self.first_key() {
-            true => format!("{folder}.{kind}"),
-            false => format!("{folder}/{key:012}.{kind}"),
-        }
-    }
-
-    pub(crate) fn preamble(&self) -> Preamble {
-        Preamble::new(self.kind.name_and_tag().1, self.archive.network())
-    }
-
-    /// The first key and the size of each part but the first.
-    pub(crate) fn later_parts(&self) -> io::Result<BTreeMap<u64, u64>> {
-        let objects = self.archive.bucket().list(&self.folder())?.into_iter();
-        Ok(objects.filter_map(|(name, size)| Some((self.kind.number_in(&name)?, size))).collect())
-    }
-
-    /// Its values in order. It fails if there is no first part.
-    pub fn items<T>(&self) -> io::Result<Items<T>> {
-        self.items_from(self.first_key())
-    }
-
-    /// Its values from that of `key` on. It reads no earlier part unless one lacks a key.
-    pub fn items_from<T>(&self, key: u64) -> io::Result<Items<T>> {
-        self.items_by(Cursor::new(self)?, key)
-    }
-
-    /// As [`Self::items`], but no part takes over before the first has ended.
-    pub(crate) fn items_through_first_part<T>(&self) -> io::Result<Items<T>> {
-        self.items_by(Cursor::over(self, []), self.first_key())
-    }
-
-    fn items_by<T>(&self, mut cursor: Cursor, key: u64) -> io::Result<Items<T>> {
-        match cursor.enter(key)? {
-            true => Ok(Items { cursor: Some(cursor), next: key, item: PhantomData }),
-            false => Err(absent(&self.name(self.first_key()))),
-        }
-    }
-
-    /// Checks the checksums of all that it has, also past holes. Says whether it has every key.
-    pub fn check(&self) -> io::Result<bool> {
-        let (mut cursor, mut key, mut is_whole) = (Cursor::new(self)?, self.first_key(), true);
-        while key < self.end_key() {
-            match cursor.find(key, &mut |_, _| Ok(()))? {
-                Some(Frame { flaw: Some(flaw), .. }) => return Err(flaw),
-                Some(frame) => key = frame.next,
-                None => (key, is_whole) = (cursor.next_start_after(key).unwrap_or(u64::MAX), false),
-            }
-        }
-        Ok(is_whole)
-    }
-}
-
-/// The values of a series. It ends after the first error.
-#[derive(Debug)]
-pub struct Items<T> {
-    cursor: Option<Cursor>,
-    next: u64,
-    item: PhantomData<fn() -> T>,
-}
-
-impl<T> Items<T> {
-    pub(crate) fn next_payload(&mut self) -> io::Result<Option<Bytes>> {
-        let Some(mut cursor) = self.cursor.take() else { return Ok(None) };
-        let Some(frame) = cursor.find(self.next, &mut |_, _| Ok(()))? else {
-            return cursor.require_no_headers_from(self.next).map(|()| None);
-        };
-        frame.flaw.map_or(Ok(()), Err)?;
-        (self.cursor, self.next) = (Some(cursor), frame.next);
-        Ok(Some(frame.payload))
-    }
-}
-
-impl<T: BorshDeserialize> Iterator for Items<T> {
-    type Item = io::Result<T>;
-
-    fn next(&mut self) -> Option<io::Result<T>> {
-        Some(self.next_payload().transpose()?.and_then(|payload| {
-            borsh::from_slice(&payload).map_err(|error| {
-                damaged(&self.cursor.take().expect("it has just read").name(), error)
-            })
-        }))
+        keys.try_fold(true, |is_whole, key| Ok(self.get_flawless(key)?.is_some() && is_whole))
     }
 }

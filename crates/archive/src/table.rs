@@ -1,75 +1,93 @@
-//! Tables: the place of each frame of a whole epoch, so that one body takes one request.
+//! Tables: the place of each body of an epoch, so that one body takes one request.
 //!
-//! A table is only a hint. Whatever is read by it is checked against a header.
+//! A table is only a hint. Whatever is read by it is checked against a header. After a repair an epoch
+//! gets another table with a higher number, and the highest counts.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keyturn_chain::Height;
+use itertools::Itertools;
+use keyturn_chain::{Checkpoint, Height};
 
-use crate::bucket::{damaged, is_loss};
+use crate::bucket::MAX_OBJECT_BYTES;
 use crate::cache::Cache;
+use crate::errors::damaged;
 use crate::index::Excerpt;
-use crate::{Archive, Kind, Place, Series};
+use crate::part::Place;
+use crate::{Archive, Kind, Lineage, is_cold, names, old_layout};
 
-const TAG: [u8; 4] = *b"tabl";
-/// A table of 7,200 blocks takes 170 KB in memory.
+/// A table of 7,200 blocks takes 300 KB in memory.
 const CACHED_BLOCKS: u64 = 1 << 19;
-/// No body is longer. A table that claims more is not followed.
-const MAX_BODY_BYTES: u32 = 256 << 20;
 /// What one call fetches, unless its first body is longer.
 const FETCH_BYTES: u64 = 16 << 20;
 
-impl Series {
-    pub(crate) fn table_name(&self) -> String {
-        format!("{}/table", self.folder())
-    }
+/// By height.
+type Table = BTreeMap<u64, Place>;
+/// The name of each part, with the height, offset and length of its bodies.
+type Stored = BTreeMap<String, Vec<(u64, u64, u32)>>;
 
-    /// Records the places that a [fill](Self::fill) of the whole epoch found.
-    pub fn put_table(&self, places: &[Place]) -> io::Result<()> {
-        self.archive.bucket().ensure(&self.table_name(), self.archive.wrap(TAG, &places)?)
-    }
-
-    /// The same of an epoch that may have holes. Those keep their places in any table that there is,
-    /// so that it still leads to all the rest after a repair has moved some.
-    pub fn note_places(&self, places: &[Option<Place>]) -> io::Result<()> {
-        if let Some(whole) = places.iter().copied().collect::<Option<Vec<_>>>() {
-            return self.put_table(&whole);
-        }
-        match self.table() {
-            Ok(old) if old.len() == places.len() => {
-                let each = old.into_iter().zip(places).map(|(old, new)| new.unwrap_or(old));
-                self.put_table(&Vec::from_iter(each))
-            }
-            Err(error) if !is_loss(&error) => Err(error),
-            _ => Ok(()),
-        }
-    }
-
-    fn table(&self) -> io::Result<Vec<Place>> {
-        let name = self.table_name();
-        self.archive.unwrap(TAG, &name, &self.archive.bucket().get(&name)?)
-    }
-
-    /// Whether it has a table, and all the parts that that names are there and long enough.
-    pub fn looks_whole(&self) -> io::Result<bool> {
-        let table = match self.table() {
-            Err(error) if is_loss(&error) => return Ok(false),
-            table => table?,
-        };
-        let (mut sizes, first) = (self.later_parts()?, self.first_key());
-        sizes.extend(self.archive.bucket().size(&self.name(first))?.map(|size| (first, size)));
-        let is_held =
-            |place: &Place| sizes.get(&place.part).is_some_and(|&size| place.end() <= size);
-        Ok(table.iter().all(|place| place.kind == self.kind && is_held(place)))
-    }
+/// The number and the name of the newest table among the objects of the folder of `block`.
+fn newest(block: Checkpoint, listed: Vec<String>) -> Option<(u64, String)> {
+    let numbered = |name: String| Some((names::keys_of(Kind::Table, &name)?.start, name));
+    let (number, name) = listed.into_iter().filter_map(numbered).max()?;
+    Some((number, format!("{}/{name}", names::folder(block))))
 }
 
-impl Place {
-    fn end(&self) -> u64 {
-        self.offset.saturating_add(self.len.into())
+impl Archive {
+    /// The table of each epoch that ends with one of `blocks`, with its number.
+    fn tables(&self, blocks: &[Checkpoint]) -> io::Result<Vec<(Option<u64>, io::Result<Table>)>> {
+        let folders = Vec::from_iter(blocks.iter().copied().map(names::folder));
+        let listed = blocks.iter().zip(self.bucket().list_each(&folders));
+        let found: Vec<_> =
+            listed.map(|(&block, it)| it.map(|it| newest(block, it))).try_collect()?;
+        let epochs = blocks.iter().map(|block| self.epochs().of(block.height));
+        let reads = Vec::from_iter(found.iter().zip(epochs.clone()).map(|(found, epoch)| {
+            (found.clone().map_or_else(|| old_layout::table(Kind::Bodies, epoch), |it| it.1), None)
+        }));
+        let open = |found: &Option<(u64, String)>, epoch, bytes: Bytes| match found {
+            Some((_, name)) => self.open_table(name, &bytes),
+            None => {
+                let places = self.old_table(Kind::Bodies, epoch, &bytes)?;
+                Ok((self.epochs().first_header(epoch).0..).zip(places).collect())
+            }
+        };
+        let each = found.iter().zip(epochs).zip(self.bucket().get_each(&reads));
+        Ok(Vec::from_iter(each.map(|((found, epoch), bytes)| {
+            (found.as_ref().map(|it| it.0), bytes.and_then(|bytes| open(found, epoch, bytes)))
+        })))
+    }
+
+    fn open_table(&self, name: &str, bytes: &[u8]) -> io::Result<Table> {
+        let parts = self.unwrap::<Stored>(Kind::Table.tag(), name, bytes)?.into_iter();
+        Ok(Table::from_iter(parts.flat_map(|(name, bodies)| {
+            let name = Arc::<str>::from(name);
+            let place =
+                move |(height, offset, len)| (height, Place { name: name.clone(), offset, len });
+            bodies.into_iter().map(place)
+        })))
+    }
+
+    /// Records where bodies of the epoch that ends with `block` were found. The others keep their
+    /// places in any table that there is.
+    pub(crate) fn put_table(&self, block: Checkpoint, places: Vec<(u64, Place)>) -> io::Result<()> {
+        let (number, table) = self.tables(&[block])?.remove(0);
+        let mut table = match table {
+            Err(error) if is_cold(&error) => return Err(error),
+            table => table.unwrap_or_default(),
+        };
+        if places.iter().all(|(height, place)| table.get(height) == Some(place)) {
+            return Ok(());
+        }
+        table.extend(places);
+        let mut stored = Stored::new();
+        for (height, Place { name, offset, len }) in table {
+            stored.entry(name.to_string()).or_default().push((height, offset, len));
+        }
+        let number = number.map_or(0, |number| number + 1);
+        let bytes = self.wrap(Kind::Table.tag(), number, &stored)?;
+        self.bucket().ensure(&names::part(Kind::Table, block, &(number..number + 1), &bytes), bytes)
     }
 }
 
@@ -77,13 +95,14 @@ impl Place {
 #[derive(Debug)]
 pub struct Tables {
     archive: Archive,
-    cache: Cache<u64, Arc<[Place]>>,
+    lineage: Arc<dyn Lineage>,
+    cache: Cache<u64, Arc<Table>>,
 }
 
 impl Tables {
-    pub fn new(archive: Archive) -> Self {
+    pub fn new(archive: Archive, lineage: Arc<dyn Lineage>) -> Self {
         let most = (CACHED_BLOCKS / archive.epochs().0).max(4);
-        Self { archive, cache: Cache::new(most as usize) }
+        Self { archive, lineage, cache: Cache::new(most as usize) }
     }
 
     /// Forgets a table that led to a wrong body, since it may have been mended.
@@ -94,54 +113,52 @@ impl Tables {
     fn tables(
         &self,
         heights: impl Iterator<Item = Height>,
-    ) -> BTreeMap<u64, io::Result<Arc<[Place]>>> {
-        let epochs = heights.map(|height| self.archive.epochs().of(height));
-        let cached = BTreeMap::from_iter(epochs.map(|epoch| (epoch, self.cache.get(epoch))));
-        let name = |&epoch: &u64| self.archive.series(Kind::Bodies, epoch).table_name();
-        let lacking = cached.iter().filter(|(_, table)| table.is_none()).map(|it| name(it.0));
-        let mut fetched = self.archive.bucket().get_each(&Vec::from_iter(lacking)).into_iter();
-        let mut fetch = |epoch| {
-            let bytes = fetched.next().expect("it was asked for")?;
-            let table =
-                Arc::<[Place]>::from(self.archive.unwrap::<Vec<_>>(TAG, &name(&epoch), &bytes)?);
-            self.cache.insert(epoch, table.clone());
-            Ok(table)
-        };
-        cached
-            .into_iter()
-            .map(|(epoch, held)| (epoch, held.map_or_else(|| fetch(epoch), Ok)))
-            .collect()
+    ) -> io::Result<BTreeMap<u64, io::Result<Arc<Table>>>> {
+        let (mut tables, mut lacking) = (BTreeMap::new(), Vec::new());
+        for epoch in heights.map(|height| self.archive.epochs().of(height)).unique() {
+            match self.cache.get(epoch).ok_or_else(|| self.lineage.end_of(epoch)) {
+                Ok(table) => drop(tables.insert(epoch, Ok(table))),
+                Err(Err(unknown)) => drop(tables.insert(epoch, Err(unknown))),
+                Err(Ok(block)) => lacking.push(block),
+            }
+        }
+        for (block, (_, table)) in lacking.iter().zip(self.archive.tables(&lacking)?) {
+            let epoch = self.archive.epochs().of(block.height);
+            let table = table.map(Arc::new).inspect(|it| self.cache.insert(epoch, it.clone()));
+            tables.insert(epoch, table);
+        }
+        Ok(tables)
     }
 
     /// The unchecked bodies of the first of `blocks`, or the excerpt of each that names one: at least
     /// one, and as many as are soon read. Only the last result can be an error that concerns a table.
     pub fn bodies(&self, blocks: &[(Height, Option<Excerpt>)]) -> Vec<io::Result<Bytes>> {
-        let (epochs, mut tables) =
-            (self.archive.epochs(), self.tables(blocks.iter().map(|it| it.0)));
+        let mut tables = match self.tables(blocks.iter().map(|it| it.0)) {
+            Ok(tables) => tables,
+            Err(error) => return vec![Err(error)],
+        };
         let (mut wanted, mut bytes, mut failure) = (Vec::new(), 0, None);
         for &(height, excerpt) in blocks {
-            let epoch = epochs.of(height);
+            let epoch = self.archive.epochs().of(height);
             let Some(Ok(table)) = tables.get(&epoch) else {
                 failure = tables.remove(&epoch).and_then(Result::err);
                 break;
             };
-            let place = table.get(height.since(epochs.first_header(epoch)) as usize);
-            let Some(place) = place.filter(|place| (1..=MAX_BODY_BYTES).contains(&place.len))
-            else {
-                let name = self.archive.series(Kind::Bodies, epoch).table_name();
+            let is_sane = |place: &&Place| (1..=MAX_OBJECT_BYTES).contains(&place.len.into());
+            let Some(place) = table.get(&height.0).filter(is_sane) else {
+                let name = format!("the table of epoch {epoch}");
                 failure = Some(damaged(&name, format_args!("it lacks block {height}")));
                 break;
             };
-            let body = place.offset..place.end();
+            let body = place.offset..place.offset.saturating_add(place.len.into());
             let range = excerpt.map_or(body.clone(), |excerpt| excerpt.within(body));
             bytes += range.end - range.start;
             if bytes > FETCH_BYTES && !wanted.is_empty() {
                 break;
             }
-            let name = self.archive.series(place.kind, epoch).name(place.part);
-            wanted.push((name, range));
+            wanted.push((place.name.to_string(), Some(range)));
         }
-        let mut bodies = self.archive.bucket().read_ranges(&wanted);
+        let mut bodies = self.archive.bucket().get_each(&wanted);
         bodies.extend(failure.map(Err));
         bodies
     }

@@ -16,11 +16,12 @@ mod range;
 mod replay;
 mod report;
 mod source;
+mod supply;
 
 pub use approvals::{ApprovedChange, Approver, Backing, Canceller};
 pub use audit::{Options, audit};
 pub use claims::{Claim, Claimant};
-pub use export::{Exported, Selection, export, is_whole_snapshot, read_snapshot};
+pub use export::{Exported, Selection, export};
 pub use fault::{Fault, Problem};
 pub use meter::{BlockTally, Meter};
 pub use node::NodeSource;

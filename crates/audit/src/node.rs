@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::iter;
 use std::ops::RangeInclusive;
 use std::pin::pin;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
@@ -28,9 +28,9 @@ const MAX_REQUESTS: usize = 4;
 const PROGRESS_BYTES: usize = 64 << 10;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct NodeSource {
-    client: Client,
+    client: Arc<Client>,
     status: Status,
     /// Whether it says that it sees no commits, as one does that is cut off.
     is_stalled: bool,
@@ -159,7 +159,7 @@ impl NodeSource {
         }
         let ready = client.once(client.node.get::<Health>(paths::READY, &()));
         let is_stalled = ready.is_err_and(|error| error.api_code() == Some(ErrorCode::Stalled));
-        Ok(Self { client, status, is_stalled })
+        Ok(Self { client: client.into(), status, is_stalled })
     }
 
     /// The genesis that the node claims.
@@ -192,16 +192,27 @@ impl NodeSource {
         pages.flatten()
     }
 
-    fn stream<T: BorshDeserialize + Send + 'static>(
+    pub(crate) fn genesis_accounts(&self) -> Stream<'static, Vec<u8>> {
+        let client = self.client.clone();
+        match client.ask(async || client.node.get_frames(paths::GENESIS_SNAPSHOT, &()).await) {
+            Ok(mut frames) => Box::new(iter::from_fn(move || {
+                client.once(frames.next()).map_err(Fault::from).transpose()
+            })),
+            Err(error) => Box::new(iter::once(Err(error.into()))),
+        }
+    }
+
+    pub(crate) fn stream<T: BorshDeserialize + Send + 'static>(
         &self,
         path: &'static str,
         heights: RangeInclusive<Height>,
-    ) -> Stream<'_, T> {
+    ) -> Stream<'static, T> {
+        let client = self.client.clone();
         let (mut from, last) = (heights.start().0, heights.end().0);
         let spans = iter::from_fn(move || {
             let span =
                 (from <= last).then(|| Span { from, to: last.min(from + SPAN_BLOCKS - 1) })?;
-            let items: Vec<_> = match self.client.span(path, span) {
+            let items: Vec<_> = match client.span(path, span) {
                 Ok(items) => items.into_iter().map(Ok).collect(),
                 Err(error) => vec![Err(error.into())],
             };
@@ -275,12 +286,6 @@ impl Source for NodeSource {
 
     fn snapshot(&self, height: Height) -> Stream<'_, Vec<u8>> {
         assert_eq!(height, Height::GENESIS, "it claims no other");
-        let Client { node, .. } = &self.client;
-        match self.client.ask(async || node.get_frames(paths::GENESIS_SNAPSHOT, &()).await) {
-            Ok(mut frames) => Box::new(iter::from_fn(move || {
-                self.client.once(frames.next()).map_err(Fault::from).transpose()
-            })),
-            Err(error) => Box::new(iter::once(Err(error.into()))),
-        }
+        self.genesis_accounts()
     }
 }

@@ -3,8 +3,9 @@
 use std::ops::RangeInclusive;
 use std::{io, iter};
 
-use keyturn_archive::{Archive, Inventory, Kind, Location};
-use keyturn_chain::{Body, Certificate, Genesis, Handover, HeaderRun, Height};
+use borsh::BorshDeserialize;
+use keyturn_archive::{Archive, Catalog, Inventory, Kind, Location, Series};
+use keyturn_chain::{Body, Certificate, Checkpoint, Genesis, Handover, HeaderRun, Height};
 use keyturn_crypto::Hash;
 
 use crate::{Depth, Fault};
@@ -61,18 +62,63 @@ pub trait Source: Sync {
 
 #[derive(Debug)]
 pub struct ArchiveSource {
-    archive: Archive,
+    catalog: Catalog,
     inventory: Inventory,
 }
 
 impl ArchiveSource {
     pub fn open(location: &Location, genesis: &Genesis) -> io::Result<Self> {
-        let archive = Archive::open(location, genesis)?;
-        Ok(Self { inventory: archive.inventory()?, archive })
+        Self::through(location, genesis, None)
+    }
+
+    /// Of an archive that holds several histories, it gives the one that has `checkpoint`.
+    pub fn through(
+        location: &Location,
+        genesis: &Genesis,
+        checkpoint: Option<Checkpoint>,
+    ) -> io::Result<Self> {
+        let mut catalog = Catalog::read(vec![Archive::open(location, genesis)?], genesis)?;
+        checkpoint.map_or(Ok(()), |block| catalog.follow(block))?;
+        Ok(Self { inventory: catalog.inventory()?, catalog })
+    }
+
+    fn items<T: BorshDeserialize + Send + 'static>(
+        &self,
+        kinds: &[Kind],
+        from: Height,
+    ) -> Stream<'_, T> {
+        let each =
+            kinds.iter().map(|&kind| self.catalog.series(kind, self.catalog.epochs().of(from)));
+        let series: io::Result<Series> = each.collect();
+        self.stream(series.map(|series| series.items(from.0)))
+    }
+
+    /// In a directory, damage to any file of the epoch is a fault, whether or not this depth reads
+    /// that file. A bucket charges for each byte, and its nodes scrub it.
+    fn checked_run(&self, epoch: u64) -> io::Result<HeaderRun> {
+        let (run, epochs) = (self.catalog.run(epoch)?, self.catalog.epochs());
+        let first = epochs.first_header(epoch).0;
+        let end = first + run.headers.len() as u64;
+        if let Some(height) = self.inventory.unfinished.filter(|&it| epochs.of(it) == epoch) {
+            let cause = format!("manifests/ lacks the headers up to block {height}: export again");
+            return Err(io::Error::new(io::ErrorKind::NotFound, cause));
+        }
+        if let Location::Directory(_) = self.catalog.archive().bucket().location() {
+            let check = |kind, keys| self.catalog.series(kind, epoch)?.check(keys);
+            check(Kind::Certificates, first..end - 1)?;
+            if !check(Kind::Bodies, first..end)? {
+                check(Kind::Unsigned, first..end)?;
+            }
+            if epoch == 0 {
+                self.catalog.snapshot(Height::GENESIS)?.try_for_each(|part| part.map(drop))?;
+            }
+        }
+        Ok(run)
     }
 
     fn fault(&self, error: io::Error) -> Fault {
-        let (location, fault) = (self.archive.bucket().location().to_string(), Fault::from(error));
+        let (location, fault) =
+            (self.catalog.archive().bucket().location().to_string(), Fault::from(error));
         Fault { cause: format!("{}/{}", location.trim_end_matches('/'), fault.cause), ..fault }
     }
 
@@ -89,13 +135,14 @@ impl ArchiveSource {
 
 impl Source for ArchiveSource {
     fn network(&self) -> Result<Hash, Fault> {
-        let claimed = self.archive.claimed_network().map_err(|error| self.fault(error))?;
-        Ok(claimed.unwrap_or(self.archive.network()))
+        let claimed =
+            self.catalog.archive().claimed_network().map_err(|error| self.fault(error))?;
+        Ok(claimed.unwrap_or(self.catalog.archive().network()))
     }
 
     /// An empty archive claims epoch 0, so that it is reported as missing and does not pass.
     fn head(&self) -> Height {
-        self.archive.epochs().last(self.inventory.last_epoch.unwrap_or(0))
+        self.catalog.epochs().last(self.inventory.last_epoch.unwrap_or(0))
     }
 
     fn has_data_for(&self, depth: Depth) -> bool {
@@ -107,54 +154,37 @@ impl Source for ArchiveSource {
         &self,
     ) -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_> {
         Box::new(self.inventory.handover_epochs.iter().map(|&epoch| {
-            let first_height = self.archive.epochs().first_header(epoch);
-            (Some(first_height), self.archive.handover(epoch).map_err(|error| self.fault(error)))
+            let first_height = self.catalog.epochs().first_header(epoch);
+            (Some(first_height), self.catalog.handover(epoch).map_err(|error| self.fault(error)))
         }))
     }
 
     fn named_committee(&self, first_height: Height) -> Result<Option<Hash>, Fault> {
-        let named = self.archive.named_committee(self.archive.epochs().of(first_height));
+        let named = self.catalog.named_committee(self.catalog.epochs().of(first_height));
         named.map_err(|error| self.fault(error))
     }
 
-    /// In a directory, damage to any file of the epoch is a fault, whether or not this depth reads
-    /// that file. A bucket charges for each byte, and its nodes scrub it.
     fn run(&self, epoch: u64) -> Result<HeaderRun, Fault> {
-        let run = self.archive.run(epoch).map_err(|error| self.fault(error))?;
-        if let Location::Directory(_) = self.archive.bucket().location() {
-            let check =
-                |kind| self.archive.series(kind, epoch).check().map_err(|it| self.fault(it));
-            check(Kind::Certificates)?;
-            if !check(Kind::Bodies)? {
-                check(Kind::Unsigned)?;
-            }
-            if epoch == 0 {
-                check(Kind::Snapshots)?;
-            }
-        }
-        Ok(run)
+        self.checked_run(epoch).map_err(|error| self.fault(error))
     }
 
     fn certificates(&self, heights: RangeInclusive<Height>) -> Stream<'_, Certificate> {
-        let epoch = self.archive.epochs().of(*heights.start());
-        self.stream(self.archive.series(Kind::Certificates, epoch).items_from(heights.start().0))
+        self.items(&[Kind::Certificates], *heights.start())
     }
 
     fn bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body> {
-        let epoch = self.archive.epochs().of(*heights.start());
-        self.stream(self.archive.series(Kind::Bodies, epoch).items_from(heights.start().0))
+        self.items(&[Kind::Bodies], *heights.start())
     }
 
     fn unsigned_bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body> {
-        let epoch = self.archive.epochs().of(*heights.start());
-        self.stream(self.archive.series(Kind::Unsigned, epoch).items_from(heights.start().0))
+        self.items(&[Kind::Bodies, Kind::Unsigned], *heights.start())
     }
 
     fn snapshots(&self) -> Result<Vec<Height>, Fault> {
-        Ok(self.archive.numbers(Kind::Snapshots)?.into_iter().map(Height).collect())
+        Ok(self.catalog.snapshot_heights())
     }
 
     fn snapshot(&self, height: Height) -> Stream<'_, Vec<u8>> {
-        self.stream(self.archive.series(Kind::Snapshots, height.0).items())
+        self.stream(self.catalog.snapshot(height))
     }
 }

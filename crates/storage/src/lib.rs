@@ -152,9 +152,9 @@ pub trait ChainReader {
         Stock::default()
     }
 
-    /// The heights of the epochs whose bodies the node needs only to put them into its archive.
-    fn wanted_for_archive(&self) -> RangeSet<u64> {
-        RangeSet::new()
+    /// What the node's archive lacks, and the node fetches only to put it there.
+    fn wanted_for_archive(&self) -> Missing {
+        Missing::default()
     }
 
     /// What it keeps for good of `epochs`, and has just read back. It reads the rest for a later call.

@@ -17,6 +17,13 @@ pub struct Stock {
     pub signed: RangeSet<u64>,
 }
 
+impl Stock {
+    /// What the two hold between them.
+    pub fn and(&self, other: &Self) -> Self {
+        Self { bodies: &self.bodies | &other.bodies, signed: &self.signed | &other.signed }
+    }
+}
+
 /// The numbers of `set` that are in none of `others`.
 pub fn without<'a>(
     mut set: RangeSet<u64>,

@@ -2,14 +2,15 @@
 
 use std::{io, iter, mem};
 
+use bytes::Bytes;
 use itertools::Itertools;
 use keyturn_chain::encode;
 use keyturn_crypto::Hash;
 use keyturn_store::Preamble;
 
 use super::sort::merge;
-use super::{Entry, PAGE, PAGES_TAG, Page, ROOT_TAG, Root, Span};
-use crate::Archive;
+use super::{Entry, IndexId, PAGE, PAGES_TAG, Page, ROOT_TAG, Root, Span};
+use crate::{Archive, Lineage, is_cold};
 
 const LEAF_ENTRIES: usize = 1024;
 const BRANCH_CHILDREN: usize = 256;
@@ -20,7 +21,7 @@ const READ_AHEAD: usize = 64;
 /// Writes each page after its children, so it holds only one open page of each level.
 struct Builder<'a> {
     archive: &'a Archive,
-    span: Span,
+    id: IndexId,
     part: u32,
     bytes: Vec<u8>,
     levels: Vec<Vec<(Entry, Root)>>,
@@ -41,9 +42,18 @@ impl Builder<'_> {
     }
 
     fn end_part(&mut self) -> io::Result<()> {
-        let name = self.span.part_name(self.part);
+        let (names, bytes) = (self.id.part_names(self.part), mem::take(&mut self.bytes));
         self.part += 1;
-        self.archive.bucket().ensure(&name, mem::take(&mut self.bytes).into())
+        self.put(names, bytes.into())
+    }
+
+    /// Writes an object, unless the old layout has it.
+    fn put(&self, [name, old]: [String; 2], bytes: Bytes) -> io::Result<()> {
+        match self.archive.may_be_in_old_layout(&name).then(|| self.archive.bucket().get(&old)) {
+            Some(Ok(found)) if found == bytes => Ok(()),
+            Some(Err(error)) if is_cold(&error) => Err(error),
+            _ => self.archive.bucket().ensure(&name, bytes),
+        }
     }
 
     fn add(&mut self, level: usize, first: Entry, page: &Page) -> io::Result<()> {
@@ -70,8 +80,8 @@ impl Builder<'_> {
             level += 1;
         };
         self.end_part()?;
-        let bytes = self.archive.wrap(ROOT_TAG, &(self.span, root))?;
-        self.archive.bucket().ensure(&self.span.root_name(), bytes).map(|()| root)
+        let bytes = self.archive.wrap(ROOT_TAG, 0, &(self.id.span, root))?;
+        self.put(self.id.root_names(), bytes).map(|()| root)
     }
 }
 
@@ -79,11 +89,11 @@ impl Archive {
     /// Writes what the archive lacks of the index with these rising entries, and mends the rest.
     pub(super) fn put_index(
         &self,
-        span: Span,
+        id: IndexId,
         entries: impl Iterator<Item = io::Result<Entry>>,
     ) -> io::Result<Root> {
         let mut builder =
-            Builder { archive: self, span, part: 0, bytes: Vec::new(), levels: Vec::new() };
+            Builder { archive: self, id, part: 0, bytes: Vec::new(), levels: Vec::new() };
         let mut entries =
             entries.dedup_by(|one, next| matches!((one, next), (Ok(one), Ok(next)) if one == next));
         loop {
@@ -94,34 +104,42 @@ impl Archive {
     }
 
     /// Sees to it that the archive has the index of `span`, given the roots of its children.
-    pub fn put_tier(&self, span: Span, children: &[Root]) -> io::Result<Root> {
-        let each = span.children().zip_eq(children).map(|(child, &root)| {
-            let moved = (child.epochs().start - span.epochs().start) as u32;
-            let entries = self.leaves(child, root).flatten_ok();
-            let kept = entries.take_while(|it| !it.as_ref().is_ok_and(|it| !it.key.is_in_tiers()));
-            kept.map_ok(move |Entry { key, offset, .. }| Entry {
-                key,
-                excerpt: None,
-                offset: moved + if child.tier == 0 { 0 } else { offset },
-            })
-        });
-        self.put_index(span, merge(each))
+    pub fn put_tier(
+        &self,
+        span: Span,
+        lineage: &dyn Lineage,
+        children: &[Root],
+    ) -> io::Result<Root> {
+        let ids: Vec<_> = span.children().map(|child| IndexId::of(child, lineage)).try_collect()?;
+        let each =
+            ids.into_iter().zip_eq(children).map(|(id @ IndexId { span: child, .. }, &root)| {
+                let moved = (child.epochs().start - span.epochs().start) as u32;
+                let entries = self.leaves(id, root).flatten_ok();
+                let kept =
+                    entries.take_while(|it| !it.as_ref().is_ok_and(|it| !it.key.is_in_tiers()));
+                kept.map_ok(move |Entry { key, offset, .. }| Entry {
+                    key,
+                    excerpt: None,
+                    offset: moved + if child.tier == 0 { 0 } else { offset },
+                })
+            });
+        self.put_index(IndexId::of(span, lineage)?, merge(each))
     }
 
     /// The leaves of an index in order, each checked against its hash.
-    fn leaves(&self, span: Span, root: Root) -> impl Iterator<Item = io::Result<Vec<Entry>>> {
+    fn leaves(&self, id: IndexId, root: Root) -> impl Iterator<Item = io::Result<Vec<Entry>>> {
         // The next page is last, with its bytes if they were fetched.
         let mut stack = vec![(root, None)];
         iter::from_fn(move || {
             loop {
                 if stack.last()?.1.is_none() {
                     let from = stack.len().saturating_sub(READ_AHEAD);
-                    if let Err(error) = self.fetch_pages(span, &mut stack[from..]) {
+                    if let Err(error) = self.fetch_pages(id, &mut stack[from..]) {
                         return Some(Err(error));
                     }
                 }
                 let (root, bytes) = stack.pop()?;
-                match root.open(span, &bytes.expect("it was fetched")) {
+                match id.open(root, &bytes.expect("it was fetched")) {
                     Ok(Page::Branch(next)) => {
                         stack.extend(next.iter().rev().map(|it| (it.1, None)))
                     }
@@ -133,20 +151,16 @@ impl Archive {
     }
 
     /// Fetches the last of `pages`, and in the same request those before it that follow it in its part.
-    fn fetch_pages(
-        &self,
-        span: Span,
-        pages: &mut [(Root, Option<bytes::Bytes>)],
-    ) -> io::Result<()> {
+    fn fetch_pages(&self, id: IndexId, pages: &mut [(Root, Option<Bytes>)]) -> io::Result<()> {
         let first = pages[pages.len() - 1].0;
-        let (name, mut range) = first.place(span);
+        let (names, mut range) = id.place(first);
         for (next, _) in pages.iter().rev().skip(1) {
             if (next.part, u64::from(next.offset)) != (first.part, range.end) {
                 break;
             }
             range.end += u64::from(next.len);
         }
-        let mut bytes = self.bucket().read_range_of(&name, range)?;
+        let mut bytes = self.bucket().get_either(&[(names, Some(range))]).remove(0)?;
         for (page, fetched) in pages.iter_mut().rev() {
             if bytes.is_empty() {
                 break;

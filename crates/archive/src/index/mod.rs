@@ -12,21 +12,20 @@ mod excerpt;
 mod search;
 mod sort;
 
+use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{AccountId, Body, Order, Posting, Reference, TransferId};
+use keyturn_chain::{AccountId, Body, Checkpoint, Order, Posting, Reference, TransferId};
 use keyturn_crypto::{Domain, Hash};
+pub use keyturn_history::{Root, Span};
 
 pub use self::excerpt::Excerpt;
 pub use self::search::{Direction, Finder, Search, Trusted};
 pub use self::sort::EpochKeys;
+use crate::errors::damaged;
+use crate::{Lineage, names, old_layout};
 
-/// The folder of tier 0.
-pub(crate) const EPOCH_INDEXES: &str = "index/0";
-const FAN: u64 = 16;
-/// A span of this tier has 4,096 epochs. One more would take two days to merge.
-const TOP_TIER: u8 = 3;
 const PAGE: Domain = Domain::new("keyturn/1/archive-page");
 const REFERENCE: Domain = Domain::new("keyturn/1/archive-reference");
 const PAGES_TAG: [u8; 4] = *b"page";
@@ -91,52 +90,42 @@ impl Entry {
     }
 }
 
-/// The epochs that one index covers. At tier 0 that is one.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
-pub struct Span {
-    pub tier: u8,
-    pub number: u64,
+/// Names the index of a span. It lies in the folder of the span's last block, which fixes its bytes.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct IndexId {
+    span: Span,
+    end: Checkpoint,
 }
 
-impl Span {
-    pub fn epoch(number: u64) -> Self {
-        Self { tier: 0, number }
+impl IndexId {
+    /// No page is longer. A root from the store that claims more is not followed.
+    const MAX_PAGE_BYTES: u32 = 64 << 10;
+
+    pub fn of(span: Span, lineage: &dyn Lineage) -> io::Result<Self> {
+        Ok(Self { span, end: lineage.end_of(span.epochs().end - 1)? })
     }
 
-    pub fn epochs(self) -> Range<u64> {
-        let len = FAN.pow(self.tier.into());
-        self.number * len..(self.number + 1) * len
+    /// The name of one of its parts, and the name that the same bytes have in the old layout.
+    fn part_names(self, part: u32) -> [String; 2] {
+        let name = format!("{}/index-{}-{part:06}.pages", names::folder(self.end), self.span.tier);
+        [name, old_layout::index_part(self.span, part)]
     }
 
-    pub fn parent(self) -> Option<Self> {
-        (self.tier < TOP_TIER).then(|| Self { tier: self.tier + 1, number: self.number / FAN })
+    pub fn root_names(self) -> [String; 2] {
+        let name = format!("{}/index-{}.root", names::folder(self.end), self.span.tier);
+        [name, old_layout::index_root(self.span)]
     }
 
-    /// # Panics
-    /// At tier 0.
-    pub fn children(self) -> impl DoubleEndedIterator<Item = Self> {
-        let (tier, first) = (self.tier.checked_sub(1).expect("it is a tier"), self.number * FAN);
-        (first..first + FAN).map(move |number| Self { tier, number })
+    fn place(self, page: Root) -> ([String; 2], Range<u64>) {
+        let (start, len) = (u64::from(page.offset), page.len.clamp(1, Self::MAX_PAGE_BYTES));
+        (self.part_names(page.part), start..start + u64::from(len))
     }
 
-    fn part_name(self, part: u32) -> String {
-        format!("index/{}/{:012}/{part:06}.pages", self.tier, self.number)
+    fn open(self, page: Root, bytes: &[u8]) -> io::Result<Page> {
+        let found = (Hash::of(PAGE, bytes) == page.hash).then(|| borsh::from_slice(bytes).ok());
+        let wrong = || damaged(&self.part_names(page.part)[0], "a page has another hash");
+        found.flatten().ok_or_else(wrong)
     }
-
-    pub(crate) fn root_name(self) -> String {
-        format!("index/{}/{:012}.root", self.tier, self.number)
-    }
-}
-
-/// The top page of an index, or of a branch of it: its hash, and where it is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Root {
-    hash: Hash,
-    part: u32,
-    offset: u32,
-    len: u32,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -145,21 +134,4 @@ enum Page {
     Leaf(Vec<Entry>),
     /// Each child with its first entry.
     Branch(Vec<(Entry, Root)>),
-}
-
-impl Root {
-    /// No page is longer. A root from the store that claims more is not followed.
-    const MAX_PAGE_BYTES: u32 = 64 << 10;
-
-    fn place(&self, span: Span) -> (String, Range<u64>) {
-        let (start, len) = (u64::from(self.offset), self.len.clamp(1, Self::MAX_PAGE_BYTES));
-        (span.part_name(self.part), start..start + u64::from(len))
-    }
-
-    fn open(&self, span: Span, bytes: &[u8]) -> std::io::Result<Page> {
-        let page = (Hash::of(PAGE, bytes) == self.hash).then(|| borsh::from_slice(bytes).ok());
-        let wrong =
-            || crate::bucket::damaged(&span.part_name(self.part), "a page has another hash");
-        page.flatten().ok_or_else(wrong)
-    }
 }

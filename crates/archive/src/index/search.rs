@@ -8,10 +8,10 @@ use std::sync::Arc;
 use keyturn_chain::Height;
 use keyturn_crypto::Hash;
 
-use super::{Entry, Excerpt, Key, Page, ROOT_TAG, Root, Span, TOP_TIER};
-use crate::Archive;
-use crate::bucket::{damaged, is_loss};
+use super::{Entry, Excerpt, IndexId, Key, Page, ROOT_TAG, Root, Span};
 use crate::cache::Cache;
+use crate::errors::damaged;
+use crate::{Archive, Lineage, is_loss};
 
 /// A branch takes up to 20 KB.
 const CACHED_BRANCHES: usize = 2048;
@@ -39,6 +39,7 @@ pub trait Trusted {
 #[derive(Debug)]
 pub struct Finder {
     archive: Archive,
+    lineage: Arc<dyn Lineage>,
     branches: Cache<Hash, Arc<Page>>,
 }
 
@@ -68,13 +69,13 @@ struct Descent {
     span: Span,
     is_proved: bool,
     offsets: RangeInclusive<u32>,
-    pages: Vec<Root>,
+    pages: Vec<(IndexId, Root)>,
     found: io::Result<Vec<Entry>>,
 }
 
 impl Finder {
-    pub fn new(archive: Archive) -> Self {
-        Self { archive, branches: Cache::new(CACHED_BRANCHES) }
+    pub fn new(archive: Archive, lineage: Arc<dyn Lineage>) -> Self {
+        Self { archive, lineage, branches: Cache::new(CACHED_BRANCHES) }
     }
 
     pub fn search<'a>(
@@ -97,9 +98,10 @@ impl Finder {
             excerpt: None,
         };
         if !search.heights.is_empty() {
-            let len = Span { tier: TOP_TIER, number: 0 }.epochs().end;
+            let len = Span { tier: Span::TOP_TIER, number: 0 }.epochs().end;
             let (first, last) = search.epochs().into_inner();
-            let tops = (first / len..=last / len).map(|number| Span { tier: TOP_TIER, number });
+            let tops =
+                (first / len..=last / len).map(|number| Span { tier: Span::TOP_TIER, number });
             search.queue = search.in_order(tops.flat_map(|top| search.cover(top))).into();
         }
         search
@@ -109,25 +111,26 @@ impl Finder {
     fn descend(&self, key: Key, descents: &mut [Descent]) {
         let (mut wanted, mut pages) = (Vec::new(), Vec::new());
         for (at, descent) in descents.iter_mut().enumerate() {
-            for root in std::mem::take(&mut descent.pages) {
+            for (id, root) in std::mem::take(&mut descent.pages) {
                 let cached = self.branches.get(root.hash);
-                wanted.extend(cached.is_none().then(|| root.place(descent.span)));
-                pages.push((at, root, cached));
+                let (names, range) = id.place(root);
+                wanted.extend(cached.is_none().then_some((names, Some(range))));
+                pages.push((at, id, root, cached));
             }
         }
-        let mut fetched = self.archive.bucket().read_ranges(&wanted).into_iter();
-        for (at, root, cached) in pages {
+        let mut fetched = self.archive.bucket().get_either(&wanted).into_iter();
+        for (at, id, root, cached) in pages {
             let descent = &mut descents[at];
             let mut fetch = || {
                 let bytes = fetched.next().expect("it was asked for")?;
-                let page = Arc::new(root.open(descent.span, &bytes)?);
+                let page = Arc::new(id.open(root, &bytes)?);
                 if matches!(*page, Page::Branch(_)) {
                     self.branches.insert(root.hash, page.clone());
                 }
                 Ok(page)
             };
             match cached.map_or_else(&mut fetch, Ok) {
-                Ok(page) => descent.visit(key, &page),
+                Ok(page) => descent.visit(key, id, &page),
                 Err(error) => descent.found = Err(error),
             }
         }
@@ -135,7 +138,7 @@ impl Finder {
 }
 
 impl Descent {
-    fn visit(&mut self, key: Key, page: &Page) {
+    fn visit(&mut self, key: Key, id: IndexId, page: &Page) {
         let Ok(found) = &mut self.found else { return };
         let (low, high) = ((key, *self.offsets.start()), (key, *self.offsets.end()));
         match page {
@@ -146,7 +149,7 @@ impl Descent {
                 let from =
                     children.partition_point(|(first, _)| first.rank() <= low).saturating_sub(1);
                 let within = children[from..].iter().take_while(|(first, _)| first.rank() <= high);
-                self.pages.extend(within.map(|(_, child)| child));
+                self.pages.extend(within.map(|&(_, child)| (id, child)));
             }
         }
         if self.pages.len() > MAX_PAGES {
@@ -156,7 +159,10 @@ impl Descent {
 
     fn give_up(&mut self) {
         self.pages.clear();
-        self.found = Err(damaged(&self.span.root_name(), "it leads to too many pages"));
+        self.found = Err(damaged(
+            &format!("the index of epochs {:?}", self.span.epochs()),
+            "it leads to too many pages",
+        ));
     }
 }
 
@@ -210,17 +216,22 @@ impl Search<'_> {
 
     fn begin(&self, spans: &[Span]) -> Vec<Descent> {
         let archive = &self.finder.archive;
-        let known: Vec<_> = spans.iter().map(|&span| (span, self.trusted.root(span))).collect();
-        let unknown = known.iter().filter(|it| it.1.is_none()).map(|it| it.0.root_name());
-        let mut claimed = archive.bucket().get_each(&Vec::from_iter(unknown)).into_iter();
-        let mut claim = |span: Span| {
-            let (name, bytes) = (span.root_name(), claimed.next().expect("it was asked for")?);
-            let (of, root): (Span, Root) = archive.unwrap(ROOT_TAG, &name, &bytes)?;
-            if of == span { Ok(root) } else { Err(damaged(&name, "it is of other epochs")) }
+        let named = |&span: &Span| {
+            (span, IndexId::of(span, &*self.finder.lineage), self.trusted.root(span))
         };
-        let descent = |(span, known): (Span, Option<Root>)| {
-            let (pages, found) = match known.map_or_else(|| claim(span), Ok) {
-                Ok(root) => (vec![root], Ok(Vec::new())),
+        let known = Vec::from_iter(spans.iter().map(named));
+        let unknown = known.iter().filter(|it| it.2.is_none()).filter_map(|it| it.1.as_ref().ok());
+        let unknown = Vec::from_iter(unknown.map(|id| (id.root_names(), None)));
+        let mut claimed = archive.bucket().get_either(&unknown).into_iter();
+        let mut claim = |id: IndexId| {
+            let ([name, _], bytes) = (id.root_names(), claimed.next().expect("it was asked for")?);
+            let (of, root): (Span, Root) = archive.unwrap(ROOT_TAG, &name, &bytes)?;
+            if of == id.span { Ok(root) } else { Err(damaged(&name, "it is of other epochs")) }
+        };
+        let descent = |(span, id, known): (Span, io::Result<IndexId>, Option<Root>)| {
+            let top = id.and_then(|id| Ok((id, known.map_or_else(|| claim(id), Ok)?)));
+            let (pages, found) = match top {
+                Ok(top) => (vec![top], Ok(Vec::new())),
                 Err(error) => (Vec::new(), Err(error)),
             };
             Descent { span, is_proved: known.is_some(), offsets: self.offsets(span), pages, found }

@@ -1,15 +1,15 @@
 //! Sorts an epoch's keys in little memory. At 3,000 payments a second there are 35 million.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
-use keyturn_chain::{Body, Height, encode};
+use keyturn_chain::{Body, Checkpoint, Height, encode};
 
-use super::{Entry, Root, Span};
+use super::{Entry, IndexId, Root, Span};
 use crate::Archive;
 
 const RUN_ENTRIES: usize = 1 << 20;
@@ -19,7 +19,7 @@ const CHUNK_ENTRIES: usize = 2048;
 #[derive(Debug)]
 pub struct EpochKeys {
     archive: Archive,
-    epoch: u64,
+    id: IndexId,
     blocks: u64,
     entries: Vec<Entry>,
     scratch: PathBuf,
@@ -31,21 +31,25 @@ pub struct EpochKeys {
 }
 
 impl EpochKeys {
-    /// What does not fit in memory goes to a file in the directory `scratch`.
-    pub fn new(archive: &Archive, epoch: u64, scratch: &Path) -> Self {
+    /// Of the epoch that ends with the block `end`. What does not fit in memory goes to a file in the directory `scratch`.
+    pub fn new(archive: &Archive, end: Checkpoint, scratch: &Path) -> Self {
+        let id = IndexId { span: Span::epoch(archive.epochs().of(end.height)), end };
         let (archive, scratch) = (archive.clone(), scratch.to_owned());
         let (entries, runs) = Default::default();
-        Self { archive, epoch, blocks: 0, entries, scratch, file: None, runs, written: 0 }
+        Self { archive, id, blocks: 0, entries, scratch, file: None, runs, written: 0 }
     }
 
-    /// Takes each verified body of the epoch once, in any order.
+    /// Takes each verified body of the epoch once, in any order. If it fails, it has not taken that one.
     pub fn add(&mut self, height: Height, body: &Body) -> io::Result<()> {
         let epochs = self.archive.epochs();
-        assert_eq!(epochs.of(height), self.epoch);
+        assert_eq!(epochs.of(height), self.id.span.number);
         let offset = epochs.offset(height) as u32;
+        if self.entries.len() >= RUN_ENTRIES {
+            self.spill()?;
+        }
         self.entries.extend(Entry::all_of(body, offset));
         self.blocks += 1;
-        if self.entries.len() >= RUN_ENTRIES { self.spill() } else { Ok(()) }
+        Ok(())
     }
 
     fn spill(&mut self) -> io::Result<()> {
@@ -56,7 +60,7 @@ impl EpochKeys {
         self.entries.sort_unstable();
         let mut run = Vec::new();
         for bytes in self.entries.chunks(CHUNK_ENTRIES).map(|chunk| encode(&chunk)) {
-            file.write_all(&bytes)?;
+            file.write_all_at(&bytes, self.written)?;
             let start = self.written;
             self.written += bytes.len() as u64;
             run.push((start..self.written, crc32fast::hash(&bytes)));
@@ -81,16 +85,16 @@ impl EpochKeys {
     /// # Panics
     /// Unless every body of the epoch was added.
     pub fn put_index(mut self) -> io::Result<Root> {
-        let (epochs, span) = (self.archive.epochs(), Span::epoch(self.epoch));
-        assert_eq!(epochs.first_header(self.epoch) + self.blocks, epochs.start(self.epoch + 1));
+        let (id, first) = (self.id, self.archive.epochs().first_header(self.id.span.number));
+        assert_eq!(first + self.blocks, id.end.height.next());
         if self.runs.is_empty() {
             self.entries.sort_unstable();
-            return self.archive.put_index(span, self.entries.iter().copied().map(Ok));
+            return self.archive.put_index(id, self.entries.iter().copied().map(Ok));
         }
         self.spill()?;
         self.entries = Vec::new();
         let runs = self.runs.iter().map(|run| run.iter().map(|it| self.chunk(it)).flatten_ok());
-        self.archive.put_index(span, merge(runs))
+        self.archive.put_index(id, merge(runs))
     }
 }
 

@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
-use keyturn_archive::{Archive, Kind, Location};
+use keyturn_archive::{Access, Archive, Bucket, Location, is_loss};
 use keyturn_chain::Genesis;
 use tempfile::tempdir;
 
-use crate::support::{Scratch, genesis};
+use crate::support::{Scratch, framed, genesis};
 
 fn create(dir: &Path, genesis: &Genesis) -> Result<(), String> {
     let created = Archive::create(&Location::Directory(dir.into()), genesis);
@@ -45,11 +46,25 @@ fn a_new_file_system_is_empty_and_an_archive_in_use_may_hold_notes() {
 
 #[test]
 fn an_archive_that_has_lost_its_genesis_file_is_still_its_own_networks() {
-    let (scratch, other) = (Scratch::new(), Genesis { time_ms: 1, ..genesis() });
-    let bodies = scratch.archive.series(Kind::Bodies, 3);
-    bodies.fill(30..40, |height| Ok(Some(height)), |_, _| Ok(())).unwrap();
-    fs::remove_file(scratch.path("genesis.json")).unwrap();
-    assert!(create(scratch.dir.path(), &other).unwrap_err().contains("another network"));
-    assert!(!scratch.path("genesis.json").exists());
-    create(scratch.dir.path(), &genesis()).unwrap();
+    for (name, tag) in [("bodies/000000000003.bodies", b"body"), ("manifests/any.headers", b"head")]
+    {
+        let (scratch, other) = (Scratch::new(), Genesis { time_ms: 1, ..genesis() });
+        scratch.write(name, &framed(*tag, [(30, 0u8)].into_iter()));
+        fs::remove_file(scratch.path("genesis.json")).unwrap();
+        assert!(create(scratch.dir.path(), &other).unwrap_err().contains("another network"));
+        assert!(!scratch.path("genesis.json").exists());
+        create(scratch.dir.path(), &genesis()).unwrap();
+    }
+}
+
+/// A named pipe blocks whoever opens it, as a frozen mount does.
+#[test]
+fn a_directory_that_does_not_answer_fails_and_has_lost_nothing() {
+    let dir = tempdir().unwrap();
+    let mut mkfifo = std::process::Command::new("mkfifo");
+    assert!(mkfifo.arg(dir.path().join("genesis.json")).status().unwrap().success());
+    let access = Access { patience: Duration::from_secs(5), ..Access::default() };
+    let bucket = Bucket::open(&Location::Directory(dir.path().into()), access).unwrap();
+    let error = Archive::new(bucket, &genesis()).claimed_network().unwrap_err();
+    assert!(!is_loss(&error) && error.to_string().contains("has not answered"), "{error}");
 }

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use keyturn_archive::{Archive, Bucket, Kind, is_loss};
+use keyturn_archive::{Access, Archive, Bucket, Catalog, Kind, checked, is_cold, is_loss};
 
-use crate::support::{Scratch, genesis};
+use crate::support::{end_of, genesis};
 
 /// Answers each request by its head, which it gives in lower case. Returns its URL.
 fn serve<B: AsRef<[u8]>>(answer: impl Fn(&str) -> (u16, B) + Send + 'static) -> String {
@@ -42,7 +42,27 @@ fn refusal(status: u16, code: &str) -> (u16, String) {
 fn open(scheme: &str, variables: &[(&str, &str)]) -> io::Result<Archive> {
     let variables = variables.iter().map(|&(name, value)| (name.into(), value.into())).collect();
     let location = format!("{scheme}://history/main").parse().unwrap();
-    Ok(Archive::new(Bucket::open_with(&location, Arc::default(), &variables)?, &genesis()))
+    let access = Access { variables, requests: 4, ..Access::default() };
+    Ok(Archive::new(Bucket::open(&location, access)?, &genesis()))
+}
+
+fn listing(keys: &[String]) -> (u16, String) {
+    let object = |key| {
+        let time = "<LastModified>2020-01-01T00:00:00Z</LastModified>";
+        format!("<Contents><Key>main/{key}</Key><Size>0</Size>{time}</Contents>")
+    };
+    (200, format!("<Listing><Blobs/>{}</Listing>", String::from_iter(keys.iter().map(object))))
+}
+
+fn is_listing(head: &str) -> bool {
+    head.contains("list-type") || head.contains("comp=list")
+}
+
+/// Writes one body of epoch 0, unless the archive has it.
+fn write_a_part(archive: &Archive) -> io::Result<keyturn_archive::Filled> {
+    archive.fill((Kind::Bodies, &[end_of(0)]), 1..2, checked(|_| Ok(Some(vec![7]))), &mut |_, _| {
+        Ok(())
+    })
 }
 
 /// The variables that name the server at `url`, and those of fixed credentials.
@@ -84,6 +104,7 @@ fn each_cloud_is_asked_only_to_create_and_a_missing_bucket_is_no_missing_object(
                 writes.send(head.to_owned()).unwrap();
                 refusal(412, "PreconditionFailed")
             }
+            _ if is_listing(head) => listing(&[]),
             (_, rest) if rest.contains("genesis") => refusal(404, no_bucket),
             _ => refusal(404, "NoSuchKey"),
         });
@@ -92,10 +113,12 @@ fn each_cloud_is_asked_only_to_create_and_a_missing_bucket_is_no_missing_object(
         assert!(!is_loss(&error) && error.to_string().contains(no_bucket), "{scheme}: {error}");
 
         // Another writer was quicker, which is no failure. The object is then read back.
-        let error = archive.series(Kind::Bodies, 0).put_table(&[]).unwrap_err();
-        assert_eq!(error.to_string(), "bodies/000000000000/table is absent", "{scheme}");
+        let error = write_a_part(&archive).unwrap_err();
+        assert!(error.to_string().contains("does not read back"), "{scheme}: {error}");
         let [write] = &Vec::from_iter(written.try_iter())[..] else { panic!("{scheme}") };
         assert!(write.lines().any(|line| line == condition), "{write}");
+        // A bucket with Object Lock takes no write without one.
+        assert!(scheme != "s3" || header(write, "x-amz-checksum-sha256").is_some(), "{write}");
     }
 }
 
@@ -147,28 +170,19 @@ fn credentials_that_expire_are_renewed_and_a_failure_to_renew_them_is_no_loss() 
 
 #[test]
 fn an_audit_finds_each_committee_of_the_epochs_that_are_uploaded_as_it_starts() {
-    // A node uploads the handover to epoch 1, and that epoch, just after the handovers are listed.
+    // A node of release 0.3 uploads the handover to epoch 1, and that epoch, just after the handovers are listed.
     let listings = AtomicU32::new(0);
     let url = serve(move |head| {
-        let epochs = match head {
-            _ if !head.contains("list-type") => return refusal(404, "NoSuchKey"),
-            _ if head.contains("handovers") => 0..listings.fetch_add(1, SeqCst),
-            _ if head.contains("headers%2f") => 0..1 + listings.load(SeqCst),
-            _ => 0..0,
+        let (kind, epochs) = match head {
+            _ if !is_listing(head) => return refusal(404, "NoSuchKey"),
+            _ if head.contains("handovers") => ("handovers", 1..1 + listings.fetch_add(1, SeqCst)),
+            _ if head.contains("headers%2f") => ("headers", 0..1 + listings.load(SeqCst)),
+            _ => return listing(&["index".to_owned()]),
         };
-        let object = |epoch| {
-            let key = format!("<Key>main/headers/{epoch:012}.headers</Key><Size>1</Size>");
-            format!("<Contents>{key}<LastModified>2020-01-01T00:00:00Z</LastModified></Contents>")
-        };
-        (
-            200,
-            format!(
-                "<ListBucketResult>{}</ListBucketResult>",
-                String::from_iter(epochs.map(object))
-            ),
-        )
+        listing(&Vec::from_iter(epochs.map(|epoch| format!("{kind}/{epoch:012}.{kind}"))))
     });
-    let inventory = open("s3", &settings("s3", &url).concat()).unwrap().inventory().unwrap();
+    let archive = open("s3", &settings("s3", &url).concat()).unwrap();
+    let inventory = Catalog::read(vec![archive], &genesis()).unwrap().inventory().unwrap();
     assert_eq!((inventory.last_epoch, inventory.handover_epochs), (Some(0), vec![]));
 }
 
@@ -186,7 +200,11 @@ fn a_listing_that_is_cut_short_is_asked_for_again_but_not_for_ever() {
                 write!(&client, "HTTP/1.1 200 -\r\n{fields}\r\n\r\n{sent}").unwrap();
             }
         });
-        let listed = open(scheme, &settings(scheme, &url).concat()).unwrap().numbers(Kind::Bodies);
+        let listed = open(scheme, &settings(scheme, &url).concat()).unwrap().series(
+            Kind::Bodies,
+            end_of(0).height,
+            &[],
+        );
         assert_eq!(listed.is_ok(), cuts == 2, "{scheme}: {listed:?}");
     }
 }
@@ -195,10 +213,9 @@ fn a_listing_that_is_cut_short_is_asked_for_again_but_not_for_ever() {
 fn readers_together_hold_no_more_sockets_than_their_limit() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let bucket = open("s3", &settings("s3", &url).concat()).unwrap().bucket().limited(4);
-    let archive = Archive::new(bucket, &genesis());
+    let archive = open("s3", &settings("s3", &url).concat()).unwrap();
     thread::scope(|scope| {
-        (0..8).for_each(|_| _ = scope.spawn(|| archive.handover(0).unwrap_err()));
+        (0..8).for_each(|_| _ = scope.spawn(|| archive.claimed_network().unwrap()));
         for _ in 0..2 {
             listener.set_nonblocking(false).unwrap();
             let open = Vec::from_iter(listener.incoming().flatten().take(4));
@@ -215,32 +232,36 @@ fn readers_together_hold_no_more_sockets_than_their_limit() {
 }
 
 #[test]
-fn headers_that_cannot_be_looked_at_do_not_shorten_a_passing_audit() {
-    let url = serve(|head| match head.contains("list-type") {
-        true => (200, "<ListBucketResult></ListBucketResult>".to_owned()),
-        false => (403, String::new()),
-    });
-    let inventory = open("s3", &settings("s3", &url).concat()).unwrap().inventory().unwrap();
-    assert_eq!(inventory.last_epoch, Some(0), "an epoch that the listing leaves out is claimed");
+fn an_object_in_cold_storage_is_held_and_is_not_written_again() {
+    for (scheme, status, code) in [
+        ("s3", 403, "InvalidObjectState"),
+        ("az", 409, "BlobArchived"),
+        ("az", 409, "BlobBeingRehydrated"),
+    ] {
+        let url = serve(move |head| match head {
+            _ if is_listing(head) => listing(&[]),
+            _ if head.starts_with("put") => refusal(400, "NotWanted"),
+            _ => refusal(status, code),
+        });
+        let archive = open(scheme, &settings(scheme, &url).concat()).unwrap();
+        let error = archive.claimed_network().unwrap_err();
+        assert!(is_cold(&error) && !is_loss(&error), "{code}: {error}");
+        let filled = write_a_part(&archive).unwrap();
+        assert!(filled.is_cold && filled.lacking.is_empty() && filled.damage.is_none(), "{code}");
+    }
 }
 
-/// An epoch's headers may rightly end early, and a listing leaves out a file that it cannot look at.
 #[test]
-fn later_headers_that_cannot_be_read_do_not_pass_for_the_end_of_their_epoch() {
-    let scratch = Scratch::new();
-    let series = scratch.archive.series(Kind::Headers, 0);
-    series.fill(1..4, |key| Ok(Some(key)), |_, _| Ok(())).unwrap();
-    let first = std::fs::read(scratch.dir.path().join("headers/000000000000.headers")).unwrap();
-    let read_if_later_parts_give = |status| {
-        let first = first.clone();
-        let url = serve(move |head| match head {
-            _ if head.contains("list-type") => (200, b"<ListBucketResult/>".to_vec()),
-            _ if head.contains("headers/000000000000.headers") => (200, first.clone()),
-            _ => (status, Vec::new()),
-        });
-        let archive = open("s3", &settings("s3", &url).concat()).unwrap();
-        archive.series(Kind::Headers, 0).items()?.collect::<io::Result<Vec<u64>>>()
-    };
-    assert_eq!(read_if_later_parts_give(404).unwrap(), [1, 2, 3]);
-    assert!(read_if_later_parts_give(403).is_err());
+fn a_prefix_that_a_web_console_made_is_empty() {
+    let writes = AtomicU32::new(0);
+    let url = serve(move |head| match head {
+        _ if is_listing(head) => listing(&[String::new()]),
+        _ if head.starts_with("put") => {
+            writes.fetch_add(1, SeqCst);
+            refusal(412, "PreconditionFailed")
+        }
+        _ if writes.load(SeqCst) > 0 => (200, serde_json::to_string(&genesis()).unwrap()),
+        _ => refusal(404, "NoSuchKey"),
+    });
+    open("s3", &settings("s3", &url).concat()).unwrap().claim(&genesis()).unwrap();
 }

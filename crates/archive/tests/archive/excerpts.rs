@@ -3,15 +3,15 @@
 use std::io;
 
 use keyturn_archive::index::{Direction, EpochKeys, Finder, Key, Root, Span, Trusted};
-use keyturn_archive::{Kind, Tables};
+use keyturn_archive::{Tables, checked};
 use keyturn_chain::{
-    AccountId, Action, Amount, Body, Entry, Height, Life, Order, Outcome, Posting, Reference,
-    Transfer, Tree, Witnesses, encode,
+    AccountId, Action, Amount, Ballot, Body, Certificate, Entry, HeaderRun, Height, Life, Order,
+    Outcome, Posting, Reference, Round, Statement, StoredHeader, Transfer, Tree, Witnesses, encode,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::support::Scratch;
+use crate::support::{Scratch, end_of, lineage};
 
 struct Only(Root);
 
@@ -50,21 +50,38 @@ fn body(rng: &mut StdRng) -> Body {
     Body { transfers, postings, witnesses: Witnesses::Kept(Vec::new()), ..Body::default() }
 }
 
+/// Epoch 1, as far as it fixes its bodies.
+fn run_of(bodies: &[Body]) -> HeaderRun {
+    let (round, none) = (Round(0), end_of(1).hash);
+    let stored =
+        |it: &Body| StoredHeader { round, time_ms: 0, contents: it.contents().hash(), state: none };
+    let statement = Statement { height: Height(19), round, ballot: Ballot::Commit(none) };
+    let (headers, certificate) =
+        (bodies.iter().map(stored).collect(), Certificate { statement, signers: Vec::new() });
+    HeaderRun {
+        epoch: 1,
+        parent: none,
+        earlier_epochs: none,
+        headers,
+        next_committee: none,
+        certificate,
+    }
+}
+
 #[test]
 fn excerpts_give_the_entries_that_whole_bodies_do_in_a_tenth_of_the_bytes() {
     let (scratch, mut rng) = (Scratch::new(), StdRng::seed_from_u64(1));
     let (archive, bodies) = (&scratch.archive, Vec::from_iter((0..10).map(|_| body(&mut rng))));
-    let (series, mut keys) =
-        (archive.series(Kind::Bodies, 1), EpochKeys::new(archive, 1, scratch.dir.path()));
-    let filled = series.fill(10..20, |at| Ok(bodies.get(at as usize - 10)), |_, _| Ok(()));
-    series.put_table(&Vec::from_iter(filled.unwrap().places.into_iter().flatten())).unwrap();
+    let mut keys = EpochKeys::new(archive, end_of(1), scratch.dir.path());
+    let supply = |_| checked(|at| Ok(Some(encode(&bodies[at as usize - 10]))));
+    archive.copy_bodies((&run_of(&bodies), &[end_of(1)]), supply, |_, _| Ok(())).unwrap();
     // A node that has only copies without signatures works out the same index.
     for (height, body) in (10..).zip(&bodies) {
         let witnesses = Witnesses::Pruned(Tree::of::<u8>(&[]));
         keys.add(Height(height), &Body { witnesses, ..body.clone() }).unwrap();
     }
-    let (root, finder) = (Only(keys.put_index().unwrap()), Finder::new(archive.clone()));
-    let (tables, mut read_bytes, mut whole_bytes) = (Tables::new(archive.clone()), 0, 0);
+    let (root, finder) = (Only(keys.put_index().unwrap()), Finder::new(archive.clone(), lineage()));
+    let (tables, mut read_bytes, mut whole_bytes) = (Tables::new(archive.clone(), lineage()), 0, 0);
     for account in (0..200).map(|number| AccountId([number; 32])) {
         let heights = Height(10)..=Height(19);
         let mut search = finder.search(&root, Key::account(&account), heights, Direction::Rising);

@@ -6,13 +6,13 @@ use std::{fs, io};
 
 use keyturn_archive::index::Direction::{Falling, Rising};
 use keyturn_archive::index::{EpochKeys, Finder, Key, Root, Span, Trusted};
-use keyturn_archive::{Archive, Bucket, Traffic};
+use keyturn_archive::{Access, Archive, Bucket, Traffic};
 use keyturn_chain::{AccountId, Amount, Body, Height, Posting};
 use keyturn_crypto::Hash;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::support::{Scratch, genesis};
+use crate::support::{Scratch, end_of, flip, genesis, lineage};
 
 #[derive(Default)]
 struct Roots {
@@ -38,7 +38,7 @@ fn account(number: u64) -> AccountId {
 fn index(scratch: &Scratch, epochs: u64, posted: impl Fn(u64) -> Vec<u64>) -> Roots {
     let mut roots = BTreeMap::new();
     for epoch in 0..epochs {
-        let mut keys = EpochKeys::new(&scratch.archive, epoch, scratch.dir.path());
+        let mut keys = EpochKeys::new(&scratch.archive, end_of(epoch), scratch.dir.path());
         for height in (epoch * 10).max(1)..epoch * 10 + 10 {
             let postings =
                 posted(height).into_iter().map(|it| Posting::opening(account(it), Amount(0)));
@@ -49,7 +49,7 @@ fn index(scratch: &Scratch, epochs: u64, posted: impl Fn(u64) -> Vec<u64>) -> Ro
         roots.insert(span, keys.put_index().unwrap());
         while let Some(parent) = span.parent().filter(|it| it.epochs().end == epoch + 1) {
             let children = Vec::from_iter(parent.children().map(|child| roots[&child]));
-            roots.insert(parent, scratch.archive.put_tier(parent, &children).unwrap());
+            roots.insert(parent, scratch.archive.put_tier(parent, &*lineage(), &children).unwrap());
             span = parent;
         }
     }
@@ -58,7 +58,7 @@ fn index(scratch: &Scratch, epochs: u64, posted: impl Fn(u64) -> Vec<u64>) -> Ro
 
 /// The heights up to `last` of an account, and whether that is proved to be all.
 fn find(archive: &Archive, roots: &Roots, number: u64, last: u64) -> io::Result<(Vec<u64>, bool)> {
-    let (finder, key) = (Finder::new(archive.clone()), Key::account(&account(number)));
+    let (finder, key) = (Finder::new(archive.clone(), lineage()), Key::account(&account(number)));
     let mut search = finder.search(roots, key, Height(1)..=Height(last), Rising);
     let found = search.by_ref().map(|height| Ok(height?.0)).collect::<io::Result<_>>()?;
     Ok((found, search.is_proved()))
@@ -73,9 +73,13 @@ fn a_search_through_two_tiers_finds_just_what_a_scan_does_and_a_miss_takes_few_r
     let scratch = Scratch::new();
     let (own, none) = (index(&scratch, 290, divisors), Roots::default());
     let traffic = Arc::<Traffic>::default();
-    let bucket = Bucket::open(scratch.archive.bucket().location(), traffic.clone()).unwrap();
+    let bucket = Bucket::open(
+        scratch.archive.bucket().location(),
+        Access { traffic: traffic.clone(), ..Access::default() },
+    )
+    .unwrap();
     let (finder, mut rng) =
-        (Finder::new(Archive::new(bucket, &genesis())), StdRng::seed_from_u64(1));
+        (Finder::new(Archive::new(bucket, &genesis()), lineage()), StdRng::seed_from_u64(1));
     for _ in 0..200 {
         let number = 1 + rng.random_range(0..4000) / [1, 10, 100][rng.random_range(0..3)];
         let from = rng.random_range(1..2900);
@@ -102,7 +106,7 @@ fn a_search_through_two_tiers_finds_just_what_a_scan_does_and_a_miss_takes_few_r
 fn an_index_that_spills_to_disk_and_has_several_parts_and_levels_finds_each_key() {
     let scratch = Scratch::new();
     let roots = index(&scratch, 1, |height| (0..130_000).map(|it| it * height).collect());
-    assert!(scratch.path("index/0/000000000000/000001.pages").exists());
+    assert!(scratch.parts(0, "pages").len() > 1);
     for number in (0..1_200_000).step_by(5_003) {
         let expected = (1..10).filter(|height| number % height == 0 && number / height < 130_000);
         assert_eq!(find(&scratch.archive, &roots, number, 9).unwrap(), (expected.collect(), true));
@@ -114,17 +118,17 @@ fn a_store_cannot_make_a_key_seem_absent() {
     let (scratch, liar) = (Scratch::new(), Scratch::new());
     let roots = index(&scratch, 2, divisors);
     index(&liar, 2, |height| divisors(height).into_iter().map(|it| it + 100).collect());
-    let (pages, truth) = ("index/0/000000000001/000000.pages", (vec![13], true));
+    let (pages, truth) = (&scratch.parts(1, "pages")[0], (vec![13], true));
     assert_eq!(find(&scratch.archive, &roots, 13, 19).unwrap(), truth);
     // Only a searcher with no roots of its own is misled, and it knows that it has no proof.
     assert!(find(&liar.archive, &roots, 13, 19).is_err());
     assert_eq!(find(&liar.archive, &Roots::default(), 13, 19).unwrap(), (vec![], false));
-    for at in 50..fs::read(scratch.path(pages)).unwrap().len() {
-        scratch.flip(pages, at);
+    for at in 50..fs::read(pages).unwrap().len() {
+        flip(pages, at);
         assert!(find(&scratch.archive, &roots, 13, 19).is_err(), "byte {at}");
-        scratch.flip(pages, at);
+        flip(pages, at);
     }
-    fs::write(scratch.path(pages), "").unwrap();
+    fs::write(pages, "").unwrap();
     roots.reported.take();
     assert!(find(&scratch.archive, &roots, 13, 19).is_err());
     assert_eq!(roots.reported.take(), [Span::epoch(1)]);
@@ -136,7 +140,7 @@ fn a_store_cannot_make_a_key_seem_absent() {
 fn a_lost_tier_is_reported_and_its_epochs_answer_for_it() {
     let scratch = Scratch::new();
     let roots = index(&scratch, 16, divisors);
-    fs::remove_dir_all(scratch.path("index/1")).unwrap();
+    fs::remove_file(&scratch.parts(15, "index-1-000000.pages")[0]).unwrap();
     assert_eq!(find(&scratch.archive, &roots, 70, 159).unwrap(), (vec![70, 140], true));
     assert_eq!(roots.reported.take(), [Span { tier: 1, number: 0 }]);
 }

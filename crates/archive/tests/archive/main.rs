@@ -6,4 +6,5 @@ mod excerpts;
 mod golden;
 mod index;
 mod series;
+mod sim;
 mod support;

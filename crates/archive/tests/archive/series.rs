@@ -1,111 +1,145 @@
-use std::fs;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::path::PathBuf;
+use std::{fs, thread};
 
-use keyturn_archive::{Archive, Filled, Kind, Location, Tables};
-use keyturn_chain::{Genesis, HeaderRun, Height, encode};
+use keyturn_archive::{Archive, Catalog, Filled, Kind, Location, checked};
+use keyturn_chain::{Genesis, HeaderRun, encode};
 
-use crate::support::{Scratch, genesis};
+use crate::support::{Scratch, end_of, framed, genesis};
 
-const FIRST: &str = "bodies/000000000001.bodies";
+/// Where earlier releases have the first bodies of epoch 1.
+const OLD: &str = "bodies/000000000001.bodies";
 
 fn value(key: u64, len: usize) -> Vec<u8> {
     vec![key as u8; len]
 }
 
-/// Fills epoch 1 from a writer that holds the keys `held`.
+/// Fills epoch 1 from a writer that holds the keys `held`. It calls `meanwhile` with each that it is asked for.
+fn fill_while(
+    archive: &Archive,
+    held: Range<u64>,
+    len: usize,
+    meanwhile: impl Fn(u64),
+) -> io::Result<Filled> {
+    let supply = checked(|key| {
+        meanwhile(key);
+        Ok(held.contains(&key).then(|| encode(&value(key, len))))
+    });
+    archive.fill((Kind::Bodies, &[end_of(1)]), 10..20, supply, &mut |key, bytes| {
+        (bytes == encode(&value(key, len))).then_some(()).ok_or(ErrorKind::InvalidData.into())
+    })
+}
+
 fn fill(archive: &Archive, held: Range<u64>, len: usize) -> Filled {
-    let supply = |key| Ok(held.contains(&key).then(|| value(key, len)));
-    let check = |key, bytes: &[u8]| match bytes == encode(&value(key, len)) {
-        true => Ok(()),
-        false => Err(io::Error::from(ErrorKind::InvalidData)),
-    };
-    archive.series(Kind::Bodies, 1).fill(10..20, supply, check).unwrap()
+    fill_while(archive, held, len, drop).unwrap()
+}
+
+fn held(filled: Filled) -> Vec<u64> {
+    filled.lacking.gaps(&(10..20)).flatten().collect()
 }
 
 fn read(archive: &Archive) -> io::Result<Vec<Vec<u8>>> {
-    archive.series(Kind::Bodies, 1).items()?.collect()
+    archive.series(Kind::Bodies, end_of(1).height, &[end_of(1)])?.items(10).collect()
 }
 
 fn whole(len: usize) -> Vec<Vec<u8>> {
     (10..20).map(|key| value(key, len)).collect()
 }
 
+/// For each layout, an archive whose one part has `keys`, and the path of that.
+fn with_one_part(keys: Range<u64>) -> [(Scratch, PathBuf); 2] {
+    let (new, old) = (Scratch::new(), Scratch::new());
+    fill(&new.archive, keys.clone(), 3);
+    old.write(OLD, &framed(*b"body", keys.map(|key| (key, value(key, 3)))));
+    let paths = (new.parts(1, "bodies").remove(0), old.path(OLD));
+    [(new, paths.0), (old, paths.1)]
+}
+
+/// Leaves `path` as the only part, with these bytes.
+fn reset(scratch: &Scratch, path: &PathBuf, bytes: &[u8]) {
+    scratch.parts(1, "bodies").iter().for_each(|part| fs::remove_file(part).unwrap());
+    fs::write(path, bytes).unwrap();
+}
+
 #[test]
 fn a_file_that_is_cut_at_any_byte_is_short_and_not_bad_and_a_writer_completes_it() {
-    let scratch = Scratch::new();
-    fill(&scratch.archive, 10..12, 3);
-    let bytes = fs::read(scratch.path(FIRST)).unwrap();
-    for cut in 0..bytes.len() {
-        let _ = fs::remove_dir_all(scratch.path("bodies/000000000001"));
-        fs::write(scratch.path(FIRST), &bytes[..cut]).unwrap();
-        match read(&scratch.archive) {
-            Ok(values) => assert!([value(10, 3)].starts_with(&values)),
-            Err(error) => assert_eq!(error.kind(), ErrorKind::UnexpectedEof),
+    for (scratch, path) in with_one_part(10..12) {
+        let bytes = fs::read(&path).unwrap();
+        for cut in 0..bytes.len() {
+            reset(&scratch, &path, &bytes[..cut]);
+            match read(&scratch.archive) {
+                Ok(values) => assert!([value(10, 3)].starts_with(&values)),
+                Err(error) => assert_eq!(error.kind(), ErrorKind::UnexpectedEof),
+            }
+            fill(&scratch.archive, 10..20, 3);
+            assert_eq!(read(&scratch.archive).unwrap(), whole(3), "cut at {cut}");
         }
-        fill(&scratch.archive, 10..20, 3);
-        assert_eq!(read(&scratch.archive).unwrap(), whole(3), "cut at {cut}");
     }
 }
 
 #[test]
-fn a_flipped_byte_anywhere_is_reported_and_mended_once() {
-    let scratch = Scratch::new();
-    fill(&scratch.archive, 10..13, 3);
-    let bytes = fs::read(scratch.path(FIRST)).unwrap();
-    for at in 0..bytes.len() {
-        let _ = fs::remove_dir_all(scratch.path("bodies/000000000001"));
-        fs::write(scratch.path(FIRST), &bytes).unwrap();
-        scratch.flip(FIRST, at);
-        assert_eq!(read(&scratch.archive).unwrap_err().kind(), ErrorKind::InvalidData);
-        assert!(fill(&scratch.archive, 0..0, 3).damage.is_some());
-        // A preamble needs no other copy, so the first walk has mended that.
-        assert_eq!(fill(&scratch.archive, 10..20, 3).damage.is_some(), at >= 50);
-        assert!(fill(&scratch.archive, 0..0, 3).damage.is_none());
-        assert_eq!(read(&scratch.archive).unwrap(), whole(3), "byte {at}");
+fn a_flipped_byte_anywhere_hides_no_other_frame_and_is_reported_and_mended_once() {
+    const FRAME: usize = 20 + 4 + 3;
+    for (scratch, path) in with_one_part(10..20) {
+        let bytes = fs::read(&path).unwrap();
+        for at in 0..50 + 3 * FRAME {
+            let mut flipped = bytes.clone();
+            flipped[at] ^= 1;
+            reset(&scratch, &path, &flipped);
+            assert_eq!(read(&scratch.archive).unwrap_err().kind(), ErrorKind::InvalidData);
+            // A preamble needs no other copy, so the first walk mends that.
+            let victim = at.checked_sub(50).map(|at| 10 + (at / FRAME) as u64);
+            let alone = fill(&scratch.archive, 0..0, 3);
+            assert!(alone.damage.is_some());
+            assert!(held(alone).into_iter().eq((10..20).filter(|&it| Some(it) != victim)), "{at}");
+            assert_eq!(fill(&scratch.archive, 10..14, 3).damage.is_some(), victim.is_some());
+            assert!(fill(&scratch.archive, 0..0, 3).damage.is_none());
+            assert_eq!(read(&scratch.archive).unwrap(), whole(3), "byte {at}");
+            assert_eq!(fs::read(&path).unwrap(), flipped, "a repair only adds");
+        }
     }
 }
 
 #[test]
-fn a_false_part_with_true_checksums_is_replaced_and_kept_aside() {
-    let scratch = Scratch::new();
-    fill(&scratch.archive, 10..20, 4);
-    let false_part = fs::read(scratch.path(FIRST)).unwrap();
-    assert!(fill(&scratch.archive, 10..20, 3).places.iter().all(Option::is_some));
-    assert_eq!(read(&scratch.archive).unwrap(), whole(3));
-    let aside = fs::read_dir(scratch.path("damaged/bodies")).unwrap();
-    assert_eq!(Vec::from_iter(aside.map(|it| fs::read(it.unwrap().path()).unwrap())), [false_part]);
+fn a_false_part_with_true_checksums_gives_way_to_the_true_one() {
+    for (scratch, path) in with_one_part(10..20) {
+        fs::write(path, framed(*b"body", (10..20).map(|key| (key, value(key, 4))))).unwrap();
+        assert!(fill(&scratch.archive, 10..20, 3).lacking.is_empty());
+        assert_eq!(read(&scratch.archive).unwrap(), whole(3));
+    }
 }
 
 #[test]
 fn writers_that_each_hold_a_piece_complete_an_epoch_between_them() {
     let scratch = Scratch::new();
-    let held = |filled: Filled| filled.places.iter().flatten().count();
-    assert_eq!(held(fill(&scratch.archive, 16..20, 3)), 4);
-    assert_eq!(held(fill(&scratch.archive, 10..12, 3)), 6);
-    assert_eq!(held(fill(&scratch.archive, 11..18, 3)), 10);
-    assert_eq!(read(&scratch.archive).unwrap(), whole(3));
+    let counts = [16..20, 10..12, 11..18].map(|keys| held(fill(&scratch.archive, keys, 3)).len());
+    assert_eq!((counts, read(&scratch.archive).unwrap()), ([4, 6, 10], whole(3)));
 }
 
 #[test]
-fn writers_that_race_leave_one_history_in_parts_and_each_body_can_be_read_alone() {
+fn writers_that_race_write_the_same_parts() {
     let (scratch, len) = (Scratch::new(), 3 << 20);
-    let (archive, series) = (&scratch.archive, scratch.archive.series(Kind::Bodies, 1));
-    let places = std::thread::scope(|scope| {
-        let writers = [(); 3].map(|()| scope.spawn(|| fill(archive, 10..20, len)));
-        writers.map(|it| Vec::from_iter(it.join().unwrap().places.into_iter().map(Option::unwrap)))
+    thread::scope(|scope| {
+        drop([(); 3].map(|()| scope.spawn(|| fill(&scratch.archive, 10..20, len))))
     });
-    assert!(places.iter().all(|own| *own == places[0]));
-    assert!(read(archive).unwrap() == whole(len) && !series.looks_whole().unwrap());
-    series.put_table(&places[0]).unwrap();
-    assert!(series.looks_whole().unwrap());
-    let bodies = Tables::new(archive.clone()).bodies(&[(Height(17), None), (Height(12), None)]);
-    assert!(bodies.into_iter().map(Result::unwrap).eq([17, 12].map(|it| encode(&value(it, len)))));
+    let parts = scratch.parts(1, "bodies");
+    assert!(read(&scratch.archive).unwrap() == whole(len) && parts.len() == 4);
 
-    fs::remove_file(scratch.path("bodies/000000000001/000000000013.bodies")).unwrap();
-    assert!(!series.looks_whole().unwrap() && read(archive).unwrap().len() == 3);
-    fill(archive, 10..20, len);
-    assert!(series.looks_whole().unwrap());
+    let looks_whole = || scratch.catalog().looks_whole(Kind::Bodies, end_of(1), 10..20).unwrap();
+    fs::remove_file(&parts[1]).unwrap();
+    assert!(!looks_whole() && read(&scratch.archive).unwrap().len() == 3);
+    fill(&scratch.archive, 10..20, len);
+    assert!(looks_whole() && scratch.parts(1, "bodies") == parts);
+}
+
+#[test]
+fn writers_that_race_with_different_pieces_of_an_epoch_see_no_damage() {
+    let Scratch { archive, .. } = &Scratch::new();
+    let other = |key| assert!(key != 19 || fill(archive, 16..20, 3).damage.is_none());
+    assert!(fill_while(archive, 10..20, 3, other).unwrap().damage.is_none());
+    assert!(fill(archive, 10..20, 3).damage.is_none());
+    assert_eq!(read(archive).unwrap(), whole(3));
 }
 
 #[test]
@@ -116,52 +150,35 @@ fn a_file_that_is_too_long_for_one_request_is_read_in_pieces() {
 }
 
 #[test]
-fn an_open_epoch_grows_by_new_parts_and_only_with_its_own_history() {
-    let golden = Location::Directory(
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/release-0.2/archive").into(),
-    );
-    let of_golden =
-        serde_json::from_str(include_str!("../../../../golden/release-0.2/genesis.json"));
-    let run = Archive::open(&golden, &of_golden.unwrap()).unwrap().run(0).unwrap();
-    let up_to = |last: usize| HeaderRun { headers: run.headers[..last].to_vec(), ..run.clone() };
-    let scratch = Scratch::new();
-    scratch.archive.put_run(&up_to(4)).unwrap();
-    let path = scratch.path("headers/000000000000.headers");
-    let first_bytes = fs::read(&path).unwrap();
-
-    let mut other = up_to(9);
-    other.headers[2].time_ms += 1;
-    assert!(scratch.archive.put_run(&other).unwrap_err().to_string().contains("another history"));
-
-    [9, 6].into_iter().for_each(|last| scratch.archive.put_run(&up_to(last)).unwrap());
-    assert_eq!(fs::read(&path).unwrap(), first_bytes);
-    assert_eq!(scratch.archive.run(0).unwrap(), up_to(9));
-
-    fs::write(&path, &first_bytes[..60]).unwrap();
-    scratch.archive.put_run(&up_to(9)).unwrap();
-    assert_eq!(scratch.archive.run(0).unwrap(), up_to(9));
-
-    // A writer that loses the race for a part to a shorter run goes on after that.
-    for _ in 0..20 {
-        let (raced, start) = (Scratch::new(), std::sync::Barrier::new(2));
-        let put = |last| {
-            start.wait();
-            raced.archive.put_run(&up_to(last)).unwrap();
-        };
-        std::thread::scope(|scope| drop([4, 9].map(|last| scope.spawn(move || put(last)))));
-        assert_eq!(raced.archive.run(0).unwrap(), up_to(9));
+fn a_writer_that_saw_the_damage_before_another_mended_it_undoes_nothing() {
+    for (Scratch { archive, dir: _dir }, path) in &with_one_part(10..20) {
+        crate::support::flip(path, 72);
+        fill_while(archive, 10..12, 3, |_| drop(fill(archive, 10..20, 3))).unwrap();
+        assert_eq!(read(archive).unwrap(), whole(3));
     }
+}
 
-    // Release 0.2 appends to the first part, though another goes on from there.
-    let (mixed, mut bytes) = (Scratch::new(), first_bytes);
-    [4, 6].into_iter().for_each(|last| mixed.archive.put_run(&up_to(last)).unwrap());
-    let rest = HeaderRun { headers: up_to(8).headers[4..].to_vec(), ..up_to(8) };
-    let framing = keyturn_store::Preamble::new(*b"head", genesis().hash()).framing();
-    framing.push(&mut bytes, 8, &rest).unwrap();
-    fs::write(mixed.path("headers/000000000000.headers"), bytes).unwrap();
-    assert_eq!(mixed.archive.run(0).unwrap(), up_to(8));
-    mixed.archive.put_run(&up_to(9)).unwrap();
-    assert_eq!(mixed.archive.run(0).unwrap(), up_to(9));
+#[test]
+fn bytes_after_the_last_frame_are_reported_and_mended_with_no_other_copy() {
+    for (scratch, path) in [10..20, 19..20].into_iter().flat_map(with_one_part) {
+        fill(&scratch.archive, 10..20, 3);
+        fs::write(&path, [fs::read(&path).unwrap(), vec![0; 99]].concat()).unwrap();
+        assert_eq!(read(&scratch.archive).unwrap_err().kind(), ErrorKind::InvalidData);
+        assert!(fill(&scratch.archive, 0..0, 3).damage.is_some());
+        assert_eq!(read(&scratch.archive).unwrap(), whole(3));
+    }
+}
+
+#[test]
+fn an_unreadable_part_is_no_lack_and_stays_until_all_that_it_may_hold_is_elsewhere() {
+    for (scratch, path) in with_one_part(10..20) {
+        // Each read of a link to itself fails, as that of a bad sector does.
+        fs::remove_file(&path).and(std::os::unix::fs::symlink(&path, &path)).unwrap();
+        let error = fill_while(&scratch.archive, 10..13, 3, drop).unwrap_err();
+        assert!(!keyturn_archive::is_loss(&error) && path.is_symlink());
+        fill(&scratch.archive, 13..20, 3);
+        assert_eq!(read(&scratch.archive).unwrap(), whole(3));
+    }
 }
 
 #[test]
@@ -171,89 +188,49 @@ fn an_archive_of_another_network_is_refused() {
     assert!(refusal.to_string().contains("another network"));
 }
 
-fn held(filled: Filled) -> Vec<u64> {
-    (10..).zip(filled.places).filter_map(|(key, place)| place.and(Some(key))).collect()
+/// Some of the headers of the first epoch of a golden archive.
+fn headers(range: Range<usize>) -> HeaderRun {
+    let golden = concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/release-0.2/archive");
+    let golden = Archive::open(&Location::Directory(golden.into()), &genesis()).unwrap();
+    let run = Catalog::read(vec![golden], &genesis()).unwrap().run(0).unwrap();
+    HeaderRun { headers: run.headers[range].to_vec(), ..run }
 }
 
 #[test]
-fn a_flipped_byte_hides_no_other_frame_and_a_short_repair_keeps_them_all() {
-    const FRAME: usize = 20 + 4 + 3;
-    for at in 50..50 + 3 * FRAME {
-        let (scratch, victim) = (Scratch::new(), 10 + ((at - 50) / FRAME) as u64);
-        fill(&scratch.archive, 10..20, 3);
-        scratch.flip(FIRST, at);
-        let others = Vec::from_iter((10..20).filter(|&key| key != victim));
-        assert_eq!(held(fill(&scratch.archive, 0..0, 3)), others, "byte {at}");
-        fill(&scratch.archive, 10..14, 3);
-        assert_eq!(read(&scratch.archive).unwrap(), whole(3), "byte {at}");
-    }
-}
-
-#[test]
-fn a_writer_that_saw_the_damage_before_another_mended_it_undoes_nothing() {
+fn an_open_epoch_has_the_headers_of_its_longest_manifest() {
     let scratch = Scratch::new();
-    fill(&scratch.archive, 10..20, 3);
-    scratch.flip(FIRST, 72);
-    let supply = |key| {
-        if key == 10 {
-            fill(&scratch.archive, 10..20, 3);
-        }
-        Ok((key < 12).then(|| value(key, 3)))
+    [4, 9, 6]
+        .into_iter()
+        .for_each(|last| scratch.archive.put_run(&headers(0..last), |_| true).unwrap());
+    assert_eq!(scratch.catalog().run(0).unwrap(), headers(0..9));
+
+    fs::write(scratch.files("manifests", "headers").pop().unwrap(), "torn").unwrap();
+    assert!(scratch.catalog().run(0).is_err());
+    assert_eq!(scratch.catalog().intact_run(0).unwrap(), headers(0..6));
+    scratch.archive.put_run(&headers(0..9), |_| true).unwrap();
+    assert_eq!(scratch.catalog().run(0).unwrap(), headers(0..9));
+}
+
+#[test]
+fn headers_that_earlier_releases_wrote_in_pieces_are_read_as_one_run() {
+    let scratch = Scratch::new();
+    let write = |name: &str, cuts: &[usize]| {
+        let pieces = cuts.windows(2).map(|it| (it[1] as u64, headers(it[0]..it[1])));
+        scratch.write(&format!("headers/000000000000{name}.headers"), &framed(*b"head", pieces));
     };
-    scratch.archive.series(Kind::Bodies, 1).fill(10..20, supply, |_, _| Ok(())).unwrap();
-    assert_eq!(read(&scratch.archive).unwrap(), whole(3));
-}
+    write("", &[0, 4]);
+    write("/000000000005", &[4, 6]);
+    assert_eq!(scratch.catalog().run(0).unwrap(), headers(0..6));
+    // Release 0.2 appended to the first part, though another went on from there.
+    write("", &[0, 4, 8]);
+    assert_eq!(scratch.catalog().run(0).unwrap(), headers(0..8));
+    write("/000000000007", &[6, 9]);
+    assert_eq!(scratch.catalog().run(0).unwrap(), headers(0..9));
 
-#[test]
-fn a_table_still_leads_to_the_intact_bodies_after_a_repair_that_leaves_a_hole() {
-    let (scratch, keys) = (Scratch::new(), [10, 11, 19]);
-    let series = scratch.archive.series(Kind::Bodies, 1);
-    series.note_places(&fill(&scratch.archive, 10..20, 3).places).unwrap();
-    [72, 72 + 5 * 27].into_iter().for_each(|at| scratch.flip(FIRST, at));
-    series.note_places(&fill(&scratch.archive, 10..11, 3).places).unwrap();
-    let bodies = Tables::new(scratch.archive.clone()).bodies(&keys.map(|it| (Height(it), None)));
-    assert!(bodies.into_iter().map(Result::unwrap).eq(keys.map(|it| encode(&value(it, 3)))));
-}
-
-#[test]
-fn bytes_after_the_last_frame_are_reported_and_mended_with_no_other_copy() {
-    for last_part in [FIRST, "bodies/000000000001/000000000019.bodies"] {
-        let scratch = Scratch::new();
-        fill(&scratch.archive, 10..if last_part == FIRST { 20 } else { 19 }, 3);
-        fill(&scratch.archive, 10..20, 3);
-        let path = scratch.path(last_part);
-        fs::write(&path, [fs::read(&path).unwrap(), vec![0; 99]].concat()).unwrap();
-        assert_eq!(read(&scratch.archive).unwrap_err().kind(), ErrorKind::InvalidData);
-        assert!(fill(&scratch.archive, 0..0, 3).damage.is_some());
-        assert_eq!(read(&scratch.archive).unwrap(), whole(3));
-    }
-}
-
-#[test]
-fn an_unreadable_object_is_replaced_only_once_all_that_it_may_hold_is_elsewhere() {
-    let scratch = Scratch::new();
-    fs::create_dir(scratch.path("bodies")).unwrap();
-    // Each read of a link to itself fails, as that of a bad sector does.
-    std::os::unix::fs::symlink(scratch.path(FIRST), scratch.path(FIRST)).unwrap();
-    assert_eq!(held(fill(&scratch.archive, 10..13, 3)), [11, 12]);
-    assert!(scratch.path(FIRST).is_symlink());
-    fill(&scratch.archive, 10..20, 3);
-    assert_eq!(read(&scratch.archive).unwrap(), whole(3));
-}
-
-#[test]
-#[should_panic(expected = "a healthy table was set aside")]
-fn known_limit_writers_that_race_with_different_pieces_of_an_epoch_see_no_damage() {
-    let scratch = Scratch::new();
-    let series = scratch.archive.series(Kind::Bodies, 1);
-    let supply = |key| {
-        if key == 19 {
-            fill(&scratch.archive, 16..20, 3);
-        }
-        Ok(Some(value(key, 3)))
-    };
-    series.note_places(&series.fill(10..20, supply, |_, _| Ok(())).unwrap().places).unwrap();
-    series.note_places(&fill(&scratch.archive, 10..20, 3).places).unwrap();
-    assert_eq!(read(&scratch.archive).unwrap(), whole(3));
-    assert!(!scratch.path("damaged").exists(), "a healthy table was set aside");
+    write("", &[0, 4]);
+    fs::remove_file(scratch.path("headers/000000000000/000000000005.headers")).unwrap();
+    assert_eq!(scratch.catalog().run(0).unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(scratch.catalog().intact_run(0).unwrap(), headers(0..4));
+    scratch.archive.put_run(&headers(0..9), |_| true).unwrap();
+    assert_eq!(scratch.catalog().run(0).unwrap(), headers(0..9));
 }

@@ -1,57 +1,94 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use keyturn_archive::{Archive, Kind, Location};
+use keyturn_archive::{Archive, Kind, Location, checked};
 use keyturn_audit::Depth::{Certificates, Seals, Transfers};
 use keyturn_audit::Problem::{Bad, Missing};
-use keyturn_audit::{Options, audit};
-use keyturn_chain::Genesis;
+use keyturn_audit::{ArchiveSource, Options, audit};
+use keyturn_chain::{Checkpoint, Genesis, encode};
 
-use crate::support::{EPOCH_BLOCKS, Network, verdict};
+use crate::support::{EPOCH_BLOCKS, LAYOUTS, Network, verdict};
 
 #[test]
 fn a_flipped_byte_anywhere_is_found_at_its_epoch() {
-    let archive = Network::new(12).export();
-    let source = archive.source();
-    let verdict = || verdict(&audit(&archive.genesis, &source, Options::default(), &drop));
-    let of_epochs = ["headers", "certificates", "bodies"].map(|kind| [(kind, 0), (kind, 1)]);
-    for (kind, epoch) in of_epochs.into_iter().flatten().chain([("snapshots", 0)]) {
-        let path = archive.path(kind, epoch);
-        let file = File::options().write(true).open(&path).unwrap();
-        for (at, byte) in (0..).zip(fs::read(&path).unwrap()) {
-            file.write_all_at(&[byte ^ (1 << (at % 8))], at).unwrap();
-            let first = (epoch * EPOCH_BLOCKS).max(1);
-            assert_eq!(verdict(), Some((Bad, first)), "{kind} {epoch}, byte {at}");
-            file.write_all_at(&[byte], at).unwrap();
+    for export in LAYOUTS {
+        let archive = export(&Network::new(12));
+        let source = archive.source();
+        let verdict = || verdict(&audit(&archive.genesis, &source, Options::default(), &drop));
+        let of_epochs = ["headers", "certificates", "bodies"].map(|kind| [(kind, 0), (kind, 1)]);
+        for (kind, epoch) in of_epochs.into_iter().flatten().chain([("snapshots", 0)]) {
+            let path = archive.path(kind, epoch);
+            let file = File::options().write(true).open(&path).unwrap();
+            for (at, byte) in (0..).zip(fs::read(&path).unwrap()) {
+                file.write_all_at(&[byte ^ (1 << (at % 8))], at).unwrap();
+                let first = (epoch * EPOCH_BLOCKS).max(1);
+                assert_eq!(verdict(), Some((Bad, first)), "{kind} {epoch}, byte {at}");
+                file.write_all_at(&[byte], at).unwrap();
+            }
         }
+        assert_eq!(archive.verdict(Seals), None);
     }
-    assert_eq!(archive.verdict(Seals), None);
 }
 
 #[test]
 fn an_absent_file_is_missing_at_the_depths_that_need_it() {
-    let network = Network::new(35);
-    let verdicts_without = |kind, number| {
-        let archive = network.export();
-        fs::remove_file(archive.path(kind, number)).unwrap();
-        [Seals, Certificates, Transfers].map(|depth| archive.verdict(depth))
-    };
-    assert_eq!(verdicts_without("headers", 1), [Some((Missing, 10)); 3]);
-    assert_eq!(verdicts_without("headers", 3), [Some((Missing, 30)); 3]);
-    assert_eq!(verdicts_without("certificates", 2), [None, Some((Missing, 20)), None]);
-    assert_eq!(verdicts_without("bodies", 2), [None, None, Some((Missing, 20))]);
-    assert_eq!(verdicts_without("snapshots", 0), [None, None, Some((Missing, 1))]);
+    for export in LAYOUTS {
+        let network = Network::new(35);
+        let verdicts_without = |kind, number| {
+            let archive = export(&network);
+            fs::remove_file(archive.path(kind, number)).unwrap();
+            [Seals, Certificates, Transfers].map(|depth| archive.verdict(depth))
+        };
+        assert_eq!(verdicts_without("headers", 1), [Some((Missing, 10)); 3]);
+        assert_eq!(verdicts_without("headers", 3), [Some((Missing, 30)); 3]);
+        assert_eq!(verdicts_without("certificates", 2), [None, Some((Missing, 20)), None]);
+        assert_eq!(verdicts_without("bodies", 2), [None, None, Some((Missing, 20))]);
+        assert_eq!(verdicts_without("snapshots", 0), [None, None, Some((Missing, 1))]);
+    }
 }
 
 #[test]
 fn an_epoch_that_stops_early_is_missing_from_there_on() {
-    let (short, archive) = (Network::new(14).export(), Network::new(35).export());
-    fs::copy(short.path("bodies", 1), archive.path("bodies", 1)).unwrap();
-    assert_eq!(archive.verdict(Transfers), Some((Missing, 15)));
-    fs::copy(short.path("headers", 1), archive.path("headers", 1)).unwrap();
-    assert_eq!(archive.verdict(Seals), Some((Missing, 15)));
-    File::options().write(true).open(archive.path("headers", 1)).unwrap().set_len(200).unwrap();
-    assert_eq!(archive.verdict(Seals), Some((Missing, 10)));
+    for export in LAYOUTS {
+        let (short, archive) = (export(&Network::new(14)), export(&Network::new(35)));
+        let shorten = |kind| {
+            let (whole, early) = (archive.path(kind, 1), short.path(kind, 1));
+            fs::remove_file(&whole).unwrap();
+            fs::copy(&early, whole.with_file_name(early.file_name().unwrap())).unwrap();
+        };
+        shorten("bodies");
+        assert_eq!(archive.verdict(Transfers), Some((Missing, 15)));
+        shorten("headers");
+        assert_eq!(archive.verdict(Seals), Some((Missing, 15)));
+        File::options().write(true).open(archive.path("headers", 1)).unwrap().set_len(200).unwrap();
+        assert_eq!(archive.verdict(Seals), Some((Missing, 10)));
+    }
+}
+
+#[test]
+fn of_two_histories_in_one_archive_an_audit_passes_only_the_one_that_a_checkpoint_names() {
+    let longer = Network::new(45);
+    let shorter = Network::with(39, |height, body| body.clock_ms += u64::from(height.0 >= 24));
+    for export in LAYOUTS {
+        let archive = shorter.export_into(export(&longer).dir);
+        // Only nodes add a second history.
+        fs::create_dir(archive.dir.path().join("nodes")).unwrap();
+        assert_eq!(archive.verdict(Seals), Some((Bad, 20)));
+        for (network, height) in
+            [(&longer, 24), (&longer, 45), (&shorter, 29), (&shorter, 33), (&shorter, 23)]
+        {
+            let checkpoint = Some(Checkpoint::of(&network.blocks[height - 1].header));
+            let place = Location::Directory(archive.dir.path().into());
+            let source = ArchiveSource::through(&place, &archive.genesis, checkpoint).unwrap();
+            let options = Options { depth: Certificates, checkpoint, range: None };
+            let report = audit(&archive.genesis, &source, options, &drop);
+            let head = network.blocks.last().unwrap().header.hash();
+            match height {
+                ..24 => assert_eq!(verdict(&report), Some((Bad, 20)), "both have that block"),
+                _ => assert_eq!((verdict(&report), report.head_hash), (None, head), "{height}"),
+            }
+        }
+    }
 }
 
 #[test]
@@ -68,40 +105,43 @@ fn damage_to_the_only_copy_of_unsigned_bodies_is_found_also_past_a_hole() {
     let archive = network.export();
     fs::remove_file(archive.path("bodies", 1)).unwrap();
     let opened = Archive::open(&Location::Directory(archive.dir.path().into()), &archive.genesis);
-    let supply = |at: u64| Ok((at >= 15).then(|| &network.blocks[at as usize - 1].body));
-    opened.unwrap().series(Kind::Unsigned, 1).fill(10..20, supply, |_, _| Ok(())).unwrap();
+    let supply =
+        checked(|at| Ok((at >= 15).then(|| encode(&network.blocks[at as usize - 1].body))));
+    let series = (Kind::Unsigned, &[Checkpoint::of(&network.blocks[18].header)][..]);
+    opened.unwrap().fill(series, 10..20, supply, &mut |_, _| Ok(())).unwrap();
     assert_eq!(archive.verdict(Seals), None);
-    let part = archive.dir.path().join("unsigned/000000000001/000000000015.unsigned");
+    let part = archive.path("unsigned", 1);
     File::options().write(true).open(part).unwrap().write_all_at(b"damage", 80).unwrap();
     assert_eq!(archive.verdict(Seals), Some((Bad, 10)));
 }
 
-/// A link to itself stands in for a bad sector, and fails the listing of its folder.
+/// A link to itself stands in for a bad sector.
 #[test]
-fn later_headers_that_cannot_be_listed_do_not_shorten_a_passing_audit() {
-    let archive = Network::new(25).export();
-    assert_eq!(archive.verdict(Seals), None);
-    let later = archive.dir.path().join("headers/000000000002/000000000026.headers");
-    fs::create_dir(later.parent().unwrap()).unwrap();
-    std::os::unix::fs::symlink(&later, &later).unwrap();
-    assert_eq!(archive.verdict(Seals), Some((Missing, 20)));
+fn later_headers_that_cannot_be_looked_at_do_not_shorten_a_passing_audit() {
+    let manifest = |height: u64| format!("manifests/{height:012}-{:064}-{:064}.headers", 0, 0);
+    let old = ["headers/000000000002/000000000026.headers", "headers/000000000003.headers"];
+    let names = [[manifest(27), manifest(39)], old.map(str::to_owned)];
+    for (export, names) in LAYOUTS.into_iter().zip(names) {
+        for ((blocks, first_bad), name) in [(25, 20), (29, 30)].into_iter().zip(names) {
+            let archive = export(&Network::new(blocks));
+            assert_eq!(archive.verdict(Seals), None);
+            let later = archive.dir.path().join(name);
+            fs::create_dir_all(later.parent().unwrap()).unwrap();
+            std::os::unix::fs::symlink(&later, &later).unwrap();
+            assert_eq!(archive.verdict(Seals), Some((Missing, first_bad)));
+        }
+    }
 }
 
 #[test]
-fn a_hole_in_the_last_headers_is_missing_until_an_export_fills_it() {
+fn the_lost_last_headers_of_an_open_epoch_are_missing_until_an_export_fills_them() {
     let (mut archive, network) = (Network::new(22).export(), Network::new(27));
     archive = network.export_into(Network::new(25).export_into(archive.dir).dir);
-    let middle = archive.dir.path().join("headers/000000000002/000000000023.headers");
-    let (first, root) = (archive.path("headers", 2), archive.dir.path().to_owned());
-    let losses: [&dyn Fn(); 3] = [
-        &|| fs::remove_file(&middle).unwrap(),
+    let last = archive.path("headers", 2);
+    let losses: [&dyn Fn(); 2] = [
+        &|| fs::remove_file(&last).unwrap(),
         // This leaves its preamble.
-        &|| File::options().write(true).open(&middle).unwrap().set_len(50).unwrap(),
-        &|| {
-            fs::remove_file(&first).unwrap();
-            fs::remove_dir_all(root.join("bodies")).unwrap();
-            fs::remove_dir_all(root.join("certificates")).unwrap();
-        },
+        &|| File::options().write(true).open(&last).unwrap().set_len(50).unwrap(),
     ];
     for lose in losses {
         lose();

@@ -52,7 +52,7 @@ fn a_report_names_what_was_there_and_was_not_checked() {
     assert_eq!(unchecked(Certificates), [Transfers]);
     assert_eq!(unchecked(Transfers), [Certificates]);
     assert_eq!(unchecked(All), []);
-    std::fs::remove_dir_all(archive.dir.path().join("certificates")).unwrap();
+    (0..2).for_each(|epoch| std::fs::remove_file(archive.path("certificates", epoch)).unwrap());
     assert_eq!(unchecked(Seals), [Transfers]);
 }
 
@@ -88,7 +88,10 @@ fn a_body_that_its_header_does_not_name_is_bad_and_is_found_before_a_later_bad_s
 fn a_well_signed_epoch_of_another_history_does_not_join() {
     let fork = Network::with(35, |_, body| body.clock_ms += 1).export();
     let archive = Network::new(35).export();
-    std::fs::copy(fork.path("headers", 2), archive.path("headers", 2)).unwrap();
+    let (own, other) = (archive.path("headers", 2), fork.path("headers", 2));
+    std::fs::copy(&other, &own).unwrap();
+    assert_eq!(archive.verdict(Seals), Some((Bad, 20)));
+    std::fs::rename(&own, own.with_file_name(other.file_name().unwrap())).unwrap();
     assert_eq!(archive.verdict(Seals), Some((Bad, 20)));
 }
 

@@ -175,21 +175,12 @@ fn a_range_needs_no_certificate_from_before_it() {
 }
 
 #[test]
-fn parts_of_a_source_with_tables_and_of_one_without_join() {
+fn parts_of_sources_in_different_layouts_join() {
     let network = Network::new(LAST.0);
-    let (with, without) = (network.export(), network.export());
-    (0..4).for_each(|epoch| {
-        fs::remove_file(without.path("bodies", epoch).with_extension("").join("table")).unwrap();
-    });
-    // A cut by the lengths in this table would lie elsewhere.
-    let long = Network::with(LAST.0, |height, body| {
-        body.transfers = vec![body.transfers[0].clone(); if height.0 == 5 { 50 } else { 1 }];
-    });
-    let table = |archive: &Exported| archive.path("bodies", 0).with_extension("").join("table");
-    fs::copy(table(&long.export()), table(&with)).unwrap();
+    let (new, old) = (network.export(), network.export_in_old_layout());
     let options = Options { depth: Transfers, ..Options::default() };
-    let halves = vec![parts(&with, options, 2).remove(0), parts(&without, options, 2).remove(1)];
-    assert_eq!(joined(&with, halves).failure, None);
+    let halves = vec![parts(&new, options, 2).remove(0), parts(&old, options, 2).remove(1)];
+    assert_eq!(joined(&new, halves).failure, None);
 }
 
 #[test]

@@ -1,14 +1,17 @@
+use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use keyturn_archive::{Archive, Kind, Location};
+use keyturn_archive::{Archive, Kind, Location, RunId, checked};
 use keyturn_audit::{ArchiveSource, Depth, Options, Problem, Report, audit};
 use keyturn_chain::{
-    AccountId, Action, Amount, Ballot, Body, Certificate, Founder, Genesis, Header, HeaderRun,
-    Height, History, Order, Reference, Round, Statement, ValidatorId, Vote, Weight,
+    AccountId, Action, Amount, Ballot, Body, Certificate, Checkpoint, Founder, Genesis, Header,
+    HeaderRun, Height, History, Order, Reference, Round, Statement, ValidatorId, Vote, Weight,
+    encode,
 };
 use keyturn_crypto::{Hash, Scheme, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, State, allocation};
+use keyturn_store::Preamble;
 use tempfile::{TempDir, tempdir};
 
 pub const EPOCH_BLOCKS: u64 = 10;
@@ -89,16 +92,10 @@ impl Network {
         self.export_into(tempdir().unwrap())
     }
 
-    pub fn export_into(&self, dir: TempDir) -> Exported {
+    fn runs(&self) -> impl Iterator<Item = (HeaderRun, &[Block])> {
         let epochs = self.genesis.epochs();
-        let archive =
-            Archive::create(&Location::Directory(dir.path().into()), &self.genesis).unwrap();
-        for (height, parts) in &self.snapshots {
-            archive.put_snapshot(*height, parts.iter().cloned().map(Ok)).unwrap();
-        }
-        for (epoch, blocks) in
-            (0..).zip(self.blocks.chunk_by(|_, next| !epochs.is_start(next.header.height)))
-        {
+        let each = self.blocks.chunk_by(move |_, next| !epochs.is_start(next.header.height));
+        (0..).zip(each).map(|(epoch, blocks)| {
             let (first, last) = (&blocks[0].header, blocks.last().unwrap());
             let run = HeaderRun {
                 epoch,
@@ -108,22 +105,72 @@ impl Network {
                 next_committee: last.header.next_committee,
                 certificate: last.certificate.clone(),
             };
-            archive.put_run(&run).unwrap();
-            let (from, to) = (first.height.0, last.header.height.0);
-            let block = |height: u64| &self.blocks[height as usize - 1];
-            let (certificates, bodies) =
-                (archive.series(Kind::Certificates, epoch), archive.series(Kind::Bodies, epoch));
-            certificates
-                .fill(from..to, |at| Ok(Some(&block(at).certificate)), |_, _| Ok(()))
-                .unwrap();
-            let filled = bodies.fill(from..to + 1, |at| Ok(Some(&block(at).body)), |_, _| Ok(()));
-            if epochs.is_last(last.header.height) {
-                bodies
-                    .put_table(&Vec::from_iter(filled.unwrap().places.into_iter().flatten()))
-                    .unwrap();
-            }
+            (run, blocks)
+        })
+    }
+
+    pub fn export_into(&self, dir: TempDir) -> Exported {
+        let archive =
+            Archive::create(&Location::Directory(dir.path().into()), &self.genesis).unwrap();
+        for &(height, ref parts) in &self.snapshots {
+            let header = self.blocks.iter().map(|it| &it.header).find(|it| it.height == height);
+            let block = Checkpoint { height, hash: header.map_or(archive.network(), Header::hash) };
+            let supply = checked(|key| Ok(parts.get(key as usize).map(encode)));
+            assert!(archive.copy_snapshot(block, supply, &mut |_, _| Ok(())).unwrap());
+        }
+        for (run, blocks) in self.runs() {
+            let (from, last) = (blocks[0].header.height.0, RunId::of(archive.epochs(), &run).last);
+            let fill = |kind, end, value: fn(&Block) -> Vec<u8>| {
+                let supply = checked(|at| Ok(Some(value(&self.blocks[at as usize - 1]))));
+                let check = &mut |at: u64, bytes: &[u8]| {
+                    let is_own = bytes == value(&self.blocks[at as usize - 1]);
+                    is_own.then_some(()).ok_or(std::io::ErrorKind::InvalidData.into())
+                };
+                archive.fill((kind, &[last]), from..end, supply, check).unwrap();
+            };
+            fill(Kind::Certificates, last.height.0, |block| encode(&block.certificate));
+            fill(Kind::Bodies, last.height.next().0, |block| encode(&block.body));
+            archive.put_run(&run, |_| true).unwrap();
         }
         Exported { dir, genesis: self.genesis.clone() }
+    }
+
+    /// As releases up to 0.3 did.
+    pub fn export_in_old_layout(&self) -> Exported {
+        let old = Exported { dir: tempdir().unwrap(), genesis: self.genesis.clone() };
+        let write = |kind: &str, number: u64, first_key, payloads: Vec<Vec<u8>>| {
+            let tag = if kind == "bodies" { "body" } else { &kind[..4] };
+            let preamble = Preamble::new(tag.as_bytes().try_into().unwrap(), self.genesis.hash());
+            let mut bytes = preamble.to_bytes();
+            for (key, payload) in (first_key..).zip(payloads) {
+                preamble.framing().push(&mut bytes, key, &Encoded(payload)).unwrap();
+            }
+            fs::create_dir_all(old.dir.path().join(kind)).unwrap();
+            fs::write(old.dir.path().join(format!("{kind}/{number:012}.{kind}")), bytes).unwrap();
+        };
+        write("snapshots", 0, 0, self.snapshots[0].1.iter().map(encode).collect());
+        for (run, blocks) in self.runs() {
+            let (first, others) = (blocks[0].header.height.0, &blocks[..blocks.len() - 1]);
+            write("headers", run.epoch, first + others.len() as u64, vec![encode(&run)]);
+            write(
+                "certificates",
+                run.epoch,
+                first,
+                others.iter().map(|it| encode(&it.certificate)).collect(),
+            );
+            write("bodies", run.epoch, first, blocks.iter().map(|it| encode(&it.body)).collect());
+        }
+        old
+    }
+}
+
+pub const LAYOUTS: [fn(&Network) -> Exported; 2] = [Network::export, Network::export_in_old_layout];
+
+struct Encoded(Vec<u8>);
+
+impl borsh::BorshSerialize for Encoded {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        writer.write_all(&self.0)
     }
 }
 
@@ -133,8 +180,20 @@ pub struct Exported {
 }
 
 impl Exported {
+    /// The last object of this kind of an epoch, or the first of the snapshot at a height.
     pub fn path(&self, kind: &str, number: u64) -> PathBuf {
-        self.dir.path().join(format!("{kind}/{number:012}.{kind}"))
+        let list =
+            |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().map(|it| it.unwrap().path());
+        let is_of_number = |path: &PathBuf| {
+            let height: u64 = path.file_name().unwrap().to_str().unwrap()[..12].parse().unwrap();
+            number == if kind == "snapshots" { height } else { height / EPOCH_BLOCKS }
+        };
+        let [manifests, folders] =
+            ["manifests", "parts"].map(|it| list(self.dir.path().join(it)).filter(is_of_number));
+        let is_of_kind = |path: &PathBuf| path.extension().is_some_and(|it| it == kind);
+        let found =
+            manifests.filter(is_of_kind).max().or(folders.flat_map(list).filter(is_of_kind).max());
+        found.unwrap_or(self.dir.path().join(format!("{kind}/{number:012}.{kind}")))
     }
 
     pub fn source(&self) -> ArchiveSource {

@@ -68,7 +68,9 @@ impl AuditArgs {
             (Some(url), _) => Box::new(NodeSource::connect(&url, self.patience.timeout)?),
             (None, location) => {
                 let location = location.expect("the command line names a source");
-                Box::new(ArchiveSource::open(&location, &genesis).code(BAD_INPUT)?)
+                Box::new(
+                    ArchiveSource::through(&location, &genesis, self.checkpoint).code(BAD_INPUT)?,
+                )
             }
         };
         let range = match self.part.zip(to) {
@@ -155,7 +157,7 @@ impl ExportArgs {
         let archive = Archive::create(&self.archive, &genesis).code(BAD_INPUT)?;
         let selection =
             Selection { heights, certificates: !self.no_certificates, bodies: !self.no_bodies };
-        let exported = keyturn_audit::export(&node, &archive, &selection, &progress)?;
+        let exported = keyturn_audit::export(&node, (&archive, &genesis), &selection, &progress)?;
         let Exported { headers, certificates, bodies, unsigned_bodies } = exported;
         let lacking = headers - bodies - unsigned_bodies;
         if selection.bodies && lacking > 0 {

@@ -13,9 +13,10 @@ pub struct Args {
     /// The home of a node that is stopped
     #[arg(long, value_name = "H")]
     home: PathBuf,
-    /// A directory, or s3://BUCKET/PREFIX [default: `archive` in config.toml]
+    /// A directory, or s3://BUCKET/PREFIX. Repeat it to read several copies as one
+    /// [default: `archive` in config.toml]
     #[arg(long, value_name = "URL")]
-    archive: Option<Location>,
+    archive: Vec<Location>,
 }
 
 impl Args {
@@ -23,9 +24,10 @@ impl Args {
         let home = Home::new(self.home);
         let own = home.config().code(BAD_INPUT)?.archive.map(|it| it.within(home.dir()));
         let unnamed = || failure(USAGE, "give --archive URL, or set `archive` in config.toml");
-        let location = self.archive.or(own).ok_or_else(unnamed)?;
+        let copies =
+            if self.archive.is_empty() { vec![own.ok_or_else(unnamed)?] } else { self.archive };
         let tell = |what| progress(format_args!("Restoring {what}"));
-        let restored = keyturn_node::restore(&home, &location, &tell).code(BAD_INPUT)?;
+        let restored = keyturn_node::restore(&home, &copies, &tell).code(BAD_INPUT)?;
         let Restored { height, snapshot, bodies_from, left_out } = restored;
         if left_out > 0 {
             progress(format_args!(

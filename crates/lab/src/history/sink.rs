@@ -44,8 +44,8 @@ impl Sink {
             Self::Store(store) => store,
             Self::Archive(archive) => {
                 return epochs.try_for_each(|Sealed { run, handover, .. }| {
-                    archive.put_run(&run)?;
-                    handover.map_or(Ok(()), |handover| archive.put_handover(&handover, |_| Ok(())))
+                    archive.put_run(&run, |_| true)?;
+                    handover.map_or(Ok(()), |handover| archive.put_handover(&handover, |_| true))
                 });
             }
         };

@@ -55,7 +55,12 @@ fn every_kind_of_corrupt_seal_is_found_at_its_epoch_in_every_era() {
 fn a_damaged_or_absent_handover_is_found_at_the_epoch_that_it_starts() {
     for epoch in [3, 6] {
         let (dir, _) = generate("");
-        let path = dir.path().join(format!("handovers/{epoch:012}.handovers"));
+        let manifests = fs::read_dir(dir.path().join("manifests")).unwrap();
+        let path = manifests.map(|it| it.unwrap().path()).find(|path| {
+            let name = path.file_name().unwrap().to_str().unwrap();
+            name.starts_with(&format!("{:012}", epoch * 10 - 1)) && name.ends_with("handovers")
+        });
+        let path = path.unwrap();
         let intact = fs::read(&path).unwrap();
         for at in (0..intact.len()).step_by(intact.len() / 20) {
             let mut damaged = intact.clone();

@@ -1,16 +1,16 @@
-//! Other copies of history, which supply the bodies and certificates that both the archive and this node lack.
+//! Other copies of history, which supply what both the archive and this node lack.
 
-use std::cell::OnceCell;
 use std::path::Path;
 use std::str::FromStr;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 use std::{fmt, io};
 
-use keyturn_archive::Location;
-use keyturn_audit::{ArchiveSource, NodeSource, Source, Stream};
-use keyturn_chain::{Genesis, Height};
+use keyturn_archive::{Archive, Catalog, Kind, Location, Supplier, Supply};
+use keyturn_audit::{NodeSource, Source};
+use keyturn_chain::{Checkpoint, Genesis};
 
-/// How long a node may be busy or silent. No epoch is uploaded meanwhile.
+/// How long a node may be busy or silent.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Another archive, or the API of another node. Nothing that it says is trusted.
@@ -22,19 +22,54 @@ pub enum Mirror {
 
 impl Mirror {
     /// Takes a relative directory to be inside `base`.
-    pub(super) fn within(&self, base: &Path) -> Self {
+    pub fn within(&self, base: &Path) -> Self {
         match self {
             Self::Archive(location) => Self::Archive(location.within(base)),
             node => node.clone(),
         }
     }
 
-    fn open(&self, genesis: &Genesis) -> io::Result<Box<dyn Source>> {
-        Ok(match self {
-            Self::Archive(location) => Box::new(ArchiveSource::open(location, genesis)?),
-            Self::Node(url) => {
-                Box::new(NodeSource::connect(url, PATIENCE).map_err(io::Error::other)?)
+    pub(super) fn supplier(&self, base: &Path, genesis: &Arc<Genesis>) -> Box<dyn Supplier> {
+        Box::new(Lenient { mirror: self.within(base), genesis: genesis.clone() })
+    }
+}
+
+/// Opens its mirror only once that is needed. A mirror that fails has nothing for the rest of an epoch.
+struct Lenient {
+    mirror: Mirror,
+    genesis: Arc<Genesis>,
+}
+
+impl Lenient {
+    fn open(&self, kind: Kind, block: Checkpoint) -> io::Result<Supply<'static>> {
+        Ok(match &self.mirror {
+            Mirror::Archive(location) => {
+                let archive = Archive::open(location, &self.genesis)?;
+                Catalog::read(vec![archive], &self.genesis)?.series_for(kind, block)?.into_supply()
             }
+            Mirror::Node(url) => {
+                let node = NodeSource::connect(url, PATIENCE).map_err(io::Error::other)?;
+                let height = if kind == Kind::Snapshots {
+                    block.height
+                } else {
+                    block.height.min(node.head())
+                };
+                node.supply(kind, Checkpoint { height, ..block })
+            }
+        })
+    }
+}
+
+impl Supplier for Lenient {
+    fn supply(&self, kind: Kind, block: Checkpoint) -> Supply<'_> {
+        let mut opened: Option<Supply<'_>> = None;
+        Box::new(move |key, check| {
+            let supply = opened.take().map_or_else(|| self.open(kind, block), Ok);
+            supply.and_then(|supply| opened.insert(supply)(key, check)).or_else(|error| {
+                tracing::warn!(%error, "cannot read from an entry of mend_from");
+                opened = Some(Box::new(|_, _| Ok(None)));
+                Ok(None)
+            })
         })
     }
 }
@@ -61,54 +96,3 @@ impl fmt::Display for Mirror {
 }
 
 keyturn_crypto::serde_as_text!(Mirror);
-
-/// It holds `None` for a mirror that could not be opened.
-type Opened = OnceCell<Option<Box<dyn Source>>>;
-
-/// The mirrors for the time of one epoch's check. Each is opened only once it is needed.
-pub(super) struct Mirrors<'a> {
-    genesis: &'a Genesis,
-    each: Vec<(&'a Mirror, Opened)>,
-}
-
-impl<'a> Mirrors<'a> {
-    pub fn new(mirrors: &'a [Mirror], genesis: &'a Genesis) -> Self {
-        Self { genesis, each: mirrors.iter().map(|mirror| (mirror, OnceCell::new())).collect() }
-    }
-
-    pub fn sources(&self) -> impl Iterator<Item = &dyn Source> {
-        self.each.iter().enumerate().filter_map(|(index, (mirror, source))| {
-            let warn =
-                |error: &_| tracing::warn!(index, %error, "cannot open an entry of mend_from");
-            source.get_or_init(|| mirror.open(self.genesis).inspect_err(warn).ok()).as_deref()
-        })
-    }
-
-    /// Gives an item that `is_right` for each of rising heights, from whichever mirror has one.
-    /// `stream` asks a mirror for those from a height on. It ends once those that none has have used
-    /// up its patience.
-    pub fn supply<T>(
-        &self,
-        stream: impl Fn(&dyn Source, Height) -> Stream<'_, T>,
-        is_right: impl Fn(Height, &T) -> bool,
-    ) -> impl FnMut(Height) -> Option<T> {
-        let (mut open, mut wasted) = (None::<(Height, Stream<'_, T>)>, Duration::ZERO);
-        move |height| {
-            if wasted >= PATIENCE {
-                return None;
-            }
-            let began = Instant::now();
-            let going_on = open.take().filter(|(next, _)| *next == height).map(|(_, it)| it);
-            let anew = self.sources().map(|source| stream(source, height));
-            let found = going_on.into_iter().chain(anew).find_map(|mut items| {
-                let item = items.next()?.ok().filter(|item| is_right(height, item))?;
-                open = Some((height.next(), items));
-                Some(item)
-            });
-            if found.is_none() {
-                wasted += began.elapsed();
-            }
-            found
-        }
-    }
-}

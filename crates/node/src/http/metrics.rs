@@ -209,7 +209,7 @@ impl Scrape {
     /// A node with no archive serves them too, as zeros.
     fn archive(&mut self, app: &App) {
         let (archive, epochs) = (app.handle.archive.as_ref(), app.handle.genesis.epochs());
-        let health = archive.map(|archive| archive.health(epochs)).unwrap_or_default();
+        let health = archive.map(|archive| archive.health(&app.handle.store)).unwrap_or_default();
         let height = archive.map_or(health.archived, |_| app.handle.reached.read().height);
         self.gauge(
             "archived_height",
@@ -223,11 +223,11 @@ impl Scrape {
             "1 while the archive cannot be read or written",
             health.is_failing,
         );
-        self.gauge(
-            "archive_gaps",
-            "Epochs or indexes that it lacks and this node cannot supply",
-            health.lacking,
-        );
+        self.gauge("archive_gaps", "Epochs that it lacks and this node cannot supply", health.gaps);
+        self.gauge("archive_forked", "1 if it holds two histories", health.is_forked);
+        self.gauge("archive_cold_epochs", "Epochs found in cold storage", health.cold_epochs);
+        let help = "Those of them that the node would prune, and cannot read back";
+        self.gauge("archive_unpruned_cold_epochs", help, health.unpruned_cold_epochs);
         let help = "Times that it was found damaged, mended or not";
         self.counter("archive_damage", help, &health.damage_found.into());
         let traffic = archive.map(|archive| archive.traffic.clone()).unwrap_or_default();

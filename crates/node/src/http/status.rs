@@ -53,7 +53,7 @@ impl App {
         let Reached { height, hash, suite, time_ms, committee } = *self.handle.reached.read();
         let (extent, room) = (store.extent(), store.disk_room());
         let (archive, local_bodies) = (self.handle.archive.as_ref(), extent.earliest_body(height));
-        let health = archive.map(|archive| archive.health(store.epochs()));
+        let health = archive.map(|archive| archive.health(store));
         let is_held = reason.as_ref().is_some_and(|it| it.starts_with("held back"));
         let may_be_resumed = is_held || (replica.stalled && replica.record_lost);
         let lead = archive.filter(|_| may_be_resumed).and_then(|it| it.lead_over(extent.headers));
@@ -82,7 +82,7 @@ impl App {
                 headers: store.headers_from(),
                 certificates: store.earliest_certificate(),
                 bodies: archive
-                    .map_or(local_bodies, |it| it.earliest_body(store.epochs(), local_bodies)),
+                    .map_or(local_bodies, |it| it.reconciler().earliest_body(local_bodies)),
                 local_bodies,
             },
             archived: health.as_ref().map(|health| health.archived),

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode};
-use keyturn_archive::{Traffic, is_loss};
+use keyturn_archive::{Traffic, is_cold, is_loss};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -90,7 +90,7 @@ impl Reader {
                 old.threads.as_ref().expect("it is not dropped").spawn_blocking(move || {
                     let _permit = permit;
                     let read = Past::new(&store, &archive).and_then(read);
-                    read.map_err(|error| (error, archive.suspects()))
+                    read.map_err(|error| (error, archive.reconciler().damaged()))
                 });
             result.await
         };
@@ -104,16 +104,19 @@ impl Reader {
             Err(error) => (io::Error::other(error), Vec::new()),
         };
         tracing::debug!(%error, "a read from the archive failed");
-        if !is_loss(&error) {
-            state.doubt();
+        if is_cold(&error) {
+            let why = "its archive has that in cold storage, which its operator must restore first";
+            return Err(lacks.code.because(format!("{}: {why}", lacks.message)));
+        } else if !is_loss(&error) {
             return Err(busy("this node cannot reach its archive"));
         }
-        // Until the uploader has tried to mend the damage, the node cannot say that it lacks that.
+        // Until a job has tried to mend the damage, the node cannot say that it lacks that.
         let deadline = Instant::now() + MENDING_WAIT;
-        while state.is_yet_to_try(&suspects) && Instant::now() < deadline {
+        let is_yet_to_try = || state.reconciler().damaged().iter().any(|it| suspects.contains(it));
+        while is_yet_to_try() && Instant::now() < deadline {
             tokio::time::sleep(MENDING_POLL).await;
         }
-        Err(match state.lacks_all(&suspects) {
+        Err(match suspects.iter().all(|&span| state.reconciler().is_beyond_mending(span)) {
             true => lacks.code.because(format!("{}: its archive cannot say", lacks.message)),
             false => busy("this node is mending its archive"),
         })

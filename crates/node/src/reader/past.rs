@@ -5,15 +5,15 @@ use std::ops::RangeInclusive;
 use std::{io, iter, thread};
 
 use bytes::Bytes;
-use keyturn_archive::Tables;
 use keyturn_archive::index::{Direction, Excerpt, Finder, Key, Search, Span, Trusted};
+use keyturn_archive::{Tables, verified_body};
 use keyturn_chain::{AccountId, Body, Entry, Height};
 use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 
 use super::Sought;
 use super::loaded::LoadedBlock;
-use crate::archive::{ArchiveState, contents_hash, verified_body};
+use crate::archive::{ArchiveState, contents_hash};
 
 /// The bodies that one look-up asks for at once.
 const BODIES_AT_ONCE: usize = 64;

@@ -126,6 +126,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     let (post, queues) = Post::new(inbox.clone());
     let disk = DiskWatch::default();
     let collects_at = Arc::default();
+    let reconciling = archive::Shell::open(home, &config, &genesis)?;
     let handle = Handle {
         home: home.clone(),
         genesis: genesis.clone(),
@@ -133,7 +134,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         ledger: executor.ledger(),
         reached: executor.reached(),
         store: store.clone(),
-        archive: config.archive.is_some().then(Arc::default),
+        archive: reconciling.as_ref().map(|shell| shell.state.clone()),
         view: view.subscribe(),
         counters: counters.clone(),
         board: mesh.board(),
@@ -161,12 +162,11 @@ fn start_and_run(home: &Home) -> Result<()> {
     }
     let node = handle.clone();
     process::spawn("damage", Priority::Normal, &inbox, move |_| damage::stop_if_alone(&node))?;
-    if let Some((state, location)) = handle.archive.clone().zip(config.archive.as_ref()) {
-        let (node, location) = (handle.clone(), location.within(home.dir()));
-        process::spawn("archive", Priority::Low, &inbox, move |_| {
-            archive::upload(&node, &state, &location)
-        })?;
+    if let Some(shell) = reconciling {
+        let node = handle.clone();
+        process::spawn("archive", Priority::Low, &inbox, move |_| shell.run(&node))?;
     }
+    let old_requests = serve::start_for_archive(&handle)?;
     let node = handle.clone();
     process::spawn("api", Priority::Normal, &inbox, |_| http::serve(handle, api, admin))?;
     let (timed, lagging) =
@@ -179,8 +179,16 @@ fn start_and_run(home: &Home) -> Result<()> {
     let reload = Reload::new(home.clone(), Config::clone(&config), mesh.board());
     let (own, lease) = (post.clone(), watch.lease_term());
     process::spawn("watch", Priority::Normal, &inbox, move |_| watch.run(reload, &node, &own))?;
-    let parts =
-        Parts { executor, committee, store, record, probe, counters: counters.clone(), origin };
+    let parts = Parts {
+        executor,
+        committee,
+        store,
+        old_requests,
+        record,
+        probe,
+        counters: counters.clone(),
+        origin,
+    };
     let head_start = workers::start(parts, (&post, queues), home, &config, &inbox)?;
     Net {
         mesh,

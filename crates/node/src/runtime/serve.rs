@@ -2,15 +2,18 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU32;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
 use keyturn_mesh::Encoded;
-use keyturn_protocol::{Outgoing, Peer, sync, wiring};
+use keyturn_protocol::{Message, Outgoing, Peer, To, sync, wiring};
 use keyturn_store::ChainStore;
 
 use super::inbox::{Command, Inbox};
+use super::process;
 use super::workers::take_all;
+use crate::priority::Priority;
+use crate::{Handle, archive};
 
 const MAX_WAITING_A_PEER: usize = 32;
 /// How much unused time may be made up for.
@@ -22,10 +25,27 @@ pub enum Asking {
     Gone,
 }
 
+/// The queue of the thread that answers from the archive.
+pub type OldRequests = SyncSender<(Peer, sync::Request)>;
+
+pub fn start_for_archive(node: &Handle) -> anyhow::Result<OldRequests> {
+    let ((sender, requests), store) = (mpsc::sync_channel(MAX_WAITING_A_PEER), node.store.clone());
+    if let Some(state) = node.archive.clone() {
+        process::spawn("serve-archive", Priority::Low, &node.inbox, move |inbox| {
+            archive::serve_peers((&store, &state), requests, |peer, response| {
+                inbox
+                    .push(Command::Send(To::One(peer), Encoded::new(&Message::Response(response))));
+            });
+            Ok(())
+        })?;
+    }
+    Ok(sender)
+}
+
 pub fn run(
     store: &ChainStore,
     mbit_s: NonZeroU32,
-    requests: &Receiver<(Peer, Asking)>,
+    (requests, old_requests): (&Receiver<(Peer, Asking)>, &OldRequests),
     inbox: &Inbox,
 ) {
     let (mut turns, mut has_warned) = (FairQueue::new(mbit_s, Instant::now()), false);
@@ -38,6 +58,12 @@ pub fn run(
             }
         }
         let Some((peer, request)) = turns.pop(now) else { continue };
+        if archive::is_for_archive(store, &request) {
+            // With the queue full, the asker turns to another peer.
+            old_requests.try_send((peer, request)).ok();
+            turns.charge(now, peer, sync::REPLY_BYTES, Duration::ZERO);
+            continue;
+        }
         let bytes = match wiring::answer(store, peer, request) {
             Ok(Outgoing { to, message }) => {
                 let message = Encoded::new(&message);

@@ -24,6 +24,7 @@ pub struct Parts {
     /// The number of the newest committee that the mesh has.
     pub committee: u32,
     pub store: ChainStore,
+    pub old_requests: serve::OldRequests,
     pub record: SigningRecord,
     pub probe: DiskProbe,
     pub counters: Arc<Counters>,
@@ -38,7 +39,7 @@ pub fn start(
     config: &Config,
     inbox: &Inbox,
 ) -> Result<Sender<()>> {
-    let Parts { executor, committee, store, record, probe, counters, origin } = parts;
+    let Parts { executor, committee, store, old_requests, record, probe, counters, origin } = parts;
     let (retention, rate) = (config.store_retention(), config.sync_rate());
     let (head_start, ended) = mpsc::channel();
     let (tended, served) = (store.clone(), store.clone());
@@ -63,7 +64,7 @@ pub fn start(
     let own = post.clone();
     process::spawn("checks", Priority::Normal, inbox, move |_| run_checks(&queues.checks, &own))?;
     process::spawn("serve", Priority::Low, inbox, move |inbox| {
-        serve::run(&served, rate, &queues.serve, inbox);
+        serve::run(&served, rate, (&queues.serve, &old_requests), inbox);
         Ok(())
     })?;
     Ok(head_start)

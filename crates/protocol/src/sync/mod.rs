@@ -5,6 +5,8 @@
 mod server;
 mod wire;
 
-pub use server::serve;
-pub use wire::{Ask, EpochStartProof, Holdings, Piece, Reply, Request, Response, Stretch};
-pub(crate) use wire::{MAX_ITEMS, PIECE_BYTES, REPLY_BYTES};
+pub use server::{serve, serve_bodies_from};
+pub use wire::{
+    Ask, EpochStartProof, Holdings, Piece, REPLY_BYTES, Reply, Request, Response, Stretch,
+};
+pub(crate) use wire::{MAX_ITEMS, PIECE_BYTES};

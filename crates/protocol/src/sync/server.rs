@@ -11,9 +11,30 @@ use keyturn_storage::{ChainReader, Proofs};
 
 /// Answers any request, however wild, with a bounded amount of reading.
 pub fn serve<R: ChainReader + ?Sized>(chain: &R, request: Request) -> io::Result<Response> {
+    answer(chain, request, None)
+}
+
+/// Gives the encoding of a body that only the node's archive has.
+type Archived<'a> = &'a dyn Fn(Height) -> Option<Vec<u8>>;
+
+/// The same, with bodies from the node's archive in place of its disk's.
+pub fn serve_bodies_from(
+    chain: &impl ChainReader,
+    request: Request,
+    archive: Archived<'_>,
+) -> io::Result<Response> {
+    answer(chain, request, Some(archive))
+}
+
+fn answer<R: ChainReader + ?Sized>(
+    chain: &R,
+    request: Request,
+    archive: Option<Archived<'_>>,
+) -> io::Result<Response> {
     let holdings = holdings(chain);
     let gives_unsigned = matches!(request.ask, Ask::AnyBodies { .. });
-    let mut reading = Reading { chain, tip: holdings.extent.headers, bytes: 0, gives_unsigned };
+    let mut reading =
+        Reading { chain, archive, tip: holdings.extent.headers, bytes: 0, gives_unsigned };
     let reply = match request.ask {
         Ask::Holdings => Reply::Nothing,
         Ask::Next { after, committees, bodies } => reading.next(after, committees, bodies)?,
@@ -23,7 +44,10 @@ pub fn serve<R: ChainReader + ?Sized>(chain: &R, request: Request) -> io::Result
         | Ask::AnyBodies { first, count, offset, certificates } => {
             Reply::Bodies(reading.pieces(first, count.into(), offset, certificates)?)
         }
-        Ask::Stock => Reply::Stock { held: chain.stock(), kept_for_good: chain.kept_for_good() },
+        Ask::Stock => {
+            let kept_for_good = chain.kept_for_good();
+            Reply::Stock { held: chain.stock().and(&kept_for_good), kept_for_good }
+        }
         Ask::Promise { first, count } => {
             Reply::Promise(chain.promise(first..first.saturating_add(count.into())))
         }
@@ -58,6 +82,7 @@ fn holdings<R: ChainReader + ?Sized>(chain: &R) -> Holdings {
 /// One reply in the making.
 struct Reading<'a, R: ?Sized> {
     chain: &'a R,
+    archive: Option<Archived<'a>>,
     tip: Height,
     bytes: usize,
     /// Whether the asker takes bodies without their signatures.
@@ -171,8 +196,12 @@ impl<R: ChainReader + ?Sized> Reading<'_, R> {
     /// A body from `offset` to its end, or to beyond a piece's. Only the first piece has all of it
     /// read, which finds any damage.
     fn body_from(&self, height: Height, offset: usize) -> io::Result<Option<Vec<u8>>> {
-        if offset == 0 {
-            let suits = |bytes: &Vec<u8>| self.gives_unsigned || !Body::is_pruned_encoding(bytes);
+        let suits = |bytes: &Vec<u8>| self.gives_unsigned || !Body::is_pruned_encoding(bytes);
+        if let Some(archive) = self.archive {
+            return Ok(archive(height)
+                .filter(suits)
+                .and_then(|it| Some(it.get(offset..)?.to_vec())));
+        } else if offset == 0 {
             return Ok(self.chain.body_bytes(height)?.filter(suits));
         }
         let part = self.chain.body_part(height, offset..offset + PIECE_BYTES + 1)?;

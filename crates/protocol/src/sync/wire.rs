@@ -12,7 +12,7 @@ use keyturn_crypto::Hash;
 use keyturn_storage::{Extent, LogSegment, Stock};
 
 /// A reply takes no further epoch, handover or body once it is this long.
-pub(crate) const REPLY_BYTES: usize = 1 << 20;
+pub const REPLY_BYTES: usize = 1 << 20;
 /// A longer body is sent in pieces of this length.
 pub(crate) const PIECE_BYTES: usize = 2 << 20;
 /// The most epochs, handovers or bodies in one reply, and snapshots in [`Holdings`].

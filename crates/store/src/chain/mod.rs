@@ -31,8 +31,8 @@ use keyturn_chain::{
 use keyturn_crypto::Hash;
 use keyturn_files::AnchorFile;
 use keyturn_storage::{
-    Append, ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, GapWriter, Part,
-    ReferenceLog, SnapshotDraft, Stock, within,
+    Append, ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, GapWriter,
+    Missing, Part, ReferenceLog, SnapshotDraft, Stock, within,
 };
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -289,8 +289,8 @@ impl ChainReader for ChainStore {
         self.stock_for_good()
     }
 
-    fn wanted_for_archive(&self) -> RangeSet<u64> {
-        self.skipped_heights()
+    fn wanted_for_archive(&self) -> Missing {
+        self.0.pruning.lock().wanted_for_archive.clone()
     }
 
     fn promise(&self, epochs: Range<u64>) -> Stock {

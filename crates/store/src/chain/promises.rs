@@ -92,8 +92,7 @@ impl ChainStore {
     }
 
     pub(super) fn stock_for_good(&self) -> Stock {
-        let (disk, archive) = (self.kept_on_disk(), &self.0.promises.lock().archived);
-        Stock { bodies: &disk.bodies | &archive.bodies, signed: &disk.signed | &archive.signed }
+        self.kept_on_disk().and(&self.0.promises.lock().archived)
     }
 
     pub(super) fn promise_epochs(&self, epochs: Range<u64>) -> Stock {

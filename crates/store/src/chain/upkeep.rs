@@ -8,16 +8,12 @@ use std::ops::Range;
 use std::time::Instant;
 
 use keyturn_chain::Height;
-use keyturn_storage::{Proofs, Stock, within, without};
+use keyturn_storage::{Missing, Proofs, Stock, within, without};
 use rangemap::RangeSet;
 
 use super::bodies::only;
 use super::releases::Releases;
 use super::{ChainStore, Custodian, Parts, Retention};
-
-/// With bodies of this many skipped epochs on its disk, a node begins no other. It cannot prune an
-/// epoch that its peers fail to complete.
-const MAX_HELD_SKIPPED_EPOCHS: usize = 3;
 
 /// Epochs whose bodies are to go, and others whose bodies are to lose their signatures.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -39,8 +35,8 @@ pub(super) struct Pruning {
     /// What is due and has yet to be released.
     waiting: Prunable,
     released: Releases,
-    /// The epochs that the archive has never had whole, as the node lacked bodies of them.
-    skipped: RangeSet<u64>,
+    /// Peers are asked for these, though the retention does not keep them.
+    pub wanted_for_archive: Missing,
 }
 
 impl ChainStore {
@@ -49,24 +45,9 @@ impl ChainStore {
         self.0.pruning.lock().waiting.clone()
     }
 
-    /// Has peers asked for the bodies of `epochs`, though the retention does not keep them.
-    pub fn note_skipped(&self, epochs: RangeSet<u64>) {
-        self.0.pruning.lock().skipped = epochs;
-    }
-
-    /// There are none while another epoch waits to be pruned, and only [a few](MAX_HELD_SKIPPED_EPOCHS)
-    /// epochs are begun, so that they never fill the disk.
-    pub(super) fn skipped_heights(&self) -> RangeSet<u64> {
-        let held = self.epochs_of(&self.0.bodies.held());
-        let (epochs, pruning) = (self.0.epochs, self.0.pruning.lock());
-        if !without(pruning.waiting.bodies.clone(), pruning.skipped.iter()).is_empty() {
-            return RangeSet::new();
-        }
-        let heights = |run: &Range<u64>| epochs.first_header(run.start).0..epochs.start(run.end).0;
-        let begun = &held & &pruning.skipped;
-        let has_room = begun.iter().cloned().flatten().count() < MAX_HELD_SKIPPED_EPOCHS;
-        let wanted = if has_room { &pruning.skipped } else { &begun };
-        wanted.iter().map(heights).collect()
+    /// Has peers asked for what the node's archive lacks.
+    pub fn note_wanted_for_archive(&self, wanted: Missing) {
+        self.0.pruning.lock().wanted_for_archive = wanted;
     }
 
     /// Lets the upkeep prune what is [due](Self::due) of `epochs`, which were safe elsewhere at `seen_at`.

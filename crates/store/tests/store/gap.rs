@@ -10,7 +10,7 @@ use keyturn_storage::{ChainReader, ChainWriter, Gap, MemoryChain, PastEpochs, Pr
 use keyturn_store::ChainStore;
 use tempfile::tempdir;
 
-use crate::support::{Chain, body, files, flip};
+use crate::support::{Chain, files, flip};
 
 const BLOCKS: u64 = 1425;
 const SKIPPED_TO: u64 = 141;
@@ -126,27 +126,4 @@ fn readers_of_handovers_never_lock_out_the_writer_of_one() {
         done.send(())
     });
     finished.recv_timeout(Duration::from_secs(600)).expect("there is no deadlock");
-}
-
-/// The heights that a store wants of the skipped epochs 1 to 5, if it holds the bodies `held` of them.
-fn wanted_for_archive(held: &[u64]) -> Vec<u64> {
-    let (data, chain) = (tempdir().unwrap(), Chain::new(85));
-    let mut store = chain.open(data.path());
-    (9..60).step_by(10).for_each(|last| chain.append(&mut store, last));
-    held.iter().for_each(|&height| store.put_body(Height(height), &body(height)).unwrap());
-    chain.commit(&mut store, 85);
-    store.note_skipped(std::iter::once(1..6).collect());
-    store.wanted_for_archive().into_iter().flatten().collect()
-}
-
-#[test]
-fn with_three_skipped_epochs_on_its_disk_a_store_wants_only_the_rest_of_those() {
-    assert_eq!(wanted_for_archive(&[59, 49]), Vec::from_iter(10..60));
-    assert_eq!(wanted_for_archive(&[59, 49, 39]), Vec::from_iter(30..60));
-}
-
-#[test]
-#[should_panic(expected = "it begins no other")]
-fn known_limit_skipped_epochs_that_stay_unfinished_hold_up_no_other() {
-    assert!(wanted_for_archive(&[59, 49, 39]).contains(&29), "it begins no other");
 }

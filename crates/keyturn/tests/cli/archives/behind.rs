@@ -5,8 +5,6 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use keyturn_archive::Archive;
-
 use super::*;
 use crate::history::copy;
 use crate::support::start_until_voting;
@@ -14,7 +12,7 @@ use crate::support::start_until_voting;
 const RESUME: &str = "resume --home net/node0";
 
 fn headers(sandbox: &Sandbox, epoch: u64) -> PathBuf {
-    sandbox.path(&format!("history/headers/{epoch:012}.headers"))
+    object(sandbox, "history", "headers", epoch)
 }
 
 fn start_held_back(net: &Localnet) -> Status {
@@ -42,8 +40,7 @@ fn gone_back(sandbox: &Sandbox, meanwhile: impl FnOnce()) -> (Localnet, RangeInc
     copy(sandbox, "old", "net/node0");
     let first = start_held_back(&net).headers.next().0 / 10;
     net.down().unwrap();
-    let last = (first..).take_while(|&it| headers(sandbox, it).exists()).last().unwrap();
-    (net, first..=last)
+    (net, first..=last_epoch(sandbox, "history"))
 }
 
 fn remove_headers(sandbox: &Sandbox, epochs: impl Iterator<Item = u64>) {
@@ -92,15 +89,15 @@ fn resume_is_refused_while_the_archive_is_away_and_its_way_on_works() {
 }
 
 /// Lets the node decide other blocks, past the archive's end, while the headers of `epochs` have a
-/// fault. The archive must be as it was once those are put back.
-fn assert_writes_nothing(
+/// fault. The archive must have all of its first history once those are put back.
+fn assert_loses_nothing(
     sandbox: &Sandbox,
     net: &Localnet,
     epochs: RangeInclusive<u64>,
     fault: impl Fn(&Path),
 ) {
-    let audit = || sandbox.ok(&format!("{AUDIT} --archive history"));
-    let before = audit();
+    let audit = |more: &str| sandbox.ok(&format!("{AUDIT} --archive history{more}"));
+    let (before, first) = (audit(""), objects::all(sandbox, "history", "headers"));
     let paths = Vec::from_iter(epochs.map(|epoch| headers(sandbox, epoch)));
     let saved = Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
     paths.iter().for_each(|path| fault(path));
@@ -108,15 +105,19 @@ fn assert_writes_nothing(
     sandbox.snapshot("old", "net/node0");
     net.start(&[0]).unwrap();
     let beyond = Height(before["blocks"].as_u64().unwrap() + 30);
-    await_status(&net.node(0).unwrap(), "it has tried to upload", |now| {
-        now.archived > Some(beyond) || (now.height > beyond && is_troubled("writes nothing")(now))
-    });
+    await_status(&net.node(0).unwrap(), "it has uploaded", |now| now.archived > Some(beyond));
     net.down().unwrap();
     for (path, bytes) in paths.iter().zip(saved) {
         let _ = fs::remove_file(path);
         fs::write(path, bytes).unwrap();
     }
-    assert_eq!(audit()["head_hash"], before["head_hash"]);
+    let head =
+        format!(" --checkpoint {}:{}", before["blocks"], before["head_hash"].as_str().unwrap());
+    assert_eq!(audit(&head)["head_hash"], before["head_hash"]);
+    // The operator takes the second history out.
+    let all = objects::all(sandbox, "history", "headers").into_iter();
+    all.filter(|it| !first.contains(it)).for_each(|(_, path)| fs::remove_file(path).unwrap());
+    assert_eq!(audit("")["head_hash"], before["head_hash"]);
 }
 
 #[test]
@@ -126,8 +127,8 @@ fn a_second_history_is_not_written_over_headers_that_are_rotten_or_cannot_be_rea
     // The node may decide its next block as it did before, and that may end an epoch.
     let newest = *lost.start()..=lost.start() + 1;
     remove_headers(&sandbox, lost.skip(2));
-    assert_writes_nothing(&sandbox, &net, newest.clone(), make_unreadable);
-    assert_writes_nothing(&sandbox, &net, newest, spoil);
+    assert_loses_nothing(&sandbox, &net, newest.clone(), make_unreadable);
+    assert_loses_nothing(&sandbox, &net, newest, spoil);
 }
 
 #[test]
@@ -136,7 +137,7 @@ fn a_second_history_is_not_written_into_a_hole_that_hides_a_change_of_committee(
     let migrate = || drop(sandbox.ok("localnet migrate --dir net --suite hybrid"));
     let (net, lost) = gone_back(&sandbox, migrate);
     let hole = *lost.start()..=lost.end() - 1;
-    assert_writes_nothing(&sandbox, &net, hole, |path| fs::remove_file(path).unwrap());
+    assert_loses_nothing(&sandbox, &net, hole, |path| fs::remove_file(path).unwrap());
 }
 
 #[test]
@@ -146,10 +147,10 @@ fn a_node_with_no_roots_mends_the_unreadable_headers_of_its_own_history() {
     let node = net.node(0).unwrap();
     await_status(&node, "it uploads", |now| now.archived >= Some(Height(39)));
     net.down().unwrap();
-    let last = (0..).take_while(|&it| headers(&sandbox, it).exists()).last().unwrap();
+    let last = last_epoch(&sandbox, "history");
     make_unreadable(&headers(&sandbox, last));
     make_unreadable(&headers(&sandbox, 1));
-    fs::remove_file(sandbox.path("history/bodies/000000000001.bodies")).unwrap();
+    objects::remove(&sandbox, "history", "bodies", 1);
     fs::remove_file(net.home(0).data_dir().join("archive.roots")).unwrap();
     net.start(&[0]).unwrap();
     await_status(&node, "it has mended them", |now| now.archived > Some(Height(last * 10)));
@@ -177,87 +178,13 @@ fn resume_goes_by_what_the_archive_has_when_it_is_asked() {
     let sandbox = Sandbox::new();
     let (net, lost) = gone_back(&sandbox, || ());
     let node = net.node(0).unwrap();
-    copy(&sandbox, "history/headers", "later");
+    copy(&sandbox, "history/manifests", "later");
     remove_headers(&sandbox, lost);
     start_held_back(&net);
     await_status(&node, "it has looked", |now| now.archive_trouble.is_none());
-    copy(&sandbox, "later/.", "history/headers");
+    copy(&sandbox, "later/.", "history/manifests");
     assert!(sandbox.fails("refused", RESUME).contains("later blocks"));
     assert!(!status(&node).unwrap().voting);
-}
-
-/// Leaves a running node with a second history, in a copy of the archive, and with no peer. The archive
-/// `first` has the first history. Returns the node, and the last epoch, which is that of both.
-fn beside_a_copy_that_went_another_way(sandbox: &Sandbox) -> (Localnet, Node, u64) {
-    let (net, lost) = gone_back(sandbox, || ());
-    let (node, last) = (net.node(0).unwrap(), *lost.end());
-    copy(sandbox, "history", "first");
-    remove_headers(sandbox, lost);
-    fs::remove_dir_all(sandbox.path("net/node0")).unwrap();
-    sandbox.snapshot("old", "net/node0");
-    net.home(0).write_config(&Config { archive: None, ..net.home(0).config().unwrap() }).unwrap();
-    sandbox.ok("node --accept-retention --home net/node0");
-    net.start(&[0]).unwrap();
-    let end = Height(last * 10 + 19);
-    await_status(&node, "it has other blocks", |now| now.height > end);
-    sandbox.ok(&format!("export --node {} --archive second --to {end}", node.url()));
-    net.down().unwrap();
-    new_home(sandbox, "other", &[net.network.validators[0].p2p.clone()], "");
-    sandbox.ok("restore --home other --archive second");
-    set_archive(sandbox, "other", "../history");
-    // It cannot upload the next epoch, by whose lack it would tell the two archives apart.
-    let next = sandbox.path(&format!("history/bodies/{:012}.bodies", last + 1));
-    let _ = fs::remove_file(&next);
-    fs::create_dir(next).unwrap();
-    fs::remove_file(sandbox.path(&format!("history/bodies/{last:012}.bodies"))).unwrap();
-    let other = start_home(sandbox, &net, "other").1;
-    await_status(&other, "it has uploaded", |now| now.archived == Some(end.back(10)));
-    (net, other, last)
-}
-
-fn swap(sandbox: &Sandbox, folder: &str) {
-    use rustix::fs::{CWD, RenameFlags, renameat_with};
-    let [a, b] = ["history", "first"].map(|it| sandbox.path(it).join(folder));
-    renameat_with(CWD, a, CWD, b, RenameFlags::EXCHANGE).unwrap();
-}
-
-fn await_refusal(sandbox: &Sandbox, node: &Node, words: &str) {
-    await_status(node, "it refuses the archive", |now| {
-        assert!(!sandbox.path("history/damaged/headers").exists(), "it has replaced headers");
-        is_troubled(words)(now)
-    });
-}
-
-#[test]
-fn a_scrub_leaves_certified_headers_that_have_taken_the_place_of_the_nodes() {
-    let sandbox = Sandbox::new();
-    let (_net, node, _) = beside_a_copy_that_went_another_way(&sandbox);
-    swap(&sandbox, "headers");
-    await_refusal(&sandbox, &node, "another certified history");
-}
-
-#[test]
-fn a_root_does_not_vouch_for_headers_that_are_rotten_or_cannot_be_read() {
-    let sandbox = Sandbox::new();
-    let (net, _, last) = beside_a_copy_that_went_another_way(&sandbox);
-    stop_home(&sandbox, "other");
-    swap(&sandbox, "");
-    spoil(&headers(&sandbox, last));
-    await_refusal(&sandbox, &start_home(&sandbox, &net, "other").1, "cannot tell");
-
-    // No body tells, and the histories may part in the epoch's second object.
-    stop_home(&sandbox, "other");
-    fs::remove_file(sandbox.path(&format!("history/bodies/{last:012}.bodies"))).unwrap();
-    let second = Location::Directory(sandbox.path("second"));
-    let second = Archive::create(&second, &net.home(0).genesis().unwrap()).unwrap();
-    let mut half = second.run(last).unwrap();
-    half.headers.truncate(5);
-    second.replace_run(&half).unwrap();
-    copy(&sandbox, &format!("second/headers/{last:012}.headers"), "history/headers");
-    let folder = headers(&sandbox, last).with_extension("");
-    fs::create_dir(&folder).unwrap();
-    make_unreadable(&folder.join(format!("{:012}.headers", last * 10 + 5)));
-    await_refusal(&sandbox, &start_home(&sandbox, &net, "other").1, "cannot tell");
 }
 
 #[test]
@@ -272,30 +199,8 @@ fn an_export_whose_last_headers_are_torn_is_completed() {
     let whole = fs::read(headers(&sandbox, 2)).unwrap();
     fs::write(headers(&sandbox, 2), &whole[..whole.len() - 20]).unwrap();
     restart_with(&sandbox, &net, |config| config.archive = Some(directory(&sandbox)));
-    await_status(&node, "it uploads", |now| {
-        assert!(!is_troubled("writes nothing")(now), "it has stopped");
-        now.archived >= Some(Height(39))
-    });
+    await_status(&node, "it uploads", |now| now.archived >= Some(Height(39)));
     sandbox.ok(&format!("{AUDIT} --archive history --to 39"));
-}
-
-#[test]
-fn a_failing_name_of_headers_that_nobody_has_written_holds_up_no_other_work() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
-    let node = net.node(0).unwrap();
-    await_status(&node, "it uploads", |now| now.archived >= Some(Height(29)));
-    net.down().unwrap();
-    for kind in ["headers", "bodies"] {
-        let later = (2..).map(|it| sandbox.path(&format!("history/{kind}/{it:012}.{kind}")));
-        later.take_while(|it| it.exists()).for_each(|it| fs::remove_file(it).unwrap());
-    }
-    fs::remove_file(net.home(0).data_dir().join("archive.roots")).unwrap();
-    make_unreadable(&headers(&sandbox, 2));
-    start_on_a_shelf(&sandbox, &net);
-    await_status(&node, "it has read the earlier epochs", |now| {
-        now.archived == Some(Height(19)) && is_troubled("000000000002.headers")(now)
-    });
 }
 
 /// Starts the node with its archive in a bucket, whose reads wait while the result is locked.
@@ -325,13 +230,18 @@ fn held_back_on_a_shelf(sandbox: &Sandbox) -> (Localnet, Arc<Mutex<()>>) {
 }
 
 #[test]
-#[should_panic(expected = "it waits with no cause")]
-fn known_limit_resume_does_not_wait_behind_a_read_that_hangs() {
+fn resume_does_not_wait_behind_a_read_that_hangs() {
     let sandbox = Sandbox::new();
-    let (_net, gate) = held_back_on_a_shelf(&sandbox);
-    let _closed = gate.lock().unwrap();
-    let answer = sandbox.run(&format!("{RESUME} --timeout 5")).1;
-    assert!(answer["error"]["code"] != "timeout", "it waits with no cause");
+    let (net, lost) = gone_back(&sandbox, || ());
+    remove_headers(&sandbox, lost);
+    // Each start reads this at once, and a named pipe holds that up.
+    let accounts = object(&sandbox, "history", "snapshots", 0);
+    fs::remove_file(&accounts).unwrap();
+    assert!(sandbox.command("mkfifo").arg(&accounts).status().unwrap().success());
+    start_held_back(&net);
+    await_status(&net.node(0).unwrap(), "it has looked", |now| now.archive_trouble.is_none());
+    sandbox.ok(RESUME);
+    assert!(!accounts.is_file(), "it has waited until that read was given up");
 }
 
 #[test]
@@ -350,19 +260,17 @@ fn a_request_to_resume_lapses_when_its_command_fails() {
 }
 
 #[test]
-#[should_panic(expected = "it uploads nothing")]
-fn known_limit_uploads_go_on_above_a_newest_epoch_that_cannot_be_read() {
+fn uploads_go_on_above_a_newest_epoch_of_the_old_layout_that_cannot_be_read() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&Init { archive: Some(directory(&sandbox)), ..quick(1) });
+    let net = sandbox.network(&quick(1));
     let node = net.node(0).unwrap();
-    await_status(&node, "it uploads", |now| now.archived >= Some(Height(19)));
-    net.down().unwrap();
-    let last = (0..).take_while(|&it| headers(&sandbox, it).exists()).last().unwrap();
-    make_unreadable(&headers(&sandbox, last));
-    make_unreadable(&sandbox.path(&format!("history/bodies/{last:012}.bodies")));
-    start_until_voting(&net);
-    let has_gone_on = || headers(&sandbox, last + 1).exists();
-    await_status(&node, "it decides", |now| has_gone_on() || now.archive_trouble.is_some());
-    wait_blocks(&net, 0, 60);
-    assert!(has_gone_on(), "it uploads nothing");
+    wait_blocks(&net, 0, 20);
+    sandbox.ok(&format!("export --node {} --archive history --to 19", node.url()));
+    objects::into_old_layout(&sandbox, "history");
+    for kind in ["headers", "bodies"] {
+        make_unreadable(&sandbox.path(&format!("history/{kind}/000000000001.{kind}")));
+    }
+    restart_with(&sandbox, &net, |config| config.archive = Some(directory(&sandbox)));
+    await_status(&node, "it uploads", |now| now.archived >= Some(Height(39)));
+    sandbox.ok(&format!("{AUDIT} --archive history --to 39"));
 }

@@ -10,7 +10,7 @@ use keyturn_api::ErrorCode;
 use keyturn_chain::Height;
 use serde_json::Value;
 
-use super::gate::{Gate, Mode, Request};
+use super::gate::{Gate, Mode};
 use super::*;
 
 const KEY_ID: &str = "test-key-id";
@@ -167,7 +167,7 @@ fn bodies_that_a_bucket_throttles_are_no_gap() {
     let sandbox = Sandbox::new();
     let (server, node, paid) = with_a_pruned_payment(&sandbox);
     let is_busy = || look_up(&node, &paths_of(&paid)[0][0]) == Err(Some(ErrorCode::Busy));
-    let object = format!("bodies/{:012}.bodies", height_of(&paid).0 / 10);
+    let object = format!("parts/{:012}", height_of(&paid).0 / 10 * 10 + 9);
     server.gate.set(Mode::Throttling(format!("GET /history/a/net/{object}").leak()));
     assert!(is_busy());
     await_status(&node, "it names the object", is_troubled(&object));
@@ -190,28 +190,27 @@ fn a_node_that_is_killed_at_each_request_of_its_uploads_and_pruning_loses_nothin
     wait_blocks(&net, 0, 60);
     let epoch = height_of(&paid).0 / 10;
     let oldest = net.home(0).data_dir().join(format!("bodies/{epoch:012}.bodies"));
-    let has_hung = |method: &str, object: &str, is_written| {
-        let path = format!("/history/a/net/{object}");
-        server.gate.has_hung(&Request { method: method.to_owned(), path, is_written })
+    let has_hung = |method: &str, (folder, kind): (&str, &str), epoch: u64, is_written| {
+        let start = format!("/history/a/net/{folder}/{:012}", 10 * epoch + 9);
+        server.gate.has_hung(|it| {
+            (&*it.method, it.is_written) == (method, is_written)
+                && it.path.starts_with(&start)
+                && it.path.ends_with(kind)
+        })
     };
     // Each life gets one request further than the last, until one goes on to the next epoch.
-    while !has_hung("GET", &format!("bodies/{:012}.bodies", epoch + 1), false) {
+    while !has_hung("GET", ("parts", "bodies"), epoch + 1, false) {
         net.kill(&[0]).unwrap();
         server.gate.set(Mode::Repeating);
         server.ok(&sandbox, "localnet start --dir net 0");
         until("a request hangs", || server.gate.mode() == Mode::Hanging);
     }
     until("it prunes the payment", || !oldest.exists());
-    for object in [
-        "genesis.json".to_owned(),
-        format!("bodies/{epoch:012}.bodies"),
-        format!("bodies/{epoch:012}/table"),
-        format!("index/0/{epoch:012}/000000.pages"),
-        format!("index/0/{epoch:012}.root"),
-        format!("headers/{epoch:012}.headers"),
-    ] {
-        assert!(has_hung("PUT", &object, false), "it was not killed as it wrote {object}");
-        assert!(has_hung("GET", &object, true), "it was not killed as it read {object} back");
+    assert!(server.gate.has_hung(|it| it.method == "PUT" && it.path.ends_with("genesis.json")));
+    let parts = ["bodies", "table", "pages", "root"].map(|kind| ("parts", kind));
+    for object in parts.into_iter().chain([("manifests", "headers")]) {
+        assert!(has_hung("PUT", object, epoch, false), "it was not killed as it wrote {object:?}");
+        assert!(has_hung("GET", object, epoch, true), "it was not killed as it read {object:?}");
     }
     net.kill(&[0]).unwrap();
     server.gate.set(Mode::Open);

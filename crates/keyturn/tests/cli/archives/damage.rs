@@ -1,16 +1,13 @@
 //! An archive that is away, foreign, or loses what it had.
 
 use std::fs;
-use std::time::Instant;
 
-use keyturn::localnet::{Init, Process};
+use keyturn::localnet::Init;
 use keyturn_api::ErrorCode;
 use keyturn_chain::Height;
-use rustix::process::Signal;
 
 use super::*;
 use crate::history::copy;
-use crate::support::DEADLINE;
 
 #[test]
 fn a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended() {
@@ -20,14 +17,16 @@ fn a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended() {
     wait_blocks(&net, 0, 20);
     let paid = sandbox.ok(&format!("{PAY} rent"));
     new_home(&sandbox, "keeper", &[net.network.validators[0].p2p.clone()], "");
-    let (home, keeper) = start_home(&sandbox, &net, "keeper");
+    let (_, keeper) = start_home(&sandbox, &net, "keeper");
     await_status(&keeper, "it has all", |now| {
         now.height > height_of(&paid) + 10 && now.earliest.bodies == Height(1)
     });
     load_until_a_snapshot(&sandbox, &net);
     await_pruning(&node, height_of(&paid) + 40);
     let (epoch, [made, _]) = (height_of(&paid).0 / 10, paths_of(&paid));
-    let bodies = |epoch: u64| sandbox.path(&format!("history/bodies/{epoch:012}.bodies"));
+    cut_off(&sandbox, &net, "keeper");
+    let paths = [epoch - 1, epoch].map(|epoch| object(&sandbox, "history", "bodies", epoch));
+    let bodies = |of: u64| &paths[usize::from(of == epoch)];
     // A look-up that succeeds leaves its block in memory, so each fault starts with a restart.
     let restart = |fault: &dyn Fn()| {
         net.stop(&[0]).unwrap();
@@ -64,7 +63,9 @@ fn a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended() {
     }
 
     // The indexes follow from the bodies, so the node mends those by itself.
-    restart(&|| fs::remove_dir_all(sandbox.path("history/index")).unwrap());
+    restart(&|| {
+        ["pages", "root"].iter().for_each(|it| objects::remove_all(&sandbox, "history", it))
+    });
     for path in &made {
         until("it finds the payment again", || match look_up(&node, path) {
             Ok(height) => height == height_of(&paid),
@@ -73,11 +74,7 @@ fn a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended() {
         });
     }
 
-    // With no roots of its own, it says "cannot say" until it has worked them out again. It would
-    // ask the keeper for an epoch that it has never seen whole.
-    let process = Process { log: home.dir().join("log"), home };
-    let pid = process.signal(Signal::KILL).unwrap().expect("it runs");
-    process.await_exit(pid, Instant::now() + DEADLINE).unwrap();
+    // With no roots of its own, it says "cannot say" until it has worked them out again.
     restart(&|| {
         fs::remove_file(net.home(0).data_dir().join("archive.roots")).unwrap();
         lose();
@@ -112,7 +109,7 @@ fn a_node_prunes_nothing_into_an_archive_that_is_foreign_or_has_gone_and_mends_w
     fs::remove_file(sandbox.path("history/genesis.json")).unwrap();
     await_status(&node, "it is archived", |now| now.archived > Some(height_of(&paid)));
     // No client asks for this one, so only the scrub can find that it is gone.
-    let first = sandbox.path("history/bodies/000000000000.bodies");
+    let first = object(&sandbox, "history", "bodies", 0);
     fs::remove_file(&first).unwrap();
     until("the scrub has mended it", || {
         first.exists() && metric(&node, "archive_damage_total") >= 1.0
@@ -129,7 +126,7 @@ fn a_node_prunes_nothing_into_an_archive_that_is_foreign_or_has_gone_and_mends_w
     );
 
     // It comes back without what the node had uploaded, and already counted as safe.
-    fs::remove_dir_all(sandbox.path("unmounted/bodies")).unwrap();
+    objects::remove_all(&sandbox, "unmounted", "bodies");
     let _ = fs::remove_dir_all(sandbox.path("history"));
     fs::rename(sandbox.path("unmounted"), sandbox.path("history")).unwrap();
     let last = await_pruning(&node, height_of(&paid) + 40).archived.unwrap();

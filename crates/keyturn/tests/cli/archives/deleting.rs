@@ -25,7 +25,7 @@ fn a_new_node_archives_the_signatures_and_certificates_that_it_fetches_late() {
         now.archived >= Some(tip) && now.history_gaps.is_empty() && now.archive_trouble.is_none()
     });
     until("the archive passes", || sandbox.run(&audit).1["ok"] == true);
-    assert!(!sandbox.path("history/unsigned").exists());
+    assert_eq!(objects::all(&sandbox, "history", "unsigned"), []);
 }
 
 #[test]
@@ -82,38 +82,6 @@ fn an_epoch_with_a_lost_body_stays_on_the_disk_and_holds_up_no_other() {
     await_status(&node, "it shows the gap", is_troubled("gaps"));
     assert!(bodies(epoch).exists());
     assert_eq!(look_up(&node, &paths_of(&paid)[0][0]), Ok(height_of(&paid)));
-}
-
-#[test]
-fn later_uploads_wait_while_a_failed_one_may_pass_and_pruning_never_goes_past_it() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&pruning(1, directory(&sandbox)));
-    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
-    await_status(&node, "it is archived", |now| now.archived >= Some(height_of(&paid)));
-    let object =
-        |kind: &str, epoch: u64| sandbox.path(&format!("history/{kind}/{epoch:012}.{kind}"));
-    let on_disk = |epoch: u64| net.home(0).data_dir().join(format!("bodies/{epoch:012}.bodies"));
-    let mut epoch = 0;
-    restart_with(&sandbox, &net, |_| {
-        epoch = (0..).find(|&it| !on_disk(it).exists()).unwrap();
-        fs::create_dir(object("bodies", epoch)).unwrap();
-    });
-    await_status(&node, "the upload fails", is_troubled(&format!("{epoch:012}.bodies")));
-    wait_blocks(&net, 0, 50);
-    assert!(!object("headers", epoch + 1).exists());
-
-    // Each repair shows that the store takes writes, so the fault is that epoch's own.
-    until("later epochs go up", || {
-        (0..epoch).for_each(|earlier| drop(fs::remove_file(object("headers", earlier))));
-        // A repair fails if its object is removed again before it is read back.
-        wait_blocks(&net, 0, 15);
-        object("headers", epoch + 1).exists()
-    });
-    load_until_a_snapshot(&sandbox, &net);
-    until("the earlier epochs are pruned", || !on_disk(epoch - 1).exists());
-    wait_blocks(&net, 0, 30);
-    assert_eq!(status(&node).unwrap().earliest.local_bodies, Height(10 * epoch));
-    assert_served(&node, &paid);
 }
 
 #[test]
@@ -211,12 +179,18 @@ fn no_peer_prunes_what_an_archive_has_lost_unnoticed() {
         load(&sandbox);
         status(&keeper).is_some_and(|now| now.earliest.local_bodies > Height(10 * LOST + 10))
     });
-    (0..LOST).for_each(|epoch| fs::remove_file(file("history", epoch)).unwrap());
+    (0..LOST).for_each(|epoch| objects::remove(&sandbox, "history", "bodies", epoch));
     rely_on_the_keeper(&sandbox, &net);
     until("a later epoch is pruned", || !file("net/node0/data", LOST).exists());
     for epoch in 0..LOST {
-        assert!(file("net/node0/data", epoch).exists(), "the last copy of epoch {epoch} is gone");
+        // The keeper may have fetched it from node 0 by now.
+        let is_held =
+            file("net/node0/data", epoch).exists() || has(&sandbox, "history", "bodies", epoch);
+        assert!(is_held, "the last copy of epoch {epoch} is gone");
     }
+    await_pruning(&net.node(0).unwrap(), Height(10 * LOST));
+    until("all is pruned", || (0..LOST).all(|epoch| !file("net/node0/data", epoch).exists()));
+    sandbox.ok(&format!("{AUDIT} --archive history --to {}", 10 * LOST));
 }
 
 #[test]
@@ -239,15 +213,10 @@ fn an_older_copy_does_not_pass_for_the_archive_by_an_upload_that_went_into_it() 
     let node = net.node(0).unwrap();
     await_status(&node, "it has begun", |now| now.archived > Some(Height(50)));
     restart_with(&sandbox, &net, |_| {
-        let has_root =
-            |epoch: &u64| sandbox.path(&format!("history/index/0/{epoch:012}.root")).exists();
-        let last = (0..).take_while(has_root).last().unwrap();
         // The node may not have noted the last.
-        let epoch = last - 2;
-        for name in ["index/0/#.root", "headers/#.headers", "bodies/#/table"] {
-            let name = name.replace('#', &format!("{epoch:012}"));
-            fs::remove_file(sandbox.path("history").join(name)).unwrap();
-        }
+        let epoch = last_epoch(&sandbox, "history") - 2;
+        fs::remove_dir_all(object(&sandbox, "history", "table", epoch).parent().unwrap()).unwrap();
+        objects::remove(&sandbox, "history", "headers", epoch);
     });
     await_status(&node, "it refuses the place", is_troubled("is not the one"));
 }

@@ -35,12 +35,13 @@ fn name_of(kind: &str, paid: &Value) -> String {
 fn signatures_that_the_archive_has_lost_are_a_gap_also_after_a_restart() {
     let sandbox = Sandbox::new();
     let (net, paid) = with_dropped_signatures(&sandbox, Some(directory(&sandbox)));
-    let (node, object) = (net.node(0).unwrap(), format!("history/{}", name_of("bodies", &paid)));
+    let (node, object) =
+        (net.node(0).unwrap(), object(&sandbox, "history", "bodies", height_of(&paid).0 / 10));
     // The node serves the signatures from its archive.
     sandbox.ok(&format!("{AUDIT} --node {} --to {}", node.url(), height_of(&paid)));
     restart_with(&sandbox, &net, |_| {
         copy(&sandbox, "history", "replica");
-        spoil(&sandbox.path(&object));
+        spoil(&object);
     });
     await_status(&node, "it shows the gap", is_troubled("signatures"));
     restart_with(&sandbox, &net, |_| ());
@@ -73,7 +74,7 @@ fn an_export_keeps_bodies_without_signatures_and_mends_an_archive_that_has_lost_
         config.mend_from = vec!["../../export".parse().unwrap()];
     });
     await_pruning(&node, height_of(&paid));
-    let object = sandbox.path("history").join(name_of("unsigned", &paid));
+    let object = object(&sandbox, "history", "unsigned", height_of(&paid).0 / 10);
     restart_with(&sandbox, &net, |_| fs::remove_file(&object).unwrap());
     until("it is mended", || look_up(&node, &paths_of(&paid)[0][0]) == Ok(height_of(&paid)));
 }
@@ -84,10 +85,17 @@ fn a_damaged_snapshot_is_shown_and_is_mended_from_another_archive() {
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
     let node = net.node(0).unwrap();
     await_status(&node, "it has begun", |now| now.archived > Some(Height(10)));
+    until("it has the genesis accounts", || {
+        objects::objects(&sandbox, "history", "snapshots", 0).len() > 1
+    });
     // The node has no snapshot of this height, as it has none of old ones.
-    let (genesis, object) = (format!("{:012}.snapshots", 0), format!("{:012}.snapshots", 5));
-    copy(&sandbox, &format!("history/snapshots/{genesis}"), &format!("history/snapshots/{object}"));
-    let object = sandbox.path("history/snapshots").join(object);
+    let fifth = ask(async { Ok(node.get::<Value>("/v1/blocks/5", &()).await?) }).unwrap();
+    let fifth = format!("{:012}-{}", 5, fifth["hash"].as_str().unwrap());
+    let genesis = format!("{:012}-{}", 0, net.genesis().unwrap().hash());
+    let manifest = |archive, block| format!("{archive}/manifests/{block}.snapshots");
+    copy(&sandbox, &format!("history/parts/{genesis}"), &format!("history/parts/{fifth}"));
+    copy(&sandbox, &manifest("history", &genesis), &manifest("history", &fifth));
+    let object = sandbox.path(&manifest("history", &fifth));
     let bytes = fs::read(&object).unwrap();
     restart_with(&sandbox, &net, |_| {
         copy(&sandbox, "history", "replica");
@@ -101,7 +109,7 @@ fn a_damaged_snapshot_is_shown_and_is_mended_from_another_archive() {
     assert_eq!(fs::read(&object).unwrap(), bytes);
 
     let (first, export) = (
-        sandbox.path("export/snapshots").join(genesis),
+        sandbox.path(&manifest("export", &genesis)),
         format!("export --node {} --archive export", node.url()),
     );
     sandbox.ok(&export);
@@ -133,7 +141,7 @@ fn a_range_of_archived_bodies_ends_before_one_that_is_damaged() {
     wait_blocks(&net, 0, 30);
     load_until_a_snapshot(&sandbox, &net);
     await_pruning(&node, Height(20));
-    spoil(&sandbox.path("history/bodies/000000000001.bodies"));
+    spoil(&object(&sandbox, "history", "bodies", 1));
     let url = format!("{}{}?from=7&to=15", node.url(), paths::BODIES);
     let bytes = block_on(async { Ok(reqwest::get(url).await?.bytes().await?) }).unwrap();
     let mut reader = FrameReader::default();
@@ -174,36 +182,14 @@ fn another_archive_gets_the_epochs_of_which_the_first_lacked_certificates() {
 }
 
 #[test]
-fn the_epochs_that_only_the_archive_has_do_not_wait_for_a_backlog_of_uploads() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&pruning(1, directory(&sandbox)));
-    let node = net.node(0).unwrap();
-    wait_blocks(&net, 0, 20);
-    load_until_a_snapshot(&sandbox, &net);
-    await_pruning(&node, Height(10));
-    wait_blocks(&net, 0, 20);
-    let tip = await_status(&node, "it answers", |_| true).height;
-    net.down().unwrap();
-    let data = net.home(0).data_dir();
-    fs::remove_file(data.join("archive.roots")).unwrap();
-    let first_held = (0..).find(|it| data.join(format!("bodies/{it:012}.bodies")).exists());
-
-    let node = start_home(&sandbox, &net, "net/node0").1;
-    await_status(&node, "it knows its archive", |now| now.archived > Some(tip));
-    let log = fs::read_to_string(sandbox.path("net/node0/log")).unwrap();
-    let starts = log.split("archived epochs=").skip(1).map(|it| it.split_once("..").unwrap().0);
-    let order = Vec::from_iter(starts.map(|epoch| epoch.parse::<u64>().unwrap()));
-    assert!(order[..3].iter().any(|&epoch| Some(epoch) < first_held), "{order:?}");
-}
-
-#[test]
 fn a_snapshot_that_cannot_be_read_for_now_is_no_gap() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
     let node = net.node(0).unwrap();
     await_status(&node, "it has begun", |now| now.archived > Some(Height(10)));
     let object = sandbox.path("history/snapshots/000000000005.snapshots");
-    make_unreadable(&object);
+    fs::create_dir(object.parent().unwrap()).unwrap();
+    restart_with(&sandbox, &net, |_| make_unreadable(&object));
     let now = await_status(&node, "it shows the trouble", is_troubled("snapshot"));
     assert_eq!(metric(&node, "archive_gaps"), 0.0);
     assert!(is_troubled("000000000005.snapshots")(&now));
@@ -232,8 +218,7 @@ fn a_pruning_node_archives_the_bodies_that_it_skipped_by_a_snapshot() {
 }
 
 #[test]
-#[should_panic(expected = "its archive lacks what its peer holds")]
-fn known_limit_a_pruning_node_archives_skipped_bodies_that_its_peer_has_without_signatures() {
+fn a_pruning_node_archives_skipped_bodies_that_its_peer_has_without_signatures() {
     let sandbox = Sandbox::new();
     let init = Init { signature_blocks: Some(1), window_blocks: Some(40), ..quick(1) };
     let net = sandbox.network(&init);
@@ -245,14 +230,36 @@ fn known_limit_a_pruning_node_archives_skipped_bodies_that_its_peer_has_without_
     let new = follower(&sandbox, &net, "new", |config| {
         (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
     });
-    await_status(&new, "it has tried every epoch", |now| now.archived >= Some(tip + 100));
-    let object = sandbox.path("history").join(name_of("unsigned", &paid));
-    assert!(object.exists(), "its archive lacks what its peer holds");
+    await_status(&new, "it has every body", |now| {
+        now.archived >= Some(tip) && now.earliest.bodies == Height(1)
+    });
+    assert!(has(&sandbox, "history", "unsigned", height_of(&paid).0 / 10));
+    assert_served(&new, &paid);
 }
 
 #[test]
-#[should_panic(expected = "the stream has ended")]
-fn known_limit_a_stream_of_transfers_goes_on_when_its_node_skips_to_a_snapshot() {
+fn a_pruning_node_archives_skipped_bodies_that_its_peer_has_only_in_its_own_archive() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, Location::Directory(sandbox.path("first"))));
+    let paid = sandbox.ok(&format!("{PAY} rent"));
+    load(&sandbox);
+    let tip = status(&net.node(0).unwrap()).unwrap().height;
+    until("its peer has pruned all that", || {
+        load(&sandbox);
+        status(&net.node(0).unwrap()).is_some_and(|now| now.earliest.local_bodies > tip)
+    });
+    let new = follower(&sandbox, &net, "new", |config| {
+        (config.archive, config.retention.body_blocks) = (Some(directory(&sandbox)), Some(1));
+    });
+    await_status(&new, "it has every body", |now| {
+        now.archived >= Some(tip) && now.archive_trouble.is_none()
+    });
+    assert_eq!(look_up(&new, &paths_of(&paid)[0][0]), Ok(height_of(&paid)));
+    sandbox.ok(&format!("{AUDIT} --archive history --to {tip}"));
+}
+
+#[test]
+fn a_stream_of_transfers_goes_on_when_its_node_skips_to_a_snapshot() {
     let sandbox = Sandbox::new();
     let net = sandbox.voting_network(&pruning(1, directory(&sandbox)));
     let node = follower(&sandbox, &net, "follower", |_| ());
@@ -267,10 +274,10 @@ fn known_limit_a_stream_of_transfers_goes_on_when_its_node_skips_to_a_snapshot()
     let missed = status(&net.node(0).unwrap()).unwrap().height;
     load_until_a_snapshot(&sandbox, &net);
     await_pruning(&net.node(0).unwrap(), missed);
-    // Peers would be served from the archive.
-    fs::rename(sandbox.path("history"), sandbox.path("away")).unwrap();
     process.signal(Signal::CONT).unwrap();
-    await_status(&node, "it has skipped", |now| now.caught_up && now.earliest.bodies > missed);
     let blocks = std::iter::from_fn(|| runtime.block_on(stream.next()).ok().flatten());
     assert!(blocks.map(|it| it.header.height).any(|it| it > missed), "the stream has ended");
+    let log = fs::read_to_string(sandbox.path("follower/log")).unwrap();
+    let mut fetched = log.lines().filter(|line| line.contains("fetching a snapshot"));
+    assert!(fetched.any(|line| !line.contains("height=0")), "it has not skipped: {log}");
 }

@@ -44,6 +44,8 @@ impl State {
         let head = String::from_utf8_lossy(head);
         let mut words = head.split(' ').map(str::to_owned);
         let (method, path) = (words.next().unwrap(), words.next().unwrap());
+        // A node draws another mark in each life, until it has left one.
+        let path = path.split_inclusive("/nodes/").next().unwrap().to_owned();
         let request = Request { is_written: self.written.contains(&path), method, path };
         if !self.hung.contains(&request) {
             self.mode = Mode::Hanging;
@@ -86,9 +88,9 @@ impl Gate {
         self.state.lock().unwrap().mode
     }
 
-    /// Whether it has ever started to hang at `request`.
-    pub fn has_hung(&self, request: &Request) -> bool {
-        self.state.lock().unwrap().hung.contains(request)
+    /// Whether it has ever started to hang at such a request.
+    pub fn has_hung(&self, is_it: impl Fn(&Request) -> bool) -> bool {
+        self.state.lock().unwrap().hung.iter().any(is_it)
     }
 }
 

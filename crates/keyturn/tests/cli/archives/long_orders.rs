@@ -60,7 +60,7 @@ fn a_long_order_is_found_far_from_its_last_height_and_nothing_pruned_is_paid_aga
     let last = await_status(&node, "it is archived", |now| now.archived > Some(tip)).archived;
     audit_in_parts(|words| sandbox.ok(words), &sandbox, &directory(&sandbox), last.unwrap());
 
-    let bodies = sandbox.path(&format!("history/bodies/{:012}.bodies", height_of(&paid).0 / 10));
+    let bodies = object(&sandbox, "history", "bodies", height_of(&paid).0 / 10);
     restart(&|| fs::remove_file(&bodies).unwrap());
     let [made, _] = paths_of(&paid);
     assert_eq!(made.map(|path| look_up(&node, &path)), [Err(Some(ErrorCode::Pruned)); 2]);

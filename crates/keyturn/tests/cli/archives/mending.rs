@@ -1,11 +1,10 @@
 //! An archive that has lost bodies which its node has pruned, and the other copies of them.
 
 use std::fs;
-use std::path::Path;
 
-use keyturn_archive::{Archive, Kind};
-use keyturn_chain::{Body, Height};
+use keyturn_chain::{Body, Height, decode};
 use keyturn_node::Config;
+use keyturn_store::Preamble;
 
 use super::*;
 
@@ -13,15 +12,26 @@ fn change_references(body: &mut Body) {
     body.transfers.iter_mut().for_each(|(transfer, _)| transfer.order.reference.0[0] ^= 1);
 }
 
-/// Changes a body under true checksums.
-fn forge_body(dir: &Path, net: &Localnet, height: Height, change: fn(&mut Body)) {
-    let archive = Archive::open(&Location::Directory(dir.into()), &net.genesis().unwrap()).unwrap();
-    let (series, first) = (archive.series(Kind::Bodies, height.0 / 10), height.0 / 10 * 10);
-    let mut bodies: Vec<Body> = series.items().unwrap().map(Result::unwrap).collect();
-    change(&mut bodies[(height.0 - first) as usize]);
-    fs::remove_file(dir.join(format!("bodies/{:012}.bodies", height.0 / 10))).unwrap();
-    let supply = |at: u64| Ok(Some(&bodies[(at - first) as usize]));
-    series.fill(first..first + 10, supply, |_, _| Ok(())).unwrap();
+/// Changes a body under true checksums, in each part that has it.
+fn forge_body(
+    sandbox: &Sandbox,
+    archive: &str,
+    net: &Localnet,
+    height: Height,
+    change: fn(&mut Body),
+) {
+    let preamble = Preamble::new(*b"body", net.genesis().unwrap().hash());
+    for path in objects::objects(sandbox, archive, "bodies", height.0 / 10) {
+        let (bytes, mut forged) = (fs::read(&path).unwrap(), preamble.to_bytes());
+        let mut rest = &bytes[Preamble::BYTES..];
+        while let Some((head, payload)) = preamble.framing().split(rest) {
+            let mut body: Body = decode(payload).unwrap();
+            (head.key == height.0).then(|| change(&mut body));
+            preamble.framing().push(&mut forged, head.key, &body).unwrap();
+            rest = &rest[head.frame_bytes() as usize..];
+        }
+        fs::write(path, forged).unwrap();
+    }
 }
 
 #[test]
@@ -40,10 +50,11 @@ fn a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_ar
     for copy in ["copy", "forged"] {
         sandbox.ok(&format!("export --node {} --archive {copy} --to {height}", keeper.url()));
     }
-    forge_body(&sandbox.path("forged"), &net, height, change_references);
+    forge_body(&sandbox, "forged", &net, height, change_references);
     load_until_a_snapshot(&sandbox, &net);
     await_pruning(&node, height + 40);
 
+    cut_off(&sandbox, &net, "keeper");
     let restart = |mirrors: &[&str], fault: &dyn Fn()| {
         net.stop(&[0]).unwrap();
         fault();
@@ -66,12 +77,12 @@ fn a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_ar
     };
 
     // A statement reads only the account's transfers, and a receipt needs the whole body.
-    restart(&[], &|| forge_body(&sandbox.path("history"), &net, height, |body| body.clock_ms += 1));
+    restart(&[], &|| forge_body(&sandbox, "history", &net, height, |body| body.clock_ms += 1));
     assert_eq!(sandbox.ok("account statement test:90")["debits"], "7");
     assert_eq!(look_up(&node, &paths_of(&paid)[0][0]), Err(Some(ErrorCode::Pruned)));
 
     restart(&["../../forged", "../../absent"], &|| {
-        forge_body(&sandbox.path("history"), &net, height, change_references)
+        forge_body(&sandbox, "history", &net, height, change_references)
     });
     sandbox.fails("pruned", "account statement test:90");
     await_status(&node, "it shows the gap", |now| {
@@ -87,9 +98,28 @@ fn a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_ar
     await_mending();
 
     restart(&["../../forged", keeper.url()], &|| {
-        let epoch = sandbox.path(&format!("history/bodies/{:012}", height.0 / 10));
-        fs::remove_file(epoch.with_extension("bodies")).unwrap();
-        fs::remove_dir_all(epoch).unwrap();
+        ["bodies", "table"]
+            .iter()
+            .for_each(|it| objects::remove(&sandbox, "history", it, height.0 / 10));
     });
     await_mending();
+}
+
+#[test]
+fn what_the_archive_loses_is_fetched_from_any_peer_that_has_it() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    let (peer, height) = (follower(&sandbox, &net, "peer", |_| ()), height_of(&paid));
+    await_status(&peer, "it has all", |now| {
+        now.height > height + 10 && now.history_gaps.is_empty()
+    });
+    load_until_a_snapshot(&sandbox, &net);
+    await_pruning(&node, height + 10);
+    objects::remove(&sandbox, "history", "bodies", height.0 / 10);
+    until("it is back", || {
+        sandbox.run(&format!("{AUDIT} --archive history --to {}", height + 10)).0 == 0
+    });
+    let file = net.home(0).data_dir().join(format!("bodies/{:012}.bodies", height.0 / 10));
+    until("the node has pruned it again", || !file.exists());
 }

@@ -12,7 +12,7 @@ mod gate;
 #[cfg(feature = "protocol-2")]
 mod long_orders;
 mod mending;
-mod merging;
+mod objects;
 #[cfg(feature = "protocol-2")]
 mod restoring;
 #[cfg(feature = "protocol-2")]
@@ -21,7 +21,6 @@ mod seeded;
 mod sharing;
 #[cfg(feature = "protocol-2")]
 mod shelf;
-mod wiped;
 
 use std::fs;
 
@@ -34,6 +33,7 @@ use keyturn_client::Node;
 use keyturn_node::{Config, Home};
 use serde_json::{Value, json};
 
+use self::objects::{has, last_epoch, object};
 use crate::history::{new_home, start_home, status};
 use crate::support::{Sandbox, ask, quick, until, wait_blocks};
 
@@ -91,6 +91,14 @@ fn stop_home(sandbox: &Sandbox, name: &str) {
     let process = keyturn::localnet::Process { log: home.dir().join("log"), home };
     let pid = process.signal(rustix::process::Signal::TERM).unwrap().unwrap();
     process.await_exit(pid, std::time::Instant::now() + crate::support::DEADLINE).unwrap();
+}
+
+/// Starts a follower again with no peers, so that only its API gives what it holds.
+fn cut_off(sandbox: &Sandbox, net: &Localnet, name: &str) {
+    stop_home(sandbox, name);
+    let home = Home::new(sandbox.path(name));
+    home.write_config(&Config { peers: Vec::new(), ..home.config().unwrap() }).unwrap();
+    await_status(&start_home(sandbox, net, name).1, "it has loaded", |now| now.height > Height(0));
 }
 
 fn is_troubled(words: &str) -> impl Fn(&Status) -> bool {
@@ -251,7 +259,7 @@ fn with_every_node_pruning_clients_auditors_and_new_nodes_get_three_eras_from_th
 
     // An epoch whose upload is under way is not yet part of the history.
     let end = sandbox.ok(&format!("{AUDIT} --archive history"))["blocks"].as_u64().unwrap();
-    let headers = sandbox.path(&format!("history/headers/{:012}.headers", end / 10));
+    let headers = object(&sandbox, "history", "headers", end / 10);
     fs::rename(&headers, sandbox.path("held-back")).unwrap();
     assert_eq!(sandbox.ok(&format!("{AUDIT} --archive history"))["blocks"], end - 10);
     fs::rename(sandbox.path("held-back"), headers).unwrap();

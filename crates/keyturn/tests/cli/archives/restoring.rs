@@ -50,6 +50,8 @@ fn a_history_against_the_anchor_is_refused_before_anything_is_kept() {
 
 /// The store gives the true headers of each epoch for its check, and the forged ones from then on.
 fn refuses_a_history_that_changes_after_its_check(sandbox: &Sandbox, moved: u64) {
+    // Only in this layout can two histories have the same names.
+    ["fickle", "forged"].into_iter().for_each(|it| objects::into_old_layout(sandbox, it));
     let (fickle, forged) = (sandbox.path("fickle"), sandbox.path("forged"));
     let mut asked = std::collections::BTreeSet::new();
     // These are also read before the check, to see that they call for the handover.
@@ -222,12 +224,12 @@ fn the_blocks_before_a_hole_in_the_last_headers_are_restored_and_the_hole_is_nam
         export(&sandbox, &net, "backup");
         sandbox.ok(&format!("{AUDIT} --archive backup"))["blocks"].as_u64().unwrap()
     });
-    let middle = format!("headers/000000000000/{:012}.headers", ends[0] + 1);
-    fs::remove_file(sandbox.path("backup").join(&middle)).unwrap();
+    fs::remove_file(&objects::all(&sandbox, "backup", "headers")[2].1).unwrap();
     new_home(&sandbox, "new", &[net.network.validators[0].p2p.clone()], "");
     let error = sandbox.fails("bad_input", "restore --home new --archive backup");
     assert!(
-        error.contains(&format!("up to block {} is", ends[0])) && error.contains(&middle),
+        error.contains(&format!("up to block {} is", ends[1]))
+            && error.ends_with(&format!("block {}", ends[2])),
         "{error}"
     );
 }
@@ -393,9 +395,8 @@ fn bodies_are_restored_beside_rotten_headers_that_the_archive_lacks() {
 fn all_below_a_lacking_epoch_or_handover_is_restored_and_that_is_named() {
     let sandbox = Sandbox::new();
     let (net, _) = with_two_exports(&sandbox);
-    let handovers = fs::read_dir(sandbox.path("backup/handovers")).unwrap();
-    let first_handover = handovers.map(|it| it.unwrap().path()).min().unwrap();
-    let headers = sandbox.path("backup/headers/000000000002.headers");
+    let (_, first_handover) = objects::all(&sandbox, "backup", "handovers").remove(0);
+    let headers = object(&sandbox, "backup", "headers", 2);
     for (home, lost, words) in [("a", first_handover, "the handover"), ("b", headers, "epoch 2")] {
         fs::remove_file(lost).unwrap();
         new_home(&sandbox, home, &[net.network.validators[0].p2p.clone()], "");
@@ -442,7 +443,7 @@ fn a_restore_that_stops_among_the_bodies_leaves_nothing_that_looks_damaged() {
     wait_blocks(&net, 0, 30);
     export(&sandbox, &net, "backup");
     net.down().unwrap();
-    make_unreadable(&sandbox.path("backup/bodies/000000000001.bodies"));
+    make_unreadable(&object(&sandbox, "backup", "bodies", 1));
     new_home(&sandbox, "new", &[net.network.validators[0].p2p.clone()], "");
     let error = sandbox.run("restore --home new --archive backup").1.to_string();
     assert!(error.contains("cannot take the bodies of epoch 1"), "{error}");
@@ -503,6 +504,10 @@ fn a_handover_that_no_header_calls_for_is_passed_over() {
         assert_eq!(&restored["height"], blocks);
     };
     export(&sandbox, &net, "backup");
+    for (_, path) in objects::all(&sandbox, "lost", "handovers") {
+        fs::copy(&path, sandbox.path("backup/manifests").join(objects::name(&path))).unwrap();
+    }
+    objects::into_old_layout(&sandbox, "lost");
     copy(&sandbox, "lost/handovers", "backup");
     is_audited_and_restored("a");
 
@@ -525,6 +530,7 @@ fn all_below_an_epoch_of_another_history_is_restored_unless_a_checkpoint_is_abov
     let now = status(&net.node(0).unwrap()).unwrap();
     export(&sandbox, &net, "backup");
     net.down().unwrap();
+    ["backup", "lost"].into_iter().for_each(|it| objects::into_old_layout(&sandbox, it));
     copy(&sandbox, &format!("backup/headers/{epoch:012}.headers"), "lost/headers");
     for name in ["plain", "wary"] {
         new_home(&sandbox, name, &[net.network.validators[0].p2p.clone()], "");
@@ -585,8 +591,7 @@ fn another_history_that_ends_below_the_nodes_is_named() {
 }
 
 #[test]
-#[should_panic(expected = "nothing is taken")]
-fn known_limit_two_copies_with_different_holes_restore_a_node_that_has_a_checkpoint() {
+fn two_copies_with_different_holes_restore_a_node_that_has_a_checkpoint() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
     wait_blocks(&net, 0, 50);
@@ -594,13 +599,15 @@ fn known_limit_two_copies_with_different_holes_restore_a_node_that_has_a_checkpo
     wait_blocks(&net, 0, 10);
     for (name, hole) in [("first", 3), ("second", 1)] {
         export(&sandbox, &net, name);
-        fs::remove_file(sandbox.path(&format!("{name}/headers/{hole:012}.headers"))).unwrap();
+        ["headers", "bodies"].iter().for_each(|kind| objects::remove(&sandbox, name, kind, hole));
     }
     new_home(&sandbox, "new", &[net.network.validators[0].p2p.clone()], "");
     let home = Home::new(sandbox.path("new"));
     let checkpoint = Some(keyturn_chain::Checkpoint { height: now.height, hash: now.hash });
     home.write_config(&Config { checkpoint, ..home.config().unwrap() }).unwrap();
-    sandbox.fails("bad_input", "restore --home new --archive first");
-    let second = sandbox.run("restore --home new --archive second");
-    assert_eq!(second.0, 0, "{}", second.1);
+    let error = sandbox.fails("bad_input", "restore --home new --archive first");
+    assert!(error.contains("a second --archive"), "{error}");
+    objects::into_old_layout(&sandbox, "second");
+    let restored = sandbox.ok("restore --home new --archive first --archive second");
+    assert!(height_of(&restored) > now.height && restored["bodies_from"] == 1, "{restored}");
 }

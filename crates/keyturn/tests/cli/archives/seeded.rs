@@ -156,12 +156,8 @@ impl Run {
         let mut blocks = || [None, Some(1), Some(60)][self.random.random_range(0..3)];
         let (body_blocks, signature_blocks) = (blocks(), blocks());
         let epoch = self.random.random_range(0..self.old_epochs);
-        let [body, index, headers] = [
-            format!("bodies/{epoch:012}.bodies"),
-            format!("index/0/{epoch:012}/000000.pages"),
-            format!("headers/{epoch:012}.headers"),
-        ]
-        .map(|name| self.sandbox.path(self.archive).join(name));
+        let [body, index] = ["bodies", "pages"]
+            .map(|kind| objects::objects(&self.sandbox, self.archive, kind, epoch));
         let draw = self.random.random_range(0..10);
         self.drawn.extend(match (draw, self.archive) {
             (0 | 1, "history") => Some("a retention beside the archive"),
@@ -190,10 +186,10 @@ impl Run {
             4 | 5 if self.archive == "history" => self.take_archive_away(),
             4 => self.bring_archive_back(),
             5 => load(&self.sandbox),
-            6 if body.exists() => spoil(&body),
-            6 | 7 => drop(fs::remove_file(body)),
-            8 if index.exists() => fs::write(index, "damage").unwrap(),
-            _ => drop(fs::remove_file(headers)),
+            6 if !body.is_empty() => body.iter().for_each(|path| spoil(path)),
+            6 | 7 => objects::remove(&self.sandbox, self.archive, "bodies", epoch),
+            8 if !index.is_empty() => fs::write(&index[0], "damage").unwrap(),
+            _ => objects::remove(&self.sandbox, self.archive, "headers", epoch),
         }
         self.paid.push(self.sandbox.ok(&format!("{PAY} step-{}", self.paid.len())));
         wait_blocks(&self.net, 0, 10);
@@ -207,8 +203,8 @@ impl Run {
             let now = await_status(&self.node(name), "it answers", |_| true);
             let pruned = if name == NODES[0] { now.earliest.local_bodies } else { Height(0) };
             for epoch in 0..now.archived.unwrap().next().max(pruned).0 / 10 {
-                let table = format!("{}/bodies/{epoch:012}/table", self.archive);
-                assert!(self.sandbox.path(&table).exists(), "{name} has no {table}: {now:?}");
+                let has_table = has(&self.sandbox, self.archive, "table", epoch);
+                assert!(has_table, "{name} has no table of epoch {epoch}: {now:?}");
             }
         }
     }

@@ -52,14 +52,17 @@ pub fn run(sandbox: &Sandbox, url: &str, words: &str) -> Output {
 }
 
 fn listing(root: &Path, folder: &str) -> String {
-    let mut objects = String::new();
+    let (mut objects, mut folders) = (String::new(), String::new());
     for entry in fs::read_dir(root.join(folder)).into_iter().flatten().flatten() {
         let (name, file) = (entry.file_name().into_string().unwrap(), entry.metadata().unwrap());
         if file.is_file() {
             objects +=
                 &format!("<Contents><Key>main/{folder}{name}</Key><Size>{}</Size>", file.len());
             objects += "<LastModified>2026-01-01T00:00:00Z</LastModified></Contents>";
+        } else {
+            folders +=
+                &format!("<CommonPrefixes><Prefix>main/{folder}{name}/</Prefix></CommonPrefixes>");
         }
     }
-    format!("<ListBucketResult>{objects}</ListBucketResult>")
+    format!("<ListBucketResult>{objects}{folders}</ListBucketResult>")
 }

@@ -223,29 +223,20 @@ fn a_node_that_had_skipped_the_past_goes_on_checking_it() {
 }
 
 #[test]
-fn a_node_that_had_skipped_the_past_uploads_only_once_it_can_compare_its_archive() {
+fn a_node_that_had_skipped_the_past_uploads_it_once_it_has_checked_it() {
     let sandbox = scratch_copy();
     for kind in ["headers", "bodies", "handovers", "certificates"] {
         for epoch in 1..9 {
             let _ = fs::remove_file(sandbox.path(&format!("archive/{kind}/{epoch:012}.{kind}")));
         }
     }
-    // So that it has something to upload.
-    let accounts = sandbox.path("archive/snapshots");
-    fs::rename(&accounts, sandbox.path("skipped/data/snapshots")).unwrap();
     let home = Home::new(sandbox.path("skipped"));
     let archive = Some(keyturn_archive::Location::Directory(sandbox.path("archive")));
     home.write_config(&Config { archive, ..home.config().unwrap() }).unwrap();
-    let node = Running::start(&sandbox, "skipped", None);
-    node.until("it waits or uploads", |it| {
-        let waits = |why: &String| why.contains("until it has the old headers");
-        it.archive_trouble.as_ref().is_some_and(waits) || accounts.exists()
-    });
-    assert!(!accounts.exists());
-    node.stop();
     let (validator, _signer) = Running::validator(&sandbox);
     let node = Running::start(&sandbox, "skipped", Some(&validator));
-    node.until("it uploads", |it| it.archived >= Some(Height(79)));
+    node.until("it uploads", |it| it.archived >= Some(Height(79)) && it.archive_trouble.is_none());
+    ok(&sandbox, "audit --genesis genesis.json --archive archive --depth transfers --to 79");
 }
 
 #[test]

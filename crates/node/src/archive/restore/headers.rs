@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use keyturn_archive::{Archive, Kind, is_loss};
+use keyturn_archive::{Catalog, Inventory, RunId, agree, is_loss};
 use keyturn_chain::{
     Checkpoint, Genesis, Handover, Header, HeaderRun, Height, History, Rejection, Schedule,
     TrustAnchor,
@@ -14,7 +14,6 @@ use keyturn_store::ChainStore;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::mending::{Spares, Unmended, is_lack, mend_headers, unless_damaged};
-use crate::archive::rival::agree;
 
 /// The epochs whose headers are fetched and verified at once.
 const WINDOW_EPOCHS: u64 = 64;
@@ -42,7 +41,7 @@ impl Trusted {
 }
 
 struct Walk<'a> {
-    archive: &'a Archive,
+    archive: &'a Catalog,
     schedule: &'a Schedule,
     trusted: &'a Trusted,
     /// The node's own epochs that damage has hidden. They take the place of the archive's.
@@ -144,8 +143,8 @@ impl Walk<'_> {
         {
             return Err(hole.context(format!(
                 "nothing is taken, since nothing shows that the blocks up to {reached} lead to the \
-                 checkpoint in config.toml. Copy what this archive lacks into it from another copy, \
-                 restore from a whole copy, or name a checkpoint among those blocks"
+                 checkpoint in config.toml. Add a copy that has what this archive lacks with a second \
+                 --archive, or name a checkpoint among those blocks"
             )));
         }
         let last = seen.or(store.header(store.extent().headers)?);
@@ -188,7 +187,7 @@ fn hidden_runs(
 
 /// The walk starts at the node's open epoch, so it compares nothing of an archive that ends below that.
 fn other_history(
-    archive: &Archive,
+    archive: &Catalog,
     store: &ChainStore,
     epoch: u64,
 ) -> Result<Option<anyhow::Error>> {
@@ -213,8 +212,8 @@ pub fn restore_headers(
     if unmended.contains_key(&store.epochs().of(store.extent().headers)) {
         return Ok(Taken { schedule, last: Height::GENESIS, loss: None, unmended });
     }
-    let claimed = archive.inventory()?.last_epoch;
-    let (listed, tip) = (archive.numbers(Kind::Headers)?, store.extent().headers);
+    let Inventory { last_epoch: claimed, unfinished, .. } = archive.inventory()?;
+    let (listed, tip) = (archive.listed_epochs(), store.extent().headers);
     let reached = store.lost_epochs().end.max(store.epochs().of(tip.next()));
     if let Some(&first) = listed.first().filter(|&&first| first > reached) {
         bail!(
@@ -229,8 +228,7 @@ pub fn restore_headers(
     };
     let mut hole = None;
     let later = store.epochs().of(schedule.newest().first_height) + 1..=end;
-    for epoch in archive.numbers(Kind::Handovers)?.into_iter().filter(|epoch| later.contains(epoch))
-    {
+    for epoch in archive.handover_epochs().into_iter().filter(|epoch| later.contains(epoch)) {
         if archive.named_committee(epoch)? == Some(schedule.newest().hash()) {
             continue;
         }
@@ -254,7 +252,9 @@ pub fn restore_headers(
     }
     let hidden = hidden_runs(spares, &schedule, store)?;
     if !hidden.is_empty() {
-        let lacked = store.epochs().of(archive.next_header(end.saturating_sub(1))?);
+        let (epochs, last) = (store.epochs(), end.saturating_sub(1));
+        let run = unless_damaged(archive.intact_run(last))?;
+        let lacked = run.map_or(last, |run| epochs.of(RunId::of(epochs, &run).last.height.next()));
         let beyond =
             (lacked.max(history.sealed().size())..).take_while(|it| hidden.contains_key(it));
         end = beyond.last().map_or(end, |last| last + 1);
@@ -309,6 +309,8 @@ pub fn restore_headers(
         Some(Err(error)) if is_loss(&error) => Some(error.into()),
         read => read.transpose().map(|_| None)?,
     };
-    let loss = walk.hole.or(loss);
+    let unfinished = unfinished.filter(|&height| height > store.extent().headers);
+    let unfinished = unfinished.map(|height| anyhow!("no manifest has those up to block {height}"));
+    let loss = walk.hole.or(loss).or(unfinished);
     Ok(Taken { schedule, last: seen.map_or(Height::GENESIS, |last| last.height), loss, unmended })
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use anyhow::{Context, Result, ensure};
-use keyturn_archive::{Archive, Kind, is_loss};
+use keyturn_archive::{Catalog, is_loss};
 use keyturn_chain::{Committee, Genesis, Handover, Header, HeaderRun, Height, Schedule};
 use keyturn_crypto::Hash;
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
@@ -29,14 +29,14 @@ pub type Unmended = BTreeMap<u64, anyhow::Error>;
 
 /// The other copies of what damage has taken: the archive's, and those that it only hides on the disk.
 pub struct Spares<'a> {
-    pub archive: &'a Archive,
-    salvage: Salvage,
+    pub archive: &'a Catalog,
+    pub salvage: Salvage,
     /// The committees' numbers in the archive's handovers that were read, by epoch.
     numbers: BTreeMap<u64, u32>,
 }
 
 impl<'a> Spares<'a> {
-    pub fn new(archive: &'a Archive, salvage: Salvage) -> Self {
+    pub fn new(archive: &'a Catalog, salvage: Salvage) -> Self {
         Self { archive, salvage, numbers: BTreeMap::new() }
     }
 
@@ -44,7 +44,7 @@ impl<'a> Spares<'a> {
     /// call for one at most.
     pub fn committee(&mut self, number: u32) -> io::Result<Option<Committee>> {
         let mut unnamed = None;
-        for epoch in self.archive.numbers(Kind::Handovers)?.into_iter().rev() {
+        for epoch in self.archive.handover_epochs().into_iter().rev() {
             if self.numbers.get(&epoch).is_none_or(|&known| known == number)
                 && let Some(Handover { committee, .. }) =
                     unless_damaged(self.archive.handover(epoch))?

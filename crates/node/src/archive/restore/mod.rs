@@ -6,10 +6,9 @@ mod mending;
 use std::io;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use keyturn_archive::{Archive, Kind, Location};
-use keyturn_audit::is_whole_snapshot;
-use keyturn_chain::{Certificate, Genesis, Height, Schedule, decode};
-use keyturn_ledger::Restore;
+use keyturn_archive::{Archive, Catalog, Kind, Lineage, Location, is_cold, is_loss, verified_body};
+use keyturn_chain::{Certificate, Checkpoint, Genesis, Height, Schedule, decode};
+use keyturn_ledger::{Manifest, Restore};
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
 use keyturn_store::{ChainStore, Salvage};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
@@ -17,7 +16,6 @@ use serde::Serialize;
 
 use self::headers::{Taken, Trusted, restore_headers};
 use self::mending::{Spares, is_lack, unless_damaged};
-use super::verified_body;
 use crate::Home;
 
 #[derive(Debug, Clone, Copy, Serialize)]
@@ -34,18 +32,25 @@ pub struct Restored {
 
 /// Takes every header of the archive, its newest snapshot, and the bodies and
 /// certificates that the node's retention keeps. All is verified, as sync does. What the node
-/// already holds is read back, and taken again if it is damaged.
-pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> Result<Restored> {
+/// already holds is read back, and taken again if it is damaged. The `copies` are read as one archive.
+pub fn restore(home: &Home, copies: &[Location], progress: &dyn Fn(String)) -> Result<Restored> {
     let (config, genesis, _lock) = (home.config()?, home.genesis()?, home.lock()?);
-    let archive = Archive::open(location, &genesis)?;
-    ensure!(
-        archive.claimed_network()? == Some(genesis.hash()),
-        "{location} is no archive of this network"
-    );
+    let open = |location| {
+        let copy = Archive::open(location, &genesis)?;
+        let is_own = copy.claimed_network()? == Some(genesis.hash());
+        ensure!(is_own, "{location} is no archive of this network");
+        Ok(copy)
+    };
+    let mut archive = Catalog::read(copies.iter().map(open).collect::<Result<_>>()?, &genesis)?;
+    config.checkpoint.map_or(Ok(()), |block| archive.follow(block))?;
     let data = home.data_dir();
     let mut spares = Spares::new(&archive, Salvage::new(&data, &genesis));
     let mut store =
         ChainStore::open_to_mend(home.dir(), &data, &genesis, &mut |it| spares.committee(it))?;
+    let salvage = spares.salvage;
+    store.anchor()?.map_or(Ok(()), |anchor| archive.follow(anchor.block()))?;
+    archive.follow_own(|epoch| store.end_of(epoch).ok())?;
+    let mut spares = Spares::new(&archive, salvage);
     let epochs = genesis.epochs();
     ensure!(
         store.gap().is_none(),
@@ -125,16 +130,15 @@ pub fn restore(home: &Home, location: &Location, progress: &dyn Fn(String)) -> R
 /// Takes the genesis accounts and the newest snapshot that is intact. Returns the height of that,
 /// and why the genesis accounts are lacking if they are.
 fn restore_state(
-    archive: &Archive,
+    archive: &Catalog,
     genesis: &Genesis,
     store: &mut ChainStore,
     progress: &dyn Fn(String),
 ) -> Result<(Height, Option<anyhow::Error>)> {
-    let mut heights = Vec::from_iter(archive.numbers(Kind::Snapshots)?.into_iter().map(Height));
+    let mut heights = archive.snapshot_heights();
     heights.retain(|&it| it <= store.extent().headers);
     for at in store.snapshots() {
-        let parts = (0..).map_while(|index| store.snapshot_part(at, index).transpose());
-        if unless_damaged(is_whole_snapshot(parts))? != Some(true) {
+        if unless_damaged(has_whole_snapshot(store, at))? != Some(true) {
             store.remove_snapshot(at)?;
         }
     }
@@ -163,17 +167,22 @@ fn restore_state(
     Ok((Height::GENESIS, no_accounts))
 }
 
+/// Whether it has as many parts as the first of them says.
+fn has_whole_snapshot(store: &ChainStore, height: Height) -> io::Result<bool> {
+    let mut parts = (0..).map_while(|index| store.snapshot_part(height, index).transpose());
+    let manifest = parts.next().transpose()?.and_then(|first| decode::<Manifest>(&first).ok());
+    let chunks = parts.try_fold(0, |count, part| part.map(|_| count + 1))?;
+    Ok(manifest.is_some_and(|manifest| manifest.chunks() == chunks))
+}
+
 fn restore_snapshot(
-    archive: &Archive,
+    archive: &Catalog,
     genesis: &Genesis,
     store: &mut ChainStore,
     height: Height,
 ) -> Result<()> {
     let header = (height > Height::GENESIS).then(|| store.header(height)).transpose()?.flatten();
-    let (mut parts, mut draft) = (
-        archive.series(Kind::Snapshots, height.0).items::<Vec<u8>>()?,
-        store.draft_snapshot(height)?,
-    );
+    let (mut parts, mut draft) = (archive.snapshot(height)?, store.draft_snapshot(height)?);
     let mut next = || {
         let part = parts.next().context("a part is lacking")??;
         draft.append(&part).map(|()| part).map_err(anyhow::Error::from)
@@ -197,10 +206,30 @@ fn read_back_bodies(store: &ChainStore, epoch: u64) -> Result<bool> {
     Ok(is_whole)
 }
 
+/// The node's last block of `epoch`.
+fn last_block(store: &ChainStore, epoch: u64) -> Result<Checkpoint> {
+    let last = store.header(store.epochs().last(epoch).min(store.extent().headers))?;
+    Ok(Checkpoint::of(&last.context("the node lacks its last header")?))
+}
+
+/// Turns the error for a frame that no copy can give as it is into `None`, and keeps the first.
+fn unless_lacking<T>(
+    read: io::Result<Option<T>>,
+    cause: &mut Option<io::Error>,
+) -> Result<Option<T>> {
+    match read {
+        Err(error) if is_loss(&error) || is_cold(&error) => {
+            cause.get_or_insert(error);
+            Ok(None)
+        }
+        read => Ok(read?),
+    }
+}
+
 /// Returns what is lacking of the bodies after `snapshot`, which the node needs with their
 /// signatures. It shows any other that the archive lacks as a gap.
 fn restore_bodies(
-    archive: &Archive,
+    archive: &Catalog,
     store: &mut ChainStore,
     epoch: u64,
     snapshot: Height,
@@ -210,17 +239,20 @@ fn restore_bodies(
     let (heights, headers) = (first.0..last.next().0, store.stored_headers(first..=last)?);
     let mut damage = None;
     for kind in [Kind::Bodies, Kind::Unsigned] {
-        if store.stock().signed.gaps(&heights).next().is_none() {
+        let lacking = Vec::from_iter(store.stock().signed.gaps(&heights).flatten());
+        if lacking.is_empty() {
             break;
         }
-        let check = |height: u64, bytes: &[u8]| {
-            let contents = &headers[(height - first.0) as usize].contents;
-            let body = verified_body(Height(height), contents, bytes)?;
-            store.put_body(Height(height), &body).map_err(io::Error::other)
-        };
-        let filled =
-            archive.series(kind, epoch).fill(heights.clone(), |_| Ok(None::<()>), check)?;
-        damage = damage.or(filled.damage);
+        let mut series = archive.series_for(kind, last_block(store, epoch)?)?;
+        for height in lacking.into_iter().map(Height) {
+            let (contents, mut body) = (&headers[height.since(first) as usize].contents, None);
+            let read = series.get(height.0, &mut |_, bytes| {
+                verified_body(height, contents, bytes).map(|verified| body = Some(verified))
+            });
+            if let Some(body) = unless_lacking(read, &mut damage)?.and(body) {
+                store.put_body(height, &body)?;
+            }
+        }
     }
     store.sync()?;
     let needed = first.max(snapshot.next()).0..last.next().0;
@@ -233,25 +265,21 @@ fn restore_bodies(
 
 /// Takes those that the archive has, and that verify.
 fn restore_certificates(
-    archive: &Archive,
+    archive: &Catalog,
     schedule: &Schedule,
     store: &mut ChainStore,
     epoch: u64,
 ) -> Result<()> {
-    let heights = store.epochs().first_header(epoch).0..store.epochs().last(epoch).0;
-    let mut found = Vec::new();
-    let take = |height: u64, bytes: &[u8]| {
-        if unless_damaged(store.certificate(Height(height)))
-            .map_err(io::Error::other)?
-            .flatten()
-            .is_none()
+    let (last, mut found) = (last_block(store, epoch)?, Vec::new());
+    let mut series = archive.series_for(Kind::Certificates, last)?;
+    for height in (store.epochs().first_header(epoch).0..last.height.0).map(Height) {
+        if unless_damaged(store.certificate(height))?.flatten().is_none()
+            && let Some(bytes) =
+                unless_lacking(series.get(height.0, &mut |_, _| Ok(())), &mut None)?
         {
-            let header = store.header(Height(height)).map_err(io::Error::other)?;
-            found.extend(header.zip(decode::<Certificate>(bytes).ok()));
+            found.extend(store.header(height)?.zip(decode::<Certificate>(&bytes).ok()));
         }
-        Ok(())
-    };
-    archive.series(Kind::Certificates, epoch).fill(heights, |_| Ok(None::<()>), take)?;
+    }
     let valid =
         found.into_par_iter().filter(|(header, own)| schedule.verify_commit(header, own).is_ok());
     valid.collect::<Vec<_>>().iter().try_for_each(|(_, own)| store.put_certificate(own))?;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
@@ -12,13 +13,15 @@ use axum::extract::State;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use keyturn_api::{
-    ApiError, BINARY, CommitQuery, CommitRecord, Encoded, JSON_LINES, TransferSummary, frames,
-    paths,
+    ApiError, BINARY, CommitQuery, CommitRecord, Encoded, ErrorCode, JSON_LINES, TransferSummary,
+    frames, paths,
 };
 use keyturn_chain::{Header, Height, encode};
+use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
 use super::blocks::{block_record, decode_evidence};
 use crate::http::App;
@@ -28,6 +31,10 @@ use crate::reader::Reader;
 
 /// Readers that keep up want one of this many newest blocks.
 const SHARED_BLOCKS: u64 = 2;
+
+/// A stream ends once its node has fetched nothing of the blocks that it skipped for this long.
+const SKIPPED_PATIENCE: Duration = Duration::from_secs(30);
+const SKIPPED_POLL: Duration = Duration::from_millis(250);
 
 /// What a reader gets of each block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,7 +84,7 @@ pub async fn commits(
     // A first block that the node lacks gets a proper error. A later one can only end the stream.
     let first = if from <= tip { Some(subscription.clone().next(from).await?) } else { None };
     let later = stream::iter(from.0 + u64::from(first.is_some())..=u64::MAX)
-        .then(move |height| subscription.clone().next(Height(height)));
+        .then(move |height| subscription.clone().next_once_held(Height(height)));
     let blocks = stream::iter(first.map(Ok)).chain(later);
     Ok(streamed(if form == Form::Binary { BINARY } else { JSON_LINES }, Body::from_stream(blocks)))
 }
@@ -90,6 +97,35 @@ impl SharedCommits {
 }
 
 impl Subscription {
+    /// A node that has skipped to a snapshot fetches the blocks before it later, and this waits for that.
+    async fn next_once_held(self, height: Height) -> Result<Bytes, ApiError> {
+        let node = &self.app.handle;
+        let kept = node.config.store_retention().blocks(node.genesis.window_blocks);
+        let (mut lacked, mut since) = (None, Instant::now());
+        loop {
+            let error = match self.clone().next(height).await {
+                Err(error) if matches!(error.code, ErrorCode::Pruned | ErrorCode::CatchingUp) => {
+                    error
+                }
+                block => return block,
+            };
+            let headers_from = node.store.headers_from();
+            let missing = node.store.missing(kept, node.store.extent().headers).bodies;
+            let may_come = height < headers_from
+                || node.archive.is_some()
+                || height
+                    >= node.store.first_kept(kept.bodies, kept.window, node.store.extent().headers);
+            let lacks = Some((headers_from, missing.get(&height.0).cloned()));
+            if lacks != lacked {
+                (lacked, since) = (lacks, Instant::now());
+            }
+            if !may_come || since.elapsed() >= SKIPPED_PATIENCE {
+                return Err(error);
+            }
+            self.connection.keep_open(tokio::time::sleep(SKIPPED_POLL)).await;
+        }
+    }
+
     /// Waits for the block at `height`, and gives the bytes to send for it. They are one piece, since
     /// HTTP/2 clients take many tiny frames for an attack.
     async fn next(self, height: Height) -> Result<Bytes, ApiError> {

@@ -15,7 +15,7 @@ use super::peers::{Peers, Worth};
 use super::stocks;
 use crate::executor::{AppliedState, Chain, Failure, Output, Stop};
 use crate::sync::Ask;
-use keyturn_storage::{KeptBlocks, Missing, Proofs, SnapshotDraft, Stock, within};
+use keyturn_storage::{KeptBlocks, Missing, Proofs, SnapshotDraft, Stock, within, without};
 
 /// A slice ends after this many bytes or bodies, and the next waits for [`PAUSE`]. So a consensus
 /// task seldom finds the executor busy, and then not for long.
@@ -95,34 +95,12 @@ impl Backfill {
     }
 
     fn look_up(&mut self, chain: &Chain, peers: &mut Peers) -> Range<Height> {
-        let run = self.run_to_keep(chain, peers).or_else(|| run_to_archive(chain, peers));
+        let kept = chain.storage.missing(self.kept, chain.height());
+        let run = newest_offered(kept, chain, peers)
+            .or_else(|| newest_offered(lacking_for_archive(chain), chain, peers));
         let (run, copies) = run.unwrap_or_default();
         (self.missing, self.copies) = (Height(run.start)..Height(run.end), copies);
         self.missing.clone()
-    }
-
-    fn run_to_keep(&self, chain: &Chain, peers: &mut Peers) -> Option<(Range<u64>, Copies)> {
-        let Missing { bodies, signatures } = chain.storage.missing(self.kept, chain.height());
-        let all = &bodies | &signatures;
-        let heights = all.first().zip(all.last()).map(|(first, last)| first.start..last.end)?;
-        // A start executes the bodies that follow a snapshot, and needs their signatures for that.
-        let never_executed = 0..chain.storage.oldest_snapshot().unwrap_or_default().0;
-        let may_be_unsigned = within(&bodies, never_executed);
-        let newest = |Stock { bodies, signed }: &Stock| {
-            let with_signatures = all.intersection(signed).last().map(|it| (it, Copies::Signed));
-            let without =
-                || may_be_unsigned.intersection(bodies).last().map(|it| (it, Copies::Any));
-            with_signatures.or_else(without)
-        };
-        let trusted = peers.sources().filter(|it| peers.is_trusted(it.0)).map(|it| it.1);
-        let trusted = stocks::offered(trusted, heights.clone());
-        let anyone = || stocks::offered(peers.sources().map(|it| it.1), heights);
-        // A peer that offers what it never gives must not hold up what others have.
-        let run = newest(&trusted).or_else(|| newest(&anyone()));
-        if !stocks::covers(&trusted.signed, &all) {
-            stocks::refresh(peers);
-        }
-        run
     }
 
     /// Verifies and stores a slice of bodies, and says whether there was any.
@@ -198,24 +176,41 @@ impl Backfill {
     }
 }
 
-/// What the node lacks of the newest epoch that its archive wants and that peers can complete. The
-/// next epoch waits until the archive has that one.
-fn run_to_archive(chain: &Chain, peers: &mut Peers) -> Option<(Range<u64>, Copies)> {
-    let wanted = chain.storage.wanted_for_archive();
-    let heights = wanted.first()?.start.max(chain.storage.headers_from().0)..chain.height().0;
-    let (wanted, epochs) = (within(&wanted, heights.clone()), chain.storage.epochs());
+/// What its archive wants, and the disk has yet to get.
+fn lacking_for_archive(chain: &Chain) -> Missing {
+    let (wanted, held) = (chain.storage.wanted_for_archive(), chain.storage.stock());
+    let checked = chain.storage.headers_from().0..u64::MAX;
+    Missing {
+        bodies: without(within(&wanted.bodies, checked.clone()), held.bodies.iter()),
+        signatures: without(within(&wanted.signatures, checked), held.signed.iter()),
+    }
+}
+
+/// The newest run of what is missing that peers offer.
+fn newest_offered(
+    Missing { bodies, signatures }: Missing,
+    chain: &Chain,
+    peers: &mut Peers,
+) -> Option<(Range<u64>, Copies)> {
+    let all = &bodies | &signatures;
+    let heights = all.first().zip(all.last()).map(|(first, last)| first.start..last.end)?;
+    // A start executes the bodies that follow a snapshot, and needs their signatures for that.
+    let never_executed = 0..chain.storage.oldest_snapshot().unwrap_or_default().0;
+    let may_be_unsigned = within(&bodies, never_executed);
+    let newest = |Stock { bodies, signed }: &Stock| {
+        let with_signatures = all.intersection(signed).last().map(|it| (it, Copies::Signed));
+        let without = || may_be_unsigned.intersection(bodies).last().map(|it| (it, Copies::Any));
+        with_signatures.or_else(without)
+    };
     let trusted = peers.sources().filter(|it| peers.is_trusted(it.0)).map(|it| it.1);
-    let held = chain.storage.stock().bodies;
-    let in_reach = &stocks::offered(trusted, heights).signed | &held;
-    if !stocks::covers(&in_reach, &wanted) {
+    let trusted = stocks::offered(trusted, heights.clone());
+    let anyone = || stocks::offered(peers.sources().map(|it| it.1), heights);
+    // A peer that offers what it never gives must not hold up what others have.
+    let run = newest(&trusted).or_else(|| newest(&anyone()));
+    if !stocks::covers(&trusted.signed, &all) {
         stocks::refresh(peers);
     }
-    let last_epochs = wanted.intersection(&in_reach).filter_map(|run| {
-        let epoch = epochs.of(Height(run.end)).checked_sub(1)?;
-        let heights = epochs.first_header(epoch).0..epochs.start(epoch + 1).0;
-        (run.start <= heights.start).then_some(heights)
-    });
-    Some((held.gaps(&last_epochs.last()?).last()?, Copies::Signed))
+    run
 }
 
 fn store(chain: &mut Chain, height: Height, fetched: Fetched) -> Result<(), Failure> {

@@ -1,0 +1,117 @@
+//! Two histories in one archive. Validators that have all lost their blocks can certify other ones,
+//! and the archive then has the only copy of the first. A reader gets neither until it names a block.
+
+use std::io;
+
+use keyturn_chain::{Checkpoint, HeaderRun, Height};
+
+use super::Catalog;
+use crate::errors::damaged;
+use crate::names::MANIFESTS;
+use crate::{RunId, if_intact};
+
+impl Catalog {
+    /// Two last blocks of `epoch`, if it has more than one.
+    fn rivals(&self, epoch: u64) -> Option<[Checkpoint; 2]> {
+        let [one, other] = self.runs.get(&epoch)?.first_chunk()?.map(|id| id.last);
+        (one.height == other.height).then_some([one, other])
+    }
+
+    /// The first epoch of which it lists two histories.
+    pub(crate) fn fork(&self) -> Option<u64> {
+        self.runs.keys().copied().find(|&epoch| self.rivals(epoch).is_some())
+    }
+
+    pub(super) fn require_one_history(&self, epoch: u64) -> io::Result<()> {
+        let Some([one, other]) = self.rivals(epoch) else { return Ok(()) };
+        let cause = format_args!(
+            "the archive holds two histories of epoch {epoch}, which end with the blocks {one} and \
+             {other}. Choose one by a checkpoint from a source that you trust"
+        );
+        Err(damaged(MANIFESTS, cause))
+    }
+
+    /// Leaves out each history that lacks the block `trusted`, if one has it.
+    pub fn follow(&mut self, trusted: Checkpoint) -> io::Result<()> {
+        let Some(fork) = self.fork() else { return Ok(()) };
+        let (epochs, epoch) = (self.epochs(), self.epochs().of(trusted.height));
+        // The old layout's names do not say what follows what.
+        for later in Vec::from_iter(self.runs.range(fork..).map(|(&later, _)| later)) {
+            if self.runs[&later].is_empty() {
+                let id = if_intact(self.intact_run(later))?.map(|run| RunId::of(epochs, &run));
+                self.runs.insert(later, Vec::from_iter(id));
+            }
+        }
+        let mut chosen = Vec::new();
+        for &id in self.runs.get(&epoch).into_iter().flatten() {
+            let block =
+                if_intact(self.run_by(id).and_then(|it| self.block_in(&it, trusted.height)));
+            chosen.extend((id.last == trusted || block?.flatten() == Some(trusted)).then_some(id));
+        }
+        if chosen.is_empty() {
+            return Ok(());
+        }
+        self.runs.insert(epoch, chosen);
+        for earlier in (fork..epoch).rev() {
+            self.keep_linked(earlier, earlier + 1, |id, later| id.last.hash == later.parent);
+        }
+        for later in Vec::from_iter(self.runs.range(epoch + 1..).map(|(&later, _)| later)) {
+            if !self.keep_linked(later, later - 1, |id, earlier| id.parent == earlier.last.hash) {
+                // Only the other history goes on.
+                self.runs.split_off(&later);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Chooses at each fork by the reader's own last block of that epoch, if it has one.
+    pub fn follow_own(&mut self, end_of: impl Fn(u64) -> Option<Checkpoint>) -> io::Result<()> {
+        for epoch in self.listed_epochs() {
+            if let Some(own) = self.rivals(epoch).and_then(|_| end_of(epoch)) {
+                self.follow(own)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps those runs of `epoch` that are linked to one of its `neighbour`, if that has any. Says
+    /// whether it has left one.
+    fn keep_linked(
+        &mut self,
+        epoch: u64,
+        neighbour: u64,
+        is_linked: fn(&RunId, &RunId) -> bool,
+    ) -> bool {
+        let others = self.runs.get(&neighbour).cloned().unwrap_or_default();
+        let ids = self.runs.get_mut(&epoch).filter(|ids| !ids.is_empty() && !others.is_empty());
+        let Some(ids) = ids else { return true };
+        ids.retain(|id| others.iter().any(|other| is_linked(id, other)));
+        !ids.is_empty() || self.runs.remove(&epoch).is_none()
+    }
+
+    /// The block at `height` of `run`, if that has one, and the archive names its committee.
+    pub(super) fn block_in(
+        &self,
+        run: &HeaderRun,
+        height: Height,
+    ) -> io::Result<Option<Checkpoint>> {
+        let committee = match run.epoch.checked_sub(1) {
+            None => Some(self.first_committee),
+            Some(before) => {
+                let mut ids = self.runs.get(&before).into_iter().flatten();
+                match ids.find(|id| id.last.hash == run.parent) {
+                    Some(&id) => Some(self.run_by(id)?.next_committee),
+                    None => self.named_committee(run.epoch)?,
+                }
+            }
+        };
+        let (Some(committee), mut found) = (committee, None) else { return Ok(None) };
+        if self.epochs().of(RunId::of(self.epochs(), run).last.height) == run.epoch {
+            run.expand(self.epochs(), committee, |header, hash| {
+                found = found.or((header.height == height).then_some(Checkpoint { height, hash }));
+            });
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,105 @@
+//! Sees to it that an archive has an epoch's bodies, or a snapshot. Nodes and exports share this.
+
+use std::io;
+
+use keyturn_chain::{Body, Checkpoint, HeaderRun, Height, decode};
+use keyturn_crypto::Hash;
+use keyturn_ledger::Manifest;
+use keyturn_storage::{Missing, without};
+
+use crate::{Archive, Bucket, Check, Kind, Supply, if_intact};
+
+#[derive(Debug, Default)]
+pub struct CopiedBodies {
+    /// What the archive still lacks.
+    pub missing: Missing,
+    pub is_cold: bool,
+    pub damage: Option<io::Error>,
+}
+
+pub(crate) fn wrong(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("it holds another {what}"))
+}
+
+/// The body in `bytes`, if it is the one whose contents have this hash.
+pub fn verified_body(height: Height, contents: &Hash, bytes: &[u8]) -> io::Result<Body> {
+    let body = decode::<Body>(bytes).ok().filter(|body| body.contents().hash() == *contents);
+    let cause = || format!("the archive's body of block {height} does not match its header");
+    body.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, cause()))
+}
+
+impl Archive {
+    /// Checks each body of `run` against its header, and shows it to `visit` once. `blocks` are the
+    /// run's last block, and those of any shorter runs whose parts are to serve for it too.
+    pub fn copy_bodies<'a>(
+        &self,
+        (run, blocks): (&HeaderRun, &[Checkpoint]),
+        supply: impl Fn(Kind) -> Supply<'a>,
+        mut visit: impl FnMut(Height, &Body) -> io::Result<()>,
+    ) -> io::Result<CopiedBodies> {
+        let first = self.epochs().first_header(run.epoch).0;
+        let mut is_visited = vec![false; run.headers.len()];
+        let mut check = |kind, height: u64, bytes: &[u8]| {
+            // The header passes a body without its signatures too, and those would then be pruned.
+            if Body::is_pruned_encoding(bytes) && kind == Kind::Bodies {
+                return Err(wrong("body, which lacks its signatures"));
+            }
+            let at = (height - first) as usize;
+            let body = verified_body(Height(height), &run.headers[at].contents, bytes)?;
+            if !is_visited[at] {
+                visit(Height(height), &body).map_err(io::Error::other)?;
+            }
+            is_visited[at] = true;
+            Ok(())
+        };
+        let mut fill = |kind, keys: &mut dyn Iterator<Item = u64>| {
+            self.fill((kind, blocks), keys, supply(kind), &mut |key, bytes| check(kind, key, bytes))
+        };
+        let signed = fill(Kind::Bodies, &mut (first..first + run.headers.len() as u64))?;
+        let mut rest = signed.lacking.iter().cloned().flatten();
+        let unsigned = (!signed.lacking.is_empty()).then(|| fill(Kind::Unsigned, &mut rest));
+        let unsigned = unsigned.transpose()?.unwrap_or_default();
+        let places = Vec::from_iter(signed.places.into_iter().chain(unsigned.places));
+        let mut is_cold = signed.is_cold || unsigned.is_cold;
+        if self.epochs().is_last(blocks[0].height) && !places.is_empty() {
+            // A table is only a hint, and another writer's parts may outdate it. That is no loss.
+            match self.through(Bucket::counted_apart).put_table(blocks[0], places) {
+                Err(error) if crate::is_cold(&error) => is_cold = true,
+                written => written?,
+            }
+        }
+        let signatures = without(signed.lacking, unsigned.lacking.iter());
+        let missing = Missing { bodies: unsigned.lacking, signatures };
+        Ok(CopiedBodies { missing, is_cold, damage: signed.damage.or(unsigned.damage) })
+    }
+
+    /// Says whether the archive then holds all of the snapshot at `block`. Its manifest goes last, so
+    /// a snapshot that is listed has been whole.
+    pub fn copy_snapshot(
+        &self,
+        block: Checkpoint,
+        mut supply: Supply<'_>,
+        check: Check<'_>,
+    ) -> io::Result<bool> {
+        let series = (Kind::Snapshots, &[block][..]);
+        let mut chunks = 0;
+        let check_manifest = &mut |key, bytes: &[u8]| {
+            let manifest = decode::<Vec<u8>>(bytes).and_then(|part| decode::<Manifest>(&part));
+            chunks = manifest.map_err(|_| wrong("snapshot's manifest"))?.chunks();
+            check(key, bytes)
+        };
+        let held = self.series(series.0, block.height, series.1)?.get(0, check_manifest);
+        let manifest = match held {
+            Ok(Some(manifest)) => manifest,
+            Err(error) if crate::is_cold(&error) => return Err(error),
+            lacking => match supply(0, check_manifest)? {
+                Some(manifest) => manifest,
+                None => return if_intact(lacking).map(|_| false),
+            },
+        };
+        if !self.fill(series, 1..=chunks.into(), supply, check)?.lacking.is_empty() {
+            return Ok(false);
+        }
+        self.fill(series, 0..1, Box::new(|_, _| Ok(Some(manifest.clone()))), check).map(|_| true)
+    }
+}

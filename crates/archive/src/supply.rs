@@ -1,0 +1,46 @@
+//! The other copies from which an archive is filled: a disk, a node, or another archive.
+
+use std::io;
+
+use bytes::Bytes;
+use keyturn_chain::{Checkpoint, Height, encode};
+use keyturn_storage::ChainReader;
+
+use crate::{Check, Kind, if_intact};
+
+/// Gives a payload that passes the check for each of rising keys, if it has one.
+pub type Supply<'a> = Box<dyn FnMut(u64, Check<'_>) -> io::Result<Option<Bytes>> + 'a>;
+
+/// A copy of history. Nothing that it gives is trusted.
+pub trait Supplier: Send + Sync {
+    /// Of the epoch that ends with `block`, or of the snapshot at it. It does nothing until it is
+    /// asked for a key.
+    fn supply(&self, kind: Kind, block: Checkpoint) -> Supply<'_>;
+}
+
+/// Those of the payloads that `read` gives which pass the check.
+pub fn checked<'a>(mut read: impl FnMut(u64) -> io::Result<Option<Vec<u8>>> + 'a) -> Supply<'a> {
+    Box::new(move |key, check| {
+        let Some(payload) = read(key)? else { return Ok(None) };
+        Ok(if_intact(check(key, &payload))?.map(|()| payload.into()))
+    })
+}
+
+/// Each payload from the first supply that has it.
+pub fn any_of<'a>(supplies: impl IntoIterator<Item = Supply<'a>>) -> Supply<'a> {
+    let mut supplies = Vec::from_iter(supplies);
+    Box::new(move |key, check| {
+        supplies.iter_mut().find_map(|supply| supply(key, check).transpose()).transpose()
+    })
+}
+
+/// What the node's own disk has. The store forgets what is damaged there, and asks peers for it.
+pub(crate) fn from_disk(disk: &impl ChainReader, kind: Kind, block: Checkpoint) -> Supply<'_> {
+    let read = move |key| match kind {
+        Kind::Bodies | Kind::Unsigned => disk.body_bytes(Height(key)),
+        Kind::Certificates => Ok(disk.certificate(Height(key))?.as_ref().map(encode)),
+        Kind::Snapshots => Ok(disk.snapshot_part(block.height, key as u32)?.as_ref().map(encode)),
+        Kind::Headers | Kind::Handovers | Kind::Table => unreachable!("they are no series"),
+    };
+    checked(move |key| Ok(if_intact(read(key))?.flatten()))
+}

@@ -1,0 +1,268 @@
+//! Carries out the reconciler's jobs on a node's archive. Several may run at once.
+
+use std::io;
+use std::path::PathBuf;
+
+use keyturn_chain::{
+    Ballot, Certificate, Checkpoint, Genesis, HeaderRun, Height, Schedule, decode,
+};
+use keyturn_history::{Assignment, Checked, Job, Lack, Outcome, Survey, Witnesses};
+use keyturn_storage::{ChainReader, Proofs, damaged};
+use parking_lot::Mutex;
+
+use crate::copy::wrong;
+use crate::index::EpochKeys;
+use crate::supply::from_disk;
+use crate::{
+    Archive, Bucket, Catalog, CopiedBodies, Kind, Lineage, Mark, RunId, Supplier, Supply, any_of,
+    is_cold,
+};
+
+pub struct Worker<D> {
+    pub archive: Archive,
+    pub disk: D,
+    pub genesis: Genesis,
+    /// That of genesis.
+    pub schedule: Schedule,
+    /// Other copies, which supply what both the archive and the disk lack.
+    pub mirrors: Vec<Box<dyn Supplier>>,
+    pub keeps_certificates: bool,
+    /// A directory in which an index can be sorted.
+    pub scratch: PathBuf,
+    pub mark: Mutex<Mark>,
+    /// As the last survey read it.
+    pub catalog: Mutex<Option<Catalog>>,
+}
+
+/// Turns the error for a cold object into `None`, and takes note of it.
+fn unless_cold<T>(result: io::Result<T>, checked: &mut Checked) -> io::Result<Option<T>> {
+    let is_cold = result.as_ref().is_err_and(is_cold);
+    checked.is_cold |= is_cold;
+    (!is_cold).then_some(result).transpose()
+}
+
+impl<D: ChainReader + Lineage> Worker<D> {
+    /// It makes sure that the place is the node's archive before the job, and again before it
+    /// believes what the job has found.
+    pub fn perform(&self, Assignment { job, witnesses, children }: &Assignment) -> Outcome {
+        let require_own = || self.archive.require_own(self.mark(), (&self.disk, witnesses));
+        let work = || match *job {
+            Job::Survey => unreachable!("it has checks of its own"),
+            Job::Snapshot(height) => self.upload_snapshot(height).map(|()| Outcome::Stored),
+            Job::Release(epoch) => self.read_back(epoch).map(|it| Outcome::Checked(it.into())),
+            Job::Upload(epoch) | Job::Learn(epoch) | Job::Mend(epoch) => {
+                self.check_epoch(*job, epoch).map(|it| Outcome::Checked(it.into()))
+            }
+            Job::Merge(span) => {
+                let (archive, mut checked) = (self.counted(), Box::<Checked>::default());
+                let root = archive.put_tier(span, &self.disk, children);
+                checked.root = unless_cold(root, &mut checked)?;
+                checked.has_written = archive.bucket().has_written();
+                Ok(Outcome::Checked(checked))
+            }
+        };
+        let outcome = match job {
+            Job::Survey => self.survey(witnesses).map(Outcome::Surveyed),
+            _ => {
+                require_own().map(|()| work().unwrap_or_else(|it| Outcome::Failed(it.to_string())))
+            }
+        };
+        let believed = outcome.and_then(|outcome| require_own().map(|()| outcome));
+        believed.unwrap_or_else(|error| Outcome::Away(error.to_string()))
+    }
+
+    pub fn mark(&self) -> Mark {
+        *self.mark.lock()
+    }
+
+    fn counted(&self) -> Archive {
+        self.archive.through(Bucket::counted_apart)
+    }
+
+    fn survey(&self, witnesses: &Witnesses) -> io::Result<Survey> {
+        let (archive, mark) = (self.archive.through(Bucket::unpaced), self.mark());
+        archive.recognize(&self.genesis, mark, (&self.disk, witnesses))?;
+        *self.mark.lock() = Mark::Left(mark.id());
+        let catalog = Catalog::read(vec![archive], &self.genesis)?;
+        let survey = catalog.survey()?;
+        *self.catalog.lock() = Some(catalog);
+        Ok(survey)
+    }
+
+    fn supply(&self, kind: Kind, block: Checkpoint) -> Supply<'_> {
+        any_of([from_disk(&self.disk, kind, block), self.mirrored(kind, block)])
+    }
+
+    fn mirrored(&self, kind: Kind, block: Checkpoint) -> Supply<'_> {
+        any_of(self.mirrors.iter().map(|mirror| mirror.supply(kind, block)))
+    }
+
+    /// Ends with a pass that wrote nothing. One that wrote proves too little: a directory that is
+    /// unmounted and mounted again meanwhile gives back what went into its mount point.
+    fn read_back(&self, epoch: u64) -> io::Result<Checked> {
+        let first = self.check_epoch(Job::Release(epoch), epoch)?;
+        if !first.has_written {
+            return Ok(first);
+        }
+        let second = self.check_epoch(Job::Release(epoch), epoch)?;
+        if second.has_written {
+            return Err(io::Error::other(format!("epoch {epoch} does not stay as it was written")));
+        }
+        Ok(Checked { has_written: true, has_met_damage: first.has_met_damage, ..second })
+    }
+
+    /// Reads all of an epoch that has ended, checks it against the node's headers, and adds what
+    /// the archive lacks.
+    fn check_epoch(&self, job: Job, epoch: u64) -> io::Result<Checked> {
+        let run = self.disk.header_run(epoch)?.ok_or_else(|| damaged("an epoch is missing"))?;
+        let (archive, block) = (self.counted(), RunId::of(self.disk.epochs(), &run).last);
+        let indexes = !matches!(job, Job::Release(_));
+        let mut keys = indexes.then(|| EpochKeys::new(&archive, block, &self.scratch));
+        let CopiedBodies { missing, is_cold, damage } = archive.copy_bodies(
+            (&run, &[block]),
+            |kind| self.supply(kind, block),
+            |height, body| keys.as_mut().map_or(Ok(()), |keys| keys.add(height, body)),
+        )?;
+        let lacks = |what, height| format!("no copy has the {what} of block {height}");
+        let bodies = missing.bodies.first().map(|first| match &damage {
+            Some(error) => error.to_string(),
+            None => lacks("body", first.start),
+        });
+        let signatures = missing.signatures.first().map(|first| lacks("signatures", first.start));
+        if let Some(error) = &damage {
+            let is_mended = bodies.is_none() && signatures.is_none();
+            tracing::warn!(%error, is_mended, "the archive was damaged");
+        }
+        let keys = keys.filter(|_| bodies.is_none() && !is_cold);
+        let lack = Lack { bodies, signatures, heights: missing, ..Lack::default() };
+        let mut checked =
+            Checked { lack, is_cold, has_met_damage: damage.is_some(), ..Checked::default() };
+        checked.root =
+            unless_cold(keys.map(EpochKeys::put_index).transpose(), &mut checked)?.flatten();
+        let schedule = self.schedule_of(epoch)?;
+        if self.keeps_certificates {
+            self.copy_certificates((&run, block), &schedule, &mut checked)?;
+        }
+        unless_cold(self.put_manifest(&archive, &run, &schedule), &mut checked)?;
+        if matches!(job, Job::Mend(_)) {
+            checked.lack.snapshot = self.check_snapshots(&archive, epoch)?.map(|height| {
+                format!("the snapshot at height {height} is damaged, and no copy has it")
+            });
+        }
+        checked.has_written |= archive.bucket().has_written();
+        Ok(checked)
+    }
+
+    /// One that has only the committee of `epoch`.
+    fn schedule_of(&self, epoch: u64) -> io::Result<Schedule> {
+        let committee = self.disk.committee_at(self.disk.epochs().first_header(epoch))?;
+        let committee = committee.ok_or_else(|| damaged("a committee is missing"))?;
+        self.schedule.starting_with(&committee).map_err(damaged)
+    }
+
+    /// The node never prunes these, so it checks only that the archive's are of its blocks. It
+    /// verifies the signatures of those that a mirror gives.
+    fn copy_certificates(
+        &self,
+        (run, block): (&HeaderRun, Checkpoint),
+        schedule: &Schedule,
+        checked: &mut Checked,
+    ) -> io::Result<()> {
+        let (kind, first) = (Kind::Certificates, self.disk.epochs().first_header(run.epoch).0);
+        let mut headers = Vec::new();
+        run.expand(self.disk.epochs(), schedule.newest().hash(), |it, hash| {
+            headers.push((it, hash))
+        });
+        let check = |height: u64, bytes: &[u8], verifies: bool| {
+            let (header, hash) = &headers[(height - first) as usize];
+            let is_right = decode::<Certificate>(bytes).is_ok_and(|found| {
+                found.statement.ballot == Ballot::Commit(*hash)
+                    && (!verifies || schedule.verify_commit(header, &found).is_ok())
+            });
+            if is_right { Ok(()) } else { Err(wrong("block's certificate")) }
+        };
+        let mut mirrored = self.mirrored(kind, block);
+        let verified: Supply<'_> =
+            Box::new(move |key, _| mirrored(key, &mut |key, bytes| check(key, bytes, true)));
+        let (archive, supply) =
+            (self.counted(), any_of([from_disk(&self.disk, kind, block), verified]));
+        // The last block's is in the manifest.
+        let filled =
+            archive.fill((kind, &[block]), first..block.height.0, supply, &mut |key, bytes| {
+                check(key, bytes, false)
+            })?;
+        checked.lack.certificates = !filled.lacking.is_empty();
+        checked.has_met_damage |= filled.damage.is_some();
+        // An epoch that had none has lost nothing if the node has only now begun to keep them.
+        checked.has_written |= filled.was_begun && archive.bucket().has_written();
+        Ok(())
+    }
+
+    fn put_manifest(
+        &self,
+        archive: &Archive,
+        run: &HeaderRun,
+        schedule: &Schedule,
+    ) -> io::Result<()> {
+        let committee = schedule.newest();
+        if run.next_committee != committee.hash() {
+            let handover = self.disk.handover(committee.number + 1)?;
+            let handover = handover.ok_or_else(|| damaged("a handover is missing"))?;
+            archive.put_handover(&handover, |it| {
+                schedule.verify_commit(&it.header, &it.seal).is_ok()
+            })?;
+        }
+        archive.put_run(run, |found| found.verify(schedule).is_ok())
+    }
+
+    fn block_at(&self, height: Height) -> io::Result<Option<Checkpoint>> {
+        match height {
+            Height::GENESIS => Ok(Some(Checkpoint { height, hash: self.archive.network() })),
+            _ => Ok(self.disk.header(height)?.as_ref().map(Checkpoint::of)),
+        }
+    }
+
+    fn upload_snapshot(&self, height: Height) -> io::Result<()> {
+        let is_held = || self.disk.snapshots().contains(&height);
+        let Some(block) = self.block_at(height)?.filter(|_| is_held()) else { return Ok(()) };
+        if self.copy_snapshot(&self.archive, block)? || !is_held() {
+            return Ok(());
+        }
+        Err(damaged(format_args!("the snapshot at height {height} cannot be read")))
+    }
+
+    /// All nodes have the same bytes for one block, so the archive's must be the disk's. Says whether
+    /// the archive then holds it, which it does in cold storage too.
+    fn copy_snapshot(&self, archive: &Archive, block: Checkpoint) -> io::Result<bool> {
+        let mut own = from_disk(&self.disk, Kind::Snapshots, block);
+        let check = &mut |key, bytes: &[u8]| match own(key, &mut |_, _| Ok(()))? {
+            Some(own) if own != bytes => Err(wrong("snapshot")),
+            _ => Ok(()),
+        };
+        match archive.copy_snapshot(block, self.supply(Kind::Snapshots, block), check) {
+            Err(error) if is_cold(&error) => Ok(true),
+            copied => copied,
+        }
+    }
+
+    /// Checks and mends the archive's snapshots of `epoch`. Returns one that no copy could mend.
+    fn check_snapshots(&self, archive: &Archive, epoch: u64) -> io::Result<Option<Height>> {
+        let mut heights =
+            self.catalog.lock().as_ref().map_or(Vec::new(), Catalog::snapshot_heights);
+        heights.retain(|&height| self.disk.epochs().of(height) == epoch);
+        let mut unmended = None;
+        for height in heights {
+            let is_listed = |&it: &_| self.catalog.lock().iter().any(|all| all.lists_snapshot(it));
+            let Some(block) = self.block_at(height)?.filter(is_listed) else { continue };
+            if self.copy_snapshot(archive, block)? {
+                continue;
+            }
+            // The operator gives a snapshot up by deleting its manifest.
+            let mut series = archive.series(Kind::Snapshots, height, &[block])?;
+            if !matches!(series.get(0, &mut |_, _| Ok(())), Ok(None)) {
+                unmended.get_or_insert(height);
+            }
+        }
+        Ok(unmended)
+    }
+}
