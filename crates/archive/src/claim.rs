@@ -12,11 +12,11 @@ use keyturn_store::Preamble;
 
 use crate::errors::{damaged, if_present};
 use crate::index::IndexId;
-use crate::names::{self, GENESIS, MANIFESTS, NODES, PARTS};
+use crate::names::{self, GENESIS, MANIFESTS, NODES, PARTS, REFERENCES};
 use crate::{Archive, Kind, Lineage, if_intact, is_cold, is_loss, old_layout};
 
 /// What an archive has at its top, and what a file system puts there.
-const NAMES: [&str; 5] = [GENESIS, MANIFESTS, PARTS, NODES, "lost+found"];
+const NAMES: [&str; 6] = [GENESIS, MANIFESTS, PARTS, REFERENCES, NODES, "lost+found"];
 const OF_ANOTHER_NETWORK: &str = "the archive is of another network";
 
 /// Random bytes that a node leaves in its archive as `nodes/ID`, to know it again.

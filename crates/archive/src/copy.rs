@@ -5,7 +5,7 @@ use std::io;
 use keyturn_chain::{Body, Checkpoint, HeaderRun, Height, decode};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Manifest;
-use keyturn_storage::{Missing, without};
+use keyturn_storage::{Missing, ReferenceLog, without};
 
 use crate::{Archive, Bucket, Check, Kind, Supply, if_intact};
 
@@ -74,18 +74,20 @@ impl Archive {
     }
 
     /// Says whether the archive then holds all of the snapshot at `block`. Its manifest goes last, so
-    /// a snapshot that is listed has been whole.
+    /// a snapshot that is listed has been whole. The references that it names come from `log`.
     pub fn copy_snapshot(
         &self,
         block: Checkpoint,
-        mut supply: Supply<'_>,
+        (mut supply, log): (Supply<'_>, Option<&dyn ReferenceLog>),
         check: Check<'_>,
     ) -> io::Result<bool> {
         let series = (Kind::Snapshots, &[block][..]);
-        let mut chunks = 0;
+        let (mut chunks, mut references) = (0, 0);
         let check_manifest = &mut |key, bytes: &[u8]| {
             let manifest = decode::<Vec<u8>>(bytes).and_then(|part| decode::<Manifest>(&part));
-            chunks = manifest.map_err(|_| wrong("snapshot's manifest"))?.chunks();
+            let manifest = manifest.map_err(|_| wrong("snapshot's manifest"))?;
+            (chunks, references) =
+                (manifest.chunks(), manifest.log().map_or(0, |it| it.frontier.size()));
             check(key, bytes)
         };
         let held = self.series(series.0, block.height, series.1)?.get(0, check_manifest);
@@ -99,6 +101,9 @@ impl Archive {
         };
         if !self.fill(series, 1..=chunks.into(), supply, check)?.lacking.is_empty() {
             return Ok(false);
+        }
+        if let Some(log) = log.filter(|log| log.size() >= references) {
+            self.put_log(log, references)?;
         }
         self.fill(series, 0..1, Box::new(|_, _| Ok(Some(manifest.clone()))), check).map(|_| true)
     }

@@ -16,6 +16,7 @@ use keyturn_crypto::Hash;
 pub(crate) const GENESIS: &str = "genesis.json";
 pub(crate) const MANIFESTS: &str = "manifests";
 pub(crate) const PARTS: &str = "parts";
+pub(crate) const REFERENCES: &str = "references";
 /// Each node leaves its mark here.
 pub(crate) const NODES: &str = "nodes";
 const DIGEST_DIGITS: usize = 32;

@@ -251,7 +251,7 @@ impl Audit<'_> {
     }
 
     fn start_replay(&mut self, state: State) -> Result<(), Failure> {
-        let replay = Replay::new(self.source, state, self.genesis.epochs(), self.from);
+        let replay = Replay::new(self.source, (state, self.base), self.genesis.epochs(), self.from);
         self.replay = Some(replay.map_err(|fault| fault.at(self.from))?);
         Ok(())
     }

@@ -68,7 +68,7 @@ pub fn export(
     if selection.bodies && first == 0 {
         let block = Checkpoint { height: Height::GENESIS, hash: archive.network() };
         let accounts = node.supply(Kind::Snapshots, block);
-        match archive.copy_snapshot(block, accounts, &mut |_, _| Ok(())) {
+        match archive.copy_snapshot(block, (accounts, None), &mut |_, _| Ok(())) {
             Ok(false) => return Err(io::Error::other("the node lacks the genesis accounts")),
             Err(error) if !is_cold(&error) => return Err(error),
             _ => {}

@@ -41,7 +41,7 @@ pub(crate) struct Replay {
 impl Replay {
     pub fn new(
         source: &dyn Source,
-        state: State,
+        (state, snapshot): (State, Height),
         epochs: Epochs,
         counts_from: Height,
     ) -> Result<Self, Fault> {
@@ -50,7 +50,7 @@ impl Replay {
         let (changes, claims) = Default::default();
         let backings = Backing::standing_in(&state.governance().view()).collect();
         Ok(Self {
-            references: earlier_log::index_of(source, epochs, &state)?,
+            references: earlier_log::index_of(source, epochs, (&state, snapshot))?,
             state,
             pool,
             epochs,

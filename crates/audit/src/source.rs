@@ -5,7 +5,10 @@ use std::{io, iter};
 
 use borsh::BorshDeserialize;
 use keyturn_archive::{Archive, Catalog, Inventory, Kind, Location, Series};
-use keyturn_chain::{Body, Certificate, Checkpoint, Genesis, Handover, HeaderRun, Height};
+use keyturn_chain::merkle::Frontier;
+use keyturn_chain::{
+    Body, Certificate, Checkpoint, Genesis, Handover, HeaderRun, Height, LogEntry,
+};
 use keyturn_crypto::Hash;
 
 use crate::{Depth, Fault};
@@ -58,6 +61,11 @@ pub trait Source: Sync {
 
     /// The parts of one of those.
     fn snapshot(&self, height: Height) -> Stream<'_, Vec<u8>>;
+
+    /// The lasting references that one of those names, in pieces.
+    fn references(&self, _log: &Frontier) -> Stream<'_, Vec<LogEntry>> {
+        Box::new(iter::empty())
+    }
 }
 
 #[derive(Debug)]
@@ -186,5 +194,9 @@ impl Source for ArchiveSource {
 
     fn snapshot(&self, height: Height) -> Stream<'_, Vec<u8>> {
         self.stream(self.catalog.snapshot(height))
+    }
+
+    fn references(&self, log: &Frontier) -> Stream<'_, Vec<LogEntry>> {
+        self.stream(self.catalog.log(log, 0))
     }
 }

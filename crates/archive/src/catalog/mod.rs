@@ -80,6 +80,10 @@ impl Catalog {
         }
     }
 
+    pub(crate) fn copies(&self) -> &[Archive] {
+        &self.copies
+    }
+
     /// The first copy.
     pub fn archive(&self) -> &Archive {
         &self.copies[0]

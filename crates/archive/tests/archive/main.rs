@@ -5,6 +5,7 @@ mod clouds;
 mod excerpts;
 mod golden;
 mod index;
+mod references;
 mod series;
 mod sim;
 mod support;

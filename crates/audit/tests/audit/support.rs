@@ -116,7 +116,7 @@ impl Network {
             let header = self.blocks.iter().map(|it| &it.header).find(|it| it.height == height);
             let block = Checkpoint { height, hash: header.map_or(archive.network(), Header::hash) };
             let supply = checked(|key| Ok(parts.get(key as usize).map(encode)));
-            assert!(archive.copy_snapshot(block, supply, &mut |_, _| Ok(())).unwrap());
+            assert!(archive.copy_snapshot(block, (supply, None), &mut |_, _| Ok(())).unwrap());
         }
         for (run, blocks) in self.runs() {
             let (from, last) = (blocks[0].header.height.0, RunId::of(archive.epochs(), &run).last);

@@ -64,22 +64,20 @@ impl AuditArgs {
         if from.zip(to).is_some_and(|(from, to)| from > to) {
             return Err(failure(USAGE, "--from is above --to"));
         }
+        let checkpoint = match self.checkpoint {
+            None => source::checkpoint_for(&genesis, &self.genesis, None)?.unzip().0,
+            given => given,
+        };
         let source: Box<dyn Source> = match (self.node, self.archive) {
             (Some(url), _) => Box::new(NodeSource::connect(&url, self.patience.timeout)?),
             (None, location) => {
                 let location = location.expect("the command line names a source");
-                Box::new(
-                    ArchiveSource::through(&location, &genesis, self.checkpoint).code(BAD_INPUT)?,
-                )
+                Box::new(ArchiveSource::through(&location, &genesis, checkpoint).code(BAD_INPUT)?)
             }
         };
         let range = match self.part.zip(to) {
             Some((part, last)) => Some(part.of(last)),
             None => from.or(to).map(|_| Stretch { from: from.unwrap_or(Height(1)), to }),
-        };
-        let checkpoint = match self.checkpoint {
-            None => source::checkpoint_for(&genesis, &self.genesis, None)?.unzip().0,
-            given => given,
         };
         let options = Options { depth: self.depth, checkpoint, range };
         let report = keyturn_audit::audit(&genesis, &*source, options, &progress);

@@ -214,7 +214,7 @@ impl Workshop {
             keeps_certificates: config.retention.keep_certificates,
             scratch: home.data_dir(),
             mark: mark.into(),
-            catalog: None.into(),
+            memory: Default::default(),
         })
     }
 }

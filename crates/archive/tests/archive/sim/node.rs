@@ -68,7 +68,7 @@ impl Node {
             keeps_certificates: number % 2 == 1,
             scratch: "unused".into(),
             mark: Mark::Drawn(Hash([number as u8; 32])).into(),
-            catalog: None.into(),
+            memory: Default::default(),
         });
         let reconciler = Reconciler::new(settings(seed), BTreeMap::new(), Vec::new());
         Self { number, history, kept_epochs, disk, reconciler, jobs: Vec::new(), worker }

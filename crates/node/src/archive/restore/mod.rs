@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use keyturn_archive::{Archive, Catalog, Kind, Lineage, Location, is_cold, is_loss, verified_body};
 use keyturn_chain::{Certificate, Checkpoint, Genesis, Height, Schedule, decode};
 use keyturn_ledger::{Manifest, Restore};
-use keyturn_storage::{ChainReader, ChainWriter, Proofs};
+use keyturn_storage::{ChainReader, ChainWriter, LogSegment, Proofs};
 use keyturn_store::{ChainStore, Salvage};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::Serialize;
@@ -48,6 +48,8 @@ pub fn restore(home: &Home, copies: &[Location], progress: &dyn Fn(String)) -> R
     let mut store =
         ChainStore::open_to_mend(home.dir(), &data, &genesis, &mut |it| spares.committee(it))?;
     let salvage = spares.salvage;
+    let checkpoint = home.checkpoint(&genesis, &config, &store)?;
+    checkpoint.map_or(Ok(()), |block| archive.follow(block))?;
     store.anchor()?.map_or(Ok(()), |anchor| archive.follow(anchor.block()))?;
     archive.follow_own(|epoch| store.end_of(epoch).ok())?;
     let mut spares = Spares::new(&archive, salvage);
@@ -59,7 +61,6 @@ pub fn restore(home: &Home, copies: &[Location], progress: &dyn Fn(String)) -> R
     );
     // Its first start would take the bodies of a short chain for a sign that it has kept all.
     home.require_retention(&store, &config)?;
-    let checkpoint = home.checkpoint(&genesis, &config, &store)?;
     let trusted = Trusted { checkpoint, anchor: store.anchor()? };
     let Taken { schedule, last, loss, unmended } =
         restore_headers(&mut spares, &genesis, &trusted, &mut store, progress)?;
@@ -146,7 +147,10 @@ fn restore_state(
     heights.sort();
     let mut take = |at: Height| {
         if store.snapshots().contains(&at) {
-            return Ok(at);
+            let manifest = store.snapshot_part(at, 0)?.context("it was just read")?;
+            let restored = restore_references(archive, store, &decode(&manifest)?).map(|()| at);
+            return restored
+                .with_context(|| format!("cannot take the references up to block {at}"));
         }
         progress(format!("the snapshot at height {at}"));
         let restored = restore_snapshot(archive, genesis, store, at).map(|()| at);
@@ -188,11 +192,32 @@ fn restore_snapshot(
         draft.append(&part).map(|()| part).map_err(anyhow::Error::from)
     };
     let mut state = Restore::new(genesis, decode(&next()?)?, header.as_ref())?;
+    restore_references(archive, store, state.manifest())?;
     for index in 0..state.manifest().chunks() {
         state.add(index, &next()?)?;
     }
     state.finish()?;
     Ok(draft.finish()?)
+}
+
+/// Takes what the node lacks of the log that a snapshot names, or cannot read.
+fn restore_references(archive: &Catalog, store: &ChainStore, manifest: &Manifest) -> Result<()> {
+    let (Some(wanted), log) = (manifest.log(), store.references()) else { return Ok(()) };
+    let (size, held) = (wanted.frontier.size(), log.size());
+    let is_intact = |number| log.entries(LogSegment::indexes(number, held)).is_ok();
+    let is_held = |number| LogSegment::indexes(number, size).end <= held && is_intact(number);
+    if let Some(first) = (0..LogSegment::count(size)).find(|&number| !is_held(number)) {
+        for (number, entries) in (first..).zip(archive.log(&wanted.frontier, first)?) {
+            let (own, entries) = (LogSegment::indexes(number, held), entries?);
+            let replacement = entries.get(..own.count()).filter(|it| !it.is_empty());
+            if let Some(replacement) = replacement.filter(|_| !is_intact(number)) {
+                log.mend(number, replacement)?;
+            }
+            log.append(number * LogSegment::ENTRIES, &entries)?;
+        }
+    }
+    ensure!(log.confirm(manifest.height(), &wanted.frontier)?, "the node's log stays damaged");
+    Ok(log.sync()?)
 }
 
 /// Has the store forget the damaged bodies of `epoch`. Says whether it still has them all.

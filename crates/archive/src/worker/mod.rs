@@ -1,11 +1,12 @@
 //! Carries out the reconciler's jobs on a node's archive. Several may run at once.
 
+mod snapshots;
+
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
 
-use keyturn_chain::{
-    Ballot, Certificate, Checkpoint, Genesis, HeaderRun, Height, Schedule, decode,
-};
+use keyturn_chain::{Ballot, Certificate, Checkpoint, Genesis, HeaderRun, Schedule, decode};
 use keyturn_history::{Assignment, Checked, Job, Lack, Outcome, Survey, Witnesses};
 use keyturn_storage::{ChainReader, Proofs, damaged};
 use parking_lot::Mutex;
@@ -30,8 +31,16 @@ pub struct Worker<D> {
     /// A directory in which an index can be sorted.
     pub scratch: PathBuf,
     pub mark: Mutex<Mark>,
+    pub memory: Memory,
+}
+
+/// What one job leaves for later ones.
+#[derive(Default)]
+pub struct Memory {
     /// As the last survey read it.
-    pub catalog: Mutex<Option<Catalog>>,
+    catalog: Mutex<Option<Catalog>>,
+    /// How many entries of the log of references a job has seen to.
+    references: AtomicU64,
 }
 
 /// Turns the error for a cold object into `None`, and takes note of it.
@@ -85,7 +94,7 @@ impl<D: ChainReader + Lineage> Worker<D> {
         *self.mark.lock() = Mark::Left(mark.id());
         let catalog = Catalog::read(vec![archive], &self.genesis)?;
         let survey = catalog.survey()?;
-        *self.catalog.lock() = Some(catalog);
+        *self.memory.catalog.lock() = Some(catalog);
         Ok(survey)
     }
 
@@ -145,6 +154,7 @@ impl<D: ChainReader + Lineage> Worker<D> {
         }
         unless_cold(self.put_manifest(&archive, &run, &schedule), &mut checked)?;
         if matches!(job, Job::Mend(_)) {
+            self.check_references(&archive, epoch)?;
             checked.lack.snapshot = self.check_snapshots(&archive, epoch)?.map(|height| {
                 format!("the snapshot at height {height} is damaged, and no copy has it")
             });
@@ -213,56 +223,5 @@ impl<D: ChainReader + Lineage> Worker<D> {
             })?;
         }
         archive.put_run(run, |found| found.verify(schedule).is_ok())
-    }
-
-    fn block_at(&self, height: Height) -> io::Result<Option<Checkpoint>> {
-        match height {
-            Height::GENESIS => Ok(Some(Checkpoint { height, hash: self.archive.network() })),
-            _ => Ok(self.disk.header(height)?.as_ref().map(Checkpoint::of)),
-        }
-    }
-
-    fn upload_snapshot(&self, height: Height) -> io::Result<()> {
-        let is_held = || self.disk.snapshots().contains(&height);
-        let Some(block) = self.block_at(height)?.filter(|_| is_held()) else { return Ok(()) };
-        if self.copy_snapshot(&self.archive, block)? || !is_held() {
-            return Ok(());
-        }
-        Err(damaged(format_args!("the snapshot at height {height} cannot be read")))
-    }
-
-    /// All nodes have the same bytes for one block, so the archive's must be the disk's. Says whether
-    /// the archive then holds it, which it does in cold storage too.
-    fn copy_snapshot(&self, archive: &Archive, block: Checkpoint) -> io::Result<bool> {
-        let mut own = from_disk(&self.disk, Kind::Snapshots, block);
-        let check = &mut |key, bytes: &[u8]| match own(key, &mut |_, _| Ok(()))? {
-            Some(own) if own != bytes => Err(wrong("snapshot")),
-            _ => Ok(()),
-        };
-        match archive.copy_snapshot(block, self.supply(Kind::Snapshots, block), check) {
-            Err(error) if is_cold(&error) => Ok(true),
-            copied => copied,
-        }
-    }
-
-    /// Checks and mends the archive's snapshots of `epoch`. Returns one that no copy could mend.
-    fn check_snapshots(&self, archive: &Archive, epoch: u64) -> io::Result<Option<Height>> {
-        let mut heights =
-            self.catalog.lock().as_ref().map_or(Vec::new(), Catalog::snapshot_heights);
-        heights.retain(|&height| self.disk.epochs().of(height) == epoch);
-        let mut unmended = None;
-        for height in heights {
-            let is_listed = |&it: &_| self.catalog.lock().iter().any(|all| all.lists_snapshot(it));
-            let Some(block) = self.block_at(height)?.filter(is_listed) else { continue };
-            if self.copy_snapshot(archive, block)? {
-                continue;
-            }
-            // The operator gives a snapshot up by deleting its manifest.
-            let mut series = archive.series(Kind::Snapshots, height, &[block])?;
-            if !matches!(series.get(0, &mut |_, _| Ok(())), Ok(None)) {
-                unmended.get_or_insert(height);
-            }
-        }
-        Ok(unmended)
     }
 }
