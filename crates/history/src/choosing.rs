@@ -178,8 +178,9 @@ impl Reconciler {
 
     /// It is `None` if the disk has nothing that the archive lacks of `epoch`.
     fn mend_pause(&self, epoch: u64, lack: &Lack, disk: &Disk) -> Option<Duration> {
-        let Missing { bodies, signatures } = &lack.heights;
-        let come = [bodies & &disk.stock.bodies, signatures & &disk.stock.signed];
+        let come = lack.supplied_by(disk);
+        let (come, Missing { bodies, signatures }) =
+            ([come.bodies, come.signatures], &lack.heights);
         let has_certificates = disk.certificates_from <= self.settings.epochs.first_header(epoch);
         let has_all = come.iter().zip([bodies, signatures]).any(|(a, b)| !a.is_empty() && a == b);
         if has_all || (lack.certificates && has_certificates) {

@@ -125,6 +125,12 @@ impl Lack {
         self.cause(false).is_none() && !self.certificates
     }
 
+    /// What `disk` has of it.
+    pub(crate) fn supplied_by(&self, disk: &Disk) -> Missing {
+        let Missing { bodies, signatures } = &self.heights;
+        Missing { bodies: bodies & &disk.stock.bodies, signatures: signatures & &disk.stock.signed }
+    }
+
     pub(crate) fn cause(&self, forgoes_signatures: bool) -> Option<&str> {
         let signatures = self.signatures.as_deref().filter(|_| !forgoes_signatures);
         self.bodies.as_deref().or(signatures).or(self.snapshot.as_deref())

@@ -8,11 +8,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keyturn_chain::{Epochs, Height};
-use keyturn_storage::without;
+use keyturn_storage::{Missing, without};
 use rangemap::RangeSet;
 
 use crate::retries::Retries;
-use crate::{Checked, Job, Lack, Outcome, Root, Span, Survey};
+use crate::{Checked, Disk, Job, Lack, Outcome, Root, Span, Survey};
 
 #[derive(Debug, Clone, Copy)]
 pub struct Settings {
@@ -155,8 +155,8 @@ impl Reconciler {
         is_news
     }
 
-    /// Takes the outcome of a job that it has [begun](Self::begin).
-    pub fn finish(&mut self, now: Duration, job: Job, outcome: Outcome) -> Verdict {
+    /// Takes the outcome of a job that it has [begun](Self::begin). `disk` is as it is after the job.
+    pub fn finish(&mut self, now: Duration, job: Job, outcome: Outcome, disk: &Disk) -> Verdict {
         if self.begun.remove(&job).expect("the job was begun") == Progress::Void {
             return Verdict::Unchanged;
         }
@@ -180,7 +180,7 @@ impl Reconciler {
                 }
                 Verdict::Unchanged
             }
-            Outcome::Checked(checked) => self.on_checked(now, job, *checked),
+            Outcome::Checked(checked) => self.on_checked(now, job, *checked, disk),
         };
         self.retries.note_success(job);
         verdict
@@ -205,7 +205,7 @@ impl Reconciler {
         epoch.map_or(Verdict::Unchanged, |span| Verdict::Withdraw(span.epochs()))
     }
 
-    fn on_checked(&mut self, now: Duration, job: Job, checked: Checked) -> Verdict {
+    fn on_checked(&mut self, now: Duration, job: Job, checked: Checked, disk: &Disk) -> Verdict {
         let Checked { root, mut lack, is_cold, has_written, has_met_damage } = checked;
         let span = job.span().expect("only spans are checked");
         let earlier = self.lack(span).cloned().unwrap_or_default();
@@ -224,13 +224,17 @@ impl Reconciler {
         self.damage_found += u64::from(is_damaged && !was_counted);
 
         let has_new_holes = lack.bodies.is_some() && earlier.bodies.is_none();
+        // A peer may have brought a body since the job looked for it.
+        let has_more = lack.supplied_by(disk) != Missing::default();
         self.roots.extend(root.map(|root| (span, root)));
         self.cold.remove(&span);
         self.cold.extend(is_cold.then_some(span));
         self.note(now, span, lack);
         match job {
             Job::Merge(_) => Verdict::Unchanged,
-            Job::Release(epoch) if !is_cold && !has_new_holes => Verdict::Release(epoch),
+            Job::Release(epoch) if !is_cold && !has_new_holes && !has_more => {
+                Verdict::Release(epoch)
+            }
             _ if is_cold || has_new_holes || has_written => Verdict::Withdraw(span.epochs()),
             _ => Verdict::Unchanged,
         }

@@ -110,11 +110,12 @@ impl Shell {
 
     fn finish(&mut self, node: &Handle, origin: Instant, finished: Finished) -> io::Result<()> {
         let Finished { job, outcome, at, may_resume } = finished;
+        let disk = look_at_disk(node);
         let mut reconciler = self.state.reconciler();
         let root_of = |known: &Reconciler| Some((job.span()?, known.root(job.span()?)?));
         let failure_of = |known: &Reconciler| known.failure().map(str::to_owned);
         let (earlier_root, earlier_failure) = (root_of(&reconciler), failure_of(&reconciler));
-        let verdict = reconciler.finish(origin.elapsed(), job, outcome);
+        let verdict = reconciler.finish(origin.elapsed(), job, outcome, &disk);
         let (root, failure) = (root_of(&reconciler), failure_of(&reconciler));
         let lack = job.span().map(|span| (span, reconciler.lack(span).cloned()));
         let stock = reconciler.stock();

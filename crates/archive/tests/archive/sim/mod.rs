@@ -363,7 +363,10 @@ fn no_mix_of_faults_writers_and_forks_loses_or_mixes_history() {
     let (first, end) =
         named.as_deref().map_or(Some(("0", "24")), |it| it.split_once("..")).unwrap();
     let mut drawn = BTreeSet::new();
-    for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {
+    // In seed 57, a peer brings a body between the reading back of its epoch and the pruning.
+    for seed in
+        (first.parse().unwrap()..end.parse::<u64>().unwrap()).chain(named.is_none().then_some(57))
+    {
         let thread = std::thread::Builder::new().name(format!("seed {seed}"));
         drawn.extend(thread.spawn(move || run(seed)).unwrap().join().unwrap());
     }

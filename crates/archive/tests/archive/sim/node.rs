@@ -114,7 +114,7 @@ impl Node {
         self.jobs[at].turn.send(()).unwrap();
         let outcome = self.jobs[at].parked.recv().expect("the job has panicked")?;
         let ended = self.jobs.remove(at);
-        let verdict = self.reconciler.finish(now, ended.job, outcome);
+        let verdict = self.reconciler.finish(now, ended.job, outcome, &self.look());
         Some((ended, verdict))
     }
 
