@@ -2,6 +2,7 @@
 //!
 //! `scripts/fuzz` runs them under libFuzzer. The tests here run only their seeds.
 
+pub mod archives;
 pub mod messages;
 pub mod proof_files;
 pub mod signing_record;
@@ -13,7 +14,8 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 4] = [
+pub const TARGETS: [Target; 5] = [
+    Target { name: "archives", check: archives::check, seeds: archives::seeds },
     Target { name: "messages", check: messages::check, seeds: messages::seeds },
     Target { name: "proof_files", check: proof_files::check, seeds: proof_files::seeds },
     Target { name: "signing_record", check: signing_record::check, seeds: signing_record::seeds },
