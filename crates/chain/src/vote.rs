@@ -67,7 +67,19 @@ impl Vote {
         id: ValidatorId,
         signer: &keyturn_crypto::Signer,
     ) -> Self {
-        let signatures = signer.sign(network, &Bound { committee, statement });
+        Self::sign_showing(network, committee, statement, id, signer, None)
+    }
+
+    /// The same, and it shows `grounds` to whoever keeps the keys.
+    pub fn sign_showing(
+        network: &Hash,
+        committee: Hash,
+        statement: Statement,
+        id: ValidatorId,
+        signer: &keyturn_crypto::Signer,
+        grounds: Option<&[u8]>,
+    ) -> Self {
+        let signatures = signer.sign_showing(network, &Bound { committee, statement }, grounds);
         Self { signer: id, statement, signatures }
     }
 }

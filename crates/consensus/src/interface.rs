@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::{Height, Occupant, Round, Schedule, ValidatorId, Vote};
+use keyturn_chain::{Height, Occupant, Round, Schedule, Statement, ValidatorId, Vote};
 use keyturn_crypto::{Hash, Scheme};
 
-use crate::{Certified, PartlyPrepared, SeatIds, Signer, Unrivalled, VerifiedAnswer};
+use crate::{
+    Certified, PartlyPrepared, SeatIds, Signer, Unrivalled, VerifiedAnswer, VoteRequest, Warrant,
+};
 
 /// What a process knows when it starts.
 #[derive(Debug)]
@@ -101,6 +103,12 @@ pub enum Input {
     StrangeKeys(Vec<Hash>),
     /// Its signer has started again, and has these ids now.
     Ids(SeatIds),
+    /// The guard has signed what an [`Action::Sign`] asked for, and that is on disk.
+    Signed(Vote),
+    /// The keys gave no signature for that.
+    Unsigned(Statement),
+    /// The guard does not sign that under this warrant.
+    Refused(Statement, Warrant),
     /// Sign no further vote.
     Stop,
 }
@@ -109,8 +117,8 @@ pub enum Input {
 /// action, or of any later one, leaves the node or counts toward a certificate (rule 6).
 #[derive(Debug, Clone)]
 pub enum Action {
-    /// Write this new vote or proposal to the signing record, and then send it to every validator.
-    Cast(Vote),
+    /// Have the guard sign and record this, send it to every validator, and tell the core the outcome.
+    Sign(VoteRequest),
     /// Write this vote, which an earlier process signed, back into the record.
     Adopt(Vote),
     /// Write this certificate to the record.
@@ -119,8 +127,6 @@ pub enum Action {
     MarkLost(bool),
     /// Apply [`SeatIds::forget_earlier`] to the guard's ids.
     ForgetEarlierIds,
-    /// The record no longer needs what is below this height.
-    DiscardBelow(Height),
     /// The node is now in this round. `prepared` says that a prepare certificate ended the last.
     Enter { round: Round, prepared: bool },
 }

@@ -1,6 +1,6 @@
 //! All that decides what a validator signs. The protocol is Simplex, one height at a time.
 //!
-//! The [`Core`] takes an [`Input`] and returns [`Action`]s. It alone holds the [`Signer`], and it
+//! The [`Core`] takes an [`Input`] and returns [`Action`]s. It alone asks for votes to be signed, and it
 //! knows no clock, peer or batch. Its caller chooses when to give up on a round, which block to
 //! propose and whom to ask. No such choice can make it sign against the rules.
 //!
@@ -14,7 +14,10 @@ mod machine;
 mod restart;
 mod voting;
 
-pub use guard::{Allowed, Refusal, Seat, SeatIds, Signer, Warrant, verdict};
+pub use guard::{
+    Allowed, AnswerRequest, NoticeRequest, Refusal, Seat, SeatIds, Signer, VoteRequest, Warrant,
+    keeps_from, notice_verdict, verdict,
+};
 pub use interface::{Action, Guarding, Input, NextSeat, Proposal, Standing, Start, Unused};
 pub use machine::Core;
 pub use restart::{

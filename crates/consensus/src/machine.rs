@@ -1,17 +1,18 @@
-//! Takes each input to its rule, and signs what the rules then call for.
+//! Takes each input to its rule, and asks for the signatures that the rules then call for.
 
 use std::sync::Arc;
 
+use keyturn_chain::control::{Notice, UnsignedNotice, Word};
 use keyturn_chain::{Ballot, Height, Round, SeatId, Statement, ValidatorId, Vote};
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, Keys};
 
-use crate::guard::OwnVotes;
-use crate::restart::seating::{Seating, seating_of, standing_without};
+use crate::guard::{OwnVotes, Signatory};
+use crate::restart::seating::{Seating, seating_of};
 use crate::restart::{Occasion, PastVotes, Restart, Scene, SeatClaim};
 use crate::voting::OpenHeight;
 use crate::{
-    Action, Answer, Guarding, Input, Inquiry, NextSeat, Proposal, Report, Seat, Signer, Standing,
-    Start, Warrant,
+    Action, AnswerRequest, Guarding, Input, Inquiry, NextSeat, NoticeRequest, Proposal, Report,
+    Signer, Standing, Start, VoteRequest, Warrant,
 };
 
 /// One process of one validator. It signs nothing until its first [`Input::Open`].
@@ -25,8 +26,6 @@ pub struct Core {
     /// Whether it holds a whole suite of keys at the open height, or why not.
     keys: Result<(), Standing>,
     holds_registered_keys: bool,
-    /// Statements of the open height that the rules called for while the signer failed, in order.
-    unsigned: Vec<Statement>,
     stopping: bool,
 }
 
@@ -44,7 +43,6 @@ impl Core {
             open: None,
             keys: Err(Standing::CatchingUp),
             holds_registered_keys: false,
-            unsigned: Vec::new(),
             stopping: false,
         }
     }
@@ -60,18 +58,28 @@ impl Core {
                 let last = open.take();
                 let open = open.insert(OpenHeight::new(height, schedule));
                 self.restart.on_open(last.as_ref(), open, occupant);
-                self.unsigned.clear();
                 self.find_keys(Occasion::Height(last.as_ref()), &mut actions);
             }
             (Input::Keys(signer), _) => {
                 self.signer = signer;
+                self.own.on_keys();
                 self.find_keys(Occasion::Keys, &mut actions);
             }
             (Input::LaterCommittee(first), _) => self.restart.on_later_committee(first),
             (Input::StrangeKeys(keys), _) => self.restart.on_strange_keys(keys),
             (Input::Ids(ids), _) => self.restart.on_ids(ids),
             (Input::Stop, _) => self.stopping = true,
+            (Input::Signed(vote), _) => self.own.on_signed(vote),
+            (Input::Refused(statement, warrant), _) => self.own.on_refused(statement, warrant),
             (_, None) => {}
+            (Input::Unsigned(statement), Some(open)) => {
+                if self.own.on_unsigned(statement)
+                    && statement.height == open.height
+                    && self.keys.is_ok()
+                {
+                    self.keys = Err(Standing::MissingKey(open.committee().suite.schemes()[0]));
+                }
+            }
             (Input::Certificate(held), Some(open)) => {
                 open.on_certificate(held, false, &mut actions)
             }
@@ -105,46 +113,48 @@ impl Core {
             (Input::Resume, Some(open)) => self.restart.on_resume(open),
         }
         if let Some(open) = &self.open {
+            self.own.give_up_below(open.height);
             self.restart.conclude(&mut Scene { open, own: &mut self.own, actions: &mut actions });
         }
-        if self.is_voting()
-            && let Some(open) = &mut self.open
-        {
-            open.take_part(&self.own, &mut actions);
-            let earlier = std::mem::take(&mut self.unsigned);
-            for statement in earlier.into_iter().chain(open.commits()).chain(wanted) {
-                // Rules 2 to 4: one prepare a round, and only the first of commit and skip.
-                if self.own.allows(&statement) {
-                    self.sign(statement, &mut actions);
-                }
-            }
+        if self.is_voting() {
+            self.vote(wanted, &mut actions);
         }
         actions
     }
 
-    /// The only place where a vote or a proposal is signed.
-    ///
-    /// What the signer fails on is asked for again, before anything else, once the keys are back.
-    /// The quorum may need that vote, and a signer whose reply was lost refuses any that conflicts.
-    fn sign(&mut self, statement: Statement, actions: &mut Vec<Action>) {
-        if self.keys.is_ok() {
-            let seat = self.seat().expect("a voter is a member");
-            match self.signer.vote(seat, statement) {
-                Ok(vote) => return self.own.cast(vote, actions),
-                Err(missing) => self.keys = Err(standing_without(missing)),
+    /// The only place that asks for a vote or a proposal to be signed.
+    fn vote(&mut self, wanted: Vec<Statement>, actions: &mut Vec<Action>) {
+        let warrant = self.warrant().expect("a voter has a warrant");
+        let open = self.open.as_mut().expect("a voter has an open height");
+        open.take_part(&self.own, actions);
+        for statement in self.own.take_due(warrant).into_iter().chain(open.commits()).chain(wanted)
+        {
+            // Rules 2 to 4: one prepare a round, and only the first of commit and skip.
+            if self.own.allows(&statement) {
+                self.own.on_asked(statement);
+                let by = self.signatory().expect("a voter is a validator");
+                actions.push(Action::Sign(VoteRequest { by, statement, warrant }));
             }
         }
-        if !self.unsigned.contains(&statement) {
-            self.unsigned.push(statement);
-        }
+    }
+
+    /// A notice for the blocks from the open height on, by `keys` or else by those in the committee.
+    pub fn notice(&self, word: Word, keys: Option<&Keys>) -> Option<NoticeRequest> {
+        let (by, open) = (self.signatory()?, self.open.as_ref()?);
+        let keys = keys.or_else(|| Some(&by.seat(open.height)?.member.keys))?.clone();
+        let notice = Notice { after: open.height.back(1), word };
+        let notice =
+            UnsignedNotice { validator: by.validator, suite: open.committee().suite, notice };
+        Some(NoticeRequest { by, keys, notice })
     }
 
     /// Answers a peer in any standing, if it holds its keys. `shown` is all that this node holds of
     /// the asker's votes. Like a vote, the answer leaves only once earlier writes are on disk.
-    pub fn answer(&self, inquiry: Inquiry, shown: Vec<Vote>) -> Option<Answer> {
+    pub fn answer(&self, inquiry: Inquiry, shown: Vec<Vote>) -> Option<AnswerRequest> {
         // A liar could pass this node's own inquiry back to it, and its answer would show a twin.
         let is_own = inquiry.nonce == self.inquiry().nonce;
-        let seat = self.seat().filter(|_| self.keys.is_ok() && !is_own)?;
+        let by = self.signatory().filter(|_| self.keys.is_ok() && !is_own)?;
+        let seat = by.seat(self.height())?;
         // The asker's rule R3 takes a voter to have signed nothing higher. A copy of this validator
         // only wants to know whether this process signs (rule R4).
         let is_copy = inquiry.about == self.validator;
@@ -158,7 +168,7 @@ impl Core {
             record_lost: self.is_record_lost() || self.is_below_own_vote(),
             shown,
         };
-        self.signer.answer(seat, report).ok()
+        Some(AnswerRequest { by, report })
     }
 
     /// Whether this validator has signed above the open height, which so has committed already.
@@ -166,10 +176,9 @@ impl Core {
         self.height() < self.own.newest()
     }
 
-    fn seat(&self) -> Option<Seat<'_>> {
-        let open = self.open.as_ref()?;
-        let member = open.committee().member(self.validator?)?;
-        Some(Seat { network: open.schedule.network(), committee: open.committee().hash(), member })
+    fn signatory(&self) -> Option<Signatory> {
+        let (validator, schedule) = (self.validator?, self.open.as_ref()?.schedule.clone());
+        Some(Signatory { signer: self.signer.clone(), schedule, validator })
     }
 
     fn find_keys(&mut self, occasion: Occasion<'_>, actions: &mut Vec<Action>) {
@@ -248,9 +257,14 @@ impl Core {
         last.filter(|own| matches!(own.statement.ballot, Ballot::Commit(_)))
     }
 
-    /// Whether it has signed a ballot of this `kind` in the current round.
+    /// What it has signed at the open height, or has asked its guard to.
+    pub fn statements(&self) -> impl Iterator<Item = Statement> {
+        self.own.statements().filter(|own| own.height == self.height())
+    }
+
+    /// Whether one of its [`Self::statements`] is a ballot of this `kind` in the current round.
     pub fn has_signed(&self, kind: fn(Ballot) -> bool) -> bool {
-        self.signed().any(|own| own.statement.round == self.round() && kind(own.statement.ballot))
+        self.statements().any(|own| own.round == self.round() && kind(own.ballot))
     }
 
     /// Whether it may sign a justified proposal in the current round.

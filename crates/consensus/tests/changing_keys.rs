@@ -52,7 +52,7 @@ fn votes_by_the_keys_that_it_is_to_replace_are_not_held_against_a_process() {
     process.give_keys([OTHER_KEY]);
     process.pass(6, true);
     assert!(process.core.is_settled() && !process.core.is_record_lost());
-    assert_eq!(process.core.signed().count(), 0);
+    assert_eq!(process.core.statements().count(), 0);
 }
 
 #[test]

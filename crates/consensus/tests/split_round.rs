@@ -51,7 +51,7 @@ fn an_unrivalled_block_justifies_only_itself_and_no_commit_vote() {
         core.step(Input::Unrivalled(unrivalled(&SPLIT)[0]));
         core.step(Input::Proposed(Proposal { round: Round(1), block, prepared }));
         core.step(Input::Valid(block));
-        Vec::from_iter(core.signed().map(|own| (own.statement.round, own.statement.ballot)))
+        Vec::from_iter(core.statements().map(|own| (own.round, own.ballot)))
     };
     assert_eq!(signed_for(X, Some(Round(0))), [(Round(1), Prepare(X))]);
     assert_eq!(signed_for(Y, Some(Round(0))), []);

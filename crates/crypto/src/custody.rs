@@ -9,13 +9,13 @@ pub trait Custodian: Send + Sync {
     /// One signature on `message` by each of `keys`, end to end.
     fn sign(&self, keys: &[&PublicKey], message: &[u8]) -> Result<Vec<u8>, Unsigned>;
 
-    /// The same for a `message` that holds only the digest of a statement. One that signs only some
-    /// statements can look at `_fields`, which are the statement's, encoded.
-    fn sign_digest(
+    /// The same, for one that signs only some statements. It can look at `_grounds`: the fields behind
+    /// a digest, or a vote's warrant.
+    fn sign_shown(
         &self,
         keys: &[&PublicKey],
         message: &[u8],
-        _fields: &[u8],
+        _grounds: &[u8],
     ) -> Result<Vec<u8>, Unsigned> {
         self.sign(keys, message)
     }

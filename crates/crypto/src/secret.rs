@@ -100,14 +100,14 @@ impl Signer {
         self.sign_showing(network, statement, None)
     }
 
-    /// If `statement` is a digest, a custodian is shown the `fields` behind it.
-    pub(crate) fn sign_showing(
+    /// Also shows a custodian `grounds`, which are not signed. See [`Custodian::sign_shown`].
+    pub fn sign_showing(
         &self,
         network: &Hash,
         statement: &impl Signable,
-        fields: Option<&[u8]>,
+        grounds: Option<&[u8]>,
     ) -> Signatures {
-        self.sign_bytes(&signed_bytes(network, self.suite, statement), fields)
+        self.sign_bytes(&signed_bytes(network, self.suite, statement), grounds)
             .inspect_err(|cause| fail_attempt(cause.clone()))
             .unwrap_or_default()
     }
@@ -117,7 +117,7 @@ impl Signer {
         self.sign_bytes(message, None)
     }
 
-    fn sign_bytes(&self, message: &[u8], fields: Option<&[u8]>) -> Result<Signatures, Unsigned> {
+    fn sign_bytes(&self, message: &[u8], grounds: Option<&[u8]>) -> Result<Signatures, Unsigned> {
         // A custodian gets all its keys in one call, which is one round trip.
         let are_together = |a: &SecretKey, b: &SecretKey| match (&a.0.1, &b.0.1) {
             (Private::InCustody(a), Private::InCustody(b)) => Arc::ptr_eq(a, b),
@@ -129,8 +129,8 @@ impl Signer {
                 Private::InMemory(_, private) => private.sign(message),
                 Private::InCustody(custodian) => {
                     let keys = Vec::from_iter(keys.iter().map(SecretKey::public));
-                    match fields {
-                        Some(fields) => custodian.sign_digest(&keys, message, fields)?,
+                    match grounds {
+                        Some(grounds) => custodian.sign_shown(&keys, message, grounds)?,
                         None => custodian.sign(&keys, message)?,
                     }
                 }

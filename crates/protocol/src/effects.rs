@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keyturn_chain::ValidatorId;
 
+use crate::gated::Waiting;
 use crate::{Consensus, Event, Gated, Input, Message, Outgoing, Peer, Ready, Record, Task, To};
 
 pub const EVERYONE: To = To::Validators { first: None };
@@ -44,7 +45,11 @@ impl Effects {
 
     /// Sends once all that was recorded so far is on disk.
     pub fn send_after_sync(&mut self, to: To, message: Consensus) {
-        self.gated().outbox.push(Outgoing { to, message: Message::Consensus(message) });
+        self.after_sync(Waiting::Send(to, message));
+    }
+
+    pub(crate) fn after_sync(&mut self, waiting: Waiting) {
+        self.gated().waiting.push(waiting);
     }
 
     /// Sends a recorded statement of `me` to `hearers`. This node too counts it only once it is on
@@ -53,7 +58,7 @@ impl Effects {
         for to in hearers {
             self.send_after_sync(to, statement.clone());
         }
-        self.gated().own.push(Input::Message(Peer::Validator(me), statement));
+        self.after_sync(Waiting::Input(Input::Message(Peer::Validator(me), statement)));
     }
 
     pub fn record(&mut self, record: Record) {

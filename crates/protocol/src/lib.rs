@@ -7,6 +7,7 @@
 mod broadcast;
 mod effects;
 pub mod executor;
+mod gated;
 mod message;
 mod ready;
 mod replica;
@@ -15,10 +16,11 @@ mod task;
 pub mod wiring;
 
 pub use broadcast::Item;
+pub use gated::{Gated, Released, Signing};
 pub use keyturn_ledger::{BatchRef, Block};
 pub use keyturn_mempool::{Draft, OfferName, Peer};
 pub use keyturn_storage::{Log, Record, Recovered};
 pub use message::{Cargo, Consensus, Feed, Message, Outgoing, Proposal, To, Want};
-pub use ready::{Gated, Ready, Released};
+pub use ready::Ready;
 pub use replica::*;
 pub use task::{Dating, Done, Task, Tip, Verdict};

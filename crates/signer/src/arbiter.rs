@@ -7,10 +7,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Height, Statement, Vote};
+use keyturn_consensus::notice_verdict;
 use keyturn_crypto::{Hash, PublicKey, Signatures, Signer};
 use serde::{Deserialize, Serialize};
 
 use crate::link::ProcessId;
+use crate::policy::Subject;
 use crate::{Guard, GuardLog, Guarded, Role, policy};
 
 /// A node asks five times a second. One that is silent for this long gives way to a standby.
@@ -92,7 +94,7 @@ impl<L: GuardLog> Arbiter<L> {
     /// guard and `last_served` may be from a backup.
     pub fn new(now: Duration, guard: Guard<L>, last_served: Option<Served>) -> Self {
         Self {
-            home_since: newest_height(guard.votes()),
+            home_since: guard.newest(),
             guard,
             last_served,
             has_guard: false,
@@ -166,7 +168,7 @@ impl<L: GuardLog> Arbiter<L> {
                 self.start_time = self.start_time.saturating_mul(2);
             }
             (self.last_served, self.contested, self.next_in_line) = (Some(asker), None, None);
-            self.taken_at = self.newest_height();
+            self.taken_at = self.guard.newest();
             if has_rival && !is_restart {
                 self.home_since = self.taken_at;
             }
@@ -181,7 +183,7 @@ impl<L: GuardLog> Arbiter<L> {
         }
         if matches!(self.claim, Some(Claim::Serving { is_stuck: false, .. })) {
             self.contested = None;
-            if self.newest_height() > self.taken_at.next() {
+            if self.guard.newest() > self.taken_at.next() {
                 (self.start_time, self.patience) = (FIRST_START_TIME, FIRST_PATIENCE);
             }
         }
@@ -216,10 +218,6 @@ impl<L: GuardLog> Arbiter<L> {
         now - since >= self.patience
     }
 
-    fn newest_height(&self) -> Height {
-        newest_height(self.votes())
-    }
-
     /// Says whether the connection held the lease. A node may not see it close, and confirms reads
     /// until its last renewal runs out. So only a lease that promised no such time ends at once.
     pub fn on_closed(&mut self, now: Duration, id: ConnectionId) -> bool {
@@ -238,23 +236,27 @@ impl<L: GuardLog> Arbiter<L> {
         Ok(())
     }
 
-    /// Signs `message` for the node on the connection `id`. `fields` are those behind a digest.
+    /// Signs `message` for the node on the connection `id`. `grounds` are what it has shown with it.
     pub fn sign(
         &mut self,
         id: ConnectionId,
         keys: &Signer,
         message: &[u8],
-        fields: &[u8],
+        grounds: &[u8],
     ) -> Result<Signatures> {
-        let allowed = policy::check(Role::Node, keys.suite(), message, fields)?;
+        let allowed = policy::check(Role::Node, keys.suite(), message, grounds)?;
         self.require_holder(id)?;
         let is_own_network = self.last_served.is_some_and(|last| last.network == allowed.network);
         ensure!(is_own_network, "the statement is for another network");
         self.has_signed = true;
-        match allowed.vote {
-            Some(statement) => self.guard.sign(statement, message, keys),
-            None => Ok(keys.sign_encoded(message)?),
+        match allowed.subject {
+            Subject::Vote(statement, warrant) => {
+                return self.guard.sign((statement, warrant), message, keys);
+            }
+            Subject::Notice(word) => notice_verdict(self.guard.ids(), word)?,
+            Subject::Other => {}
         }
+        Ok(keys.sign_encoded(message)?)
     }
 
     /// See [`Guard::on_new_key`]. If that changes what the guard vouches for, its node must read it again.
@@ -273,8 +275,4 @@ impl<L: GuardLog> Arbiter<L> {
     pub fn votes(&self) -> &[Vote] {
         self.guard.votes()
     }
-}
-
-fn newest_height(votes: &[Vote]) -> Height {
-    votes.iter().map(|vote| vote.statement.height).max().unwrap_or_default()
 }

@@ -122,14 +122,14 @@ impl Custodian for Connection {
         self.ask_to_sign(&Request::Sign { keys: fingerprints(keys), message: message.to_vec() })
     }
 
-    fn sign_digest(
+    fn sign_shown(
         &self,
         keys: &[&PublicKey],
         message: &[u8],
-        fields: &[u8],
+        grounds: &[u8],
     ) -> Result<Vec<u8>, Unsigned> {
-        let (keys, message, fields) = (fingerprints(keys), message.to_vec(), fields.to_vec());
-        self.ask_to_sign(&Request::SignDigest { keys, message, fields })
+        let (keys, message, grounds) = (fingerprints(keys), message.to_vec(), grounds.to_vec());
+        self.ask_to_sign(&Request::SignShown { keys, message, grounds })
     }
 }
 

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use keyturn_chain::{Ballot, Statement};
+use keyturn_consensus::Warrant;
 use keyturn_crypto::{Keys, Suite};
 use tempfile::TempDir;
 
@@ -57,7 +58,7 @@ fn assert_whole(dir: &Path, keys: &Keys, votes: &[Statement]) {
     for signed in votes {
         assert!(guard.votes().iter().any(|held| held.statement == *signed), "{signed:?} is lost");
         let other = Statement { ballot: Ballot::Prepare(B), ..*signed };
-        assert!(guard.sign(other, b"another block", &keys).is_err());
+        assert!(guard.sign((other, Warrant::Vacant), b"another block", &keys).is_err());
     }
 }
 

@@ -1,4 +1,4 @@
-//! The signer's own record of its votes, by which it never equivocates, whatever a node asks.
+//! The signer's guard, by which it never equivocates whatever a node asks, and what that vouches for.
 
 use std::io;
 use std::path::Path;
@@ -6,9 +6,10 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Height, Statement, ValidatorId, Vote};
+use keyturn_consensus::{SeatIds, Warrant};
 use keyturn_crypto::registry::Claim;
-use keyturn_crypto::{Hash, PublicKey, Signatures, Signer};
-use keyturn_storage::{Log, Record};
+use keyturn_crypto::{Hash, PublicKey, Signatures, Signer, Unsigned};
+use keyturn_storage::{Denied, Log, Recovered};
 use keyturn_store::{Coverage, Label, SigningRecord};
 
 use crate::Mirrored;
@@ -27,8 +28,8 @@ pub trait GuardLog: Log {
 /// One validator's votes of the two newest heights, under any keys.
 pub struct Guard<L = Mirrored> {
     record: L,
-    /// Their `signer` means nothing, since earlier releases were not told whose keys they held.
-    votes: Vec<Vote>,
+    /// Its votes' `signer` means nothing, since earlier releases were not told whose keys they held.
+    held: keyturn_storage::Guard,
     /// Whose votes these are. Only a vote settles that, since any node can name a validator, but
     /// asks for votes only under the keys that the chain has for it.
     validator: Option<ValidatorId>,
@@ -57,6 +58,9 @@ pub struct Guarded {
     pub whole_from: Option<Height>,
     /// If there are any, `coverage` holds only for a validator that votes with one of these keys.
     pub fresh_keys: Vec<Hash>,
+    /// They travel apart, since release 0.3 knows none.
+    #[borsh(skip)]
+    pub ids: Option<SeatIds>,
 }
 
 impl Guarded {
@@ -85,40 +89,48 @@ impl Guard {
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
-        let (record, records, Label { coverage, fresh_keys, validator, .. }) = Mirrored::open(dir)?;
-        Ok(Self { fresh_keys, validator, ..Self::new(record, records, coverage)? })
+        let (record, recovered, label) = Mirrored::open(dir)?;
+        Ok(Self::new(record, &recovered, label))
     }
 }
 
 impl<L: GuardLog> Guard<L> {
-    /// `records` are all that `record` holds.
-    pub fn new(record: L, records: Vec<Record>, coverage: Coverage) -> io::Result<Self> {
-        let votes = records.into_iter().filter_map(|record| match record {
-            Record::Signed(vote) => Some(vote),
-            _ => None,
-        });
-        let mut guard = Self {
+    /// `recovered` and `label` are all that `record` holds.
+    pub fn new(record: L, recovered: &Recovered, label: Label) -> Self {
+        let Label { coverage, fresh_keys, validator, .. } = label;
+        Self {
             record,
-            votes: votes.collect(),
-            validator: None,
+            held: keyturn_storage::Guard::new(recovered),
+            validator,
             serving: None,
             coverage,
-            fresh_keys: Vec::new(),
+            fresh_keys,
             began_at: None,
             whole_from: None,
             is_broken: false,
-        };
-        guard.forget_old()?;
-        Ok(guard)
+        }
+    }
+
+    pub fn record(&self) -> &L {
+        &self.record
     }
 
     pub fn votes(&self) -> &[Vote] {
-        &self.votes
+        self.held.votes()
+    }
+
+    pub fn newest(&self) -> Height {
+        self.held.newest()
+    }
+
+    pub fn ids(&self) -> Option<&SeatIds> {
+        self.held.ids()
     }
 
     pub fn guarded(&self) -> Guarded {
         Guarded {
-            votes: self.votes.clone(),
+            votes: self.votes().to_vec(),
+            ids: self.ids().cloned(),
             coverage: self.coverage,
             is_whole: self.is_whole(),
             whole_from: self.whole_from,
@@ -129,7 +141,7 @@ impl<L: GuardLog> Guard<L> {
     /// A snapshot of the disk that was put back leaves no trace. So the guard answers only for heights
     /// that this process has seen from their beginning.
     fn is_whole(&self) -> bool {
-        self.began_at.is_some_and(|began_at| began_at < self.floor())
+        self.began_at.is_some_and(|began_at| began_at < self.newest().back(1))
     }
 
     /// A node that started after this process has found that nothing had been signed at `height` or above.
@@ -140,6 +152,9 @@ impl<L: GuardLog> Guard<L> {
     /// A node has seen a vote that the guard lacks, so it counts as reset.
     pub fn on_lacking_vote(&mut self) -> io::Result<()> {
         (self.began_at, self.whole_from) = (None, None);
+        let was_broken = std::mem::replace(&mut self.is_broken, true);
+        self.held.forget_earlier_ids(&mut self.record)?;
+        self.is_broken = was_broken;
         self.cover(Coverage::Unknown)
     }
 
@@ -157,7 +172,7 @@ impl<L: GuardLog> Guard<L> {
 
     /// The signer has made `key`, which so has never signed. It `is_first` if there is no other.
     pub fn on_new_key(&mut self, key: &PublicKey, is_first: bool) -> io::Result<()> {
-        if !self.votes.is_empty() || (!is_first && self.fresh_keys.is_empty()) {
+        if !self.votes().is_empty() || (!is_first && self.fresh_keys.is_empty()) {
             return Ok(());
         }
         self.relabel(Coverage::All, [&self.fresh_keys[..], &[key.fingerprint()]].concat())
@@ -191,19 +206,13 @@ impl<L: GuardLog> Guard<L> {
     /// Signs `message`, which is the vote on `statement`, once that is on disk.
     pub fn sign(
         &mut self,
-        statement: Statement,
+        (statement, warrant): (Statement, Warrant),
         message: &[u8],
         keys: &Signer,
     ) -> Result<Signatures> {
         self.require_working()?;
-        let (height, floor) = (statement.height, self.floor());
-        ensure!(height >= floor, "the guard has forgotten height {height}: it starts at {floor}");
-        let conflict = self.votes.iter().find(|held| held.statement.conflicts_with(&statement));
-        ensure!(conflict.is_none(), "it conflicts with {:?}", conflict.map(|held| held.statement));
-        let mut repeats = self.votes.iter().filter(|held| held.statement == statement);
-        if let Some(held) = repeats.find(|held| is_by(keys, message, &held.signatures)) {
-            return Ok(held.signatures.clone());
-        }
+        self.held.check(&statement, warrant)?;
+        let height = statement.height;
         if self.coverage == Coverage::UnusedCopy {
             // Rule R12 trusts such a copy at the first block, and nowhere else.
             let is_first = height == Height::GENESIS.next();
@@ -215,33 +224,37 @@ impl<L: GuardLog> Guard<L> {
             // Rule R12: these keys came from elsewhere, and may have signed there.
             self.cover(Coverage::Unknown)?;
         }
-        let signatures = keys.sign_encoded(message)?;
-        let vote = Vote { signer: ValidatorId(0), statement, signatures: signatures.clone() };
         self.is_broken = true;
         if self.validator.is_none() && self.serving.is_some() {
             self.validator = self.serving;
             self.record.try_label(&self.label())?;
         }
-        self.record.append_and_sync(&[Record::Signed(vote.clone())])?;
-        self.votes.push(vote);
-        self.began_at.get_or_insert(height);
-        self.fresh_keys.clear();
-        self.forget_old()?;
+        let mut is_new = false;
+        let sign = |held: &[Vote]| -> Result<Vote, Unsigned> {
+            let is_it =
+                |it: &&Vote| it.statement == statement && is_by(keys, message, &it.signatures);
+            if let Some(repeated) = held.iter().find(is_it) {
+                return Ok(repeated.clone());
+            }
+            is_new = true;
+            Ok(Vote { signer: ValidatorId(0), statement, signatures: keys.sign_encoded(message)? })
+        };
+        let mut outcomes =
+            self.held.sign(&mut self.record, Vec::new(), [(statement, warrant, sign)])?;
+        self.is_broken = false;
+        let vote = match outcomes.remove(0) {
+            Ok(vote) => vote,
+            Err(Denied::Refused(refusal)) => return Err(refusal.into()),
+            Err(Denied::Unsigned(failure)) => return Err(failure.into()),
+        };
+        if is_new {
+            self.began_at.get_or_insert(height);
+            self.fresh_keys.clear();
+        }
         if self.is_whole() {
             self.cover(Coverage::All)?;
         }
-        self.is_broken = false;
-        Ok(signatures)
-    }
-
-    fn floor(&self) -> Height {
-        self.votes.iter().map(|vote| vote.statement.height).max().unwrap_or_default().back(1)
-    }
-
-    fn forget_old(&mut self) -> io::Result<()> {
-        let floor = self.floor();
-        self.votes.retain(|vote| vote.statement.height >= floor);
-        self.record.discard_below(floor)
+        Ok(vote.signatures)
     }
 }
 

@@ -93,6 +93,10 @@ impl Lease {
                 self.addresses = addresses;
                 (Some(guarded), keys)
             }
+            Reply::TakenWithIds { guarded, ids, keys, addresses } => {
+                self.addresses = addresses;
+                (Some(Guarded { ids: Some(ids), ..guarded }), keys)
+            }
             Reply::Busy => return Ok(Renewal::Busy),
             _ => return Err(unexpected()),
         };

@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use keyturn_chain::{Ballot, ValidatorId, encode};
+use keyturn_consensus::Warrant;
 use keyturn_crypto::{Scheme, SecretKey, Signer};
 use tempfile::TempDir;
 
@@ -187,7 +188,10 @@ fn two_stuck_nodes_get_ever_longer_turns_until_one_has_voted() {
         assert!(desk.serves(holder, VOTING));
         if has_voted {
             let keys = Signer::from(SecretKey::generate(Scheme::ED25519));
-            desk.arbiter.guard().sign(at(5, 0, Ballot::Skip), b"a vote", &keys).unwrap();
+            desk.arbiter
+                .guard()
+                .sign((at(5, 0, Ballot::Skip), Warrant::Vacant), b"a vote", &keys)
+                .unwrap();
             assert!(desk.serves(holder, VOTING));
         }
         let seconds = desk.wait(Some((holder, STUCK)), (holder + 1, ABLE));
@@ -259,7 +263,10 @@ fn a_node_that_dies_just_after_its_first_signature_holds_the_signer_no_longer_th
 fn a_closed_connection_frees_a_renewed_lease_only_for_a_start_in_the_same_home() {
     let keys = Signer::from(SecretKey::generate(Scheme::ED25519));
     let vote = |desk: &mut Desk, height| {
-        desk.arbiter.guard().sign(at(height, 0, Ballot::Skip), b"a vote", &keys).unwrap();
+        desk.arbiter
+            .guard()
+            .sign((at(height, 0, Ballot::Skip), Warrant::Vacant), b"a vote", &keys)
+            .unwrap();
     };
     let start =
         |height| Claim::Starting { after: None, last_vote: Some(at(height, 0, Ballot::Skip)) };
@@ -280,7 +287,7 @@ fn a_closed_connection_frees_a_renewed_lease_only_for_a_start_in_the_same_home()
 fn takeover_from_a_crash_loop(standby: Claim) -> Option<Duration> {
     let (keys, vote) = (Signer::from(SecretKey::generate(Scheme::ED25519)), at(5, 0, Ballot::Skip));
     let mut desk = Desk::new();
-    desk.arbiter.guard().sign(vote, b"a vote", &keys).unwrap();
+    desk.arbiter.guard().sign((vote, Warrant::Vacant), b"a vote", &keys).unwrap();
     desk.close(1);
     (2..30).find_map(|process| {
         desk.now += LEASE / 2;

@@ -11,6 +11,7 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{ValidatorId, decode, encode};
+use keyturn_consensus::SeatIds;
 use keyturn_crypto::{Hash, PublicKey, Scheme, Seed};
 use keyturn_tls::Tls;
 use rustls::{ConnectionCommon, SideData, StreamOwned};
@@ -18,7 +19,8 @@ use zeroize::Zeroizing;
 
 use crate::{Claim, Credential, Guarded, Role};
 
-const PROTOCOL: &[u8] = b"keyturn-signer/2";
+/// In order of preference. Release 0.3 speaks the second, which lacks [`Reply::TakenWithIds`].
+const PROTOCOLS: [&[u8]; 2] = [b"keyturn-signer/3", b"keyturn-signer/2"];
 /// The longest statement is an answer that shows a peer of release 0.2 all its votes of a long stall.
 const MAX_FRAME_BYTES: usize = 32 << 20;
 
@@ -51,11 +53,11 @@ pub enum Request {
     } = 6,
     /// Also asks which keys would be missing after the signer's restart.
     ListWithLost = 7,
-    /// As `Sign`, for the digest of a statement that has these `fields`.
-    SignDigest {
+    /// As `Sign`, with the fields behind a digest, or a vote's warrant. Release 0.3 ignores the second.
+    SignShown {
         keys: Vec<Hash>,
         message: Vec<u8>,
-        fields: Vec<u8>,
+        grounds: Vec<u8>,
     } = 8,
     /// Makes a key, whose file gets at least this number.
     GenerateFrom(Scheme, u32) = 9,
@@ -101,6 +103,24 @@ pub enum Reply {
     /// Takes the place of `Erased` if the key's file has another name.
     ErasedOneName,
     Noted,
+    TakenWithIds {
+        guarded: Guarded,
+        ids: SeatIds,
+        keys: Hash,
+        addresses: Addresses,
+    },
+}
+
+impl Reply {
+    pub fn with_ids(self) -> Self {
+        match self {
+            Self::Taken { mut guarded, keys, addresses } => match guarded.ids.take() {
+                Some(ids) => Self::TakenWithIds { guarded, ids, keys, addresses },
+                None => Self::Taken { guarded, keys, addresses },
+            },
+            other => other,
+        }
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -112,7 +132,7 @@ pub struct Listed {
 }
 
 pub fn tls() -> Result<Tls> {
-    Ok(Tls::new(vec![PROTOCOL.to_vec()])?)
+    Ok(Tls::new(PROTOCOLS.map(<[u8]>::to_vec).into())?)
 }
 
 trait Stream: Read + Write + Send {}
@@ -124,6 +144,8 @@ pub struct Link {
     stream: Box<dyn Stream>,
     /// The stream's, to set its timeout.
     socket: TcpStream,
+    /// Whether the far end knows of seat ids.
+    pub carries_ids: bool,
 }
 
 impl Link {
@@ -171,8 +193,9 @@ impl Link {
         }
         let exporter =
             connection.export_keying_material([0; 32], b"EXPORTER-keyturn-signer", None)?;
+        let carries_ids = connection.alpn_protocol() == Some(PROTOCOLS[0]);
         let stream = Box::new(StreamOwned::new(connection, socket.try_clone()?));
-        Ok((Self { stream, socket }, exporter))
+        Ok((Self { stream, socket, carries_ids }, exporter))
     }
 
     /// Sends `request`, and waits up to `timeout` for the reply.

@@ -12,9 +12,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use keyturn_chain::{Height, decode, encode};
+use keyturn_consensus::{SeatIds, Warrant};
 use keyturn_crypto::Hash;
 use keyturn_storage::{Log, Record, Recovered};
-use keyturn_store::{Coverage, Found, Label, SigningRecord};
+use keyturn_store::{Label, SigningRecord};
 
 use crate::guard::GuardLog;
 use crate::{Credential, Role};
@@ -27,7 +28,7 @@ pub struct Mirrored {
     signer: Option<Hash>,
     record: SigningRecord,
     copy: File,
-    held: Vec<Record>,
+    held: Recovered,
 }
 
 impl Mirrored {
@@ -43,64 +44,39 @@ impl Mirrored {
     }
 
     /// Gives all that either file holds, once both hold it, and how much that is.
-    pub fn open(dir: &Path) -> Result<(Self, Vec<Record>, Label)> {
+    pub fn open(dir: &Path) -> Result<(Self, Recovered, Label)> {
         let [record_path, copy_path] = Self::paths(dir);
-        let Found { recovered, label, is_copy } = SigningRecord::find(dir)?;
+        let mut found = SigningRecord::find(dir)?;
         ensure!(
-            !recovered.lost,
+            !found.recovered.lost,
             "the guard {} is missing or damaged; see \"A lost guard\" in docs/signer.md",
             record_path.display()
         );
         let named = || copy_path.display().to_string();
         let copy = File::options().create(true).truncate(false).write(true).open(&copy_path);
-        let (copy, mut held) = (copy.with_context(named)?, recovered.records);
+        let (copy, held) = (copy.with_context(named)?, &mut found.recovered.records);
         let mut lacking = parse_copy(&std::fs::read(&copy_path).with_context(named)?);
         lacking.retain(|record| !held.contains(record));
         if !lacking.is_empty() {
             tracing::warn!("{} lacked votes that {} has", record_path.display(), named());
         }
         held.extend(lacking);
-        // An earlier release's guard does not say whether it was reset, or its keys imported.
-        let unlabelled = if held.is_empty() { Coverage::UnusedCopy } else { Coverage::All };
         let signer = Self::signer_in(dir);
-        let is_anothers =
-            label.as_ref().is_some_and(|it| it.signer.is_some() && it.signer != signer);
-        if is_anothers {
-            tracing::warn!(
-                "{} was made with other credentials, so it may lack votes",
-                record_path.display()
-            );
-        }
-        let coverage = match label.as_ref().map_or(unlabelled, |label| label.coverage) {
-            _ if is_anothers => Coverage::Unknown,
-            coverage if !is_copy => coverage,
-            coverage if held.is_empty() && coverage != Coverage::Unknown => Coverage::UnusedCopy,
-            _ => Coverage::Unknown,
-        };
-        if is_copy {
-            tracing::warn!("{} is a copy, so it may lack votes", record_path.display());
-        }
-        let is_unused = held.is_empty() && coverage == Coverage::All;
-        let validator = label.as_ref().and_then(|it| it.validator);
-        let fresh_keys = label.filter(|_| is_unused).map(|it| it.fresh_keys).unwrap_or_default();
-        let label = Label { coverage, signer, fresh_keys, network: None, validator };
-        let record = Self::write(dir, &held, &label)?;
+        let (held, label) = found.open_for_signer(signer, rand::random(), &record_path);
+        let record = SigningRecord::create(dir, &held, &label)?;
         let mut both = Self { dir: dir.to_owned(), signer, record, copy, held: held.clone() };
         both.append_and_sync(&[])?;
         Ok((both, held, label))
-    }
-
-    /// Puts a record that holds `records` in the place of any other.
-    fn write(dir: &Path, records: &[Record], label: &Label) -> io::Result<SigningRecord> {
-        let contents = Recovered { records: records.to_vec(), ..Recovered::default() };
-        SigningRecord::create(dir, &contents, label)
     }
 }
 
 impl GuardLog for Mirrored {
     fn set_label(&mut self, label: &Label) -> io::Result<()> {
-        self.record =
-            Self::write(&self.dir, &self.held, &Label { signer: self.signer, ..label.clone() })?;
+        self.record = SigningRecord::create(
+            &self.dir,
+            &self.held,
+            &Label { signer: self.signer, ..label.clone() },
+        )?;
         Ok(())
     }
 
@@ -130,8 +106,8 @@ fn parse_copy(mut bytes: &[u8]) -> Vec<Record> {
 impl Log for Mirrored {
     fn append_and_sync(&mut self, records: &[Record]) -> io::Result<()> {
         self.record.append_and_sync(records)?;
-        self.held.extend_from_slice(records);
-        let held = encode(&self.held);
+        self.held.records.extend_from_slice(records);
+        let held = encode(&self.held.records);
         self.copy.write_all_at(&encode(&(FORMAT, Hash::raw(&held), held)), 0)
     }
 
@@ -139,8 +115,18 @@ impl Log for Mirrored {
         self.record.set_lost(lost)
     }
 
+    fn forget_earlier_ids(&mut self) -> io::Result<()> {
+        self.held.ids.iter_mut().for_each(SeatIds::forget_earlier);
+        self.record.forget_earlier_ids()
+    }
+
+    fn note_use(&mut self, warrant: Warrant) {
+        self.held.ids.iter_mut().for_each(|ids| _ = ids.note_use(warrant));
+        self.record.note_use(warrant);
+    }
+
     fn discard_below(&mut self, height: Height) -> io::Result<()> {
-        self.held.retain(|record| record.height() >= height);
+        self.held.records.retain(|record| record.height() >= height);
         self.record.discard_below(height)
     }
 }

@@ -8,6 +8,7 @@ use keyturn_chain::{
     Allocation, Amount, Ballot, Founder, Genesis, Height, Round, Schedule, ValidatorId, Vote,
     Weight,
 };
+use keyturn_consensus::Warrant;
 use keyturn_consensus::{
     Action, Core, Input, PastVotes, Proposal, Report, Standing, Start, Unused,
 };
@@ -27,7 +28,9 @@ fn key(id: u32) -> SecretKey {
 }
 
 fn prepare(guard: &mut Guard, height: Height) {
-    guard.sign(at(height.0, 0, Ballot::Prepare(A)), b"vote", &key(ME.0).into()).unwrap();
+    guard
+        .sign((at(height.0, 0, Ballot::Prepare(A)), Warrant::Vacant), b"vote", &key(ME.0).into())
+        .unwrap();
 }
 
 /// A process of the validator, one of four, at the open height.
@@ -95,7 +98,7 @@ impl Node {
 
     fn prepares_another(&mut self) -> bool {
         self.core.step(Input::Proposed(Proposal { round: Round(0), block: B, prepared: None }));
-        self.core.step(Input::Valid(B)).iter().any(|action| matches!(action, Action::Cast(_)))
+        self.core.step(Input::Valid(B)).iter().any(|action| matches!(action, Action::Sign(_)))
     }
 }
 

@@ -41,7 +41,7 @@ pub struct Restart {
 
 impl Tenure {
     /// Takes the first answer, which is `None` if the signer gave none. `record` gets the guard's
-    /// votes, and the guard says whether it is lost: a standby's own record proves nothing.
+    /// votes and `recovered` its ids too, and the guard says whether it is lost: a standby's own record proves nothing.
     pub fn start(
         renewal: Option<Renewal>,
         record: &mut impl Log,
@@ -56,8 +56,11 @@ impl Tenure {
         let finding = match (guarded.coverage, coverage) {
             (_, Coverage::All) => Finding::SeemsIntact,
             (Coverage::All, _) => Finding::LacksVotes,
+            // Whatever it covers, it speaks for its ids.
+            _ if guarded.ids.is_some() => Finding::SeemsIntact,
             _ => Finding::NothingToTell,
         };
+        recovered.ids = guarded.ids;
         let (guarding, lost) = match coverage {
             Coverage::All if guarded.is_whole => (Guarding::Whole, false),
             Coverage::All => {

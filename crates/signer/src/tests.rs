@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use keyturn_chain::control::{Author, ProposalId, Readiness, Request};
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote, encode};
+use keyturn_consensus::Warrant;
 use keyturn_crypto::{
     Hash, Keyring, Rule, Scheme, SecretKey, Signatures, Signer, Suite, Unsigned, try_signing,
 };
@@ -113,7 +114,9 @@ fn the_guard_refuses_only_equivocation_under_any_scheme() {
 fn the_guard_outlasts_its_process_and_is_missed_if_it_is_gone() {
     let dir = TempDir::new().unwrap();
     let keys = Signer::from(SecretKey::generate(Scheme::ML_DSA_65));
-    let sign = |statement, message: &[u8]| Guard::open(dir.path())?.sign(statement, message, &keys);
+    let sign = |statement, message: &[u8]| {
+        Guard::open(dir.path())?.sign((statement, Warrant::Vacant), message, &keys)
+    };
     Guard::init(dir.path(), Coverage::All).unwrap();
     let first = sign(at(5, 0, Ballot::Commit(A)), b"commit").unwrap();
     sign(at(6, 0, Ballot::Prepare(B)), b"next").unwrap();

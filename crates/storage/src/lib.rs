@@ -5,6 +5,7 @@
 
 mod epoch_tree;
 mod gap;
+mod guard;
 mod memory;
 mod proofs;
 mod record;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use epoch_tree::EpochTree;
 pub use gap::{Gap, GapWriter, PastEpochs};
+pub use guard::{Denied, Guard};
 use keyturn_chain::{
     Body, Certificate, Committee, Epochs, Era, Handover, Header, HeaderRun, Height, StoredHeader,
     TransferId, TrustAnchor,

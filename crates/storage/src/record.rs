@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Certificate, Height, Statement, Vote};
+use keyturn_consensus::{SeatIds, Warrant};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Block};
 
@@ -45,6 +46,8 @@ pub struct Recovered {
     pub fresh_keys: Vec<Hash>,
     /// The keys at hand that it is not known to speak for.
     pub strange_keys: Vec<Hash>,
+    /// Those of the guard that signs for the node. A follower has none, nor has a signer of release 0.3.
+    pub ids: Option<SeatIds>,
 }
 
 impl Recovered {
@@ -68,9 +71,10 @@ pub trait Log {
     fn set_lost(&mut self, lost: bool) -> io::Result<()>;
 
     /// Drops the seat ids of earlier starts, durably, if it stores any.
-    fn forget_earlier_ids(&mut self) -> io::Result<()> {
-        Ok(())
-    }
+    fn forget_earlier_ids(&mut self) -> io::Result<()>;
+
+    /// Applies [`SeatIds::note_use`] to any ids that it stores. The next append makes that durable.
+    fn note_use(&mut self, warrant: Warrant);
 
     /// Allows the records below `height` to go, now or later.
     fn discard_below(&mut self, height: Height) -> io::Result<()>;

@@ -11,6 +11,9 @@
 //!
 //! A backup that was put back looks whole too. So each start makes a new file, whose first page names
 //! that very file, and a record that names another is lost.
+//!
+//! The first page also has the seat ids of that start, after the label. Release 0.3 ignores them, and
+//! writes a file with none, which then rightly speaks for no id.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -21,13 +24,15 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
-use keyturn_chain::{Height, ValidatorId};
+use keyturn_chain::Height;
+use keyturn_consensus::{SeatIds, Warrant};
 use keyturn_crypto::Hash;
 use keyturn_storage::{Log, Record, Recovered};
 
 use crate::durable;
 use crate::frame::{Framing, Head, Kind, Preamble};
-use crate::label::{Coverage, FileId, Label};
+use crate::label::{FileId, Label};
+use crate::opening::{Found, Keeper};
 use crate::small_files::Mark;
 
 const KIND: Kind = *b"sign";
@@ -40,6 +45,26 @@ struct RecordFrame<R> {
     oldest_needed: u64,
     lost: bool,
     records: R,
+}
+
+/// What has become of the ids since the start. Writing the first page again could tear it, so once there
+/// is something to note, this ends every frame.
+#[derive(Debug, Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct IdNotes {
+    last_use: Option<Warrant>,
+    has_forgotten_earlier: bool,
+}
+
+impl IdNotes {
+    fn apply_to(self, mut ids: SeatIds) -> SeatIds {
+        if let Some(warrant) = self.last_use {
+            ids.note_use(warrant);
+        }
+        if self.has_forgotten_earlier {
+            ids.forget_earlier();
+        }
+        ids
+    }
 }
 
 /// A frame that the last durable one still needs.
@@ -65,6 +90,8 @@ pub struct SigningRecord {
     held: VecDeque<NeededFrame>,
     next_number: u64,
     lost: bool,
+    /// `None` if it stores no ids.
+    id_notes: Option<IdNotes>,
     discard_below: Height,
     buffer: Vec<u8>,
     /// With the preamble's owner, which tells this file from those of other starts. A draft has none.
@@ -79,27 +106,6 @@ type Synced = (Hash, u64);
 
 fn open_mark(data: &Path) -> io::Result<(Mark<Synced>, Option<Synced>)> {
     Mark::open(&data.join("signing.mark"), Preamble::new(*b"sigm", Hash::default()))
-}
-
-/// Who opens a node's record.
-#[derive(Debug, Clone, Copy)]
-pub struct Keeper {
-    pub network: Hash,
-    /// `None` for a follower.
-    pub validator: Option<ValidatorId>,
-    /// Stands for the signer that holds the keys.
-    pub signer: Option<Hash>,
-}
-
-/// A record's file as it is.
-#[derive(Debug)]
-pub struct Found {
-    /// What could be saved. It is lost if the file is marked so, missing or damaged.
-    pub recovered: Recovered,
-    /// `None` if an earlier release wrote it.
-    pub label: Option<Label>,
-    /// Whether it was written as another file.
-    pub is_copy: bool,
 }
 
 impl SigningRecord {
@@ -160,65 +166,10 @@ impl SigningRecord {
         }
     }
 
-    /// Opens a node's record. One that may lack votes of the `keeper` gets the mark of a lost
-    /// record, and keeps what could be saved. Another validator's or network's is refused.
+    /// Opens a node's record, as [`Found::open_for_node`] says. This start's id is then on disk.
     pub fn open(data: &Path, keeper: Keeper) -> io::Result<(Self, Recovered)> {
-        let Found { mut recovered, label, is_copy } = Self::find(data)?;
-        let is_unused = recovered.votes().next().is_none();
-        // An earlier release did not write down which signer served it, and wrote empty records for
-        // followers and for keys that had signed elsewhere.
-        let is_unplaced = label.is_none() && (keeper.signer.is_some() || is_unused);
-        let (path, label) = (Self::path(data), label.unwrap_or_default());
-        let signers = recovered.votes().map(|vote| vote.signer);
-        if let Some((other, own)) =
-            signers.zip(keeper.validator.into_iter().cycle()).find(|(a, b)| a != b)
-        {
-            return Err(io::Error::other(format!(
-                "{} holds the votes of validator {other}, and this is validator {own}. Correct \
-                 `validator` in config.toml. Or, if the file came from another node, delete it",
-                path.display()
-            )));
-        }
-        let is_foreign = label.network.is_some_and(|last| last != keeper.network);
-        if is_foreign && !is_unused {
-            return Err(io::Error::other(format!(
-                "{} holds votes of another network. Correct genesis.json. Or, if that network was \
-                 a rehearsal, delete the record",
-                path.display()
-            )));
-        }
-        let was_sound = !recovered.lost || label.coverage != Coverage::All;
-        let doubt = match keeper {
-            Keeper { validator: None, .. } => Some("is a follower's"),
-            _ if is_foreign => Some("was kept for another network"),
-            _ if label.signer.is_some_and(|last| Some(last) != keeper.signer) => Some(
-                "was kept beside another signer (reset that one's guard, and stop its standbys)",
-            ),
-            _ => None,
-        };
-        if let Some(why) = doubt.or(is_copy.then_some("is a copy")) {
-            if keeper.validator.is_some() {
-                tracing::warn!(path = %path.display(), "the signing record {why}, so it may lack votes");
-            }
-            recovered.lost = true;
-        }
-        recovered.lost |= is_unplaced;
-        recovered.is_unused_copy = recovered.lost && is_unused && was_sound && doubt.is_none();
-        recovered.is_unused_original = recovered.is_unused_copy
-            && !is_copy
-            && (is_unplaced || label.coverage == Coverage::SinceMade);
-        recovered.fresh_keys = if is_unused { label.fresh_keys } else { Vec::new() };
-        let label = Label {
-            coverage: match recovered {
-                Recovered { is_unused_original: true, .. } => Coverage::SinceMade,
-                Recovered { is_unused_copy: true, .. } => Coverage::UnusedCopy,
-                _ => Coverage::All,
-            },
-            signer: keeper.signer,
-            fresh_keys: recovered.fresh_keys.clone(),
-            network: Some(keeper.network),
-            validator: None,
-        };
+        let (recovered, label) =
+            Self::find(data)?.open_for_node(keeper, rand::random(), &Self::path(data))?;
         // The last frame may be only in the kernel's cache, and after a failed sync Linux no longer
         // means to write it. Writing it again in place could tear one that is durable already.
         Ok((Self::create(data, &recovered, &label)?, recovered))
@@ -242,7 +193,7 @@ impl SigningRecord {
         let bytes = durable::if_present(fs_err::read(&path))?.unwrap_or_default();
         let preamble = Preamble::parse(&path, KIND, &bytes)?;
         let scan = preamble.map(|preamble| Scan::of(preamble.framing(), &bytes));
-        let Scan { mut recovered, whole, last } = scan.unwrap_or_default();
+        let Scan { mut recovered, whole, last, id_notes } = scan.unwrap_or_default();
         durable::create_dir(data)?;
         let is_cut = open_mark(data)?
             .1
@@ -261,13 +212,26 @@ impl SigningRecord {
                 // Earlier releases left this place blank. A spoilt label may have named another file.
                 _ => (None, place[..Head::BYTES].iter().any(|byte| *byte != 0)),
             };
+        let rest = frame.map(|(_, payload)| &place[Head::BYTES + payload.len()..]);
+        let ids = rest.and_then(|rest| borsh::from_slice(preamble.framing().split(rest)?.1).ok());
+        recovered.ids = ids.map(|ids| id_notes.apply_to(ids));
         Ok((Found { recovered, label, is_copy }, None))
     }
 
     fn empty(file: File, framing: Framing) -> Self {
         let (held, buffer) = (VecDeque::new(), Vec::new());
         let discard_below = Height(0);
-        Self { file, framing, held, next_number: 0, lost: false, discard_below, buffer, mark: None }
+        Self {
+            file,
+            framing,
+            held,
+            next_number: 0,
+            lost: false,
+            id_notes: None,
+            discard_below,
+            buffer,
+            mark: None,
+        }
     }
 
     /// Puts a new file in place of the record, at once.
@@ -282,6 +246,13 @@ impl SigningRecord {
         let mut first_page = preamble.to_bytes();
         let labelled: Labelled = (label.clone(), FileId::of(&draft)?);
         preamble.framing().push(&mut first_page, 0, &labelled)?;
+        if let Some(ids) = &contents.ids {
+            preamble.framing().push(&mut first_page, 0, ids)?;
+            record.id_notes = Some(IdNotes::default());
+        }
+        if first_page.len() > PAGE_BYTES {
+            return Err(io::Error::other(format!("{} names too many unused keys", path.display())));
+        }
         record.file.write_all_at(&first_page, 0)?;
         record.lost = contents.lost;
         // A frame a height, so that each can go as early as it would have.
@@ -329,7 +300,10 @@ impl Log for SigningRecord {
         let oldest_needed = needed.map_or(number, |held| held.number);
         self.buffer.clear();
         let entry = RecordFrame { oldest_needed, lost: self.lost, records };
-        self.framing.push(&mut self.buffer, number, &entry)?;
+        match self.id_notes.filter(|notes| *notes != IdNotes::default()) {
+            Some(notes) => self.framing.push(&mut self.buffer, number, &(entry, notes))?,
+            None => self.framing.push(&mut self.buffer, number, &entry)?,
+        };
         // Whole pages spare the kernel from reading the rest of the last one.
         self.buffer.resize(self.buffer.len().next_multiple_of(PAGE_BYTES), 0);
         let bytes = self.buffer.len() as u64;
@@ -350,6 +324,18 @@ impl Log for SigningRecord {
         self.append_and_sync(&[])
     }
 
+    fn forget_earlier_ids(&mut self) -> io::Result<()> {
+        let Some(notes) = &mut self.id_notes else { return Ok(()) };
+        notes.has_forgotten_earlier = true;
+        self.set_lost(self.lost)
+    }
+
+    fn note_use(&mut self, warrant: Warrant) {
+        if let Some(notes) = &mut self.id_notes {
+            notes.last_use = Some(warrant);
+        }
+    }
+
     fn discard_below(&mut self, height: Height) -> io::Result<()> {
         self.discard_below = self.discard_below.max(height);
         Ok(())
@@ -364,6 +350,7 @@ struct Scan {
     whole: bool,
     /// The number of the last intact frame.
     last: u64,
+    id_notes: IdNotes,
 }
 
 impl Scan {
@@ -377,20 +364,26 @@ impl Scan {
                 frames.insert(head.key, payload);
             }
         }
-        let decode = |payload| borsh::from_slice::<RecordFrame<Vec<Record>>>(payload).ok();
+        let decode = |mut payload: &[u8]| {
+            let frame = RecordFrame::<Vec<Record>>::deserialize(&mut payload).ok()?;
+            let notes =
+                (!payload.is_empty()).then(|| borsh::from_slice(payload)).transpose().ok()?;
+            Some((frame, notes.unwrap_or_default()))
+        };
         let Some((&last, &payload)) = frames.last_key_value() else {
             return Self::default();
         };
-        let Some(RecordFrame { oldest_needed, lost, .. }) = decode(payload) else {
+        let Some((RecordFrame { oldest_needed, lost, .. }, id_notes)) = decode(payload) else {
             return Self::default();
         };
         let entries = frames.range(oldest_needed..).filter_map(|(_, payload)| decode(payload));
-        let writes: Vec<_> = entries.map(|entry| entry.records).collect();
+        let writes: Vec<_> = entries.map(|(entry, _)| entry.records).collect();
         let whole = oldest_needed + writes.len() as u64 == last + 1 && highest_begun <= last + 1;
         Self {
             recovered: Recovered { records: writes.concat(), lost, ..Recovered::default() },
             whole,
             last,
+            id_notes,
         }
     }
 }

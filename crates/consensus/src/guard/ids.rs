@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::SeatId;
 
-use super::{Refusal, Warrant};
+use super::Warrant;
 
 /// The ids of a guard's starts since its record was made, or last found lost. They are stored with it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,14 +67,5 @@ impl SeatIds {
             _ if self.earlier.contains(&id) => Title::Earlier,
             _ => Title::Strange,
         }
-    }
-
-    pub(crate) fn honour(&self, warrant: Warrant) -> Result<(), Refusal> {
-        let (id, needed) = match warrant {
-            Warrant::Held(id) => (id, Title::Current),
-            Warrant::Inherited(id) => (id, Title::Earlier),
-            Warrant::Vacant | Warrant::Adopted(_) => return Ok(()),
-        };
-        if self.title(id) == needed { Ok(()) } else { Err(Refusal::AnothersSeat(id)) }
     }
 }

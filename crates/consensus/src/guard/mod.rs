@@ -6,14 +6,18 @@
 
 mod ids;
 mod own_votes;
+mod requests;
 mod signer;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::control::Word;
 use keyturn_chain::{Height, SeatId, Statement};
 
 pub use self::ids::SeatIds;
 pub(crate) use self::ids::Title;
 pub(crate) use self::own_votes::OwnVotes;
+pub(crate) use self::requests::Signatory;
+pub use self::requests::{AnswerRequest, NoticeRequest, VoteRequest};
 pub use self::signer::{Seat, Signer};
 
 /// A node's ground for signing at one height. Each id is the one that the state before that height names.
@@ -49,12 +53,16 @@ pub enum Refusal {
 
 /// Whether a guard may sign `statement`. `signed` is all that it has signed at its two newest heights.
 pub fn verdict<'a>(
-    ids: &SeatIds,
+    ids: impl Into<Option<&'a SeatIds>>,
     signed: impl Iterator<Item = &'a Statement> + Clone,
     statement: &Statement,
     warrant: Warrant,
 ) -> Result<Allowed, Refusal> {
-    ids.honour(warrant)?;
+    match warrant {
+        Warrant::Held(id) => require_title(ids.into(), id, Title::Current)?,
+        Warrant::Inherited(id) => require_title(ids.into(), id, Title::Earlier)?,
+        Warrant::Vacant | Warrant::Adopted(_) => {}
+    }
     let floor = signed.clone().map(|own| own.height).max().unwrap_or_default().back(1);
     if statement.height < floor {
         return Err(Refusal::Forgotten { height: statement.height, floor });
@@ -63,4 +71,23 @@ pub fn verdict<'a>(
         return Err(Refusal::Conflict(*own));
     }
     Ok(if signed.into_iter().any(|own| own == statement) { Allowed::Repeat } else { Allowed::New })
+}
+
+/// Whether a guard may sign a notice. It asks the chain to name no id but that of its present start.
+pub fn notice_verdict(ids: Option<&SeatIds>, word: Word) -> Result<(), Refusal> {
+    match word {
+        Word::Seat { new: id, .. } | Word::Accept { seat: Some(id), .. } => {
+            require_title(ids, id, Title::Current)
+        }
+        Word::Accept { seat: None, .. } | Word::Decline { .. } => Ok(()),
+    }
+}
+
+/// The lowest height of which a record must keep all, once it holds a vote at `height`.
+pub fn keeps_from(height: Height) -> Height {
+    height.back(1)
+}
+
+fn require_title(ids: Option<&SeatIds>, id: SeatId, needed: Title) -> Result<(), Refusal> {
+    ids.filter(|ids| ids.title(id) == needed).map(drop).ok_or(Refusal::AnothersSeat(id))
 }

@@ -2,13 +2,33 @@
 
 use keyturn_chain::{Height, Statement, Vote, encode};
 
-use crate::Action;
+use crate::{Action, Warrant};
+
+/// How far a statement has got that the rules have called for, and that is not signed yet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Asked,
+    /// The keys have changed since, so a failure says nothing of the present ones.
+    AskedOfFormerKeys,
+    /// It is asked for again once the keys are back.
+    Failed,
+    /// It is asked for again only under another warrant.
+    Refused(Warrant),
+}
+
+impl Progress {
+    fn is_with_the_guard(self) -> bool {
+        matches!(self, Self::Asked | Self::AskedOfFormerKeys)
+    }
+}
 
 /// Its votes and proposals of the newest height at which it has signed, and of the one before.
 #[derive(Debug, Clone, Default)]
 pub struct OwnVotes {
     newest: Height,
     votes: Vec<Vote>,
+    /// In the order of the rules' calls. They bind as votes do: a signer whose reply was lost has signed.
+    pending: Vec<(Statement, Progress)>,
     /// Whether the record is marked as lost, so that it may lack some.
     lost: bool,
     /// Whether a signer's guard vouches for both heights.
@@ -52,21 +72,62 @@ impl OwnVotes {
 
     pub fn contains(&self, statement: &Statement) -> bool {
         self.votes.iter().any(|vote| vote.statement == *statement)
+            || self
+                .pending
+                .iter()
+                .any(|(it, progress)| it == statement && progress.is_with_the_guard())
+    }
+
+    /// All that it has signed or wants signed.
+    pub fn statements(&self) -> impl Iterator<Item = Statement> {
+        self.votes.iter().map(|vote| vote.statement).chain(self.pending.iter().map(|it| it.0))
     }
 
     /// Whether `statement` is new, and no equivocation beside what it has signed.
     pub fn allows(&self, statement: &Statement) -> bool {
-        let bars =
-            |own: &Vote| own.statement == *statement || own.statement.conflicts_with(statement);
-        statement.height >= self.floor() && !self.votes.iter().any(bars)
+        let bars = |own: Statement| own == *statement || own.conflicts_with(statement);
+        statement.height >= self.floor() && !self.statements().any(bars)
     }
 
-    pub fn cast(&mut self, vote: Vote, actions: &mut Vec<Action>) {
-        if vote.statement.height > self.newest {
-            actions.push(Action::DiscardBelow(vote.statement.height.back(1)));
+    pub fn on_asked(&mut self, statement: Statement) {
+        self.pending.push((statement, Progress::Asked));
+    }
+
+    pub fn on_signed(&mut self, vote: Vote) {
+        self.pending.retain(|(statement, _)| *statement != vote.statement);
+        if !self.votes.contains(&vote) {
+            self.remember(vote);
         }
-        self.remember(vote.clone());
-        actions.push(Action::Cast(vote));
+    }
+
+    /// Says whether it is the present keys that have failed.
+    pub fn on_unsigned(&mut self, statement: Statement) -> bool {
+        self.advance(statement, Progress::Failed) == Some(Progress::Asked)
+    }
+
+    pub fn on_refused(&mut self, statement: Statement, warrant: Warrant) {
+        self.advance(statement, Progress::Refused(warrant));
+    }
+
+    fn advance(&mut self, statement: Statement, to: Progress) -> Option<Progress> {
+        let (_, progress) = self.pending.iter_mut().find(|it| it.0 == statement)?;
+        Some(std::mem::replace(progress, to))
+    }
+
+    pub fn on_keys(&mut self) {
+        let asked = self.pending.iter_mut().filter(|it| it.1 == Progress::Asked);
+        asked.for_each(|it| it.1 = Progress::AskedOfFormerKeys);
+    }
+
+    /// Nothing is asked for again once its height is over.
+    pub fn give_up_below(&mut self, open: Height) {
+        self.pending.retain(|(it, progress)| it.height >= open || progress.is_with_the_guard());
+    }
+
+    /// Takes what is to be asked for again, before anything else. The quorum may need those votes.
+    pub fn take_due(&mut self, warrant: Warrant) -> Vec<Statement> {
+        let is_due = |it: Progress| !it.is_with_the_guard() && it != Progress::Refused(warrant);
+        self.pending.extract_if(.., |it| is_due(it.1)).map(|it| it.0).collect()
     }
 
     pub fn adopt(&mut self, vote: Vote, actions: &mut Vec<Action>) {

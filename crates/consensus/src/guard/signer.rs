@@ -2,10 +2,11 @@
 
 use std::fmt::Debug;
 
-use keyturn_chain::{Member, Statement, Vote};
+use keyturn_chain::control::{Control, UnsignedNotice};
+use keyturn_chain::{Member, Statement, Vote, encode};
 use keyturn_crypto::{Hash, Keyring, Keys, MissingKey, try_signing};
 
-use crate::{Answer, Report};
+use crate::{Answer, Report, Warrant};
 
 /// A member of a committee, in whose name and with whose keys something is signed.
 #[derive(Debug, Clone, Copy)]
@@ -24,9 +25,21 @@ pub trait Signer: Debug + Send + Sync {
     /// Whether it has keys, and none of them is among `keys`.
     fn holds_only_others(&self, keys: &Keys) -> bool;
 
-    fn vote(&self, seat: Seat<'_>, statement: Statement) -> Result<Vote, MissingKey>;
+    fn vote(
+        &self,
+        seat: Seat<'_>,
+        statement: Statement,
+        warrant: Warrant,
+    ) -> Result<Vote, MissingKey>;
 
     fn answer(&self, seat: Seat<'_>, report: Report) -> Result<Answer, MissingKey>;
+
+    fn notice(
+        &self,
+        network: &Hash,
+        keys: &Keys,
+        notice: UnsignedNotice,
+    ) -> Result<Control, MissingKey>;
 }
 
 impl Signer for Keyring {
@@ -38,15 +51,32 @@ impl Signer for Keyring {
         !self.0.is_empty() && !keys.iter().any(|key| self.0.iter().any(|it| it.public() == key))
     }
 
-    fn vote(&self, seat: Seat<'_>, statement: Statement) -> Result<Vote, MissingKey> {
+    fn vote(
+        &self,
+        seat: Seat<'_>,
+        statement: Statement,
+        warrant: Warrant,
+    ) -> Result<Vote, MissingKey> {
         let keys = self.signer(&seat.member.keys)?;
-        let sign = || Vote::sign(seat.network, seat.committee, statement, seat.member.id, &keys);
+        let (Seat { network, committee, member }, warrant) = (seat, encode(&warrant));
+        let sign =
+            || Vote::sign_showing(network, committee, statement, member.id, &keys, Some(&warrant));
         try_signing(sign).map_err(|_| missing(&keys))
     }
 
     fn answer(&self, seat: Seat<'_>, report: Report) -> Result<Answer, MissingKey> {
         let keys = self.signer(&seat.member.keys)?;
         try_signing(|| report.sign(seat.network, &keys)).map_err(|_| missing(&keys))
+    }
+
+    fn notice(
+        &self,
+        network: &Hash,
+        keys: &Keys,
+        notice: UnsignedNotice,
+    ) -> Result<Control, MissingKey> {
+        let keys = self.signer(keys)?;
+        try_signing(|| notice.sign(network, &keys)).map_err(|_| missing(&keys))
     }
 }
 

@@ -32,7 +32,7 @@ pub fn seating_of(
     }
 }
 
-pub fn standing_without(missing: MissingKey) -> Standing {
+fn standing_without(missing: MissingKey) -> Standing {
     match missing {
         MissingKey::Private(key) => Standing::MissingKey(key.scheme),
         MissingKey::NoneRegistered => unreachable!("a whole suite has a key"),

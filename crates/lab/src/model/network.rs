@@ -124,7 +124,7 @@ impl Network {
         *self.numbers.entry(Hash::raw(format!("{node:?}").as_bytes())).or_insert_with(|| {
             let core = &node.core;
             let inquiry = Inquiry { nonce: [1; 16], attempt: 0, about: Some(ValidatorId(1)) };
-            let report = core.answer(inquiry, Vec::new()).expect("it has its key").report;
+            let report = core.answer(inquiry, Vec::new()).expect("it has its key").report().clone();
             let (height, voting, record_lost) =
                 (report.open_height, report.voting, report.record_lost);
             let reply = Reply { from: 0, height, voting, record_lost, shown: Shown::Nothing };

@@ -1,10 +1,12 @@
 //! One honest validator: its core, its disk, and the checks on all that it signs.
 
 use keyturn_chain::{Ballot, Height, Statement};
-use keyturn_consensus::{Action, Core, Guarding, Input, Proposal, Standing, Start, Unused};
+use keyturn_consensus::{
+    Action, Core, Guarding, Input, Proposal, Standing, Start, Unused, keeps_from,
+};
 use keyturn_crypto::Keyring;
 use keyturn_protocol::{Record, Recovered};
-use keyturn_signer::{Coverage, Guard, Guarded, Renewal, Tenure};
+use keyturn_signer::{Coverage, Guard, Guarded, Label, Renewal, Tenure};
 
 use super::event::{Event, GuardFate, RecordFate};
 use super::statements::{Id, Statements, block};
@@ -65,7 +67,8 @@ fn contradicts(a: Statement, b: Statement) -> bool {
 /// The guard of a signer that has just started.
 fn guard_with(votes: Statements, coverage: Coverage, world: &World) -> Guard<MemoryLog> {
     let records = votes.iter().map(|id| Record::Signed(world.vote(0, id.statement()))).collect();
-    Guard::new(MemoryLog::default(), records, coverage).expect("memory can be written")
+    let held = Recovered { records, ..Recovered::default() };
+    Guard::new(MemoryLog::default(), &held, Label { coverage, ..Label::default() })
 }
 
 impl Node {
@@ -142,7 +145,7 @@ impl Node {
         let mut core = self.core.clone();
         let mut actions: Vec<_> =
             self.inputs(event, world).into_iter().flat_map(|input| core.step(input)).collect();
-        actions.retain(|action| matches!(action, Action::Cast(_) | Action::Store(_)));
+        actions.retain(|action| matches!(action, Action::Sign(_) | Action::Store(_)));
         let torn = |count: usize| {
             let mut next = self.clone();
             actions[..count].iter().try_for_each(|action| next.obey(action, world))?;
@@ -277,7 +280,13 @@ impl Node {
     }
 
     fn step(&mut self, input: Input, world: &World) -> Verdict {
-        self.core.step(input).iter().try_for_each(|action| self.obey(action, world))?;
+        let actions = self.core.step(input);
+        actions.iter().try_for_each(|action| self.obey(action, world))?;
+        for action in actions {
+            if let Action::Sign(request) = action {
+                self.step(Input::Signed(request.sign().expect("it has its key")), world)?;
+            }
+        }
         if self.core.standing() == Standing::Twin {
             return Err("it stops for a twin that it lacks".into());
         }
@@ -295,16 +304,17 @@ impl Node {
     fn obey(&mut self, action: &Action, world: &World) -> Verdict {
         let id = |statement| Id::of(statement).ok_or(format!("it records {statement:?}"));
         match action {
-            Action::Cast(vote) => self.cast(id(vote.statement)?, world)?,
+            Action::Sign(request) => {
+                let statement = request.statement();
+                self.cast(id(statement)?, world)?;
+                self.disk.votes = self.disk.votes.since(keeps_from(statement.height));
+                self.disk.certificates = self.disk.certificates.since(keeps_from(statement.height));
+            }
             Action::Adopt(vote) => self.disk.votes.insert(id(vote.statement)?),
             Action::Store(held) => self.disk.certificates.insert(id(held.statement)?),
             Action::MarkLost(lost) => {
                 self.disk.lost = *lost;
                 self.excuse.take_if(|excuse| *lost && *excuse == Excuse::NoTrace);
-            }
-            Action::DiscardBelow(height) => {
-                self.disk.votes = self.disk.votes.since(*height);
-                self.disk.certificates = self.disk.certificates.since(*height);
             }
             Action::Enter { .. } | Action::ForgetEarlierIds => {}
         }

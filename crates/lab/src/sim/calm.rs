@@ -180,11 +180,11 @@ impl Simulation {
         let others_are_ready = others.all(|id| view.validator(id).is_none_or(|it| it.ready));
         let is_postponed = view.pending.is_some_and(|it| it.postponements >= 2);
         let is_needed = self.judge.state.governance().needs(host.validator) && others_are_ready;
-        let was_harmed = host.damaged_at.is_some() && host.disk.log.held.lost;
+        let was_harmed = host.damaged_at.is_some() && host.disk.log.is_lost();
         if applies && is_postponed && is_needed && was_harmed && host.is_honest() {
             trace!(self, Story, "m{machine} joins anew");
             self.kill(machine);
-            self.machines[machine].disk.log.held.lost = false;
+            self.machines[machine].disk.log = super::MemoryLog::unused();
         }
     }
 

@@ -1,11 +1,14 @@
 //! A simulated machine's disk.
 
 use std::io;
+use std::path::Path;
 
 use keyturn_chain::{Ballot, Genesis, Height, Statement, Vote};
+use keyturn_consensus::{SeatIds, Warrant};
 use keyturn_protocol::{Log, Record, Recovered};
-use keyturn_signer::{GuardLog, Label};
+use keyturn_signer::{Guard, GuardLog, Label};
 use keyturn_storage::MemoryChain;
+use keyturn_store::{Found, Keeper};
 
 pub struct Disk {
     pub log: MemoryLog,
@@ -16,6 +19,10 @@ pub struct Disk {
 #[derive(Debug, Clone, Default)]
 pub struct MemoryLog {
     pub held: Recovered,
+    /// `None` while there is no file.
+    label: Option<Label>,
+    /// Whether the next start finds that it is a copy.
+    pub is_copy: bool,
     pub discarded_below: Height,
     /// The next append fails, once it has written at most this many records.
     pub tear_after: Option<usize>,
@@ -42,6 +49,8 @@ impl Disk {
     pub fn backup(&self) -> Self {
         let log = MemoryLog {
             held: self.log.held.clone(),
+            label: self.log.label.clone(),
+            is_copy: self.log.is_copy,
             merged: self.log.merged.clone(),
             adopted: self.log.adopted.clone(),
             ..MemoryLog::default()
@@ -53,6 +62,38 @@ impl Disk {
 impl MemoryLog {
     pub fn lost() -> Self {
         Self { held: Recovered { lost: true, ..Recovered::default() }, ..MemoryLog::default() }
+    }
+
+    /// That of a validator whose keys have never signed.
+    pub fn unused() -> Self {
+        Self { label: Some(Label::default()), ..Self::default() }
+    }
+
+    /// What a node's start does to it.
+    pub fn open_for_node(&mut self, keeper: Keeper, random: [u8; 16]) -> Recovered {
+        let opened = self.find().open_for_node(keeper, random, Path::new("signing.record"));
+        let (held, label) = opened.expect("a machine keeps its validator");
+        (self.held, self.label) = (held.clone(), Some(label));
+        held
+    }
+
+    /// Likewise a signer's.
+    pub fn open_for_signer(mut self, random: [u8; 16]) -> Guard<Self> {
+        let (held, label) = self.find().open_for_signer(None, random, Path::new("signing.record"));
+        (self.held, self.label) = (held.clone(), Some(label.clone()));
+        Guard::new(self, &held, label)
+    }
+
+    /// Only what a file holds outlasts a process.
+    fn find(&mut self) -> Found {
+        let Recovered { records, lost, ids, .. } = std::mem::take(&mut self.held);
+        let recovered = Recovered { records, lost, ids, ..Recovered::default() };
+        Found { recovered, label: self.label.take(), is_copy: std::mem::take(&mut self.is_copy) }
+    }
+
+    /// Whether a start finds it lost.
+    pub fn is_lost(&self) -> bool {
+        self.held.lost || self.is_copy
     }
 
     /// Newest first.
@@ -86,9 +127,9 @@ impl MemoryLog {
     }
 }
 
-/// A simulated signer that starts again is handed what its guard covered.
 impl GuardLog for MemoryLog {
-    fn set_label(&mut self, _: &Label) -> io::Result<()> {
+    fn set_label(&mut self, label: &Label) -> io::Result<()> {
+        self.label = Some(label.clone());
         Ok(())
     }
 }
@@ -108,6 +149,15 @@ impl Log for MemoryLog {
     fn set_lost(&mut self, lost: bool) -> io::Result<()> {
         self.held.lost = lost;
         Ok(())
+    }
+
+    fn forget_earlier_ids(&mut self) -> io::Result<()> {
+        self.held.ids.iter_mut().for_each(SeatIds::forget_earlier);
+        Ok(())
+    }
+
+    fn note_use(&mut self, warrant: Warrant) {
+        self.held.ids.iter_mut().for_each(|ids| _ = ids.note_use(warrant));
     }
 
     /// It discards at once, which is the least that a real record keeps.

@@ -37,6 +37,9 @@ pub struct Machine {
     /// Whether its record may lack votes with no mark of that: a rollback has left no trace, or a process
     /// that its operator resumed has cleared the mark.
     pub may_forget: bool,
+    /// Whether its disk is a backup from before its first vote. At the first block, that passes for a
+    /// home that has just been brought to its machine, as the guarantees say.
+    pub had_never_voted: bool,
     pub clock: Clock,
     /// A thread that now takes up to this long for each step.
     pub slow: Option<(Thread, Duration)>,
@@ -60,6 +63,7 @@ pub struct Process {
     pub paused: bool,
     pub replica: Replica,
     pub executor: Executor,
+    pub guard: keyturn_storage::Guard,
     pub remote: Option<Remote>,
     /// A request is named by its one transfer.
     pub admission: AdmissionShell<Rc<Transfer>>,

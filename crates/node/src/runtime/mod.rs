@@ -30,7 +30,7 @@ use keyturn_mesh::{Credentials, Mesh, RECENT_COMMITTEES, descriptors};
 use keyturn_protocol::executor::{Executor, Settings as ExecutorSettings};
 use keyturn_protocol::{Replica, Settings};
 use keyturn_signer::Credential;
-use keyturn_storage::{ChainReader, ChainWriter, Proofs};
+use keyturn_storage::{ChainReader, ChainWriter, Guard, Proofs};
 use keyturn_store::{ChainStore, DiskProbe, Keeper, SigningRecord};
 use net::Net;
 use post::Post;
@@ -102,7 +102,8 @@ fn start_and_run(home: &Home) -> Result<()> {
     };
     let executor = Executor::new(&genesis, settings, store.clone())?;
     let (nonce, guarding) = (rand::random(), watch.guarding());
-    let settings = Settings { validator, keyring: keyring.clone(), nonce, guarding, ids: None };
+    let settings = Settings { validator, keyring: keyring.clone(), nonce, guarding };
+    let guard = Guard::new(&recovered);
     let replica = Replica::new(&genesis, settings, recovered).after(watch.waited());
 
     let (counters, origin) = (Arc::<Counters>::default(), Instant::now());
@@ -184,6 +185,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         committee,
         store,
         old_requests,
+        guard,
         record,
         probe,
         counters: counters.clone(),

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use keyturn_protocol::executor::Executor;
 use keyturn_protocol::{Check, Gated, wiring};
+use keyturn_storage::Guard;
 use keyturn_store::{ChainStore, DiskProbe, SigningRecord};
 
 use super::executor::ExecutorShell;
@@ -25,6 +26,7 @@ pub struct Parts {
     pub committee: u32,
     pub store: ChainStore,
     pub old_requests: serve::OldRequests,
+    pub guard: Guard,
     pub record: SigningRecord,
     pub probe: DiskProbe,
     pub counters: Arc<Counters>,
@@ -39,7 +41,8 @@ pub fn start(
     config: &Config,
     inbox: &Inbox,
 ) -> Result<Sender<()>> {
-    let Parts { executor, committee, store, old_requests, record, probe, counters, origin } = parts;
+    let Parts { executor, committee, store, old_requests, guard, record, probe, counters, origin } =
+        parts;
     let (retention, rate) = (config.store_retention(), config.sync_rate());
     let (head_start, ended) = mpsc::channel();
     let (tended, served) = (store.clone(), store.clone());
@@ -59,7 +62,7 @@ pub fn start(
     })?;
     let own = post.clone();
     process::spawn("log", Priority::Normal, inbox, move |_| {
-        run_log(record, &counters, &queues.log, &own)
+        run_log((guard, record), &counters, &queues.log, &own)
     })?;
     let own = post.clone();
     process::spawn("checks", Priority::Normal, inbox, move |_| run_checks(&queues.checks, &own))?;
@@ -80,7 +83,7 @@ pub fn take_all<T>(queue: &Receiver<T>, patience: Duration) -> Option<Vec<T>> {
 }
 
 fn run_log(
-    mut record: SigningRecord,
+    (mut guard, mut record): (Guard, SigningRecord),
     counters: &Counters,
     requests: &Receiver<Gated>,
     post: &Post,
@@ -88,7 +91,8 @@ fn run_log(
     while let Ok(mut gated) = requests.recv() {
         requests.try_iter().for_each(|later| gated.merge(later));
         let started = Instant::now();
-        let released = gated.persist(&mut record).context("cannot write the signing record")?;
+        let released =
+            gated.persist(&mut guard, &mut record).context("cannot write the signing record")?;
         counters.log_syncs.fetch_add(1, Relaxed);
         counters.log_sync_micros.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
         post.batch(|post| wiring::route_released(released, post));

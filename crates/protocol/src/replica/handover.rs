@@ -1,8 +1,8 @@
 //! Accepts or declines the committee that a cut-off has made the candidate.
 
-use keyturn_chain::control::{Control, Notice, UnsignedNotice};
+use keyturn_chain::control::Control;
 use keyturn_consensus::{NextSeat, Standing};
-use keyturn_crypto::{Keys, PublicKey, try_signing};
+use keyturn_crypto::PublicKey;
 use keyturn_governance::Summons;
 use keyturn_ledger::Bundle;
 
@@ -22,17 +22,7 @@ impl Replica {
             );
         }
         self.answered = Some(notice);
-        self.send_notice(notice, keys);
-    }
-
-    fn send_notice(&mut self, notice: Notice, keys: &Keys) {
-        if let Some((validator, rounds)) = self.cx.me.zip(self.rounds.as_ref())
-            && let Ok(signer) = self.keyring.signer(keys)
-        {
-            let suite = rounds.vote_set.committee.suite;
-            let sign = || UnsignedNotice { validator, suite, notice }.sign(&self.network, &signer);
-            try_signing(sign).into_iter().for_each(|control| self.offer_own(control));
-        }
+        self.cx.send_notice(notice.word, Some(keys));
     }
 
     /// Whether this node accepts or declines, unless it stays silent.

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round, ValidatorId, Vote};
-use keyturn_consensus::{Guarding, PastVotes, SeatIds, Standing};
+use keyturn_consensus::{Guarding, PastVotes, Standing};
 use keyturn_crypto::Keyring;
 use keyturn_ledger::Bundle;
 
 use super::tuning::FAR_BEHIND_BLOCKS;
 use super::{Attendance, Checked};
-use crate::{Consensus, Done, OfferName, Peer};
+use crate::{Consensus, Done, OfferName, Peer, Signing};
 
 #[derive(Debug, Clone)]
 pub struct Settings {
@@ -21,8 +21,6 @@ pub struct Settings {
     /// Fresh random bytes for each start.
     pub nonce: [u8; 16],
     pub guarding: Guarding,
-    /// Those of its guard, which are on disk. With none, it claims no seat.
-    pub ids: Option<SeatIds>,
 }
 
 #[derive(Debug)]
@@ -36,6 +34,7 @@ pub enum Input {
     /// this before each [`Replica::ready`](super::Replica::ready).
     Unsent(Vec<(Peer, usize)>),
     Checked(Checked),
+    Signing(Signing),
     Done(Done),
     /// Clients' transfers and control messages. Lanes may lose them, so whoever waits for an outcome
     /// offers them `again` after [`REOFFER_BLOCKS`](keyturn_mempool::REOFFER_BLOCKS). This node's own lane prefers those.

@@ -39,11 +39,11 @@ use std::time::Duration;
 pub use attendance::Attendance;
 pub use check::{Check, Checked};
 pub use interface::{Event, Input, Settings, Status};
-use keyturn_chain::control::{BlockSettings, Control, Notice, Request};
+use keyturn_chain::control::{BlockSettings, Control, Notice, Request, Word};
 use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
 pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, SeatIds, Standing};
 use keyturn_consensus::{Core, Input as CoreInput, Start, Unused, VoteSet};
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, Keys};
 use keyturn_ledger::Batch;
 use keyturn_mempool::{Ahead, BatchStore, Drafts, Limits, OwnLane, PreVerifying};
 pub use outlook::Outlook;
@@ -73,8 +73,9 @@ use self::tuning::{
 use crate::broadcast::{Columns, Haste, Item, Phase, Sources, Subscribers};
 use crate::effects::{EVERYONE, Effects, to};
 use crate::executor::Now;
+use crate::gated::Waiting;
 use crate::wiring::Waited;
-use crate::{Consensus, Done, Feed, Peer, Ready, Record, Recovered, Task, To};
+use crate::{Consensus, Done, Feed, Peer, Ready, Record, Recovered, Signing, Task, To};
 
 /// What outlasts a height and is shared by the replica's parts.
 struct Context {
@@ -107,6 +108,14 @@ impl Context {
     /// Peers take a node for a validator if it holds its registered keys, be they a whole suite or not.
     fn lane(&self) -> Option<ValidatorId> {
         self.me.filter(|_| self.core.holds_registered_keys())
+    }
+
+    /// Has the guard sign a notice, by `keys` or else those in the committee, for this node's lane.
+    /// Nothing says if that fails or the lane loses it, so repeat it until the chain shows it.
+    fn send_notice(&mut self, word: Word, keys: Option<&Keys>) {
+        if let Some(request) = self.core.notice(word, keys) {
+            self.fx.after_sync(Waiting::Notice(request));
+        }
     }
 
     /// Leaders leave out the batches of a lane that sends garbage, so what it is passed would be lost.
@@ -201,8 +210,6 @@ pub struct Replica {
     /// The part of the signing record that is for heights that are not open yet.
     recorded: Vec<Record>,
     was_voting: bool,
-    network: keyturn_crypto::Hash,
-    keyring: keyturn_crypto::Keyring,
     /// The last answer that it sent to a candidate committee.
     answered: Option<Notice>,
     waited: Waited,
@@ -210,7 +217,7 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(genesis: &Genesis, settings: Settings, record: Recovered) -> Self {
-        let Settings { validator: me, keyring, nonce, guarding, ids } = settings;
+        let Settings { validator: me, keyring, nonce, guarding } = settings;
         let block = genesis.first_block_settings().block_time();
         let (mut signed, mut recorded) = (Vec::new(), Vec::new());
         for entry in record.records {
@@ -219,7 +226,7 @@ impl Replica {
                 other => recorded.push(other),
             }
         }
-        let (signer, record_lost) = (Arc::new(keyring.clone()), record.lost);
+        let (signer, record_lost, ids) = (Arc::new(keyring), record.lost, record.ids);
         let unused = Unused {
             fresh_keys: record.fresh_keys,
             is_copy: record.is_unused_copy,
@@ -269,8 +276,6 @@ impl Replica {
             suspects: Suspects::default(),
             recorded,
             was_voting: false,
-            network: genesis.hash(),
-            keyring,
             answered: None,
             waited: Waited::default(),
         }
@@ -298,14 +303,12 @@ impl Replica {
             }
             Input::Unsent(links) => self.cx.outflow.note_unsent(links, now),
             Input::Checked(checked) => self.on_checked(checked),
+            Input::Signing(Signing(outcome)) => self.step(outcome),
             Input::Done(done) => self.on_done(done),
             Input::Offer { bundle, again: false } => self.cx.own_lane.offer(bundle, self.cx.limits),
             Input::Offer { bundle, again: true } => self.ticks.offer_again(bundle, &mut self.cx),
             Input::Withdraw(names) => self.cx.own_lane.withdraw(names),
-            Input::Keys(keyring) => {
-                self.keyring = keyring.clone();
-                self.step(CoreInput::Keys(Arc::new(keyring)));
-            }
+            Input::Keys(keyring) => self.step(CoreInput::Keys(Arc::new(keyring))),
             Input::StrangeKeys(keys) => self.step(CoreInput::StrangeKeys(keys)),
             Input::Resume => self.step(CoreInput::Resume),
             Input::Goodbye => self.step(CoreInput::Stop),

@@ -34,7 +34,7 @@ impl Replica {
     /// tell, since any other may have forgotten votes, or may stand beside the one that casts them.
     pub fn commit_bound(&self) -> Option<Height> {
         let core = &self.cx.core;
-        let has_signed = core.signed().any(|it| matches!(it.statement.ballot, Ballot::Commit(_)));
+        let has_signed = core.statements().any(|it| matches!(it.ballot, Ballot::Commit(_)));
         let bound = if has_signed { core.height() } else { core.height().back(1) };
         (core.is_voting() && core.is_caught_up()).then_some(bound)
     }

@@ -14,6 +14,7 @@ use super::repair::{Name, send_certificates};
 use super::tuning::{MAX_SIGNATURE_BYTES, STEADY_LINK};
 use crate::broadcast::{Haste, Item, Phase};
 use crate::effects::to;
+use crate::gated::Waiting;
 use crate::{Block, Consensus, Draft, Event, Peer, Proposal, Task, To, Want};
 
 impl Replica {
@@ -260,7 +261,7 @@ impl Replica {
         };
         let shown = inquiry.about.into_iter().flat_map(statements_of).take(Report::MAX_SHOWN);
         if let Some(answer) = self.cx.core.answer(inquiry, shown.collect()) {
-            self.cx.fx.send_after_sync(To::One(to), Consensus::Answer(Box::new(answer)));
+            self.cx.fx.after_sync(Waiting::Answer(To::One(to), answer));
         }
     }
 

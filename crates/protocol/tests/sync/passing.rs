@@ -29,7 +29,7 @@ impl Follower {
     fn new() -> Self {
         let (network, keyring) = (Network::new(), Keyring::default());
         let guarding = Guarding::default();
-        let settings = Settings { validator: None, keyring, nonce: [0; 16], guarding, ids: None };
+        let settings = Settings { validator: None, keyring, nonce: [0; 16], guarding };
         let replica = Replica::new(&network.genesis, settings, Recovered::default());
         let mut follower = Self { network, replica, now: MILLISECOND, passed: Vec::new() };
         follower.replica.handle(follower.now, Input::Linked(peer(0), MILLISECOND));

@@ -174,6 +174,7 @@ impl Server {
                 tracing::warn!(?role, "refused a request: {error:#}");
                 Reply::Refused(format!("{error:#}"))
             });
+            let reply = if link.carries_ids { reply.with_ids() } else { reply };
             if link.send(&reply).is_err() {
                 break;
             }
@@ -197,8 +198,8 @@ impl Server {
             Request::List => Ok(Reply::Keys(self.list(role))),
             Request::ListWithLost => Ok(Reply::KeysWithLost(self.list(role), self.doubts())),
             Request::Sign { keys, message } => self.sign(id, role, &keys, (&message, &[])),
-            Request::SignDigest { keys, message, fields } => {
-                self.sign(id, role, &keys, (&message, &fields))
+            Request::SignShown { keys, message, grounds } => {
+                self.sign(id, role, &keys, (&message, &grounds))
             }
             Request::VouchFor(keys) => {
                 self.arbiter.lock().require_holder(id)?;
@@ -278,20 +279,20 @@ impl Server {
         id: ConnectionId,
         role: Role,
         keys: &[Hash],
-        (message, fields): (&[u8], &[u8]),
+        (message, grounds): (&[u8], &[u8]),
     ) -> Result<Reply> {
         let secrets = keys.iter().map(|&key| Ok(self.find(key)?.secret));
         let keys = Signer::new(secrets.collect::<Result<Vec<_>>>()?)?;
         let signatures = match role {
             Role::Node => {
-                let signed = self.arbiter.lock().sign(id, &keys, message, fields);
+                let signed = self.arbiter.lock().sign(id, &keys, message, grounds);
                 if signed.as_ref().is_err_and(anyhow::Error::is::<Unsigned>) {
                     self.faults.lock().suspect();
                 }
                 signed?
             }
             Role::Operator => {
-                policy::check(role, keys.suite(), message, fields)?;
+                policy::check(role, keys.suite(), message, grounds)?;
                 keys.sign_encoded(message)?
             }
         };

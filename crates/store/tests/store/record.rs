@@ -23,7 +23,7 @@ fn fresh() -> (TempDir, SigningRecord) {
     let data = tempdir().unwrap();
     SigningRecord::init(data.path()).unwrap();
     let (record, recovered) = SigningRecord::open(data.path(), KEEPER).unwrap();
-    assert_eq!(recovered, Recovered::default());
+    assert_eq!(Recovered { ids: None, ..recovered }, Recovered::default());
     (data, record)
 }
 
@@ -31,8 +31,9 @@ fn bytes(data: &TempDir) -> Vec<u8> {
     fs::read(SigningRecord::path(data.path())).unwrap()
 }
 
+/// Without the ids, which each start draws anew.
 fn reopen(data: &Path) -> Recovered {
-    SigningRecord::open(data, KEEPER).unwrap().1
+    Recovered { ids: None, ..SigningRecord::open(data, KEEPER).unwrap().1 }
 }
 
 /// As if the file in which they were written held `bytes`.
@@ -159,7 +160,11 @@ fn recycling_keeps_every_needed_record_and_the_file_small() {
             written.retain(|record| record.height() >= Height(height - 1));
             assert_eq!(
                 recovered,
-                Recovered { records: written.clone(), lost: false, ..Recovered::default() }
+                Recovered {
+                    records: written.clone(),
+                    ids: recovered.ids.clone(),
+                    ..Recovered::default()
+                }
             );
         }
     }

@@ -132,7 +132,7 @@ impl Simulation {
     /// Sets up a machine as `keyturn join` does, whose record begins with the keys that it makes.
     fn join(&mut self, validator: ValidatorId, keyring: Keyring) -> usize {
         let machine = self.add_machine(validator, keyring);
-        self.machines[machine].disk.log.held.lost = false;
+        self.machines[machine].disk.log = crate::sim::MemoryLog::unused();
         machine
     }
 

@@ -4,10 +4,13 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use keyturn_chain::Height;
+use keyturn_crypto::Hash;
 use keyturn_protocol::executor::{self, Executor};
 use keyturn_protocol::wiring::Waited;
 use keyturn_protocol::{Input, Replica, Settings, Standing};
 use keyturn_signer::Tenure;
+use keyturn_storage::Guard;
+use keyturn_store::Keeper;
 
 use super::{Simulation, trace};
 use crate::sim::admission::AdmissionShell;
@@ -34,7 +37,12 @@ impl Simulation {
     pub(super) fn start_process(&mut self, machine: usize, before: Option<Standstill>) {
         trace!(self, Story, "m{machine} starts");
         let life = self.timeline.planned;
-        let remote = self.connect_signer(machine, life);
+        let (network, id, host) =
+            (*self.judge.network(), self.new_id(), &mut self.machines[machine]);
+        let signer = host.signer.as_ref().map(|_| Hash::default());
+        let keeper = Keeper { network, validator: Some(host.validator), signer };
+        let mut recovered = host.disk.log.open_for_node(keeper, id);
+        let remote = self.connect_signer(machine, life, &mut recovered);
         // A backup may keep the votes that the signer has just given, with no further write.
         self.note_recorded_votes(machine);
         let (host, tenure) = (&mut self.machines[machine], remote.as_ref().map(|it| &it.tenure));
@@ -55,13 +63,13 @@ impl Simulation {
             Ok(executor) => executor,
             Err(stop) => return self.executor_stopped(machine, &stop),
         };
-        let settings =
-            Settings { validator, keyring, nonce: self.rng.bytes(), guarding, ids: None };
+        let settings = Settings { validator, keyring, nonce: self.rng.bytes(), guarding };
         let waited = before.map(|it| Waited {
             height: it.height.next(),
             time: self.now - it.since.max(it.started),
         });
-        let replica = Replica::new(&self.genesis, settings, host.disk.log.held.clone())
+        let guard = Guard::new(&recovered);
+        let replica = Replica::new(&self.genesis, settings, recovered)
             .after(waited.unwrap_or_default())
             .tuned(self.setup.tuning);
         host.process = Some(Process {
@@ -77,6 +85,7 @@ impl Simulation {
             busy_until: Default::default(),
             replica,
             executor,
+            guard,
             remote,
             queues: Queues::new(),
             due: Default::default(),
@@ -92,6 +101,12 @@ impl Simulation {
         self.learn_committees(machine);
         self.wake(machine, Thread::Executor, self.now);
         self.wake(machine, Thread::Net, self.now);
+    }
+
+    /// What a guard draws at its start.
+    pub(super) fn new_id(&mut self) -> [u8; 16] {
+        self.guard_starts += 1;
+        self.guard_starts.to_le_bytes()
     }
 
     /// Says goodbye, and then ends the processes.
@@ -185,7 +200,8 @@ impl Simulation {
             world.machines[machine].disk = backup.unwrap_or_else(|| Disk::empty(&world.genesis));
         });
         let host = &mut self.machines[machine];
-        host.may_forget = !host.disk.log.held.lost;
+        host.may_forget = !host.disk.log.is_lost();
+        host.had_never_voted = host.backup.is_some() && host.disk.log.signed().next().is_none();
     }
 
     /// As [`Self::restore`], by copying files, which the next start notices.
@@ -193,7 +209,7 @@ impl Simulation {
         self.restore(machine);
         trace!(self, Story, "m{machine} has a copy for a signing record");
         let host = &mut self.machines[machine];
-        (host.disk.log.held.lost, host.may_forget) = (true, false);
+        (host.disk.log.is_copy, host.may_forget) = (true, false);
     }
 
     /// Kills the process and empties the disk.
@@ -216,6 +232,7 @@ impl Simulation {
         change(self);
         let host = &mut self.machines[machine];
         (host.damaged_at, host.may_forget) = (Some(self.judge.height()), false);
+        host.had_never_voted = false;
         self.judge.disk_replaced(host.validator, &host.disk.log);
     }
 

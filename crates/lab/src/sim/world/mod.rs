@@ -71,6 +71,7 @@ pub struct Simulation {
     timeline: Timeline,
     /// Depends on the order and time of every event so far.
     pub(super) fingerprint: u64,
+    guard_starts: u128,
 }
 
 enum Event {
@@ -138,11 +139,12 @@ impl Simulation {
             watch: Watch::default(),
             timeline: Timeline::default(),
             fingerprint: 0,
+            guard_starts: 0,
         };
         for (id, key) in (0..).zip(founding.validators) {
             let machine = world.add_machine(ValidatorId(id), Keyring(vec![key]));
             let disk = &mut world.machines[machine].disk;
-            disk.log = MemoryLog::default();
+            disk.log = MemoryLog::unused();
             disk.chain.put_snapshot(Height::GENESIS, founding.state.freeze().into_parts());
         }
         world.timeline.plan(TICK, Event::Tick);
@@ -162,6 +164,7 @@ impl Simulation {
             backup: None,
             damaged_at: None,
             may_forget: false,
+            had_never_voted: false,
             clock: Clock::TRUE,
             slow: None,
             liar: None,

@@ -86,7 +86,7 @@ impl Simulation {
             let lacks_certificates =
                 it.disk.log.merged.last().is_some_and(|it| it.height >= self.judge.height());
             !it.is_honest()
-                || it.disk.log.held.lost
+                || it.disk.log.is_lost()
                 || lacks_certificates
                 || self.judge.has_forgotten(it.validator)
         })

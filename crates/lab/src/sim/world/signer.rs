@@ -7,12 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use keyturn_chain::Vote;
 use keyturn_crypto::{Custodian, Keyring, PublicKey, SecretKey, Signer, Unsigned};
-use keyturn_protocol::Record;
-use keyturn_signer::{
-    Arbiter, Claim, Coverage, Guard, ProcessId, Renewal, Served, Tenure, Verdict,
-};
+use keyturn_protocol::Recovered;
+use keyturn_signer::{Arbiter, Claim, Coverage, ProcessId, Renewal, Served, Tenure, Verdict};
 use parking_lot::Mutex;
 
 use super::{Simulation, trace};
@@ -39,7 +36,7 @@ pub struct RemoteSigner {
 }
 
 pub struct SignerBackup {
-    votes: Vec<Vote>,
+    record: MemoryLog,
     served: u64,
 }
 
@@ -66,14 +63,14 @@ fn process_of(life: u64) -> ProcessId {
 
 impl Custodian for Connection {
     fn sign(&self, keys: &[&PublicKey], message: &[u8]) -> Result<Vec<u8>, Unsigned> {
-        self.sign_digest(keys, message, &[])
+        self.sign_shown(keys, message, &[])
     }
 
-    fn sign_digest(
+    fn sign_shown(
         &self,
         keys: &[&PublicKey],
         message: &[u8],
-        fields: &[u8],
+        grounds: &[u8],
     ) -> Result<Vec<u8>, Unsigned> {
         let signer = &mut *self.signer.lock();
         let mut sign = || {
@@ -81,7 +78,7 @@ impl Custodian for Connection {
             let last_vote = signer.arbiter.votes().last().cloned();
             let held = signer.keys.0.iter().filter(|secret| keys.contains(&secret.public()));
             let secrets = Signer::new(held.cloned())?;
-            let signatures = signer.arbiter.sign(self.life, &secrets, message, fields)?;
+            let signatures = signer.arbiter.sign(self.life, &secrets, message, grounds)?;
             let is_new_vote = signer.arbiter.votes().last() != last_vote.as_ref();
             self.has_voted.fetch_or(is_new_vote, Relaxed);
             if is_new_vote && signer.loses_reply.contains(self.machine) {
@@ -106,8 +103,7 @@ impl Simulation {
         let standby = self.add_machine(validator, keys.clone());
         trace!(self, Story, "m{standby} stands by for m{machine}");
         self.machines[standby].disk = disk;
-        let guard = Guard::new(MemoryLog::default(), Vec::new(), Coverage::All)
-            .expect("memory can be written");
+        let guard = MemoryLog::unused().open_for_signer(self.new_id());
         let (arbiter, none) = (Arbiter::new(self.now, guard, None), Group::default());
         let signer = RemoteSigner {
             arbiter,
@@ -153,22 +149,21 @@ impl Simulation {
 
     /// What the signer of `machine` has on its disk.
     pub fn back_up_signer(&self, machine: usize) -> SignerBackup {
-        let signer = self.machines[machine].signer.as_ref().expect("it has a signer").lock();
-        SignerBackup { votes: signer.arbiter.votes().to_vec(), served: signer.served }
+        let mut signer = self.machines[machine].signer.as_ref().expect("it has a signer").lock();
+        SignerBackup { record: signer.arbiter.guard().record().clone(), served: signer.served }
     }
 
     /// Starts the signer of `machine` again, with its disk or else with a `copy`, which it notices.
     pub fn restart_signer(&mut self, machine: usize, copy: Option<SignerBackup>) {
         trace!(self, Story, "the signer of m{machine} restarts");
-        let coverage = copy.as_ref().map(|_| Coverage::Unknown);
-        let SignerBackup { votes, served } = copy.unwrap_or_else(|| self.back_up_signer(machine));
+        let (is_copy, id) = (copy.is_some(), self.new_id());
+        let SignerBackup { mut record, served } =
+            copy.unwrap_or_else(|| self.back_up_signer(machine));
         let signer = &mut *self.machines[machine].signer.as_ref().expect("it has a signer").lock();
         let held = signer.arbiter.guard().guarded().coverage;
-        signer.was_copied = coverage.is_some() || (signer.was_copied && held != Coverage::All);
-        let coverage = coverage.unwrap_or(held);
-        let records = votes.into_iter().map(Record::Signed).collect();
-        let guard =
-            Guard::new(MemoryLog::default(), records, coverage).expect("memory can be written");
+        signer.was_copied = is_copy || (signer.was_copied && held != Coverage::All);
+        record.is_copy = is_copy;
+        let guard = record.open_for_signer(id);
         let last = Served { network: *self.judge.network(), process: process_of(served) };
         (signer.arbiter, signer.served) = (Arbiter::new(self.now, guard, Some(last)), served);
     }
@@ -217,17 +212,21 @@ impl Simulation {
     }
 
     /// Has a starting process ask to be served, if its machine has a signer.
-    pub(super) fn connect_signer(&mut self, machine: usize, life: u64) -> Option<Remote> {
+    pub(super) fn connect_signer(
+        &mut self,
+        machine: usize,
+        life: u64,
+        recovered: &mut Recovered,
+    ) -> Option<Remote> {
         let signer = self.machines[machine].signer.clone()?;
         let (has_failed, has_voted) = Default::default();
-        let last_vote = self.machines[machine].disk.log.held.last_vote();
+        let last_vote = recovered.last_vote();
         let claim = Claim::Starting { after: signer.lock().restarting.take(), last_vote };
         let connection = Arc::new(Connection { signer, machine, life, has_failed, has_voted });
         let (renewal, host) = (self.ask_signer(&connection, claim), &mut self.machines[machine]);
-        let mut recovered = host.disk.log.held.clone();
         let tear_after = host.disk.log.tear_after.take();
         let before = recovered.votes().count();
-        let tenure = Tenure::start(renewal, &mut host.disk.log, &mut recovered);
+        let tenure = Tenure::start(renewal, &mut host.disk.log, recovered);
         host.disk.log.merged.extend(recovered.votes().skip(before).map(|vote| vote.statement));
         host.disk.log.tear_after = tear_after;
         Some(Remote { connection, tenure: tenure.expect("this write does not fail") })

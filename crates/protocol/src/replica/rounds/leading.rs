@@ -11,7 +11,7 @@ use crate::broadcast::{Haste, Item, Phase};
 use crate::effects::to;
 use crate::replica::Context;
 use crate::replica::tuning::{LANE_PATIENCE, lane_patience};
-use crate::{BatchRef, Block, Consensus, Draft, Record, Task};
+use crate::{BatchRef, Block, Consensus, Draft, Record, Task, To};
 
 impl Rounds {
     pub(super) fn propose(&mut self, cx: &mut Context) {
@@ -60,16 +60,12 @@ impl Rounds {
         }
     }
 
-    /// Writes the draft and the `proposal` to those who take them from a relay too, once the relays have
+    /// Those who take the draft and the proposal from a relay are written them too, once the relays have
     /// them. A missing vote shows among the others, but nothing would show that a relay has lost these.
-    pub(super) fn back_up(&mut self, phase: Phase, proposal: &Consensus, cx: &mut Context) {
+    pub(super) fn backups(&mut self, phase: Phase, cx: &Context) -> (Vec<To>, Option<Draft>) {
         let draft = self.draft.take().filter(|draft| draft.round == phase.round);
-        for (id, _) in cx.peers.validators().filter(|(id, _)| !cx.subscribers.is_direct(*id, phase))
-        {
-            for message in draft.iter().cloned().map(Consensus::Draft).chain([proposal.clone()]) {
-                cx.fx.send_after_sync(to(id), message);
-            }
-        }
+        let relayed = cx.peers.validators().filter(|(id, _)| !cx.subscribers.is_direct(*id, phase));
+        (relayed.map(|(id, _)| to(id)).collect(), draft)
     }
 
     pub fn on_built(&mut self, block: Arc<Block>, cx: &mut Context) {

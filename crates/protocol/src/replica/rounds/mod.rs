@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Certificate, Height, Round, Statement, ValidatorId, Verified, Vote};
-use keyturn_consensus::{Action, Certified, Input as CoreInput, Proposal, VoteSet};
+use keyturn_consensus::{Action, Certified, Input as CoreInput, Proposal, VoteRequest, VoteSet};
 use keyturn_crypto::Hash;
 
 use super::Context;
@@ -18,8 +18,9 @@ use super::check::Proposed;
 use super::dating::Calendar;
 use super::vote_batcher::VoteBatcher;
 use crate::broadcast::{Phase, Step};
+use crate::gated::{Casting, Waiting};
 use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience, stall_after};
-use crate::{Consensus, Draft, Event, Record, Tip};
+use crate::{Block, Consensus, Draft, Event, Record, Tip};
 
 #[derive(Debug, Clone, Copy)]
 struct Offered {
@@ -205,14 +206,13 @@ impl Rounds {
     pub fn step(&mut self, input: CoreInput, cx: &mut Context) {
         for action in cx.core.step(input) {
             match action {
-                Action::Cast(vote) => self.cast(vote, cx),
+                Action::Sign(request) => self.cast(request, cx),
                 Action::Adopt(vote) => cx.fx.record(Record::Signed(vote)),
                 Action::Store(held) => {
                     cx.fx.record(Record::Certificate(Arc::new(Certificate::clone(&held))));
                 }
                 Action::MarkLost(lost) => cx.fx.gated().lost = Some(lost),
                 Action::ForgetEarlierIds => cx.fx.gated().forgets_earlier_ids = true,
-                Action::DiscardBelow(height) => cx.fx.gated().discard_below = Some(height),
                 Action::Enter { round, prepared } => {
                     (self.round, self.entered, self.expects_commit) = (round, cx.fx.now, prepared);
                     let wait = if prepared { cx.pacemaker.commit_wait() } else { Duration::ZERO };
@@ -366,10 +366,9 @@ impl Rounds {
         }
     }
 
-    fn cast(&mut self, vote: Vote, cx: &mut Context) {
-        cx.fx.record(Record::Signed(vote.clone()));
-        let (me, ballot) = (vote.signer, vote.statement.ballot);
-        let phase = Phase::of(&vote.statement);
+    fn cast(&mut self, request: VoteRequest, cx: &mut Context) {
+        let statement @ Statement { ballot, .. } = request.statement();
+        let phase = Phase::of(&statement);
         if phase.step != Step::Propose {
             // An early skip may be this node's alone, and the round has yet to take its course.
             let patience = relay_patience(cx.pacemaker.to_prepared.typical());
@@ -379,27 +378,27 @@ impl Rounds {
             cx.sources.expect(phase, from + patience * 2 / 3, silence);
             cx.sources.await_certificate(phase, from + patience);
         }
-        let mut message = self.message(vote, cx);
-        if let (Consensus::Proposal(drafted), Ballot::Propose { prepared: None, .. }) =
-            (&mut message, ballot)
-        {
-            drafted.block = Arc::new(drafted.block.with_batches(Vec::new()));
+        let mut block = self.proposed_block(ballot);
+        // The draft has named a new block's batches.
+        if let (Some(block), Ballot::Propose { prepared: None, .. }) = (&mut block, ballot) {
+            *block = Arc::new(block.with_batches(Vec::new()));
         }
+        let block = block.map(|block| (block, cx.pacemaker.late_us(cx.fx.now)));
+        let (backups, draft) =
+            if phase.step == Step::Propose { self.backups(phase, cx) } else { Default::default() };
         let hearers = cx.hearers(phase);
-        cx.fx.publish(me, hearers, message.clone());
-        if phase.step == Step::Propose {
-            self.back_up(phase, &message, cx);
-        }
+        cx.fx.after_sync(Waiting::Vote(Casting { request, block, hearers, backups, draft }));
+    }
+
+    fn proposed_block(&self, ballot: Ballot) -> Option<Arc<Block>> {
+        let Ballot::Propose { block, .. } = ballot else { return None };
+        self.blocks.get(&block).cloned()
     }
 
     /// This node's own statement as a message. A proposal goes with its block, if that is at hand.
     pub fn message(&self, vote: Vote, cx: &Context) -> Consensus {
-        let block = match vote.statement.ballot {
-            Ballot::Propose { block, .. } => self.blocks.get(&block).cloned(),
-            _ => None,
-        };
         let late_us = cx.pacemaker.late_us(cx.fx.now);
-        match block {
+        match self.proposed_block(vote.statement.ballot) {
             Some(block) => Consensus::Proposal(crate::Proposal { vote, block, late_us }),
             None => Consensus::Vote(vote),
         }

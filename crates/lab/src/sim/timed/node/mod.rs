@@ -14,7 +14,9 @@ use keyturn_ledger::Bundle;
 use keyturn_protocol::executor::{self, Executor};
 use keyturn_protocol::wiring::Mail;
 use keyturn_protocol::{Guarding, Input, Replica, Settings, Status};
+use keyturn_storage::Guard;
 use keyturn_storage::MemoryChain;
+use keyturn_store::Keeper;
 
 pub use self::diary::{Diary, Moment, Usage};
 use self::links::Link;
@@ -55,6 +57,7 @@ struct Process {
     exits_at: Duration,
     replica: Replica,
     executor: Executor,
+    guard: Guard,
     status: Status,
     /// The committees by whose keys it proves itself and knows its peers.
     committees: Vec<Committee>,
@@ -84,7 +87,7 @@ impl<'a> Node<'a> {
             wire,
             core: Core::new(),
             chain: stage.new_disk(),
-            log: MemoryLog::default(),
+            log: MemoryLog::unused(),
             has_power: true,
             process: None,
             diary: Diary { validator: me, ..Diary::default() },
@@ -156,21 +159,19 @@ impl<'a> Node<'a> {
         let settings = executor::Settings { validator, keyring: keyring.clone(), ..<_>::default() };
         let executor = Executor::new(genesis, settings, self.chain.clone());
         let executor = executor.unwrap_or_else(|stop| panic!("m{} stops: {stop}", self.me));
-        let settings = Settings {
-            validator,
-            keyring,
-            nonce: self.rng.bytes(),
-            guarding: Guarding::None,
-            ids: None,
-        };
-        let replica = Replica::new(genesis, settings, self.log.held.clone())
-            .tuned(self.stage.scenario.tuning);
+        let settings =
+            Settings { validator, keyring, nonce: self.rng.bytes(), guarding: Guarding::None };
+        let keeper = Keeper { network: genesis.hash(), validator, signer: None };
+        let recovered = self.log.open_for_node(keeper, settings.nonce);
+        let guard = Guard::new(&recovered);
+        let replica = Replica::new(genesis, settings, recovered).tuned(self.stage.scenario.tuning);
         self.has_power = true;
         self.process = Some(Box::new(Process {
             started: self.now,
             exits_at: Duration::MAX,
             status: replica.status(),
             replica,
+            guard,
             admission: AdmissionShell::new(genesis, executor.ledger(), self.chain.clone()),
             executor,
             committees: vec![genesis.committee()],

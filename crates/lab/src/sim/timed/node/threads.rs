@@ -65,6 +65,15 @@ impl Log for Counted<'_> {
         self.log.set_lost(lost)
     }
 
+    fn forget_earlier_ids(&mut self) -> io::Result<()> {
+        self.syncs += 1;
+        self.log.forget_earlier_ids()
+    }
+
+    fn note_use(&mut self, warrant: keyturn_consensus::Warrant) {
+        self.log.note_use(warrant);
+    }
+
     fn discard_below(&mut self, height: Height) -> io::Result<()> {
         self.log.discard_below(height)
     }
@@ -215,7 +224,8 @@ impl Node<'_> {
     fn run_log(&mut self) {
         let Some(gated) = self.live().queues.log.take() else { return };
         let mut counted = Counted { log: &mut self.log, bytes: 0, syncs: 0 };
-        let released = gated.persist(&mut counted).expect("memory can be written");
+        let guard = &mut self.process.as_mut().expect("a thread runs in a process").guard;
+        let released = gated.persist(guard, &mut counted).expect("memory can be written");
         let Counted { bytes, syncs, .. } = counted;
         for vote in take(&mut self.log.fresh) {
             let moment = match vote.statement.ballot {

@@ -1,0 +1,142 @@
+//! The one path from a request to sign, through the guard and the disk, to the network.
+
+use std::io;
+use std::sync::Arc;
+
+use keyturn_chain::Vote;
+use keyturn_consensus::{
+    AnswerRequest, Input as CoreInput, NoticeRequest, VoteRequest, notice_verdict,
+};
+use keyturn_ledger::Bundle;
+use keyturn_storage::{Denied, Guard, Log, Record};
+
+use crate::{Block, Consensus, Done, Draft, Input, Message, Outgoing, Peer, Proposal, To};
+
+/// Records, and the messages that may leave only once those are on disk.
+#[derive(Debug, Default)]
+pub struct Gated {
+    pub(crate) lost: Option<bool>,
+    pub(crate) forgets_earlier_ids: bool,
+    pub(crate) records: Vec<Record>,
+    pub(crate) waiting: Vec<Waiting>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Waiting {
+    Send(To, Consensus),
+    /// For the replica.
+    Input(Input),
+    Vote(Casting),
+    Answer(To, AnswerRequest),
+    /// For this node's lane.
+    Notice(NoticeRequest),
+}
+
+/// A vote or a proposal that is yet to be signed, and where it then goes.
+#[derive(Debug)]
+pub(crate) struct Casting {
+    pub request: VoteRequest,
+    /// What a [`Proposal`] has besides its vote.
+    pub block: Option<(Arc<Block>, u32)>,
+    pub hearers: Vec<To>,
+    /// These get it last, each after the `draft`.
+    pub backups: Vec<To>,
+    pub draft: Option<Draft>,
+}
+
+/// What has become of a request to sign. Only [`Gated::persist`] makes one.
+#[derive(Debug)]
+pub struct Signing(pub(crate) CoreInput);
+
+/// What a synced write lets go: messages to send, and then inputs for the replica.
+#[derive(Debug, Default)]
+pub struct Released {
+    pub outbox: Vec<Outgoing>,
+    pub inputs: Vec<Input>,
+}
+
+impl Gated {
+    /// Adds a later request, so that one sync serves both.
+    pub fn merge(&mut self, later: Self) {
+        self.lost = later.lost.or(self.lost);
+        self.forgets_earlier_ids |= later.forgets_earlier_ids;
+        self.records.extend(later.records);
+        self.waiting.extend(later.waiting);
+    }
+
+    /// Signs and writes. It waits for the disk, and for a signer.
+    pub fn persist(self, guard: &mut Guard, log: &mut impl Log) -> io::Result<Released> {
+        if self.forgets_earlier_ids {
+            guard.forget_earlier_ids(log)?;
+        }
+        if let Some(lost) = self.lost {
+            log.set_lost(lost)?;
+        }
+        let requests = self.waiting.iter().filter_map(|waiting| match waiting {
+            Waiting::Vote(Casting { request, .. }) => {
+                Some((request.statement(), request.warrant(), |_: &[Vote]| request.sign()))
+            }
+            _ => None,
+        });
+        let mut outcomes = guard.sign(log, self.records, requests)?.into_iter();
+        let mut released = Released::default();
+        for waiting in self.waiting {
+            match waiting {
+                Waiting::Send(to, message) => released.send(to, message),
+                Waiting::Input(input) => released.inputs.push(input),
+                Waiting::Vote(casting) => {
+                    let (statement, warrant) =
+                        (casting.request.statement(), casting.request.warrant());
+                    match outcomes.next().expect("each request has an outcome") {
+                        Ok(vote) => released.cast(vote, casting),
+                        Err(Denied::Unsigned(_)) => released.tell(CoreInput::Unsigned(statement)),
+                        Err(Denied::Refused(why)) => {
+                            tracing::warn!(?statement, "the guard refuses a vote: {why}");
+                            released.tell(CoreInput::Refused(statement, warrant));
+                        }
+                    }
+                }
+                // Whoever waits for an answer or a notice asks again.
+                Waiting::Answer(to, request) => {
+                    if let Ok(answer) = request.sign() {
+                        released.send(to, Consensus::Answer(Box::new(answer)));
+                    }
+                }
+                Waiting::Notice(request) => {
+                    if notice_verdict(guard.ids(), request.notice().notice.word).is_ok()
+                        && let Ok(control) = request.sign()
+                    {
+                        let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
+                        released.inputs.push(Input::Done(Done::Carry(bundle)));
+                    }
+                }
+            }
+        }
+        Ok(released)
+    }
+}
+
+impl Released {
+    fn send(&mut self, to: To, message: Consensus) {
+        self.outbox.push(Outgoing { to, message: Message::Consensus(message) });
+    }
+
+    fn tell(&mut self, outcome: CoreInput) {
+        self.inputs.push(Input::Signing(Signing(outcome)));
+    }
+
+    fn cast(&mut self, vote: Vote, Casting { block, hearers, backups, draft, .. }: Casting) {
+        let me = Peer::Validator(vote.signer);
+        self.tell(CoreInput::Signed(vote.clone()));
+        let message = match block {
+            Some((block, late_us)) => Consensus::Proposal(Proposal { vote, block, late_us }),
+            None => Consensus::Vote(vote),
+        };
+        hearers.into_iter().for_each(|to| self.send(to, message.clone()));
+        for to in backups {
+            let both = draft.iter().cloned().map(Consensus::Draft).chain([message.clone()]);
+            both.for_each(|message| self.send(to, message));
+        }
+        self.inputs.push(Input::Message(me, message));
+    }
+}
