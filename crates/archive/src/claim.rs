@@ -143,15 +143,17 @@ impl Archive {
         for &epoch in &witnesses.newest {
             // Damage to the disk may have taken the block by which it is named.
             let Some(block) = if_present(lineage.end_of(epoch))? else { continue };
-            let has_manifest = || {
-                let before = epoch.checked_sub(1).map(|it| lineage.end_of(it)).transpose()?;
+            let has_trace = || {
+                let before = epoch.checked_sub(1).and_then(|it| lineage.end_of(it).ok());
                 let parent = before.map_or(self.network(), |block| block.hash);
-                self.bucket().has(&names::RunId { last: block, parent }.name())
+                io::Result::Ok(
+                    self.bucket().has(&names::RunId { last: block, parent }.name())?
+                        || !self.bucket().list(&names::folder(block))?.is_empty()
+                        || self.has_old_trace_of(epoch)?,
+                )
             };
-            if !has_manifest().unwrap_or(false)
-                && self.bucket().list(&names::folder(block))?.is_empty()
-                && !self.has_old_trace_of(epoch)?
-            {
+            // The store has just shown the mark, so an object that it fails to look at is there.
+            if !has_trace().unwrap_or(true) {
                 not_its_own(&format!("it lacks epoch {epoch}"))?;
             }
         }

@@ -223,6 +223,10 @@ impl Reconciler {
         let was_counted = suspicion > Some(Suspicion::Doubt) || earlier.cause(false).is_some();
         self.damage_found += u64::from(is_damaged && !was_counted);
 
+        // The blocks that the archive had of this epoch may be of another history.
+        let was_listed = |it: &Survey| it.fork.is_none() && it.epochs.contains(&span.number);
+        self.is_survey_asked |=
+            job == Job::Upload(span.number) && has_written && self.survey().is_some_and(was_listed);
         let has_new_holes = lack.bodies.is_some() && earlier.bodies.is_none();
         // A peer may have brought a body since the job looked for it.
         let has_more = lack.supplied_by(disk) != Missing::default();

@@ -33,8 +33,10 @@ impl Catalog {
 
     /// Leaves out each history that lacks the block `trusted`, if one has it.
     pub fn follow(&mut self, trusted: Checkpoint) -> io::Result<()> {
-        let Some(fork) = self.fork() else { return Ok(()) };
         let (epochs, epoch) = (self.epochs(), self.epochs().of(trusted.height));
+        // Names alone do not show whether a shorter run is of another history than a longer one.
+        let has_several = self.runs.get(&epoch).is_some_and(|ids| ids.len() > 1);
+        let Some(fork) = self.fork().or(has_several.then_some(epoch)) else { return Ok(()) };
         // The old layout's names do not say what follows what.
         for later in Vec::from_iter(self.runs.range(fork..).map(|(&later, _)| later)) {
             if self.runs[&later].is_empty() {

@@ -92,6 +92,20 @@ fn of_two_histories_in_one_archive_an_audit_passes_only_the_one_that_a_checkpoin
 }
 
 #[test]
+fn an_export_of_lost_blocks_that_ends_within_an_epoch_can_still_be_chosen() {
+    let lost = Network::with(26, |height, body| body.clock_ms += u64::from(height.0 >= 24));
+    let archive = Network::new(45).export_into(lost.export().dir);
+    fs::create_dir(archive.dir.path().join("nodes")).unwrap();
+    assert_eq!(archive.verdict(Transfers), None);
+    let checkpoint = Some(Checkpoint::of(&lost.blocks[24].header));
+    let place = Location::Directory(archive.dir.path().into());
+    let source = ArchiveSource::through(&place, &archive.genesis, checkpoint).unwrap();
+    let report =
+        audit(&archive.genesis, &source, Options { checkpoint, ..Options::default() }, &drop);
+    assert_eq!((verdict(&report), report.blocks.0), (None, 26));
+}
+
+#[test]
 fn an_empty_archive_or_one_of_another_network_does_not_pass() {
     assert_eq!(Network::new(0).export().verdict(Seals), Some((Missing, 1)));
     let mut archive = Network::new(12).export();

@@ -260,7 +260,7 @@ fn a_request_to_resume_lapses_when_its_command_fails() {
 }
 
 #[test]
-fn uploads_go_on_above_a_newest_epoch_of_the_old_layout_that_cannot_be_read() {
+fn uploads_go_on_above_a_newest_epoch_that_cannot_be_read() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
     let node = net.node(0).unwrap();
@@ -273,4 +273,15 @@ fn uploads_go_on_above_a_newest_epoch_of_the_old_layout_that_cannot_be_read() {
     restart_with(&sandbox, &net, |config| config.archive = Some(directory(&sandbox)));
     await_status(&node, "it uploads", |now| now.archived >= Some(Height(39)));
     sandbox.ok(&format!("{AUDIT} --archive history --to 39"));
+
+    // The same in the new layout, where its folder cannot be listed either.
+    let mut last = 0;
+    restart_with(&sandbox, &net, |_| {
+        // The node may not have noted the very last.
+        last = last_epoch(&sandbox, "history") - 1;
+        let folder = object(&sandbox, "history", "table", last).parent().unwrap().to_owned();
+        fs::remove_dir_all(&folder).unwrap();
+        [folder, headers(&sandbox, last)].iter().for_each(|path| make_unreadable(path));
+    });
+    await_status(&node, "it uploads", |now| now.archived > Some(Height(10 * last + 40)));
 }

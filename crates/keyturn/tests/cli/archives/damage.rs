@@ -165,3 +165,20 @@ fn a_node_that_has_dropped_signatures_moves_its_history_in_and_serves_it() {
     assert_eq!(audit("certificates").1["certificates_checked"], last.0);
     assert_eq!(audit("transfers").1["problem"], "missing");
 }
+
+/// A preloaded library makes `link` fail, as it does on Azure Files or a mounted bucket.
+#[test]
+fn an_archive_needs_no_hard_links() {
+    let sandbox = Sandbox::new();
+    let fails = "() { errno = EOPNOTSUPP; return -1; }";
+    let source = format!("#include <errno.h>\nint link{fails}\nint linkat{fails}\n");
+    fs::write(sandbox.path("shim.c"), source).unwrap();
+    let mut cc = sandbox.command("cc");
+    assert!(cc.args(["-shared", "-fPIC", "shim.c", "-o", "shim.so"]).status().unwrap().success());
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 12);
+    let export = format!("export --node {} --archive share", net.node(0).unwrap().url());
+    let output = sandbox.keyturn(&export).env("LD_PRELOAD", sandbox.path("shim.so")).output();
+    assert!(output.as_ref().unwrap().status.success(), "{output:?}");
+    sandbox.ok(&format!("{AUDIT} --archive share"));
+}

@@ -14,6 +14,8 @@ mod long_orders;
 mod mending;
 mod objects;
 #[cfg(feature = "protocol-2")]
+mod references;
+#[cfg(feature = "protocol-2")]
 mod restoring;
 #[cfg(feature = "protocol-2")]
 mod seeded;
