@@ -3,6 +3,8 @@
 **Problem.** At 3,000 payments a second a node writes 78 GB a day, and 0.92 TB with lattice accounts. A node that pruned could not give an
 old receipt, and an export could not be queried.
 
+The names of objects and the way of mending below are those up to release 0.3. [A later design](archive-reconciler.md) replaced both.
+
 ## Objects
 
 | Option | Verdict, on paper |

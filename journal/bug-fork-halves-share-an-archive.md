@@ -18,3 +18,5 @@ Writing the headers first, as the reservation, would leave them above the wrong 
 **Cost.** Two or three requests where a first upload meets wrong headers. After all nodes lose an unfinished upload, that epoch is archived one epoch late, and the status shows the wait as trouble.
 
 **Tests.** `one_half_of_a_fork_leaves_the_other_an_epochs_time_to_finish_its_upload`, `the_half_of_a_fork_that_loses_the_race_for_an_epoch_leaves_the_others_headers`. Expected to fail: `known_limit_the_halves_of_a_fork_mix_no_bodies_in_a_shared_archive`.
+
+**Ended** after 0.3, by [the new layout and the reconciler](archive-reconciler.md). Each history now has names of its own. The simulator runs both halves of a fork on one store.

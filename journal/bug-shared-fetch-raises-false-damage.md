@@ -8,3 +8,5 @@ The test shows that with two writers. That the nodes met this very race is infer
 **Open.** It was found just before the release, and no fix was tried. Keeping any table with a right checksum would not do, since a repair moves bodies. A node would have to read the bodies by the other's table before it lets that stand.
 
 **Test.** `known_limit_writers_that_race_with_different_pieces_of_an_epoch_see_no_damage`. The rise of the counter has none.
+
+**Ended** after 0.3, by [the new layout and the reconciler](archive-reconciler.md). Writers with different pieces now write different names. The test is `nodes_that_each_fetch_one_skipped_epoch_see_no_damage`.

@@ -7,3 +7,5 @@
 **Open.** It was found just before the release, and no fix was tried. The gap is shown. With the peer in `mend_from`, the tester's node got the bodies.
 
 **Tests.** `known_limit_a_pruning_node_archives_skipped_bodies_that_its_peer_has_without_signatures` and `known_limit_skipped_epochs_that_stay_unfinished_hold_up_no_other`. Bodies in a peer's own archive have none.
+
+**Ended** after 0.3, by [the new layout and the reconciler](archive-reconciler.md). A node now asks peers for exactly what its archive lacks, with or without signatures, and peers answer from their archives. Of the epochs with holes, the disk keeps only the newest three.

@@ -9,3 +9,5 @@
 **Fix.** Open, and none was tried before the release. Writing on could mix two histories. Mend the store, or give the node another archive.
 
 **Test.** `known_limit_uploads_go_on_above_a_newest_epoch_that_cannot_be_read` is expected to fail.
+
+**Ended** after 0.3, by [the new layout and the reconciler](archive-reconciler.md). A node no longer needs to know whose history an epoch is before it writes. The test is `uploads_go_on_above_a_newest_epoch_that_cannot_be_read`.

@@ -1,0 +1,50 @@
+# Archive objects never change, and one reconciler mends
+
+## The problem
+
+Up to 0.3, an object was named by its epoch's number. That name did not say whose history the object was, and a repair had to write over it. So every writer had to judge whether what it found was damage,
+another node's half-finished upload, or the only copy of another certified history. That judgement took 155 lines of its own and grew with each report, as [the list of bugs](README.md#bugs) shows. Six known issues were left,
+and a new test added a seventh: a node took objects in cold storage for rot, and wrote over 8 of 8. The uploader was one thread that mixed its choices with its I/O, so only real processes could test it, and one hanging request stopped all of it.
+
+## The layout
+
+| Choice | Why | Weighed and dropped |
+|---|---|---|
+| A folder is named by the epoch's last block | Two histories never meet, so no writer judges another's objects | Naming it by the block before the epoch would let exports of an open epoch share a folder, but the two halves of a fork would share the epoch in which they part |
+| A part is named by its keys and a digest | Writers that hold the same write the same, and writers with different pieces cannot collide | Numbered parts need every earlier body to find a cut, so an epoch with a hole could not be stored |
+| A repair adds a part with only the lost frames | It works on a store that refuses to overwrite, and costs one body and not 3 GB for a file of 0.2 | Writing the whole part again under a new generation |
+| The manifest is the headers and seal, and its name has the parent's hash | One listing gives the tree of histories, and an audit of seals still takes one read an epoch | A separate list of parts would change with each repair |
+| A manifest's name has no digest | A node finds it with one request. Listing five years' manifests takes about 90 | With a digest, each of 150 nodes would add its own seal |
+| The old layout is just more parts of a series | Nothing is copied, and a repair of an old epoch is an ordinary one | A migration would copy 140 TB, and would break the 0.3 nodes that share the archive |
+| Each node leaves its own mark | There is no race for one id, so the wait of two epochs and an hour went | |
+| A segment of the log of references holds the tree before it | It proves itself against a snapshot, and names the segment before it | A list of segments in each snapshot grows for ever. The price is that a restore reads the log twice |
+
+"Never change" has one exception. A damaged object is written again with what its name stands for, and for a manifest that may have another quorum's votes.
+
+An audit of two histories fails until a checkpoint chooses. Taking the longer one would pass in silence over the fact that an auditor most needs to hear. `export` still refuses a second history, since it verifies no signature.
+
+## The reconciler
+
+`crates/history` holds what the node knows and chooses the jobs. Uploading, learning the past, scrubbing, mending and reading back before a prune are one piece of work on an epoch, with the disk and `mend_from` as supplies.
+What no supply has is asked of peers, by the same code that fills a node's own disk, and peers now answer from their archives too. Each kind of job has its own queue and thread, which replaced the table of turns, the merger and the reader of the past.
+
+Two things are not under it. The node's own disk is still filled by the executor, since the store's bodies have one writer. And `restore` is still a loop of its own: it shares the catalog and the reader of series, but it runs once, on a stopped node,
+and most of it is the salvage of damaged local headers.
+
+**Cold** is a third answer beside "lost" and "out of reach". S3 says `InvalidObjectState`, and Azure `BlobArchived` or `BlobBeingRehydrated` with the status 409, which the library reports as "already exists". A cold epoch is not pruned, because nothing has read it back.
+**A frozen mount** needed no state. Each request to a directory has a timeout, which is safe only now that a late write can bring nothing but the right bytes.
+
+## What failed
+
+- **It is not less code.** The judgement of rivals, the replacing of parts and the uploader went, but the catalog of histories, the reader of the old layout and serving peers came. The source grew by about 860 lines, before the log of references.
+- The simulator found two bugs of the new code. A body that a peer brought between the reading back of an epoch with holes and its pruning was pruned unarchived (seeds 57, 332 and 928). And a restart counted each gap as damage, also of blocks that the archive had never had.
+- The first version pruned older epochs while the store refused writes. That is safe, but the manual promises otherwise, and the test against MinIO caught it.
+- The first check for an older copy failed if the newest epoch could not be looked at, which brought back the very stop that this design was to end.
+- An export asked its node only for bodies up to the height that the node had at first, though the headers went further.
+
+## What is left
+
+- A look-up in an epoch whose table is not in memory lists its folder first, and one in the old layout asks for each index page under the new name first. Each is one more round trip.
+- A listing cannot show that a short export of an open epoch is of another history than a longer run. The longer counts, unless a checkpoint names the other.
+- Old parts that a repair has made useless, and those of exports of an open epoch, stay for good, since nothing deletes.
+- The simulator's histories have one committee and no references, and its parts are small. Real processes and the crate's other tests cover those.
