@@ -90,6 +90,10 @@ pub struct JoinArgs {
     /// The network's genesis file, from a source that you trust
     #[arg(long, value_name = "FILE", env = "KEYTURN_GENESIS")]
     genesis: PathBuf,
+    /// The checkpoint that the ranges must have been audited with
+    /// [default: genesis.checkpoint, if it lies beside genesis.json]
+    #[arg(long, value_name = "HEIGHT:HASH", value_parser = checkpoint, env = "KEYTURN_CHECKPOINT")]
+    checkpoint: Option<Checkpoint>,
     /// The block that the ranges must reach
     #[arg(long, value_name = "HEIGHT")]
     to: Height,
@@ -108,6 +112,18 @@ impl JoinArgs {
             .collect::<Result<_>>()?;
         let report = keyturn_audit::join(&genesis, reports, self.to)
             .map_err(|cause| failure(BAD_INPUT, cause))?;
+        // As in `audit`, a checkpoint that the auditor has named comes before the file.
+        let wanted = match self.checkpoint.or(report.checkpoint) {
+            None => source::checkpoint_for(&genesis, &self.genesis, None)?.unzip().0,
+            named => named,
+        };
+        if let Some(wanted) = wanted.filter(|it| report.checkpoint != Some(*it)) {
+            let problem = format!(
+                "the ranges were audited without the checkpoint {wanted}; \
+                 audit them again with --checkpoint {wanted}"
+            );
+            return Err(failure(BAD_INPUT, problem));
+        }
         Ok(Report::new(&report, &report).ok_if(report.ok))
     }
 }

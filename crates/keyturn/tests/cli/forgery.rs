@@ -221,9 +221,17 @@ fn every_tool_refuses_a_forger_once_a_nodes_checkpoint_lies_beside_the_genesis()
         sandbox.ok(&format!("{PAY} --amount 9 --receipt {receipt} {node}"));
         sandbox.forget_anchors();
     }
+    let audit_part = |name: &str, node: &str| {
+        let report = sandbox.ok(&format!("audit --genesis net/genesis.json --to {switch} {node}"));
+        std::fs::write(sandbox.path(name), report.to_string()).unwrap();
+        format!("audit-join --genesis net/genesis.json --to {switch} {name}")
+    };
+    let join_forged_part = audit_part("forged-part", &bad);
 
     let published = sandbox.path("net/genesis.checkpoint");
     std::fs::copy(&written, &published).unwrap();
+    assert!(sandbox.fails("bad_input", &join_forged_part).contains("without the checkpoint"));
+    sandbox.ok(&audit_part("true-part", &good));
     let checkpoint = sandbox.ok("receipt verify true")["checkpoint"].take();
     let checkpoint: Checkpoint = checkpoint.as_str().unwrap().parse().unwrap();
     assert_eq!(checkpoint.height, Height(switch - 1));
