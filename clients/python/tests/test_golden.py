@@ -12,7 +12,9 @@ from keyturn import (
     Genesis,
     Header,
     Invalid,
+    Order,
     ProofFile,
+    Reason,
     Schedule,
     Verifier,
     decode,
@@ -22,11 +24,12 @@ from keyturn import (
 from keyturn.accounts import AccountProof, StatementPage
 from keyturn.blocks import Evidence, Handover
 from keyturn.history import HeaderRun
+from keyturn.log import LogProof
 
 CHAINS = Path(__file__).parents[3] / "golden" / "chains"
 CASES = [
     pytest.param(CHAINS / name, case, id=f"{name}/{case['file']}")
-    for name in ("written", "recorded", "written-3", "recorded-3", "written-4", "recorded-4")
+    for name in sorted(it.parent.name for it in CHAINS.glob("*/manifest.json"))
     for case in json.loads((CHAINS / name / "manifest.json").read_bytes())["cases"]
 ]
 
@@ -35,6 +38,22 @@ CASES = [
 class AccountFile:
     header: Header
     proof: AccountProof
+
+
+@dataclass(frozen=True)
+class LogFile:
+    header: Header
+    proof: LogProof
+
+    def fate_of(self, order: Order) -> str:
+        self.proof.check(self.header, order.sender)
+        entry = self.proof.entry
+        attempt = entry.attempt_at(order)
+        if entry.reason is Reason.CANCELLED:
+            return "cancelled"
+        if attempt is None:
+            return "conflict"
+        return "settled" if entry.settled else "rejected"
 
 
 def verify(folder: Path, case: dict) -> dict:
@@ -69,6 +88,10 @@ def verify(folder: Path, case: dict) -> dict:
                 "opening": statement.opening_balance,
                 "closing": statement.closing_balance,
                 "entries": len(statement.entries),
+            }
+        case "logged":
+            return {
+                "fate": decode(LogFile, data).fate_of(decode(Order, bytes.fromhex(case["order"])))
             }
         case kind:
             assert kind == "genesis"

@@ -15,7 +15,7 @@ from keyturn.blocks import (
     Signature,
     VoteStatement,
 )
-from keyturn.committee import Committee, Member, Terms
+from keyturn.committee import Committee, Lineage, Member, Terms
 from keyturn.encoding import encode
 from keyturn.genesis import Allocation, Founder, Genesis
 from keyturn.hashing import GrowingTree, Tree, digest, path_of
@@ -75,11 +75,18 @@ class Chain:
         return [c for c in self.committees if c.first_height <= height][-1]
 
     def plan(
-        self, first_height: int, suite: str, version: int = 1, terms: Terms | None = None
+        self,
+        first_height: int,
+        suite: str,
+        version: int = 1,
+        terms: Terms | None = None,
+        lineage: Lineage | None = None,
     ) -> None:
         parsed, number = Suite.parse(suite), len(self.committees)
         self.committees.append(
-            Committee(number, first_height, version, parsed, members(parsed), terms=terms)
+            Committee(
+                number, first_height, version, parsed, members(parsed), terms=terms, lineage=lineage
+            )
         )
 
     def add(self, contents: Contents | bytes = ZERO, state: bytes = ZERO) -> Header:

@@ -8,16 +8,19 @@ from enum import IntEnum
 from typing import Annotated
 
 from .blocks import Contents, Header
+from .details import NO_DETAILS, Details
 from .encoding import U32, U64, Hash, Marked, encode
 from .errors import require
 from .hashing import Path, Tree, digest
 from .owners import Owner
+from .profiles import Floor, Lasting, Profile
 from .references import Reference
-from .sent import Sent, SentOrder
+from .sent import NOTHING_SENT, Sent, SentOrder
 from .transfers import Outcome
 
 _SHORT_FORM = b"\xff"
 _OptionalSent = Annotated[Sent | None, Marked(b"\xfe")]
+_OptionalProfile = Annotated[Profile | None, Marked(b"\xfc")]
 
 
 @dataclass(frozen=True)
@@ -29,7 +32,16 @@ class Posting:
 
 
 @dataclass(frozen=True)
+class LogSummary:
+    since: U64
+    """The first height of protocol version 5."""
+    size: U64
+    root: Hash
+
+
+@dataclass(frozen=True)
 class StateSummary:
+    log: Annotated[LogSummary | None, Marked(b"\xff" * 8)] = field(default=None, kw_only=True)
     height: U64
     accounts: Tree
     key_widths: Hash
@@ -47,10 +59,15 @@ class AccountProof:
     posting: Posting
     sent: _OptionalSent = field(default=None, kw_only=True)
     """From the account's first entry under protocol version 4."""
+    profile: _OptionalProfile = field(default=None, kw_only=True)
+    """In place of that, from its first entry under version 5."""
     keys: Owner
     position: U32
     path: Path
     state: StateSummary
+
+    def __post_init__(self) -> None:
+        require(None in (self.sent, self.profile), "an account has a sent record and a profile")
 
     def check(self, header: Header, account: bytes) -> None:
         require(self.posting.account == account, "the proof is of another account")
@@ -60,13 +77,24 @@ class AccountProof:
 
     def leaf(self, short: bool) -> bytes:
         start = encode(self.posting) + encode(self.sent, _OptionalSent)
+        start += encode(self.profile, _OptionalProfile)
         if short:
             return start + _SHORT_FORM + encode(self.keys.suite) + self.keys.fingerprint
         return start + encode(self.keys)
 
     @property
     def sent_record(self) -> Sent:
-        return self.sent or Sent(self.posting.entries, self.posting.entries_hash, 0)
+        """In a state with a log this is the frozen record, which covers only earlier versions."""
+        if self.profile is None:
+            return self.sent or Sent(self.posting.entries, self.posting.entries_hash, 0)
+        memory = self.profile.memory
+        return memory.earlier if isinstance(memory, Lasting) and memory.earlier else NOTHING_SENT
+
+    @property
+    def floor(self) -> Floor | None:
+        """Only a dated account has one."""
+        memory = self.profile.memory if self.profile else None
+        return memory if isinstance(memory, Floor) else None
 
 
 @dataclass(frozen=True)
@@ -87,6 +115,7 @@ class Role(IntEnum):
     OPENER = 1
     REKEYER = 2
     RECEIVER = 3
+    CANCELLER = 4
 
 
 @dataclass(frozen=True)
@@ -95,11 +124,18 @@ class Entry:
     position: U32
     transfer: Hash
     reference: Reference
+    details: Annotated[Details, Marked(b"\xfe", NO_DETAILS)] = field(
+        default=NO_DETAILS, kw_only=True
+    )
     role: Role
     counterparty: Hash
     amount: U64
     outcome: Outcome
     balance: U64
+
+    @property
+    def memo(self) -> bytes:
+        return self.details.memo
 
     @property
     def change(self) -> int:

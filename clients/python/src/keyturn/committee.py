@@ -1,16 +1,16 @@
 """The validators of a run of epochs."""
 
 from dataclasses import dataclass, field
-from typing import Annotated
+from typing import Annotated, ClassVar, Self
 
 from .caching import cached_property
-from .encoding import U16, U32, U64, Marked, encode
+from .encoding import LATER, U8, U16, U32, U64, Decoder, Marked, encode
 from .errors import require
 from .hashing import digest
 from .keys import Keys, Suite, rises
 from .schemes import find_scheme
 
-KNOWN_VERSIONS = (1, 2, 3, 4)
+KNOWN_VERSIONS = (1, 2, 3, 4, 5)
 BLOCK_RANGES = {"block_ms": (20, 60_000), "max_block_bytes": (2**20, 2**26)}
 MAX_MEMBERS = 1024
 MAX_WEIGHT = 2**40
@@ -41,6 +41,37 @@ class Terms:
 
 
 @dataclass(frozen=True)
+class SetBack:
+    height: U64
+    time_ms: U64
+
+
+@dataclass(frozen=True)
+class Lineage:
+    """What a committee inherits from all before it, from protocol version 5."""
+
+    retired: tuple[U8, ...] = ()
+    time_set_backs: tuple[SetBack, ...] = ()
+
+    def __post_init__(self) -> None:
+        is_sorted = rises(self.retired) and rises([it.height for it in self.time_set_backs])
+        require(is_sorted, "the lineage is not in rising order")
+
+
+@dataclass(frozen=True)
+class _WithLineage:
+    TAG: ClassVar[bytes] = b"\xff" * 4
+
+    number: U32
+    first_height: U64
+    version: U16
+    suite: Suite
+    members: tuple[Member, ...]
+    terms: Terms
+    lineage: Lineage
+
+
+@dataclass(frozen=True)
 class Committee:
     number: U32
     first_height: U64
@@ -48,6 +79,20 @@ class Committee:
     version: U16
     suite: Suite
     members: tuple[Member, ...]
+    lineage: Lineage | None = field(default=None, kw_only=True, metadata=LATER)
+
+    def to_bytes(self) -> bytes:
+        return encode(self, early=True) if self.lineage is None else encode(self, _WithLineage)
+
+    @classmethod
+    def read_from(cls, decoder: Decoder) -> Self:
+        if decoder.is_at(_WithLineage.TAG):
+            return cls(**vars(decoder.read(_WithLineage)))
+        return decoder.read(cls, early=True)
+
+    @property
+    def time_set_backs(self) -> tuple[SetBack, ...]:
+        return self.lineage.time_set_backs if self.lineage else ()
 
     @cached_property
     def hash(self) -> bytes:
@@ -66,6 +111,11 @@ class Committee:
         if self.terms is not None:
             require(self.version >= 3, "a committee has terms before protocol version 3")
             check_ranges(self.terms, BLOCK_RANGES)
+        if self.lineage is not None:
+            require(self.version >= 5, "a committee has a lineage before protocol version 5")
+            require(not self.lineage.retired, "no scheme can be retired")
+            is_past = all(it.height <= self.first_height for it in self.time_set_backs)
+            require(is_past, "the time is set back after the committee's first height")
         for scheme in map(find_scheme, self.suite.schemes):
             usable = scheme.since_version <= self.version
             require(usable, f"{scheme.name} is not usable in protocol version {self.version}")

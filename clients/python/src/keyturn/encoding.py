@@ -3,6 +3,9 @@
 `tuple[T, ...]` is a list, `T | None` an option, and a union of dataclasses has its variants
 in the order written. An option that is `Marked` takes no byte when it is absent. A dataclass with
 a `TAG` starts with those bytes, and they alone tell it from the other type of a union.
+
+A field that is `LATER` is left out of a value's early form. A class that has both forms chooses
+between them by its own `to_bytes` and `read_from`.
 """
 
 from binascii import unhexlify
@@ -24,8 +27,11 @@ U16 = Annotated[int, 2]
 U32 = Annotated[int, 4]
 U64 = Annotated[int, 8]
 Hash = Annotated[bytes, 32]
+ShortBytes = Annotated[bytes, "with a length of one byte"]
 
 FORMAT_VERSION = 1
+LATER = {"later": True}
+"""The metadata of a field that protocol version 5 added. In the early form it has its default."""
 
 _CUT_SHORT = "the encoding is cut short"
 _NUMBER_LAYOUTS = {1: "B", 2: "H", 4: "I", 8: "Q"}
@@ -36,9 +42,11 @@ class Marked:
     """Annotates a field that a later version added. It is there if these bytes stand in its place."""
 
     mark: bytes
+    absent: object = None
+    """The value that takes no bytes."""
 
 
-class _Reader:
+class Decoder:
     __slots__ = ("at", "data")
 
     def __init__(self, data: bytes) -> None:
@@ -55,8 +63,11 @@ class _Reader:
             raise Invalid(_CUT_SHORT)
         return self.data[start:end]
 
-    def is_at(self, mark: bytes) -> bool:
-        return self.data.startswith(mark, self.at)
+    def read(self, kind: type[T], *, early: bool = False) -> T:
+        return cast(T, _codec(cast(Any, kind), early).read(self))
+
+    def is_at(self, mark: bytes, offset: int = 0) -> bool:
+        return self.data.startswith(mark, self.at + offset)
 
     def skip(self, mark: bytes) -> bool:
         is_next = self.data.startswith(mark, self.at)
@@ -83,19 +94,19 @@ class _Reader:
 @dataclass(frozen=True, slots=True)
 class _Codec:
     write: Callable[[Any], bytes]
-    read: Callable[[_Reader], Any]
+    read: Callable[[Decoder], Any]
     layout: str = ""
     """Its format for `struct`, if it has one. Neighbours of that kind are read in one step."""
 
 
-def encode(value: object, kind: object = None) -> bytes:
+def encode(value: object, kind: object = None, *, early: bool = False) -> bytes:
     """Encodes a dataclass, or any value whose annotation is `kind`."""
-    return _codec(kind or type(value)).write(value)
+    return _codec(kind or type(value), early).write(value)
 
 
 def decode(kind: type[T], data: bytes) -> T:
     """Decodes exactly `data`, or raises `Invalid`."""
-    reader = _Reader(data)
+    reader = Decoder(data)
     value = _codec(cast(Any, kind)).read(reader)
     require(reader.left == 0, "the encoding has trailing bytes")
     return cast(T, value)
@@ -103,7 +114,7 @@ def decode(kind: type[T], data: bytes) -> T:
 
 def decode_frames(kind: type[T], data: bytes) -> list[T]:
     """Decodes items that each follow their length, as a node's archive routes send them."""
-    reader = _Reader(data)
+    reader = Decoder(data)
     items = []
     while reader.left:
         items.append(decode(kind, reader.sized()))
@@ -118,23 +129,30 @@ def from_hex(text: object) -> bytes:
 
 
 @cache
-def _codec(kind: Any) -> _Codec:
+def _codec(kind: Any, early: bool = False) -> _Codec:
     origin, arguments = get_origin(kind), get_args(kind)
-    if origin is Annotated and isinstance(arguments[1], Marked):
-        return _marked(arguments[1].mark, _codec(get_args(arguments[0])[0]))
+    if kind == ShortBytes:
+        return _Codec(lambda it: len(it).to_bytes() + it, lambda it: it.take(it.number(1)))
+    if origin is Annotated and isinstance(marked := arguments[1], Marked):
+        present = get_args(arguments[0])[0] if marked.absent is None else arguments[0]
+        return _marked(marked, _codec(present))
     if origin is Annotated:
         return _number(arguments[1]) if arguments[0] is int else _array(arguments[1])
     if origin is tuple:
-        return _list(_codec(arguments[0]))
+        return _list(_codec(arguments[0], early))
     if origin in (Union, UnionType):
         if NoneType in arguments:
             return _option(_codec(arguments[0]))
-        return _plain_or_tagged(*arguments) if _tag(arguments[-1]) else _variants(arguments)
+        return _plain_or_tagged(*arguments) if _tag(arguments[-1]) else _variants(arguments, early)
     if kind is bytes:
-        return _Codec(_sized, _Reader.sized)
+        return _Codec(_sized, Decoder.sized)
     if kind is str:
         return _Codec(_write_text, _read_text)
-    return _enumeration(kind) if issubclass(kind, IntEnum) else _record(kind)
+    if kind is bool:
+        return _Codec(lambda value: bytes([value]), lambda reader: reader.variant(2) == 1)
+    if hasattr(kind, "read_from") and not early:
+        return _Codec(kind.to_bytes, kind.read_from)
+    return _enumeration(kind) if issubclass(kind, IntEnum) else _record(kind, early)
 
 
 def _number(width: int) -> _Codec:
@@ -171,7 +189,7 @@ def _write_text(value: str) -> bytes:
         raise Invalid(f"{value!r:.80} is not Unicode text") from None
 
 
-def _read_text(reader: _Reader) -> str:
+def _read_text(reader: Decoder) -> str:
     try:
         return reader.sized().decode()
     except UnicodeError:
@@ -181,7 +199,7 @@ def _read_text(reader: _Reader) -> str:
 def _list(item: _Codec) -> _Codec:
     layout = Struct(f"<{item.layout}")
 
-    def read(reader: _Reader) -> tuple[Any, ...]:
+    def read(reader: Decoder) -> tuple[Any, ...]:
         count = reader.number(4)
         if item.layout:
             return tuple([it for (it,) in layout.iter_unpack(reader.take(count * layout.size))])
@@ -198,15 +216,21 @@ def _option(inner: _Codec) -> _Codec:
     )
 
 
-def _marked(mark: bytes, inner: _Codec) -> _Codec:
-    return _Codec(
-        lambda value: b"" if value is None else mark + inner.write(value),
-        lambda reader: inner.read(reader) if reader.skip(mark) else None,
-    )
+def _marked(marked: Marked, inner: _Codec) -> _Codec:
+    mark, absent = marked.mark, marked.absent
+
+    def read(reader: Decoder) -> object:
+        if not reader.skip(mark):
+            return absent
+        value = inner.read(reader)
+        require(value != absent, "the encoding marks a field that is empty")
+        return value
+
+    return _Codec(lambda value: b"" if value == absent else mark + inner.write(value), read)
 
 
-def _variants(kinds: tuple[type, ...]) -> _Codec:
-    codecs = [_codec(kind) for kind in kinds]
+def _variants(kinds: tuple[type, ...], early: bool) -> _Codec:
+    codecs = [_codec(kind, early) for kind in kinds]
 
     def write(value: object) -> bytes:
         index = kinds.index(type(value))
@@ -234,12 +258,12 @@ def _enumeration(kind: type[IntEnum]) -> _Codec:
     )
 
 
-def _record(kind: Any) -> _Codec:
+def _record(kind: Any, early: bool) -> _Codec:
     hints, tag = get_type_hints(kind, include_extras=True), _tag(kind)
-    names = [field.name for field in fields(kind)]
-    parts = [_codec(hints[name]) for name in names]
+    names = [it.name for it in fields(kind) if not (early and "later" in it.metadata)]
+    parts = [_codec(hints[name], early) for name in names]
     writers = [(name, part.write) for name, part in zip(names, parts, strict=True)]
-    steps: list[Struct | Callable[[_Reader], Any]] = []
+    steps: list[Struct | Callable[[Decoder], Any]] = []
     for is_plain, run in groupby(parts, lambda part: bool(part.layout)):
         if is_plain:
             steps.append(Struct("<" + "".join(part.layout for part in run)))
@@ -253,7 +277,7 @@ def _record(kind: Any) -> _Codec:
             encoded += write_part(getattr(value, name))
         return encoded
 
-    def read(reader: _Reader) -> object:
+    def read(reader: Decoder) -> object:
         if tag and not reader.skip(tag):
             raise Invalid("the encoding lacks its tag")
         values: list[Any] = []

@@ -42,5 +42,5 @@ def _payment(order: Order) -> tuple[bytes, int]:
     if isinstance(order.action, Pay):
         return order.action.receiver, order.action.amount
     if isinstance(order.action, Open):
-        return order.action.keys.account_id, order.action.amount
+        return order.action.account, order.action.amount
     raise Invalid("the receipt is of an order that pays nobody")

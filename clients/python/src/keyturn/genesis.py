@@ -8,7 +8,7 @@ from typing import Any, Self, TypeVar, get_type_hints
 
 from .blocks import Header
 from .caching import cached_property
-from .committee import BLOCK_RANGES, Committee, Member, Terms, check_ranges, is_name
+from .committee import BLOCK_RANGES, Committee, Lineage, Member, Terms, check_ranges, is_name
 from .encoding import FORMAT_VERSION, U16, U32, U64, Hash, encode, from_hex
 from .errors import Invalid, require
 from .files import read_json
@@ -106,7 +106,10 @@ class Genesis:
     def committee(self) -> Committee:
         members = (Member(i, f.operator, f.weight, f.keys) for i, f in enumerate(self.validators))
         terms = Terms(self.block_ms, self.max_block_bytes, None) if self.version >= 3 else None
-        return Committee(0, 0, self.version, self.suite, tuple(members), terms=terms)
+        lineage = Lineage() if self.version >= 5 else None
+        return Committee(
+            0, 0, self.version, self.suite, tuple(members), terms=terms, lineage=lineage
+        )
 
     def _check(self) -> None:
         encode(self)  # Refuses a field of the wrong type or range.

@@ -82,6 +82,10 @@ class Joint:
 Owner = Keys | Joint
 
 
+def account_id(first_keys: Owner, dated: bool) -> bytes:
+    return digest("dated-account", encode(first_keys)) if dated else first_keys.account_id
+
+
 def owner_from_json(value: Any) -> Owner:
     if not isinstance(value, dict):
         return Keys.from_json(value)

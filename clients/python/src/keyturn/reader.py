@@ -103,6 +103,10 @@ class VerifiedReceipt:
             position=position,
         )
 
+    @property
+    def memo(self) -> bytes:
+        return self.order.details.memo
+
     def as_earlier(self) -> Self:
         marked = object.__new__(type(self))
         marked.__dict__.update(self.__dict__, earlier=True)

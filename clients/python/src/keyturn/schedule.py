@@ -52,6 +52,10 @@ class Schedule:
         require(
             has_terms == (old.version >= 3), "terms must start after the activation of version 3"
         )
+        has_lineage = new.lineage is not None
+        require(has_lineage == (old.version >= 5), "a lineage must start after version 5 has")
+        inherited = tuple(it for it in new.time_set_backs if it.height < new.first_height)
+        require(inherited == old.time_set_backs, "the earlier set-backs of the time differ")
         self.check_commit(header, handover.seal)
         new.check()
         require(new.suite.strength >= old.suite.strength, "the suite's strength falls")

@@ -9,6 +9,7 @@ from uuid import UUID
 from . import earlier
 from .attempts import Attempts
 from .columns import end_of_early_orders, used_spellings
+from .details import NO_DETAILS
 from .earlier import Use
 from .encoding import encode
 from .errors import Invalid, NodeError, OrdersPruned
@@ -192,7 +193,9 @@ def results_of(
         raise
     for intent, each in zip(intents, uses, strict=True):
         if outcomes := _oldest_first(receipts, each):
-            same = [receipt for receipt in outcomes if receipt.order.has_action(intent.action)]
+            same = [
+                receipt for receipt in outcomes if receipt.order.does(intent.action, NO_DETAILS)
+            ]
             # If one attempt was rejected and another settled, the money has moved.
             best = max(same, key=lambda receipt: receipt.settled, default=None)
             results[intent.references[0]] = best or Conflict(outcomes[0])

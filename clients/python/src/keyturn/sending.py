@@ -123,7 +123,7 @@ def judge(order: Order, receipt: VerifiedReceipt, window: int) -> Result:
     other = receipt.order
     is_rival = other.sender == order.sender and other.reference == order.reference
     require(is_rival, "the receipt is of another transfer")
-    if other.has_action(order.action):
+    if other.is_same_payment(order):
         return receipt
     if order.after is None and 0 <= order.last_valid - receipt.height <= window:
         return Conflict(receipt)

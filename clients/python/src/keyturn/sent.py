@@ -23,6 +23,9 @@ class Sent:
     """Of its last order under version 4, or 0 if it has none."""
 
 
+NOTHING_SENT = Sent(0, ZERO, 0)
+
+
 class SentOrder(NamedTuple):
     """One of an account's own orders, as a receipt or an entry shows it. They sort in order."""
 

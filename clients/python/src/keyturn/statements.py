@@ -1,5 +1,6 @@
 """Statements of any length, between heights or dates."""
 
+import time
 from dataclasses import replace
 from datetime import date, tzinfo
 
@@ -51,7 +52,8 @@ def _heights(
     if last is None or isinstance(last, date):
         tip = queries.account(account).height
         end = tip if until_ms is None else first_height_at(queries, until_ms, tip) - 1
-        closed = end < tip
+        # Blocks whose time has run ahead close nothing, since that time may be set back.
+        closed = end < tip and until_ms is not None and time.time() * 1000 >= until_ms
     else:
         encode(last, U64)
         tip, end, closed = queries.await_height(account, last), last, True

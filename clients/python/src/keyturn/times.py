@@ -1,13 +1,14 @@
-"""From heights to their blocks' times, and back. Block time never falls."""
+"""From heights to their blocks' times, and back. Block time falls only where it was set back."""
 
 from bisect import bisect_left
 from collections.abc import Iterable
 from datetime import UTC, date, datetime, time, timedelta, tzinfo
 from functools import partial
-from itertools import groupby
+from itertools import groupby, pairwise
 
 from . import fetching
 from .blocks import Header
+from .details import MILLISECOND, since_1970
 from .encoding import decode_frames
 from .errors import require
 from .history import HeaderRun, rebuild
@@ -16,15 +17,13 @@ from .reader import Reader
 
 # A header with its hash path is about as long as this many headers in a run.
 _RUN_HEADERS_A_PATH = 20
-_MILLISECOND = timedelta(milliseconds=1)
-_1970 = datetime(1970, 1, 1, tzinfo=UTC)
 
 
 def start_ms(moment: date, zone: tzinfo) -> int:
     """The first millisecond that is not before it. A date is a day in `zone`."""
     if not isinstance(moment, datetime):
         moment = _local(datetime.combine(moment, time()), zone)
-    return -(-_since_1970(moment) // _MILLISECOND)
+    return -(-since_1970(moment) // MILLISECOND)
 
 
 def end_ms(moment: date, zone: tzinfo) -> int:
@@ -33,7 +32,7 @@ def end_ms(moment: date, zone: tzinfo) -> int:
         moment = datetime.combine(moment, time.max, zone)
     if isinstance(moment, datetime):
         # Adding to a `datetime` would lose which of a repeated hour's two passes it is in.
-        return _since_1970(moment) // _MILLISECOND + 1
+        return since_1970(moment) // MILLISECOND + 1
     return start_ms(moment + timedelta(days=1), zone)
 
 
@@ -47,27 +46,39 @@ def _local(moment: datetime, zone: tzinfo) -> datetime:
     return readings[0 if is_real else 1]
 
 
-def _since_1970(moment: datetime) -> timedelta:
-    require(moment.utcoffset() is not None, f"{moment} has no time zone")
-    return moment - _1970
-
-
 def first_height_at(queries: Queries, time_ms: int, tip: int) -> int:
-    """The lowest whose time is at least `time_ms`, or one above `tip`."""
+    """The lowest from which every time is at least `time_ms`, or one above `tip`."""
+    for stretch in reversed(_stretches(queries, tip)):
+        if (found := queries.ask(partial(_first_in, stretch, time_ms))) > stretch.start:
+            return found
+    return 1
 
-    def search(reader: Reader) -> int:
-        def claimed_time(height: int) -> int:
-            reader.node.note_claim()
-            return fetching.unverified_header(reader.node, height).time_ms
 
-        found = 1 + bisect_left(range(1, tip + 1), time_ms, key=claimed_time)
-        # The two blocks around the answer prove it, whatever the node said on the way.
-        is_first = found == 1 or reader.header(found - 1).time_ms < time_ms
-        is_reached = found > tip or reader.header(found).time_ms >= time_ms
-        require(is_first and is_reached, "the node's headers have false times")
-        return found
+def lowest_height_at(queries: Queries, time_ms: int, tip: int) -> int:
+    """The lowest whose time is at least `time_ms`, also if the time was set back after it."""
+    for stretch in _stretches(queries, tip):
+        if (found := queries.ask(partial(_first_in, stretch, time_ms))) < stretch.stop:
+            return found
+    return tip + 1
 
-    return queries.ask(search)
+
+def _stretches(queries: Queries, tip: int) -> list[range]:
+    """The heights up to a verified `tip`, cut so that the time never falls within a part."""
+    cuts = (it.height for it in queries.trust.committee.time_set_backs if it.height <= tip)
+    return [range(*ends) for ends in pairwise((1, *cuts, tip + 1))]
+
+
+def _first_in(heights: range, time_ms: int, reader: Reader) -> int:
+    def claimed_time(height: int) -> int:
+        reader.node.note_claim()
+        return fetching.unverified_header(reader.node, height).time_ms
+
+    found = heights.start + bisect_left(heights, time_ms, key=claimed_time)
+    # The two blocks around the answer prove it, whatever the node said on the way.
+    is_first = found == heights.start or reader.header(found - 1).time_ms < time_ms
+    is_reached = found == heights.stop or reader.header(found).time_ms >= time_ms
+    require(is_first and is_reached, "the node's headers have false times")
+    return found
 
 
 def block_times(queries: Queries, heights: Iterable[int]) -> dict[int, int]:

@@ -3,14 +3,16 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from enum import IntEnum
+from functools import partial
 from typing import Annotated, Self
 
 from .blocks import Contents, Header
 from .caching import cached_property
-from .encoding import U32, U64, Hash, Marked, decode, encode
+from .details import NO_DETAILS, Details
+from .encoding import LATER, U8, U32, U64, Decoder, Hash, Marked, decode, encode
 from .errors import Invalid, require
 from .hashing import Path, digest
-from .owners import Owner, check_holders, is_by_digest
+from .owners import Owner, account_id, check_holders, is_by_digest
 from .references import Reference
 from .signer import JointSigner, Signer
 
@@ -25,6 +27,11 @@ class Pay:
 class Open:
     keys: Owner
     amount: U64
+    dated: bool = field(default=False, kw_only=True, metadata=LATER)
+
+    @property
+    def account(self) -> bytes:
+        return account_id(self.keys, self.dated)
 
 
 @dataclass(frozen=True)
@@ -47,6 +54,7 @@ class BulkPayment:
     reference: Reference
     receiver: Hash
     amount: U64
+    details: Details = field(default=NO_DETAILS, kw_only=True, metadata=LATER)
 
 
 @dataclass(frozen=True)
@@ -67,11 +75,28 @@ class Claim:
     path: Path
 
 
-Action = Pay | Open | Rekey | Bulk | Claim
+@dataclass(frozen=True)
+class Cancel:
+    """Uses up its reference, from protocol version 5. Its outcome is always `CANCELLED`."""
+
+
+Action = Pay | Open | Rekey | Bulk | Claim | Cancel
 MAX_BULK_PAYMENTS = 256
 # A long order may be valid for this many windows.
 LONG_WINDOWS = 512
 _LONG_MARK = 1 << 63
+_MARK_OF_VERSION_5, _PLACE_OF_MARK = b"\xfe", 56
+
+
+@dataclass(frozen=True)
+class _Order5:
+    sender: Hash
+    reference: Reference
+    last_valid: U64
+    mark: U8
+    long: bool
+    details: Details
+    action: Action
 
 
 @dataclass(frozen=True)
@@ -80,57 +105,93 @@ class Order:
     reference: Reference
     last_valid: U64
     after: Annotated[Hash | None, Marked(b"\xff")] = field(default=None, kw_only=True)
-    """Makes it a long order, which is valid only while this is the hash of the sender's record."""
+    """Makes it a long order of version 4, valid only while the sender's record has this hash."""
+    long: bool = field(default=False, kw_only=True, metadata=LATER)
+    """Makes it a long order of version 5, which no other order voids."""
+    details: Details = field(default=NO_DETAILS, kw_only=True, metadata=LATER)
     action: Action
 
     @classmethod
-    def bulk(cls, payments: Sequence["Order"]) -> Self:
+    def bulk(cls, payments: Sequence["Order"]) -> "Order":
         """One order for all of these `Pay` orders, which differ in nothing but the payment."""
         require(1 <= len(payments) <= MAX_BULK_PAYMENTS, "a bulk holds 1 to 256 payments")
-        sender, last_valid, after = payments[0].sender, payments[0].last_valid, payments[0].after
+        is_alike = len({(it.sender, it.last_valid, it.after, it.long) for it in payments}) == 1
         items = []
         for order in payments:
-            is_alike = (order.sender, order.last_valid, order.after) == (sender, last_valid, after)
-            if not (is_alike and isinstance(order.action, Pay)):
-                raise Invalid(
-                    "a bulk holds payments of one sender and one last valid height and `after`"
-                )
-            items.append(BulkPayment(order.reference, order.action.receiver, order.action.amount))
+            if not (is_alike and isinstance(pay := order.action, Pay)):
+                raise Invalid("a bulk holds payments of one sender, which are valid equally long")
+            items.append(
+                BulkPayment(order.reference, pay.receiver, pay.amount, details=order.details)
+            )
         first, *rest = items
-        action = Bulk(first.receiver, first.amount, tuple(rest))
-        return cls(sender, first.reference, last_valid, action, after=after)
+        return replace(payments[0], action=Bulk(first.receiver, first.amount, tuple(rest)))
 
     def members(self) -> list["Order"]:
         """The orders that get an outcome: a bulk's payments, or else this one."""
-        if not isinstance(self.action, Bulk):
+        if not isinstance(bulk := self.action, Bulk):
             return [self]
-        first = BulkPayment(self.reference, self.action.receiver, self.action.amount)
-        sender, last_valid, after = self.sender, self.last_valid, self.after
+        first = BulkPayment(self.reference, bulk.receiver, bulk.amount, details=self.details)
+        member = partial(Order, self.sender, after=self.after, long=self.long)
         return [
-            Order(sender, item.reference, last_valid, Pay(item.receiver, item.amount), after=after)
-            for item in (first, *self.action.rest)
+            member(it.reference, self.last_valid, Pay(it.receiver, it.amount), details=it.details)
+            for it in (first, *bulk.rest)
         ]
+
+    @property
+    def needs_version_5(self) -> bool:
+        """Whether the early form cannot say it."""
+        match self.action:
+            case _ if self.long or self.details:
+                return True
+            case Bulk(rest=rest):
+                return any(it.details for it in rest)
+            case Open(dated=True) | Cancel():
+                return True
+        return False
+
+    def to_bytes(self) -> bytes:
+        if not self.needs_version_5:
+            return encode(self, early=True)
+        require(self.after is None, "an order of protocol version 5 has no `after`")
+        start = self.sender, self.reference, self.last_valid, _MARK_OF_VERSION_5[0]
+        return encode(_Order5(*start, self.long, self.details, self.action))
+
+    @classmethod
+    def read_from(cls, decoder: Decoder) -> Self:
+        if is_marked := decoder.is_at(_MARK_OF_VERSION_5, _PLACE_OF_MARK):
+            it = decoder.read(_Order5)
+            order = cls(
+                it.sender, it.reference, it.last_valid, it.action, long=it.long, details=it.details
+            )
+        else:
+            order = decoder.read(cls, early=True)
+        require(order.needs_version_5 == is_marked, "the order is not in its own form")
+        return order
 
     @cached_property
     def id(self) -> bytes:
-        hashed = digest("transfer-id", encode(self._without_proof()))
-        mark = 0 if self.after is None else _LONG_MARK
+        hashed = digest("transfer-id", encode(self._without_proof))
+        mark = _LONG_MARK if self.long or self.after is not None else 0
         return (self.last_valid | mark).to_bytes(8, "big") + hashed[8:]
 
     def is_same_payment(self, other: "Order") -> bool:
-        other = replace(other, last_valid=self.last_valid, after=self.after)
-        return other._without_proof() == self._without_proof()
+        is_rival = (self.sender, self.reference) == (other.sender, other.reference)
+        return is_rival and self.does(other.action, other.details)
 
-    def has_action(self, action: Action) -> bool:
-        return self.action == action or self.is_same_payment(replace(self, action=action))
+    def does(self, action: Action, details: Details) -> bool:
+        """Whether it is that payment, under whatever reference."""
+        return self.details == details and _bare(self.action) == _bare(action)
 
     def sign(self, signer: Signer | JointSigner, network: bytes) -> "Transfer":
         return Transfer(self, signer.sign(network, "transfer", encode(self)))
 
+    @property
     def _without_proof(self) -> Self:
-        if isinstance(self.action, Rekey):
-            return replace(self, action=Rekey(self.action.keys, b""))
-        return self
+        return self if (bare := _bare(self.action)) is self.action else replace(self, action=bare)
+
+
+def _bare(action: Action) -> Action:
+    return Rekey(action.keys, b"") if isinstance(action, Rekey) else action
 
 
 @dataclass(frozen=True)
@@ -144,6 +205,8 @@ class Transfer:
         owners = [owner, action.keys] if isinstance(action, Open | Rekey | Claim) else [owner]
         is_new = self.order.after is not None or any(len(it.holders) > 1 for it in owners)
         require(version >= 4 or not is_new, "the transfer needs protocol version 4")
+        require(version >= 5 or not self.order.needs_version_5, "it needs protocol version 5")
+        require(version < 5 or self.order.after is None, "protocol version 5 has no `after`")
         if version >= 4 and is_by_digest(owner, self.signatures):
             check_holders(owner, self.signatures, network, "transfer", encoded)
         else:
@@ -174,6 +237,7 @@ class Reason(IntEnum):
     CLASSICAL_CLOSED = 8
     TOO_MANY_ACCOUNTS = 9
     NO_QUOTA = 10
+    CANCELLED = 11
 
     def __bool__(self) -> bool:
         """So that `if receipt.reason:` holds for every rejection, also for that of number 0."""

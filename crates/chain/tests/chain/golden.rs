@@ -5,8 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use keyturn_chain::{
-    AccountId, AccountProof, Evidence, Genesis, Handover, Header, HeaderRun, Height, History,
-    ProofFile, Schedule, StatementPage, Trust, decode,
+    AccountId, AccountProof, Evidence, Fate, Genesis, Handover, Header, HeaderRun, Height, History,
+    LogProof, Outcome, ProofFile, Schedule, StatementPage, Trust, decode,
 };
 use serde::Deserialize;
 
@@ -40,9 +40,10 @@ enum Kind {
     Proof { checkpoint: Option<String> },
     Account { account: AccountId },
     Page { account: AccountId, from: Height, to: Height },
+    Logged { order: String },
 }
 
-/// What a valid account proof or page proves.
+/// What a valid account proof, page or log proof proves.
 #[derive(Debug, Default, PartialEq, Deserialize)]
 struct Figures {
     balance: Option<u64>,
@@ -50,6 +51,7 @@ struct Figures {
     opening: Option<u64>,
     closing: Option<u64>,
     entries: Option<usize>,
+    fate: Option<String>,
 }
 
 struct Folder(PathBuf);
@@ -94,6 +96,18 @@ impl Folder {
                 figures.closing = Some(proved.closing_balance.0);
                 figures.entries = Some(proved.entries.len());
             }
+            Kind::Logged { order } => {
+                let order = decode(&hex::decode(order).unwrap()).unwrap();
+                let (header, proof): (Header, LogProof) = decode(&data)?;
+                proof.check(&header)?;
+                let fate = match proof.fate_of(&order).ok_or("it says nothing of the order")? {
+                    Fate::Own(Outcome::Settled) => "settled",
+                    Fate::Own(Outcome::Rejected(_)) => "rejected",
+                    Fate::Cancelled => "cancelled",
+                    Fate::Conflict => "conflict",
+                };
+                figures.fate = Some(fate.to_owned());
+            }
         }
         Ok(figures)
     }
@@ -129,6 +143,7 @@ fn cases_written_from_the_specification_get_their_verdicts() {
     check_folder("written");
     check_folder("written-3");
     check_folder("written-4");
+    check_folder("written-5");
 }
 
 #[test]

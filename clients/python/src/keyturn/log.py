@@ -1,0 +1,62 @@
+"""Proofs from the log, which holds the one outcome of each lasting reference for ever."""
+
+from dataclasses import dataclass, replace
+
+from .accounts import AccountProof
+from .blocks import Header
+from .encoding import U8, U32, U64, Hash, encode
+from .errors import Invalid, require
+from .hashing import Path, climb, leaf
+from .references import Reference
+from .transfers import OUTCOMES, Order, Outcome, Reason, last_valid_of
+
+
+@dataclass(frozen=True)
+class LogEntry:
+    sender: U32
+    """The account's number."""
+    reference: Reference
+    height: U64
+    position: U32
+    transfer: Hash
+    code: U8
+
+    def __post_init__(self) -> None:
+        require(self.code <= len(Reason), f"the entry has the unknown outcome {self.code}")
+
+    @property
+    def reason(self) -> Reason | None:
+        return Reason(self.code - 1) if self.code else None
+
+    @property
+    def settled(self) -> bool:
+        return self.code == 0
+
+    @property
+    def outcome(self) -> Outcome:
+        return OUTCOMES[self.reason]
+
+    def attempt_at(self, order: Order) -> Order | None:
+        """The order that made this entry, if that is the same payment as its sender's `order`."""
+        is_about = order.reference == self.reference and order.details.created_ms is None
+        require(is_about, "the log's entry says nothing of this order")
+        last_valid, is_long = last_valid_of(self.transfer)
+        attempt = replace(order, last_valid=last_valid, long=is_long, after=None)
+        return attempt if attempt.id == self.transfer else None
+
+
+@dataclass(frozen=True)
+class LogProof:
+    entry: LogEntry
+    index: U64
+    path: Path
+    sender: AccountProof
+
+    def check(self, header: Header, sender: bytes) -> None:
+        """Ties the entry to a recent header, which must still be shown to be committed."""
+        self.sender.check(header, sender)
+        if (log := self.sender.state.log) is None:
+            raise Invalid("the state has no log")
+        require(self.entry.sender == self.sender.position, "the entry is of another sender")
+        reached = climb(leaf(encode(self.entry)), self.index, log.size, self.path)
+        require(reached == log.root, "the path does not lead to the log's root")
