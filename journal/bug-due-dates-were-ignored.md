@@ -16,3 +16,5 @@ Another found that later days passed under `due`, `due on`, `date of payment`, `
 There a day is known only in digits with a year of four, or as an ISO time. A bare `date` still passes, since it may be an invoice's or a period's. Refusing a later day in any column would also refuse an invoice's expiry, so it was not tried.
 
 **Expected to fail:** `known_limit_a_row_for_a_later_day_is_refused_whatever_its_column_is_called`.
+
+**Later.** [One rule for files of payments](payment-files.md) replaced these guards, and ended their known limits.

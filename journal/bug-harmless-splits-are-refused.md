@@ -9,3 +9,5 @@
 **Left.** No fix was tried, since the find came minutes before the release. A looser check that is wrong pays another amount, while this refusal pays nothing.
 
 **Expected to fail:** `known_limit_a_split_that_would_push_a_month_into_the_amount_is_no_risk`. Dates and percentages have no test of their own.
+
+**Later.** [One rule for files of payments](payment-files.md) replaced these guards, and ended their known limits.

@@ -19,3 +19,5 @@ Left, with no fix: on two machines, both may report `paid_now`. The money moves 
 `known_limit_of_two_machines_that_submit_one_draft_only_one_has_paid_now` shows it.
 
 Tests: those of `wallets/verdicts.rs`. Cost: more rows end as `unknown`.
+
+**Later.** [Reports now say only what is proved](reporting-payments.md), which ended the known limit of their fields.

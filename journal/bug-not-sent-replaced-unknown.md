@@ -15,3 +15,5 @@ A tester of a treasury's tools then showed the same with a repeat of `payment su
 **Tests.** `a_stopped_run_leaves_in_doubt_what_an_earlier_one_has_sent` and `signed_rows_are_in_doubt_when_a_submission_stops`.
 
 **Expected to fail:** `known_limit_a_stopped_run_leaves_in_doubt_what_another_copy_has_sent`. No fix exists for a copy: nothing on the chain shows an order that is still on its way.
+
+**Later.** [Reports now say only what is proved](reporting-payments.md), which ended the known limit of their fields.

@@ -17,3 +17,5 @@ Both clients also search for the three other spellings. The messages and the cha
 **Left.** To the chain, `"A"` and `A` are two references. If the quotes are dropped while the first order is open, both can settle. No search sees an order that is still on its way.
 
 **Expected to fail:** `known_limit_an_open_order_under_a_quoted_reference_holds_back_the_bare_one`.
+
+**Later.** [One rule for files of payments](payment-files.md) replaced these guards, and ended their known limits.

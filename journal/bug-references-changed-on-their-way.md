@@ -23,3 +23,5 @@ The old message advised a prefix for the reference. For a row that was paid alre
 A tester found that months such as `OKT-27` held in ten locales of LibreOffice. No fix was tried for months: a list of every language's words would never be whole, and to demand a prefix would refuse files that the manual allows.
 
 **Expected to fail:** `known_limit_a_reference_that_a_german_spreadsheet_changes_is_not_paid_again`. It makes the change itself, with no spreadsheet.
+
+**Later.** [One rule for files of payments](payment-files.md) replaced these guards, and ended their known limits.

@@ -15,3 +15,5 @@ Searching a bare number under every sign would have refused nobody. But with spa
 **Test.** `texts_that_a_spreadsheet_changes_are_told_from_those_that_it_keeps`.
 
 **Left.** The list of signs is written from memory, and only the tester's three were tried in a spreadsheet. The names of months are English only. Gnumeric saves German ones in a form that is refused.
+
+**Later.** [One rule for files of payments](payment-files.md) replaced these guards, and ended their known limits.

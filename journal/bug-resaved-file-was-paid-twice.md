@@ -26,3 +26,5 @@ To drop the quotes would let an earlier release pay the same file again.
 **Left.** A saved form with no trace is a good file by itself. It is paid again if an earlier release or `transfer` paid the first form, or if a file is saved twice with a change of its separator.
 
 **Expected to fail:** `known_limit_a_reference_that_was_split_with_no_trace_finds_its_earlier_payment`.
+
+**Later.** [One rule for files of payments](payment-files.md) replaced these guards, and ended their known limits.

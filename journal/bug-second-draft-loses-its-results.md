@@ -8,3 +8,5 @@ After pruning, a repeat from a new machine wrote `unknown` over them. No money m
 **Open.** No fix was tried. Old rows could be matched by sender, reference, receiver and amount. But a file of results names no network, so a rehearsal's `settled` could then pass for that of an unpaid row, which is worse.
 
 **Expected to fail:** `known_limit_a_repeat_keeps_the_pruned_results_of_rows_that_another_order_paid`.
+
+**Later.** [Reports now say only what is proved](reporting-payments.md), which ended the known limit of their fields.

@@ -12,3 +12,5 @@ The first try refused a table of one validator's weight, so a lone row with one 
 **Left.** If every row is split alike into a named column, the file is also a true one. Only `--expect-total` tells them apart. `known_limit_amounts_that_commas_split_alike_in_every_row_are_refused` is expected to fail.
 
 **Test.** `an_amount_that_a_comma_splits_is_not_paid_short`.
+
+**Later.** [One rule for files of payments](payment-files.md) replaced these guards, and ended their known limits.

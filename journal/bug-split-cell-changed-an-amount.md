@@ -13,3 +13,5 @@
 **Test.** `a_split_that_pushes_a_number_into_the_amount_or_only_drops_a_separator_is_noticed`. It makes the changes itself, with no spreadsheet.
 
 **Left.** As before, a saved form with no trace is a good file by itself.
+
+**Later.** [One rule for files of payments](payment-files.md) replaced these guards, and ended their known limits.

@@ -412,7 +412,8 @@ def test_a_draft_passes_between_python_and_the_command_line(
         else:
             network.run_offline("payment", "sign", "--from", holder.directory, "--out", file, file)
     if steps[3] == "c":
-        assert network.run("payment", "submit", file)["paid_now"] == "257"
+        report = network.run("payment", "submit", file)
+        assert report["settled"] - report["earlier"] == 257
     assert {it.earlier for it in client.submit_draft(Draft.load(file))} == {steps[3] == "c"}
     assert client.account(treasury.account).balance == 742
 
@@ -424,7 +425,8 @@ def test_a_sole_holder_signs_apart_in_either_client(network, client, bank, shop,
     network.run("payment", "sign", file, "--from", bank.directory, "--out", file)
     assert all(receipt.settled for receipt in client.submit_draft(Draft.load(file)))
     client.draft(bank, rows(shop, 5), **options).sign(bank, network.genesis).save(file)
-    assert network.run("payment", "submit", file)["paid_now"] == "2"
+    report = network.run("payment", "submit", file)
+    assert report["settled"] - report["earlier"] == 2
     assert client.account(bank.account).balance == 995
 
 
@@ -475,7 +477,8 @@ def test_an_account_that_passes_to_one_new_holder_can_pay_in_both_clients(
     assert client.submit_draft(sign(client.draft(treasury, rows(shop, 1)), dee))[0].settled
     client.draft(treasury, rows(shop, 2)).save(file)
     network.run("payment", "sign", file, "--from", dee.directory, "--out", file)
-    assert network.run("payment", "submit", file)["paid_now"] == "1"
+    report = network.run("payment", "submit", file)
+    assert report["settled"] - report["earlier"] == 1
     with pytest.raises(Invalid, match="may not get weaker"):
         client.draft_rekey(treasury, holders[0].keys)
 

@@ -145,7 +145,8 @@ def payment_draft_sign_and_submit(it):
     it.write_rows()
     assert it.run("payment draft ./rows.csv --from BANK --out ./draft")["rows"] == 2
     it.run("payment sign ./draft --from BANK --out ./draft")
-    assert it.run("payment submit ./draft")["paid_now"] == "2"
+    report = it.run("payment submit ./draft")
+    assert report["settled"] - report["earlier"] == 2
     assert it.has_left(97)
 
 

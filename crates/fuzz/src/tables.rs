@@ -1,22 +1,36 @@
-//! A table gives a clear error, or rows that stand on their own lines whatever those end with.
+//! A file of payments gives a clear error, or rows that stand on their own lines, whatever those end
+//! with and however the text is encoded.
 
-use keyturn_payments::csv::table::{self, Columns};
+use keyturn_payments::Expected;
+use keyturn_payments::csv::Reader;
 
 /// Each row's line and amount.
-fn read(text: &str) -> Option<Vec<(u64, u64)>> {
-    let columns = Columns { required: &["to", "amount"], quantity: Some("amount") };
-    let rows = table::from_text(text, columns, |row| Ok((row.line, row.get("amount")?)));
-    rows.inspect_err(|error| assert_eq!(error.code(), "bad_input", "{error:#}")).ok()
+fn read(bytes: &[u8]) -> Option<Vec<(u64, u64)>> {
+    let reader = Reader {
+        sender: id().parse().expect("it is an id"),
+        ignored: vec!["branch".to_owned()],
+        expected: Expected::default(),
+        now: "2027-01-01T00:00Z[UTC]".parse().expect("it is a time"),
+    };
+    let read = reader.parse(bytes).inspect_err(|it| assert_eq!(it.code(), "bad_input", "{it}"));
+    Some(read.ok()?.rows.iter().map(|row| (row.line, row.amount.0)).collect())
+}
+
+fn id() -> String {
+    "ab".repeat(32)
 }
 
 pub fn check(input: &[u8]) {
-    // A file that is not UTF-8 is refused as it is read, so the bytes are mended and not wasted.
-    let text = String::from_utf8_lossy(input);
-    let rows = read(&text);
-    if text.contains('\r') {
+    read(input);
+    // No mutation keeps 64 hex digits whole for long, so `@` stands for an id.
+    let text = String::from_utf8_lossy(input).replace('@', &id());
+    let rows = read(text.as_bytes());
+    if text.contains(['\r', '\u{feff}']) {
         return;
     }
-    assert_eq!(read(&text.replace('\n', "\r\n")), rows, "line ends matter");
+    assert_eq!(read(text.replace('\n', "\r\n").as_bytes()), rows, "line ends matter");
+    let wide = [0xfeff].into_iter().chain(text.encode_utf16()).flat_map(u16::to_le_bytes);
+    assert_eq!(read(&Vec::from_iter(wide)), rows, "the encoding matters");
     let (rows, lines) = (rows.unwrap_or_default(), Vec::from_iter(text.lines()));
     assert!(rows.is_sorted_by(|a, b| a.0 < b.0), "two rows share a line");
     for (line, amount) in rows {
@@ -27,9 +41,9 @@ pub fn check(input: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let tables = [
-        "to,amount,reference\ntest:1,10,a\ntest:2,200,\"b, \"\"c\"\"\"\n",
-        "Payroll\n\nTo;Amount\ntest:1;10\n;\ntest:2; 7 \n",
-        "amount\tto\r\n5\ttest:1\r\n",
+        "to,amount,reference,due\n@,10,a,15 Dec 2020\n@,200,\"b, \"\"c\"\"\",1/2/20 0:00\n",
+        "Payroll\n\nReference;To;Amount;Branch\na;@;10;4\n;\nb;@; 7 ;\nTotal;;17;\n",
+        "amount\tto\treference\tfrom\r\n5\t@\ta\t@\r\n",
     ];
     tables.map(Vec::from).into()
 }

@@ -41,6 +41,7 @@ const OWN_NAMES: &[&str] = &[
     "node.json",
     "opened",
     "operator.json",
+    "paid-files",
     "pin-refused",
     "sent",
     "signed",

@@ -44,6 +44,17 @@ impl Report {
         Self { ok, ..self }
     }
 
+    /// Adds a field to the JSON object.
+    pub fn with_field(mut self, name: &str, value: impl Into<Value>) -> Self {
+        self.json[name] = value.into();
+        self
+    }
+
+    /// Puts a line above the text.
+    pub fn headed(self, line: &str) -> Self {
+        Self { text: format!("{line}\n{}", self.text), ..self }
+    }
+
     pub fn with_list(self, list: impl List + 'static) -> Self {
         Self { list: Some(Box::new(list)), ..self }
     }

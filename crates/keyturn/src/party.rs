@@ -81,15 +81,23 @@ impl Party {
 
     /// A search of what it has sent, which a wallet's cache makes short.
     pub fn search(&self, since: Height) -> Result<Search> {
+        match self.wallet() {
+            Some(wallet) => Ok(Wallet::open(wallet)?.search(since)),
+            None => Ok(Search::since(since)),
+        }
+    }
+
+    /// The wallet that keeps its records: the one that is named, or whose `account.json` is.
+    pub fn wallet(&self) -> Option<&Path> {
         match self {
-            Self::Path(wallet) if self.is_wallet() => Ok(Wallet::open(wallet)?.search(since)),
+            Self::Path(wallet) if self.is_wallet() => Some(wallet),
             Self::Path(file)
                 if file.ends_with("account.json")
                     && is_own_directory(&file.with_file_name("sent")) =>
             {
-                Ok(Wallet::open(directory_of(file))?.search(since))
+                Some(directory_of(file))
             }
-            _ => Ok(Search::since(since)),
+            _ => None,
         }
     }
 }

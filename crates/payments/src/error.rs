@@ -14,6 +14,9 @@ pub enum Error {
     /// Another payment has one of the references.
     #[error("{0}")]
     Conflict(String),
+    /// A row may have been paid under another reference.
+    #[error("{0}")]
+    Duplicate(String),
     /// The chain has rejected a payment, or would.
     #[error("{0}")]
     Rejected(String),
@@ -84,6 +87,7 @@ impl Error {
         match self {
             Self::BadInput(_) => "bad_input",
             Self::Conflict(_) => "conflict",
+            Self::Duplicate(_) => "duplicate",
             Self::Rejected(_) => "rejected",
             Self::Refused(_) => "refused",
             Self::Frozen(_) => "frozen",

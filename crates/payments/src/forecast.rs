@@ -1,12 +1,12 @@
 //! What the chain says of a file before anything is sent. A rejected payment uses up its reference,
 //! so whatever a dry run foresees also stops a real run.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
-use keyturn_chain::{Account, AccountId, Height, Reason};
+use keyturn_chain::{Account, AccountId, Height, Reason, Reference};
 use keyturn_client::{Light, Paid, Search, Standing};
 
-use crate::{Error, Notice, Notify, Payroll, Result, judge};
+use crate::{Error, Notice, Notify, PaidFiles, Payroll, Result, judge};
 
 /// The most frozen receivers that a caller is told of.
 const MAX_WARNINGS: usize = 20;
@@ -25,12 +25,16 @@ pub struct Forecast {
     /// The sum of the rows that are still to be paid.
     pub due: u128,
     pub is_frozen: bool,
+    /// Those of the problems that are possible duplicates, each with its earlier reference.
+    duplicates: BTreeMap<usize, Reference>,
 }
 
 /// What the rows are looked up for.
 #[derive(Clone, Copy)]
-pub enum Purpose {
+pub enum Purpose<'a> {
     Sign,
+    /// They are those of a file, which may repeat one of these.
+    SignFile(&'a PaidFiles),
     /// Their references have just been drawn.
     SignNew,
     /// They are signed already.
@@ -43,14 +47,14 @@ impl Forecast {
         payroll: &Payroll,
         sender: AccountId,
         search: &Search,
-        purpose: Purpose,
+        purpose: Purpose<'_>,
         notify: Notify<'_>,
     ) -> Result<Self> {
         light.recall_record(sender, search);
         // The balance comes first, so a row that another run pays meanwhile is never counted twice.
         let (account, height) = light.account(sender).await.map_err(Error::of_sender)?;
         let earlier = match purpose {
-            Purpose::Sign => {
+            Purpose::Sign | Purpose::SignFile(_) => {
                 let found = payroll.earlier_attempts(light, sender, search).await;
                 found.map(|(earlier, through)| (earlier, through, true))
             }
@@ -67,15 +71,36 @@ impl Forecast {
         to_frozen.take(MAX_WARNINGS).for_each(|(row, _)| notify(Notice::FrozenReceiver(row.to)));
         let payable = open().filter(|(row, _)| standings[&row.to] != Standing::Unknown);
         let due = payable.map(|(row, _)| u128::from(row.amount.0)).sum();
+        let duplicates = match purpose {
+            Purpose::SignFile(files) => {
+                files.duplicates(light, payroll, (&earlier, through), search, notify).await?
+            }
+            _ => BTreeMap::new(),
+        };
         let problem = |place: usize| match &earlier[place] {
             Some(paid @ Paid::Conflict(_)) => judge(paid).1,
             Some(paid) => judge(paid).1.map(|reason| format!("it was rejected before: {reason}")),
+            None if duplicates.contains_key(&place) => Some(format!(
+                "it may be a duplicate, since an earlier run had its receiver and amount under the \
+                 reference {}, which this file lacks",
+                duplicates[&place]
+            )),
             None => (standings[&payroll.rows[place].to] == Standing::Unknown)
                 .then(|| Reason::UnknownReceiver.to_string()),
         };
         let problems = (0..earlier.len()).filter_map(|at| Some((at, problem(at)?))).collect();
         let is_frozen = open().next().is_some() && is_frozen(light, &account).await?;
-        Ok(Self { earlier, through, is_whole, account, height, problems, due, is_frozen })
+        Ok(Self {
+            earlier,
+            through,
+            is_whole,
+            account,
+            height,
+            problems,
+            due,
+            is_frozen,
+            duplicates,
+        })
     }
 
     pub fn shortfall(&self) -> u128 {
@@ -99,13 +124,18 @@ impl Forecast {
             return Some(Error::Frozen(format!("the sender's account is frozen; {remedy}")));
         }
         if let Some((place, problem)) = self.problems.first() {
-            let kind = match self.earlier[*place] {
-                Some(Paid::Conflict(_)) => Error::Conflict,
-                _ => Error::Rejected,
+            let correct = "correct those rows, or leave them out";
+            let (kind, remedy): (fn(String) -> Error, _) = match self.earlier[*place] {
+                Some(Paid::Conflict(_)) => (Error::Conflict, correct),
+                None if self.duplicates.contains_key(place) => (
+                    Error::Duplicate,
+                    "put back the earlier references, or give --allow-duplicates for new payments",
+                ),
+                _ => (Error::Rejected, correct),
             };
             let (count, line) = (self.problems.len(), payroll.rows[*place].line);
             let cause = format!("{count} would not be paid, first line {line}: {problem}");
-            return Some(kind(format!("{cause}; correct those rows, or leave them out")));
+            return Some(kind(format!("{cause}; {remedy}")));
         }
         let (shortfall, due) = (self.shortfall(), self.due);
         let cause = format!("the balance is {shortfall} short of the {due} that is due");

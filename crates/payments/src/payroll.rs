@@ -53,8 +53,12 @@ impl Row {
 
 impl Payroll {
     pub fn payments<'a>(&'a self, search: &'a Search) -> Payments<'a> {
-        let former = self.former_with_columns.get().unwrap_or(&self.former);
-        Payments { list: &self.payments, former, search: Some(search) }
+        Payments { list: &self.payments, former: self.all_former(), search: Some(search) }
+    }
+
+    /// Its former references, with those that a search has found.
+    pub(crate) fn all_former(&self) -> &[(Reference, u32)] {
+        self.former_with_columns.get().unwrap_or(&self.former)
     }
 
     pub fn push(&mut self, row: Row) {

@@ -7,7 +7,7 @@ use keyturn_chain::{AccountId, Height, Outcome, Reference, Transfer, TransferId}
 use keyturn_client::{Client, Light, Paid, Payer, Record, Search, Signed};
 use serde_json::{Value, json};
 
-use crate::{Error, Forecast, Notice, Notify, Payroll, Purpose, Result};
+use crate::{Error, Forecast, Notice, Notify, PaidFiles, Payroll, Purpose, Result};
 
 const HEADERS_AT_ONCE: usize = 64;
 
@@ -17,7 +17,10 @@ pub struct Run {
     payroll: Payroll,
     sender: AccountId,
     search: Search,
+    files: Option<PaidFiles>,
     paid: Vec<Option<Paid>>,
+    /// The rows that [`Self::look_up`] found no outcome of are proved to be unpaid up to this height.
+    unpaid_through: Option<Height>,
     /// The times of the blocks that hold outcomes.
     times: BTreeMap<Height, u64>,
     has_begun_sending: bool,
@@ -43,12 +46,19 @@ impl Run {
             payroll,
             sender,
             search,
+            files: None,
+            unpaid_through: None,
             times: BTreeMap::new(),
             has_begun_sending: false,
             stop: None,
             signed_before: HashSet::new(),
             signed: Vec::new(),
         }
+    }
+
+    /// For the rows of a file, which must repeat none of the sender's earlier `files`.
+    pub fn of_file(self, files: PaidFiles) -> Self {
+        Self { files: Some(files), ..self }
     }
 
     /// For rows that are signed already, as these transfers.
@@ -60,9 +70,14 @@ impl Run {
     /// Finds the rows' earlier outcomes, and says whether to send: rows are left, and nothing stops them.
     pub async fn look_up(&mut self, light: &Light, notify: Notify<'_>) -> Result<bool> {
         let Self { payroll, search, .. } = self;
-        let purpose = if self.signed.is_empty() { Purpose::Sign } else { Purpose::Submit };
+        let purpose = match &self.files {
+            _ if !self.signed.is_empty() => Purpose::Submit,
+            Some(files) => Purpose::SignFile(files),
+            None => Purpose::Sign,
+        };
         let forecast = Forecast::ask(light, payroll, self.sender, search, purpose, notify).await?;
         self.paid.clone_from(&forecast.earlier);
+        self.unpaid_through = forecast.is_whole.then_some(forecast.through);
         let Some(cause) = forecast.obstacle(payroll) else { return Ok(self.paid.contains(&None)) };
         if !forecast.is_whole && self.paid.contains(&None) {
             let doubt = "these payments may have been made in blocks that the nodes have pruned; \
@@ -86,6 +101,7 @@ impl Run {
         notify: Notify<'_>,
     ) -> Result<()> {
         assert!(self.stop.is_none(), "a run that is stopped sends nothing");
+        self.files.iter().for_each(|files| files.keep(light, &self.payroll, notify));
         self.has_begun_sending = true;
         let (client, mut done) = (Client::start_briefly(light.clone()), 0);
         let note = |place: usize, paid: &Paid| {
@@ -129,6 +145,10 @@ impl Run {
         self.times.get(&height).copied()
     }
 
+    pub fn sender(&self) -> AccountId {
+        self.sender
+    }
+
     pub fn payroll(&self) -> &Payroll {
         &self.payroll
     }
@@ -152,16 +172,18 @@ impl Run {
         (0..self.paid.len()).filter(|&place| !record(&self.paid[place]).is_some_and(is_settled))
     }
 
-    /// The sum that this run has paid.
-    pub fn paid_now(&self) -> u128 {
+    /// The sum that has settled by orders which this run signed. It is `None` if rows that came
+    /// signed have settled during the run, since nothing proves whose copy of them a block took.
+    pub fn paid_now(&self) -> Option<u128> {
         let rows = self.payroll.rows.iter().zip(&self.paid);
         let now = rows.filter(|(_, paid)| matches!(paid, Some(Paid::Now(it)) if is_settled(it)));
-        now.map(|(row, _)| u128::from(row.amount.0)).sum()
+        let sum = now.map(|(row, _)| u128::from(row.amount.0)).sum();
+        (self.signed.is_empty() || sum == 0).then_some(sum)
     }
 
-    /// The id of the row's order, if it has an outcome or came signed.
-    pub(crate) fn id(&self, place: usize) -> Option<&TransferId> {
-        record(&self.paid[place]).map(|it| &it.id).or(self.signed.get(place))
+    /// The height up to which the rows with no outcome are proved to be unpaid.
+    pub fn unpaid_through(&self) -> Option<Height> {
+        self.unpaid_through
     }
 
     /// All that is known of the row at `place`.
@@ -188,6 +210,7 @@ impl Run {
             "outcome": outcome, "reason": reason, "height": height, "id": id,
             "earlier": matches!(paid, Some(Paid::Before(_))), "from": self.sender, "former_hex": row.former_hex(),
             "time": height.and_then(|height| self.times.get(&height)),
+            "unpaid_through": self.unpaid_through.filter(|_| id.is_none()),
         })
     }
 

@@ -51,7 +51,8 @@ pub struct Payments<'a> {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Paid {
-    /// This run made it, and this is its receipt.
+    /// An order that this run sent has had this outcome since the run began. Another program may
+    /// have sent the same order and get the same answer, so book payments by their references.
     Now(Record),
     /// An earlier attempt made it.
     Before(Record),

@@ -152,12 +152,9 @@ async fn check_receiver(light: &Light, action: &Action) {
 
 /// Reports the receipt of a single order, and writes it to `out`.
 pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Destination>) -> Result<Report> {
+    let is_earlier = matches!(paid, Paid::Before(_));
     let record = match paid {
-        Paid::Now(record) => record,
-        Paid::Before(record) => {
-            progress("this payment was made before, and is not sent again");
-            record
-        }
+        Paid::Now(record) | Paid::Before(record) => record,
         Paid::Conflict(Record { id, .. }) => {
             let message = format!("another payment has this reference: {id}");
             return Err(failure("conflict", message));
@@ -169,11 +166,16 @@ pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Destination>) -
     };
     let report = async { report_receipt(light, light.receipt_of(&record).await?, out).await };
     let outcome = judge(&Paid::Now(record)).0;
+    let when = if is_earlier { " since before this run" } else { "" };
     let committed = || {
         format!(
-            "the transfer {} is committed and {outcome}, but its receipt is not at hand",
+            "the transfer {} is committed and {outcome}{when}, but its receipt is not at hand",
             record.id
         )
     };
-    Ok(report.await.with_context(committed)?.ok_if(record.outcome == Outcome::Settled))
+    let mut report = report.await.with_context(committed)?.with_field("earlier", is_earlier);
+    if is_earlier {
+        report = report.headed("this payment was made before, and is not sent again");
+    }
+    Ok(report.ok_if(record.outcome == Outcome::Settled))
 }

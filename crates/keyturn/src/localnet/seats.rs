@@ -92,6 +92,7 @@ fn read_weights(path: &Path) -> Result<Vec<(String, Weight)>> {
     let mut rows =
         table::read(path, table::Columns { required, quantity: Some("weight") }, |row| {
             let (name, operator): (String, String) = (row.get("validator")?, row.get("operator")?);
+            row.require_unsplit("weight")?;
             let weight: Weight = row.get("weight")?;
             if !seen.insert(name.clone()) {
                 Err(row.error(format_args!("validator {name:?} is listed twice")))

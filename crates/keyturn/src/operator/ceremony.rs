@@ -140,6 +140,7 @@ pub fn read_accounts(path: &Path) -> Result<Vec<(Keys, Amount)>> {
     let columns = table::Columns { required: &["account", "balance"], quantity: Some("balance") };
     let accounts = table::read(path, columns, |row| {
         row.require_uncut(|column| column == "balance")?;
+        row.require_unsplit("balance")?;
         let file = files::directory_of(path).join(row.get::<PathBuf>("account")?);
         let account = AccountFile::read_for_new_use(&file)
             .map_err(|error| row.error(format!("{error:#}")))?;

@@ -1,5 +1,12 @@
 //! The options of commands that take a list of payments.
 
+use jiff::ZonedDateTime;
+use keyturn_chain::AccountId;
+use keyturn_payments::PaidFiles;
+use keyturn_payments::csv::Reader;
+
+use crate::party::Party;
+
 /// Figures from outside the file. Only these show that a file was cut off at the end of a line.
 #[derive(Debug, clap::Args)]
 pub struct Expected {
@@ -14,5 +21,30 @@ pub struct Expected {
 impl Expected {
     pub fn figures(&self) -> keyturn_payments::Expected {
         keyturn_payments::Expected { rows: self.expect_rows, total: self.expect_total }
+    }
+}
+
+/// What the user vouches for in a CSV file of payments.
+#[derive(Debug, clap::Args)]
+pub struct FileOptions {
+    /// Pay each row whatever this column says. Repeat it for several columns
+    #[arg(long, value_name = "NAME", requires = "file")]
+    ignore_column: Vec<String>,
+    /// Pay rows although an earlier file had their receivers and amounts under other references
+    #[arg(long, requires = "file")]
+    allow_duplicates: bool,
+    #[command(flatten)]
+    pub expected: Expected,
+}
+
+impl FileOptions {
+    pub fn reader(&self, sender: AccountId) -> Reader {
+        let (ignored, expected) = (self.ignore_column.clone(), self.expected.figures());
+        Reader { sender, ignored, expected, now: ZonedDateTime::now() }
+    }
+
+    /// The earlier files of `sender`, whom the user has named as `from`.
+    pub fn paid_files(&self, sender: AccountId, from: &Party) -> PaidFiles {
+        PaidFiles::new(sender, from.wallet(), self.allow_duplicates)
     }
 }

@@ -90,8 +90,8 @@ impl Results {
         if let Some(height) = run.last_earlier() {
             let time = earlier_time.map(|it| format!(", of {}", format_time(it)));
             let time = time.unwrap_or_default();
-            text +=
-                &format!("\nthe last of those was in block {height}{time}; this run paid {moved}");
+            text += &format!("\nthe last of those was in block {height}{time}");
+            text.extend(moved.map(|sum| format!("; this run paid {sum}")));
         }
         let stopped = run.stopped().map(ToString::to_string);
         text.extend(stopped.iter().map(|cause| format!("\nnothing was sent: {cause}")));
@@ -100,10 +100,19 @@ impl Results {
                 ["outcome", "reason"].map(|key| row[key].as_str().unwrap_or(""));
             text += &format!("\nline {}: {outcome}: {reason}", row["line"]);
         }
-        let fields = json!({
+        if let Some(height) = run.unpaid_through().filter(|_| run.unanswered() > 0) {
+            text += &format!(
+                "\nthe rows with no outcome are unpaid up to height {height}. Another run may have \
+                 sent them, so keep their references"
+            );
+        }
+        let mut fields = json!({
             "rows": rows, "total": run.payroll().total.to_string(), "settled": settled, "earlier": earlier,
-            "earlier_time": earlier_time, "paid_now": moved.to_string(), "stopped": stopped,
+            "earlier_time": earlier_time, "stopped": stopped,
         });
+        if let Some(sum) = moved {
+            fields["paid_now"] = sum.to_string().into();
+        }
         Ok(verified_report(checkpoint, fields, text).with_list(self).ok_if(settled == rows))
     }
 }

@@ -117,5 +117,8 @@ fn find_the_past(init: &Init) {
     sandbox.forget_anchors();
     let pruning = [(); 7].map(|()| Relay::new(api, HISTORY, Fault::Refuse(ErrorCode::Pruned)));
     let urls: Vec<_> = pruning.iter().map(|relay| relay.url.as_str()).collect();
-    assert_eq!(sandbox.ok(&format!("{pay} --node {},{api}", urls.join(","))), first);
+    assert_eq!(
+        sandbox.ok(&format!("{pay} --node {},{api}", urls.join(","))),
+        crate::paying::repeat_of(&first)
+    );
 }

@@ -51,7 +51,9 @@ fn the_state_of_a_halted_chain_is_given_only_to_those_who_ask_for_it() {
     let last = sandbox.ok("account show test:1 --allow-stale");
     assert_eq!((&last["height"], &last["entries"]), (&height(&net, 0).into(), &1.into()));
     assert_eq!(sandbox.ok("account statement test:1 --allow-stale")["time"], last["time"]);
-    assert_eq!(sandbox.ok(&format!("receipt get {}", paid["id"].as_str().unwrap())), paid);
+    let mut receipt = sandbox.ok(&format!("receipt get {}", paid["id"].as_str().unwrap()));
+    receipt["earlier"] = false.into();
+    assert_eq!(receipt, paid);
 }
 
 #[test]

@@ -18,6 +18,13 @@ pub fn write_payments(sandbox: &Sandbox, rows: usize) {
     fs::write(sandbox.path("day.csv"), text).unwrap();
 }
 
+/// What a repeat reports of the transfer that `first` has reported.
+pub fn repeat_of(first: &serde_json::Value) -> serde_json::Value {
+    let mut repeat = first.clone();
+    repeat["earlier"] = true.into();
+    repeat
+}
+
 /// Checks that the statement of `test:0` holds `rows` payments of 1, each once.
 fn assert_paid_once(sandbox: &Sandbox, rows: usize) {
     let statement = sandbox.ok("account statement test:0");
@@ -39,12 +46,18 @@ fn a_reference_pays_once_even_after_its_window() {
     let first = sandbox.ok(&format!("{pay} 1"));
     for blocks in [0, 45] {
         wait_blocks(&net, 0, blocks);
-        assert_eq!(sandbox.ok(&format!("{pay} 1")), first);
+        assert_eq!(sandbox.ok(&format!("{pay} 1")), repeat_of(&first));
         assert!(
             sandbox.fails("conflict", &format!("{pay} 2")).contains(first["id"].as_str().unwrap())
         );
         let found = sandbox.ok("receipt get --from test:0 --reference rent");
-        assert!(first.as_object().unwrap().iter().all(|(name, value)| found[name] == *value));
+        assert!(
+            first
+                .as_object()
+                .unwrap()
+                .iter()
+                .all(|(name, value)| name == "earlier" || found[name] == *value)
+        );
     }
     sandbox.fails("absent", "receipt get --from test:1 --reference rent");
     assert_paid_once(&sandbox, 1);
@@ -113,10 +126,6 @@ fn each_row_gets_its_outcome_and_text_stays_text() {
             .fails("bad_input", "pay day.csv --from test:0")
             .contains("line 3: line 2 has the same")
     );
-    let renumbered = format!("to,amount,reference\n{receiver},1,d\n{receiver},2,00123\n");
-    fs::write(sandbox.path("day.csv"), renumbered).unwrap();
-    let error = sandbox.fails("bad_input", "pay day.csv --from test:0");
-    assert!(error.contains("line 3: a spreadsheet"), "{error}");
     assert_eq!(sandbox.ok("account show test:0")["entries"], 1);
 }
 

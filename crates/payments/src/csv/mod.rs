@@ -1,8 +1,12 @@
 //! CSV files: those of payments, those of their results, and tables of any kind.
 
+mod columns;
+mod dates;
 mod payments;
 mod results;
 pub mod table;
+#[cfg(test)]
+mod tests;
 
-pub use payments::read;
+pub use payments::Reader;
 pub use results::write_results;

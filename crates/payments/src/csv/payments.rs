@@ -1,62 +1,201 @@
-//! Reading a file of payments.
+//! Reads a file of payments, and refuses it unless every cell is understood.
 
 use std::collections::HashMap;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
+use jiff::ZonedDateTime;
 use keyturn_chain::{AccountId, Amount, Reference};
 use keyturn_client::ReferenceText;
+use keyturn_files::{FileError, files};
 
-use super::table;
+use super::columns::{Column, REQUIRED, option_to_ignore};
+use super::{dates, table};
 use crate::payroll::FORMER_SEPARATOR;
-use crate::{Payroll, Result, Row};
+use crate::{Expected, Payroll, Result, Row};
 
-/// Columns that say who pays. They must agree with `--from`. Names are letters and digits alone,
-/// and may end in `id`.
-const SENDER_COLUMNS: &str = "from sender payer debtor fromaccount senderaccount payeraccount \
-                              debtoraccount sourceaccount debitaccount fromwallet";
-/// Columns that would have a row paid in another unit, in another direction or on another day.
-const UNSUPPORTED_COLUMNS: &str = "ccy asset token unit denomination decimals direction";
-/// The same, wherever these stand in a name.
-const UNSUPPORTED_WORDS: &str =
-    "currency debitcredit creditdebit executiondate valuedate scheduleddate";
-/// Words for a day that may only describe the row. Paying now agrees with it once that day has come.
-const DUE_WORDS: &str =
-    "paymentdate paydate duedate datedue settlementdate effectivedate transferdate";
-/// The same, for a column that may also hold other things than days, such as an amount that is due.
-const MAYBE_DUE_WORDS: &str = "due schedule execut exctn payon payat payday dateofpay paymentday";
+/// What a run may report of a row.
+const OUTCOMES: [&str; 6] = ["settled", "rejected", "conflict", "refused", "not_sent", "unknown"];
 
-/// Reads the whole file first, so that a bad row stops it before anything is paid.
-pub fn read(path: &Path, sender: AccountId) -> Result<Payroll> {
-    let (mut payroll, mut seen) = (Payroll::default(), HashMap::new());
-    let required = &["to", "amount", "reference"];
-    table::read(path, table::Columns { required, quantity: Some("amount") }, |row| {
-        // Hex or an id that is cut in part is refused as it stands.
-        row.require_uncut(|column| match column {
-            "amount" | "reference" => true,
-            "reference_hex" => row.text(column).is_empty(),
-            "former_hex" => !row.text(column).contains(FORMER_SEPARATOR),
-            _ => {
-                row.text(column).parse::<AccountId>().is_err()
-                    && broken_rule(column, "", sender).is_some()
+/// What is known of a file from outside it.
+#[derive(Debug, Clone)]
+pub struct Reader {
+    pub sender: AccountId,
+    /// Names of columns that say nothing of whether, when or how a row is paid.
+    pub ignored: Vec<String>,
+    pub expected: Expected,
+    /// No row may be due later. The file's dates are in this zone.
+    pub now: ZonedDateTime,
+}
+
+impl Reader {
+    /// Reads the whole file, so that a bad row stops it before anything is paid.
+    pub fn read(&self, path: &Path) -> Result<Payroll> {
+        Ok(self.parse(&files::read(path)?).map_err(FileError::at(path))?)
+    }
+
+    /// As [`Self::read`], for the bytes of a file.
+    pub fn parse(&self, bytes: &[u8]) -> Result<Payroll> {
+        let text = table::decode(bytes)?;
+        let required = table::Columns { required: &REQUIRED, quantity: Some("amount") };
+        let table = table::Table::new(&text, required)?;
+        let columns = Column::all_of(table.header(), &self.ignored)?;
+        let (mut payroll, mut lines, mut total_line) = (Payroll::default(), HashMap::new(), None);
+        table.rows(|row| {
+            if let Some(line) = total_line {
+                return Err(row.error(format_args!("it comes after the total on line {line}")));
             }
+            if is_total(row) {
+                total_line = Some(row.line);
+                return check_total(row, payroll.total);
+            }
+            let payment = self.payment(row, &columns)?;
+            if let Some(first) = lines.insert(payment.reference.reference(), row.line) {
+                let text = payment.reference.as_str();
+                return Err(
+                    row.error(format_args!("line {first} has the same reference, {text:?}"))
+                );
+            }
+            payroll.push(payment);
+            Ok(())
         })?;
-        check_other_columns(row, sender)?;
-        let (to, amount, reference): (_, Amount, _) =
-            (row.get("to")?, row.get("amount")?, reference_of(row)?);
-        check_shift(row)?;
-        let text = reference.as_str();
+        self.expected.check(&payroll)?;
+        Ok(payroll)
+    }
+
+    fn payment(&self, row: &table::Row, columns: &[Column]) -> Result<Row> {
+        require_no_comment(row)?;
+        require_uncut(row, columns)?;
+        for ((name, cell), &column) in row.cells().zip(columns).filter(|it| !it.0.1.is_empty()) {
+            if let Some(cause) = self.objection(column, cell) {
+                let shown = if name.is_empty() { "a column with no name" } else { name };
+                return Err(row.error(format_args!(
+                    "{shown} is \"{cell:.80}\", {cause}. If that column does not matter, give {}",
+                    option_to_ignore(name)
+                )));
+            }
+        }
+        let (to, amount, reference) = (row.get("to")?, row.get("amount")?, reference_of(row)?);
         if amount == Amount(0) {
             return Err(row.error("the amount is zero"));
         }
-        if let Some(first) = seen.insert(reference.reference(), row.line) {
-            return Err(row.error(format_args!("line {first} has the same reference, {text:?}")));
+        if self.expected.total.is_none()
+            && let Some(number) = rival_of_amount(row, columns)
+        {
+            return Err(row.error(format_args!(
+                "the amount {amount} and the \"{number:.80}\" beside it may be one number, or in \
+                 the wrong columns. If they are right, give --expect-total from your own books"
+            )));
         }
-        let padded = padded_of(row, &reference)?;
-        payroll.push(Row { line: row.line, reference, to, amount, padded });
-        Ok(())
-    })?;
-    Ok(payroll)
+        Ok(Row { line: row.line, padded: padded_of(row, &reference)?, reference, to, amount })
+    }
+
+    /// Why paying the row now may not be what `cell` says.
+    fn objection(&self, column: Column, cell: &str) -> Option<String> {
+        match column {
+            Column::From if cell.parse().ok() != Some(self.sender) => {
+                Some(format!("but every row is paid from {}", self.sender))
+            }
+            Column::Date => match dates::latest_start(cell, self.now.time_zone()) {
+                Some(start) if start <= self.now.timestamp() => None,
+                Some(start) => Some(format!(
+                    "which can mean {}, but every row is paid now",
+                    self.now.time_zone().to_datetime(start).strftime("%Y-%m-%d at %H:%M")
+                )),
+                None => Some("which cannot be read as a day; write it like 2027-01-31".to_owned()),
+            },
+            Column::Outcome if !OUTCOMES.iter().any(|it| it.eq_ignore_ascii_case(cell)) => {
+                Some("which no run reports".to_owned())
+            }
+            Column::Spare => Some("and every row is paid as it stands".to_owned()),
+            _ => None,
+        }
+    }
+}
+
+/// Whether the row has nothing but its amount, and perhaps a word such as `Total`.
+fn is_total(row: &table::Row) -> bool {
+    let is_label = |cell: &str| {
+        let labels = ["", "total", "totals", "grand total", "sum"];
+        labels.iter().any(|label| label.eq_ignore_ascii_case(cell.trim_end_matches(':')))
+    };
+    row.cells().all(|(name, cell)| name == "amount" || is_label(cell))
+}
+
+fn check_total(row: &table::Row, sum: u128) -> Result<()> {
+    match row.get::<u128>("amount")? {
+        total if total == sum => Ok(()),
+        total => Err(row.error(format_args!("the total is {total}, but the rows add up to {sum}"))),
+    }
+}
+
+/// Programs differ on what marks a comment, so any sign counts that does not open a name or a UUID.
+fn require_no_comment(row: &table::Row) -> Result<()> {
+    match row.cells().next().and_then(|(_, cell)| cell.chars().next()) {
+        Some(mark) if mark.is_ascii_punctuation() && !"\"'([{".contains(mark) => {
+            Err(row.error(format_args!(
+                "it begins with {mark}, which may mark a comment. Remove the row, or if it is to be \
+                 paid as it stands, make `to` the first column"
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn require_uncut(row: &table::Row, columns: &[Column]) -> Result<()> {
+    row.require_uncut(|last| match columns[columns.len() - 1] {
+        Column::Amount | Column::Reference | Column::Date => true,
+        Column::Hex if last == "former_hex" => !row.text(last).contains(FORMER_SEPARATOR),
+        // Hex that is cut in part is refused as it stands.
+        Column::To | Column::From | Column::Hex => row.text(last).is_empty(),
+        Column::Outcome | Column::Text | Column::Spare => false,
+    })
+}
+
+/// A number beside the amount that may be a part of it, or the true amount. A row with a split cell
+/// has as many cells as the header if it also leaves one out.
+fn rival_of_amount<'r>(row: &'r table::Row, columns: &[Column]) -> Option<&'r str> {
+    let at = columns.iter().position(|&column| column == Column::Amount)?;
+    let number = |place: usize| {
+        let (_, cell) = row.cells().nth(place)?;
+        table::is_piece_of_number(cell).then_some((columns[place], cell))
+    };
+    let (has_commas, before) = (row.has_commas(), at.checked_sub(1));
+    // A split further left would have pushed the id or the day out of its place.
+    let may_be_pushed =
+        before.is_some_and(|it| matches!(columns[it], Column::Text | Column::Reference));
+    match (before.and_then(number), number(at + 1)) {
+        (_, Some((Column::Text, cell))) if has_commas || may_be_pushed => Some(cell),
+        // No row leaves out its reference, so that would stand in a later column.
+        (_, Some((Column::Reference, cell)))
+            if has_commas
+                && cell.bytes().take_while(u8::is_ascii_digit).count() <= 3
+                && columns.get(at + 2) == Some(&Column::Text) =>
+        {
+            Some(cell)
+        }
+        (Some((Column::Text, cell)), _) if has_commas => Some(cell),
+        _ => None,
+    }
+}
+
+/// The row's reference. The column `reference_hex` of a file of results shows any change to it, and
+/// tells whether `'@A` stands for the reference `@A`.
+fn reference_of(row: &table::Row) -> Result<ReferenceText> {
+    row.get::<ReferenceText>("reference")?;
+    // Release 0.1 hashed the white space around a reference, so the search needs it.
+    let written: ReferenceText = row.padded("reference").parse().map_err(|it| row.error(it))?;
+    let Some(hex) = row.optional::<Reference>("reference_hex")? else { return Ok(written) };
+    let text = written.as_str();
+    let bare = table::unescaped(text).and_then(|bare| bare.parse().ok());
+    let mut readings = bare.into_iter().chain([written.clone()]);
+    // Results of release 0.1 have the hash of a UUID.
+    let is_meant = |it: &ReferenceText| it.reference() == hex || it.former().contains(&hex);
+    readings.find(is_meant).ok_or_else(|| {
+        row.error(format_args!(
+            "the reference {text:?} is not that of reference_hex, so the row could be paid twice. \
+             Put back what a spreadsheet has changed. For a new payment, empty reference_hex"
+        ))
+    })
 }
 
 fn padded_of(row: &table::Row, reference: &ReferenceText) -> Result<Vec<Reference>> {
@@ -66,100 +205,4 @@ fn padded_of(row: &table::Row, reference: &ReferenceText) -> Result<Vec<Referenc
     }
     let refuse = |error| row.error(format_args!("former_hex is \"{cell:.80}\": {error}"));
     cell.split(FORMER_SEPARATOR).map(|hex| hex.parse::<Reference>().map_err(refuse)).collect()
-}
-
-fn check_shift(row: &table::Row) -> Result<()> {
-    let unguarded: &[_] = match row.text("reference_hex") {
-        "" => &["amount", "reference"],
-        _ => &["amount"],
-    };
-    row.risk_of_shift("to", "amount", unguarded).map_or(Ok(()), |risk| {
-        Err(row.error(format_args!(
-            "the row could be paid twice, or with another amount: {risk}. If one may have, use \
-             that run's --results"
-        )))
-    })
-}
-
-/// Other columns are passed over, unless the row would then be paid otherwise than it says.
-fn check_other_columns(row: &table::Row, sender: AccountId) -> Result<()> {
-    for (column, cell) in row.cells() {
-        if let Some(rule) = broken_rule(column, cell, sender) {
-            let remedy = "Check the rows, and then remove or rename that column";
-            return Err(row.error(format_args!("{column} is {cell:.80}, but {rule}. {remedy}")));
-        }
-    }
-    Ok(())
-}
-
-/// How every row is paid, if `column` speaks of that and `cell` does not say the same.
-fn broken_rule(column: &str, cell: &str, sender: AccountId) -> Option<String> {
-    let plain = column.replace(|letter: char| !letter.is_alphanumeric(), "");
-    let is_among = |names: &str, own: &str| names.split(' ').any(|name| name == own);
-    let has_any = |words: &str| words.split(' ').any(|word| plain.contains(word));
-    let names_sender = is_among(SENDER_COLUMNS, plain.strip_suffix("id").unwrap_or(&plain));
-    if names_sender && cell.parse().ok() != Some(sender) {
-        return Some(format!("every row is paid from --from, whose id is {sender}"));
-    }
-    let differs = is_among(UNSUPPORTED_COLUMNS, &plain)
-        || has_any(UNSUPPORTED_WORDS)
-        || (has_any(DUE_WORDS) && start_of(cell).is_none_or(is_later))
-        || (has_any(MAYBE_DUE_WORDS) && start_of(cell).is_some_and(is_later));
-    differs.then(|| "every row is paid now, to its receiver, in the network's one unit".to_owned())
-}
-
-fn is_later(time: jiff::Timestamp) -> bool {
-    time.as_second() > UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64
-}
-
-/// When `cell` begins, if it is a day or a time. One with no offset is in UTC.
-fn start_of(cell: &str) -> Option<jiff::Timestamp> {
-    let time = |text: String| text.parse::<jiff::Timestamp>().ok();
-    let day =
-        |year: &str, month: &str, day: &str| time(format!("{year}-{month:0>2}-{day:0>2}T00:00Z"));
-    let start = match Vec::from_iter(cell.split(['-', '/', '.']))[..] {
-        [year, month, last] if year.len() == 4 => day(year, month, last),
-        // Countries differ on which is the month, so the later reading counts.
-        [one, other, year] => day(year, one, other).max(day(year, other, one)),
-        _ => None,
-    };
-    start.or_else(|| time(cell.to_owned())).or_else(|| time(format!("{cell}Z")))
-}
-
-/// The row's reference, unless a spreadsheet may have changed it, or may do so later.
-///
-/// The column `reference_hex` of a file of results shows any change. It also tells whether `'@A`
-/// stands for the reference `@A`.
-fn reference_of(row: &table::Row) -> Result<ReferenceText> {
-    row.get::<ReferenceText>("reference")?;
-    // Release 0.1 hashed the white space around a reference, so the search needs it.
-    let written: ReferenceText = row.padded("reference").parse().map_err(|it| row.error(it))?;
-    let text = written.as_str();
-    let Some(hex) = row.optional::<Reference>("reference_hex")? else {
-        if table::outlasts_a_spreadsheet(text) && !has_padding_in_and_after_quotes(&written) {
-            return Ok(written);
-        }
-        return Err(row.error(format_args!(
-            "a spreadsheet takes the reference {text:?} for a number, a date, a formula or a \
-             quotation and saves it changed, so the row could be paid twice. If no run has paid the \
-             row, give its reference a prefix such as PAY-. If one may have, use that run's --results"
-        )));
-    };
-    let bare = table::unescaped(text).and_then(|bare| bare.parse().ok());
-    let mut readings = bare.into_iter().chain([written.clone()]);
-    // Results of release 0.1 have the hash of a UUID.
-    readings
-        .find(|it: &ReferenceText| it.reference() == hex || it.former().contains(&hex))
-        .ok_or_else(|| {
-            row.error(format_args!(
-            "the reference {text:?} is not that of reference_hex, so the row could be paid twice. \
-             Put back what a spreadsheet has changed. For a new payment, empty reference_hex"
-        ))
-        })
-}
-
-/// Once a spreadsheet has dropped such quotes, the search cannot tell which spaces were inside.
-fn has_padding_in_and_after_quotes(reference: &ReferenceText) -> bool {
-    let inner = reference.as_str().strip_prefix('"').and_then(|it| it.strip_suffix('"'));
-    inner.is_some_and(|it| it != it.trim()) && reference.as_given().ends_with(char::is_whitespace)
 }

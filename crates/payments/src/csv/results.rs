@@ -5,11 +5,11 @@ use std::collections::HashMap;
 use std::io::{self, Write};
 use std::path::Path;
 
-use keyturn_chain::TransferId;
+use keyturn_chain::{AccountId, Amount, Reference};
 use serde_json::Value;
 
 use super::table;
-use crate::{Run, format_time};
+use crate::{Row, Run, format_time};
 
 const COLUMNS: &[&str] = &[
     "line",
@@ -25,44 +25,55 @@ const COLUMNS: &[&str] = &[
     "time",
     "from",
     "former_hex",
+    "unpaid_through",
 ];
 const KEPT_COLUMNS: [&str; 5] = ["id", "outcome", "reason", "height", "time"];
 
 /// Writes each row's outcome. It keeps those that only the file `replaced` knows, since no run can
 /// learn them again once nodes have pruned their blocks (journal/bug-results-lost-their-outcomes.md).
 pub fn write_results<W: Write>(run: &Run, to: W, replaced: Option<&Path>) -> io::Result<W> {
-    let kept = LazyCell::new(|| replaced.map(Kept::read));
+    let kept = LazyCell::new(|| replaced.map(|file| Kept::read(file, run.sender())));
     let mut file = table::Writer::new(to, COLUMNS)?;
     for place in 0..run.payroll().rows.len() {
         let mut row = run.row(place);
         row["time"] = row["time"].as_u64().map(format_time).into();
-        if let Some(id) = run.id(place).filter(|_| row["time"].is_null()) {
-            kept.iter().for_each(|kept| kept.complete(id, &mut row));
+        if row["time"].is_null() && row["unpaid_through"].is_null() {
+            let Row { reference, to, amount, .. } = &run.payroll().rows[place];
+            let payment = (run.sender(), reference.reference(), *to, amount.0);
+            kept.iter().for_each(|kept| kept.complete(&payment, &mut row));
         }
         file.write(&row)?;
     }
     file.finish()
 }
 
-/// Those cells of each row that has an id, which only a proved outcome gives it.
-struct Kept(HashMap<TransferId, [Box<str>; KEPT_COLUMNS.len()]>);
+/// A payment's sender, reference, receiver and amount. Any order may have made it.
+type Payment = (AccountId, Reference, AccountId, u64);
+
+/// The cells of each row that has an id, which only a proved outcome gives it.
+struct Kept(HashMap<Payment, [Box<str>; KEPT_COLUMNS.len()]>);
 
 impl Kept {
     /// It is empty unless `file` holds results.
-    fn read(file: &Path) -> Self {
+    fn read(file: &Path, sender: AccountId) -> Self {
         let columns = table::Columns { required: &["id", "outcome"], quantity: None };
         let rows = table::read(file, columns, |row| {
-            Ok(row
-                .optional("id")?
-                .map(|id| (id, KEPT_COLUMNS.map(|column| row.text(column).into()))))
+            let (from, Amount(amount)) =
+                (row.optional("from")?.unwrap_or(sender), row.get("amount")?);
+            let payment = (from, row.get("reference_hex")?, row.get("to")?, amount);
+            let cells = KEPT_COLUMNS.map(|column| row.text(column).into());
+            Ok((!row.text("id").is_empty()).then_some((payment, cells)))
         });
         Self(rows.into_iter().flatten().flatten().collect())
     }
 
-    /// Gives the `row` of the order `id` what the file says of that order, where the row lacks it.
-    fn complete(&self, id: &TransferId, row: &mut Value) {
-        let Some(cells) = self.0.get(id) else { return };
-        let has_no_outcome = row["id"].is_null();
+    /// Gives the `row` of `payment` what the file says of it, where the row lacks that.
+    fn complete(&self, payment: &Payment, row: &mut Value) {
+        let has_no_outcome = row["outcome"] == "unknown";
+        let Some(cells @ [id, ..]) = self.0.get(payment) else { return };
+        if !has_no_outcome && row["id"] != **id {
+            return;
+        }
         for (column, cell) in KEPT_COLUMNS.into_iter().zip(cells) {
             if has_no_outcome || row[column].is_null() {
                 row[column] = Value::from(&**cell);

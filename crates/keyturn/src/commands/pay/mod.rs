@@ -5,13 +5,13 @@ mod dry_run;
 use std::path::PathBuf;
 
 use keyturn_chain::Height;
-use keyturn_payments::{Forecast, Purpose, Run, Sending, csv};
+use keyturn_payments::{Forecast, Purpose, Run, Sending};
 
 use self::dry_run::dry_run;
 use crate::failure::Result;
 use crate::output::Report;
 use crate::party::Party;
-use crate::paying::{Expected, Results, notices};
+use crate::paying::{FileOptions, Results, notices};
 use crate::source::Source;
 
 #[derive(Debug, clap::Args)]
@@ -31,7 +31,7 @@ pub struct Args {
     #[arg(long, conflicts_with = "results")]
     dry_run: bool,
     #[command(flatten)]
-    expected: Expected,
+    options: FileOptions,
     #[command(flatten)]
     source: Source,
 }
@@ -39,19 +39,15 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<Report> {
         let (source, sender) = (&self.source, self.from.id(&self.source.roots)?);
-        let (payroll, search) = (csv::read(&self.file, sender)?, self.from.search(self.since)?);
-        self.expected.figures().check(&payroll)?;
+        let (payroll, search) =
+            (self.options.reader(sender).read(&self.file)?, self.from.search(self.since)?);
+        let files = self.options.paid_files(sender, &self.from);
         if self.dry_run {
+            let purpose = Purpose::SignFile(&files);
             let ask = async |light| {
-                let forecast = Forecast::ask(
-                    &light,
-                    &payroll,
-                    sender,
-                    &search,
-                    Purpose::Sign,
-                    &notices(source),
-                )
-                .await?;
+                let forecast =
+                    Forecast::ask(&light, &payroll, sender, &search, purpose, &notices(source))
+                        .await?;
                 // An id or an account file asks only about the file.
                 if forecast.earlier.contains(&None) && self.from.is_wallet() {
                     self.from.payer(&source.roots, &light).await?;
@@ -61,7 +57,7 @@ impl Args {
             let forecast = source.has_nodes().then(|| source.run("the nodes", ask)).transpose()?;
             return Ok(dry_run(payroll, forecast));
         }
-        let run = Run::new(payroll, sender, search);
+        let run = Run::new(payroll, sender, search).of_file(files);
         Results::new(run, &self.file, self.results.as_deref())?.run(source, async |light| {
             Ok(Sending::Sign(self.from.payer(&source.roots, light).await?.into()))
         })

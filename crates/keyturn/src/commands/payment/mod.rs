@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use keyturn_chain::{Amount, Height, Reference};
 use keyturn_client::{AccountFile, Light, ReferenceText};
 use keyturn_payments::drafts::{Document, Drafted, NewKeys, Request};
-use keyturn_payments::{Payroll, Row, Run, Sending, csv};
+use keyturn_payments::{Payroll, Row, Run, Sending};
 use serde_json::json;
 
 use self::summary::VOIDING;
@@ -20,7 +20,7 @@ use crate::failure::{BAD_INPUT, Result, failure};
 use crate::operator::grants;
 use crate::output::{Report, progress};
 use crate::party::Party;
-use crate::paying::{Expected, Results, notices};
+use crate::paying::{FileOptions, Results, notices};
 use crate::source::{Source, verified_report};
 
 #[derive(Debug, clap::Subcommand)]
@@ -69,7 +69,7 @@ pub struct Draft {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     #[command(flatten)]
-    expected: Expected,
+    options: FileOptions,
     #[command(flatten)]
     source: Source,
 }
@@ -101,7 +101,7 @@ impl Draft {
         let (mut payroll, mut out) = (Payroll::default(), Destination::new(&self.out)?);
         if let Some(path) = &self.file {
             out = out.apart_from(path)?;
-            payroll = csv::read(path, self.from.id(&self.source.roots)?)?;
+            payroll = self.options.reader(self.from.id(&self.source.roots)?).read(path)?;
         }
         if let (Some(to), Some(amount)) = (&self.to, self.amount) {
             if amount == Amount(0) {
@@ -117,17 +117,19 @@ impl Draft {
                 padded: Vec::new(),
             });
         }
-        self.expected.figures().check(&payroll)?;
+        self.options.expected.figures().check(&payroll)?;
         self.source.run("the nodes", async |light| self.write(&light, &payroll, &out).await)
     }
 
     async fn write(&self, light: &Light, payroll: &Payroll, out: &Destination) -> Result<Report> {
         let (sender, search) = (self.from.id(&self.source.roots)?, self.from.search(self.since)?);
+        let files = self.file.as_ref().map(|_| self.options.paid_files(sender, &self.from));
         let request = Request {
             sender,
             search: &search,
             payroll,
             is_named: self.file.is_some() || self.reference.is_some(),
+            files: files.as_ref(),
             new_keys: self.new_keys()?,
             valid_hours: self.valid_hours,
         };

@@ -189,7 +189,10 @@ fn pay_with_each_state_of_the_cache(init: &Init) {
 
     let api = &net.network.validators[0].api;
     let counting = Relay::new(api, "no route", Fault::Hang);
-    assert_eq!(sandbox.ok(&format!("{} --node {}", pay("bank", "remote"), counting.url)), remote);
+    assert_eq!(
+        sandbox.ok(&format!("{} --node {}", pay("bank", "remote"), counting.url)),
+        crate::paying::repeat_of(&remote)
+    );
     let from = |path: &String| {
         path.split(['?', '&']).find_map(|it| it.strip_prefix("from="))?.parse::<u64>().ok()
     };
@@ -204,7 +207,7 @@ fn pay_with_each_state_of_the_cache(init: &Init) {
         "rm -r bank/sent; touch bank/sent",
     ] {
         shell(damage);
-        assert_eq!(sandbox.ok(&pay("bank", "first")), first, "{damage}");
+        assert_eq!(sandbox.ok(&pay("bank", "first")), crate::paying::repeat_of(&first), "{damage}");
         assert_eq!(sandbox.ok("pay day.csv --from bank")["earlier"], 200, "{damage}");
     }
     assert_eq!(sandbox.ok("account show bank")["balance"], "797");

@@ -62,7 +62,7 @@ fn a_node_that_hides_a_later_payment_cannot_have_it_made_again() {
     let late = sandbox.ok(&format!("{PAY} --reference late"));
     wait_blocks(&net, 0, 42);
     fs::write(sandbox.path("bank/last-payment"), last).unwrap();
-    assert_eq!(sandbox.ok(&through_liar("late")), late);
+    assert_eq!(sandbox.ok(&through_liar("late")), crate::paying::repeat_of(&late));
     assert_eq!(sandbox.ok("account show bank")["balance"], "998");
 }
 

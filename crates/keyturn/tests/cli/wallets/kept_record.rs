@@ -93,7 +93,10 @@ fn a_wallet_joins_its_own_receipts_that_nodes_have_pruned_to_their_list_of_later
     let other = sandbox.ok(&format!("{} other", PAY.replace("bank", "copy")));
     let own = sandbox.ok("receipt get --from copy --reference third")["height"].as_u64().unwrap();
     let pruned = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(own + 1));
-    assert_eq!(sandbox.ok(&format!("{PAY} other --node {}", pruned.url)), other);
+    assert_eq!(
+        sandbox.ok(&format!("{PAY} other --node {}", pruned.url)),
+        crate::paying::repeat_of(&other)
+    );
 }
 
 #[test]
@@ -102,7 +105,7 @@ fn a_short_draft_is_submitted_and_found_again_on_pruning_nodes() {
     sandbox.ok("payment draft --from bank --to test:1 --amount 1 --reference rent --out draft");
     sandbox.ok("payment sign draft --from bank --offline --out draft");
     let submit = format!("payment submit draft --node {}", pruned.url);
-    assert_eq!(sandbox.ok(&submit)["paid_now"], "1");
+    assert_eq!(super::settled_now(&sandbox.ok(&submit)), 1);
     assert_eq!(sandbox.ok(&submit)["earlier"], 1);
 }
 

@@ -167,11 +167,11 @@ fn an_order_is_not_sent_if_a_full_disk_leaves_no_note_of_it() {
     sandbox.ok("payment sign draft --from bank --out draft");
     let said = shell(&sandbox, "trap '' XFSZ; ulimit -f 0; ! keyturn payment submit draft");
     assert!(said.contains("cannot be noted"), "{said}");
-    assert_eq!(sandbox.ok("payment submit draft")["paid_now"], "1");
+    assert_eq!(super::settled_now(&sandbox.ok("payment submit draft")), 1);
 }
 
 /// What a stopped run from `wallet` says of a row that `bank` has sent in vain, and of a new one.
-fn outcomes_of_a_stopped_run(wallet: &str) -> [serde_json::Value; 2] {
+fn rows_of_a_stopped_run(wallet: &str) -> [serde_json::Value; 2] {
     let (sandbox, net) = with_bank(&quick(1));
     shell(&sandbox, "cp -a bank copy");
     let lossy = Relay::new(api(&net, 0), paths::TRANSFERS, Fault::Refuse(ErrorCode::Forged));
@@ -179,16 +179,19 @@ fn outcomes_of_a_stopped_run(wallet: &str) -> [serde_json::Value; 2] {
     sandbox.run(&format!("pay day.csv --from bank --node {}", lossy.url));
     crate::paying::write_payments(&sandbox, 1001);
     let (_, report) = sandbox.run(&format!("pay day.csv --from {wallet}"));
-    [0, 1].map(|row| report["unpaid"][row]["outcome"].clone())
+    [0, 1].map(|row| report["unpaid"][row].clone())
 }
 
 #[test]
 fn a_stopped_run_leaves_in_doubt_what_an_earlier_one_has_sent() {
-    assert_eq!(outcomes_of_a_stopped_run("bank"), ["unknown", "not_sent"]);
+    assert_eq!(
+        rows_of_a_stopped_run("bank").map(|row| row["outcome"].clone()),
+        ["unknown", "not_sent"]
+    );
 }
 
 #[test]
-#[should_panic(expected = "it denies what may still commit")]
-fn known_limit_a_stopped_run_leaves_in_doubt_what_another_copy_has_sent() {
-    assert_ne!(outcomes_of_a_stopped_run("copy")[0], "not_sent", "it denies what may still commit");
+fn a_stopped_run_calls_what_another_copy_has_sent_unpaid_only_up_to_a_height() {
+    let [row, _] = rows_of_a_stopped_run("copy");
+    assert!(row["unpaid_through"].as_u64() > Some(0), "{row}");
 }

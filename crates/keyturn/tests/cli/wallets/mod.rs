@@ -1,6 +1,7 @@
 //! A bank's mishaps: retries on pruning nodes, wrong paths, rotated files, interrupts and damage.
 
 mod damage;
+mod duplicates;
 mod files_of_payments;
 #[cfg(feature = "protocol-2")]
 mod frozen;
@@ -76,6 +77,11 @@ fn edit_draft(sandbox: &Sandbox, edit: impl FnOnce(&mut Value)) -> Value {
     edit(&mut draft);
     std::fs::write(sandbox.path("draft"), draft.to_string()).unwrap();
     draft
+}
+
+/// How many rows have settled during the run that made `report`.
+fn settled_now(report: &Value) -> u64 {
+    report["settled"].as_u64().unwrap() - report["earlier"].as_u64().unwrap()
 }
 
 fn balance(sandbox: &Sandbox) -> u64 {

@@ -32,8 +32,7 @@ fn a_repeat_keeps_the_results_that_nodes_have_pruned() {
 }
 
 #[test]
-#[should_panic(expected = "the results are lost")]
-fn known_limit_a_repeat_keeps_the_pruned_results_of_rows_that_another_order_paid() {
+fn a_repeat_keeps_the_pruned_results_of_rows_that_another_order_paid() {
     submit_before_and_after_pruning(|sandbox| _ = sandbox.ok("pay day.csv --from bank"));
 }
 

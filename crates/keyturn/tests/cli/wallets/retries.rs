@@ -137,7 +137,7 @@ fn a_wallet_whose_orders_are_gone_repeats_none_and_can_still_move_its_money() {
         let signed = sandbox.ok(&format!("payment sign draft --from bank --out signed {how}"));
         assert_eq!(signed["checked"], true);
     }
-    assert_eq!(sandbox.ok(&on_gone("payment submit signed"))["paid_now"], "399");
+    assert_eq!(super::settled_now(&sandbox.ok(&on_gone("payment submit signed"))), 1);
     assert_eq!(balance(&sandbox), 0);
 }
 

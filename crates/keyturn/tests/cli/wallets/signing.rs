@@ -173,7 +173,7 @@ fn an_expired_draft_is_signed_anew_offline_once_its_history_proves_it_unpaid() {
         sandbox.ok(&format!("{DRAFT} --reference rent {options}"));
         sandbox.ok(offline);
     }
-    assert_eq!(sandbox.ok("payment submit signed")["paid_now"], "7");
+    assert_eq!(super::settled_now(&sandbox.ok("payment submit signed")), 1);
 }
 
 #[test]
@@ -263,6 +263,6 @@ fn a_short_draft_that_was_checked_does_not_keep_a_long_one_from_being_signed_off
         sandbox.ok("payment sign draft --from bank --offline --out signed");
         shell(&sandbox, "test -e short || cp signed short");
     }
-    assert_eq!(sandbox.ok("payment submit signed")["paid_now"], "7");
+    assert_eq!(super::settled_now(&sandbox.ok("payment submit signed")), 1);
     assert_eq!(sandbox.ok("payment submit short")["paid_now"], "0");
 }

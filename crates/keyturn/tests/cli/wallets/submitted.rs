@@ -75,7 +75,7 @@ fn a_draft_from_an_account_file_leaves_another_users_record_alone() {
 fn known_limit_a_draft_reads_archived_orders_at_once_though_a_node_is_down() {
     let (sandbox, net) = with_bank(&quick(1));
     write_payments(&sandbox, 1);
-    sandbox.ok("transfer --from bank --to test:1 --amount 1");
+    sandbox.ok("transfer --from bank --to test:1 --amount 2");
     let archived = Relay::new(api(&net, 0), "/sent", Fault::Refuse(ErrorCode::Pruned));
     let down = Relay::new(api(&net, 0), "/v1", Fault::Hang);
     let draft = "payment draft day.csv --from bank --out draft --timeout 9";

@@ -55,7 +55,7 @@ fn a_draft_that_follows_an_order_which_the_nodes_lack_is_not_called_void() {
     assert_eq!(report["unpaid"][0]["outcome"], "unknown", "{report}");
     sandbox.fails("undecided", "payment sign draft --from bank --out signed");
     sandbox.ok("payment submit first");
-    assert_eq!(sandbox.ok("payment submit second")["paid_now"], "1");
+    assert_eq!(super::settled_now(&sandbox.ok("payment submit second")), 1);
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn a_nodes_refusal_leaves_a_row_in_doubt() {
         let liar = Relay::new(api(&net, 0), paths::TRANSFERS, Fault::Refuse(code));
         let (_, report) = sandbox.run(&format!("{command} --node {}", liar.url));
         assert_eq!(report["unpaid"][0]["outcome"], "unknown", "{report}");
-        assert_eq!(sandbox.ok(command)["paid_now"], "1");
+        assert_eq!(super::settled_now(&sandbox.ok(command)), 1);
     }
 }
 
@@ -112,6 +112,8 @@ fn a_payment_that_another_run_makes_after_the_search_is_not_claimed_by_this_one(
     let (sandbox, net) = with_bank(&quick(1));
     write_payments(&sandbox, 1);
     shell(&sandbox, "cp -a bank copy");
+    // With a copy of its file, the run reads no statement, which the lagging relay cannot serve.
+    sandbox.ok("payment draft day.csv --from bank --out draft");
     let meanwhile = "keyturn transfer --from test:0 --to test:2 --amount 1
                      keyturn payment draft day.csv --from copy --out draft
                      keyturn payment sign draft --from copy --out draft
@@ -122,7 +124,7 @@ fn a_payment_that_another_run_makes_after_the_search_is_not_claimed_by_this_one(
 }
 
 #[test]
-fn of_runs_on_one_machine_that_submit_one_draft_at_once_only_one_has_paid_now() {
+fn of_runs_on_one_machine_that_submit_one_draft_at_once_all_but_one_call_it_earlier() {
     let (sandbox, _net) = with_bank(&keyturn::localnet::Init { block_ms: Some(500), ..quick(1) });
     sandbox.ok(&format!("{DRAFT} rent"));
     sandbox.ok("payment sign draft --from bank --out draft");
@@ -131,7 +133,7 @@ fn of_runs_on_one_machine_that_submit_one_draft_at_once_only_one_has_paid_now() 
             .map(|()| scope.spawn(|| sandbox.ok("payment submit draft")))
             .map(|it| it.join().unwrap())
     });
-    assert_eq!(reports.iter().filter(|report| report["paid_now"] == "1").count(), 1);
+    assert_eq!(reports.iter().filter(|report| report["earlier"] == 0).count(), 1);
 }
 
 #[test]
@@ -148,20 +150,6 @@ fn of_runs_on_one_machine_that_pay_one_file_at_once_only_one_has_paid_now() {
         });
         assert_eq!(reports.iter().filter(|report| report["paid_now"] == "1").count(), 1);
     }
-}
-
-#[test]
-#[should_panic(expected = "both runs claim the payment")]
-fn known_limit_of_two_machines_that_submit_one_draft_only_one_has_paid_now() {
-    let (sandbox, net) = with_bank(&quick(1));
-    sandbox.ok(&format!("{DRAFT} rent"));
-    sandbox.ok("payment sign draft --from bank --out draft");
-    let meanwhile = "keyturn payment submit draft --json >first.json";
-    let second = run_behind(&sandbox, &net, "payment submit draft", meanwhile);
-    let first: Value =
-        serde_json::from_slice(&std::fs::read(sandbox.path("first.json")).unwrap()).unwrap();
-    assert_eq!((&first["paid_now"], balance(&sandbox)), (&json!("1"), 999));
-    assert_eq!(second["paid_now"], "0", "both runs claim the payment");
 }
 
 #[test]
@@ -199,7 +187,7 @@ fn of_two_drafts_that_share_a_row_and_are_submitted_at_once_only_one_has_paid_it
     let reports = std::thread::scope(|scope| {
         ["one", "other"].map(|name| scope.spawn(move || submit(name))).map(|it| it.join().unwrap())
     });
-    let paid = reports.map(|report| report["paid_now"].as_str().unwrap().parse::<u64>().unwrap());
+    let paid = reports.map(|report| super::settled_now(&report));
     assert_eq!(paid.iter().sum::<u64>(), 1000 - balance(&sandbox));
 }
 
@@ -257,4 +245,27 @@ fn known_limit_two_nodes_that_refuse_are_not_believed_while_a_third_is_only_busy
     let urls = nodes.each_ref().map(|it| it.url.as_str()).join(",");
     let (_, report) = sandbox.run(&format!("pay day.csv --from bank --node {urls}"));
     assert_eq!(report["settled"], 1, "the liars end the run");
+}
+
+#[test]
+fn of_two_machines_that_submit_one_draft_neither_claims_the_payment() {
+    let (sandbox, net) = with_bank(&quick(1));
+    sandbox.ok(&format!("{DRAFT} rent"));
+    sandbox.ok("payment sign draft --from bank --out draft");
+    let meanwhile = "keyturn payment submit draft --json >first.json";
+    let second = run_behind(&sandbox, &net, "payment submit draft", meanwhile);
+    let first: Value =
+        serde_json::from_slice(&std::fs::read(sandbox.path("first.json")).unwrap()).unwrap();
+    for report in [first, second] {
+        assert!(report["settled"] == 1 && report["paid_now"] != "1", "{report}");
+    }
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn a_repeated_transfer_says_that_it_had_its_outcome_earlier() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let rent = "transfer --from bank --to test:1 --amount 1 --reference RENT";
+    assert_eq!([(); 2].map(|()| sandbox.ok(rent)["earlier"].take()), [false, true]);
+    assert!(shell(&sandbox, &format!("keyturn {rent} 2>/dev/null")).contains("was made before"));
 }

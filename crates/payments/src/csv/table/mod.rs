@@ -6,8 +6,6 @@
 
 mod layout;
 mod quotes;
-mod shift;
-mod spreadsheet;
 #[cfg(test)]
 mod tests;
 mod write;
@@ -23,7 +21,6 @@ use csv::{ReaderBuilder, StringRecord};
 use keyturn_files::{FileError, files};
 
 use self::layout::Layout;
-pub(crate) use self::spreadsheet::outlasts_a_spreadsheet;
 pub use self::write::Writer;
 pub(crate) use self::write::unescaped;
 use crate::{Error, Result};
@@ -38,7 +35,8 @@ const MAX_LINE_BYTES: usize = 1 << 20;
 #[derive(Debug, Clone, Copy)]
 pub struct Columns<'a> {
     pub required: &'a [&'a str],
-    /// The required column with money or weight, which must never be read from a wrong cell.
+    /// The required column with money or weight, which must never be read from a wrong cell. Each
+    /// row must then have exactly the header's cells.
     pub quantity: Option<&'a str>,
 }
 
@@ -57,32 +55,63 @@ pub fn read<T>(
     columns: Columns,
     parse: impl FnMut(&Row) -> Result<T>,
 ) -> Result<Vec<T>> {
-    Ok(from_text(&files::read_text(path)?, columns, parse).map_err(FileError::at(path))?)
+    Ok(from_bytes(&files::read(path)?, columns, parse).map_err(FileError::at(path))?)
 }
 
-/// As [`read`], for the text of a file.
-pub fn from_text<T>(
-    text: &str,
+/// As [`read`], for the bytes of a file.
+pub fn from_bytes<T>(
+    bytes: &[u8],
     columns: Columns,
-    mut parse: impl FnMut(&Row) -> Result<T>,
+    parse: impl FnMut(&Row) -> Result<T>,
 ) -> Result<Vec<T>> {
-    require_lines_of_text(text)?;
+    Table::new(&decode(bytes)?, columns)?.rows(parse)
+}
+
+/// The text of a file in UTF-8, or in UTF-16 with its mark. Other bytes become U+FFFD, which
+/// [`Row::get`] refuses, so they pass only in cells that nothing reads.
+pub(crate) fn decode(bytes: &[u8]) -> Result<Cow<'_, str>> {
+    let (text, ..) = encoding_rs::UTF_8.decode(bytes);
+    require_lines_of_text(&text)?;
     // The CSV library counts lines by line feeds alone, and not those before a record.
-    let text = match text.contains('\r') {
-        true => Cow::Owned(text.replace("\r\n", "\n").replace('\r', "\n")),
-        false => Cow::Borrowed(text),
-    };
-    let layout = find_header(&text, columns)?;
-    quotes::check(&text, layout.delimiter)?;
-    layout.check_titles()?;
-    let mut rows = Vec::new();
-    for record in layout.data() {
-        let record = record?;
-        layout.check(&record)?;
-        let (header, delimiter) = (&layout.header, layout.delimiter);
-        rows.push(parse(&Row { header, record: &record, delimiter, line: record.line })?);
+    Ok(if text.contains('\r') {
+        text.replace("\r\n", "\n").replace('\r', "\n").into()
+    } else {
+        text
+    })
+}
+
+/// A [decoded](decode) file whose header has been found.
+pub(crate) struct Table<'a>(Layout<'a>);
+
+impl<'a> Table<'a> {
+    pub fn new(text: &'a str, columns: Columns) -> Result<Self> {
+        let layout = find_header(text, columns)?;
+        quotes::check(text, layout.delimiter)?;
+        layout.check_titles()?;
+        Ok(Self(layout))
     }
-    Ok(rows)
+
+    /// The columns' names, in lower case and with `_` for spaces and hyphens.
+    pub fn header(&self) -> &[String] {
+        &self.0.header
+    }
+
+    pub fn rows<T>(&self, mut parse: impl FnMut(&Row) -> Result<T>) -> Result<Vec<T>> {
+        let (header, delimiter) = (self.header(), self.0.delimiter);
+        let row = |record: Result<RawRow>| {
+            let record = &record?;
+            self.0.check(record)?;
+            parse(&Row { header, record, delimiter, line: record.line })
+        };
+        self.0.data().map(row).collect()
+    }
+}
+
+/// Whether `cell` can be what a comma has cut off a number, as `200.00` and `50 EUR` can.
+pub(crate) fn is_piece_of_number(cell: &str) -> bool {
+    let is_digit = |letter: char| letter.is_ascii_digit();
+    let unit = cell.trim_start_matches(|letter| is_digit(letter) || letter == '.').trim_start();
+    cell.starts_with(is_digit) && unit.chars().count() <= 3 && !unit.contains(is_digit)
 }
 
 fn require_lines_of_text(text: &str) -> Result<()> {
@@ -101,9 +130,8 @@ fn require_lines_of_text(text: &str) -> Result<()> {
 /// A row that is not empty.
 struct RawRow<'a> {
     line: u64,
+    /// With the white space around them.
     cells: StringRecord,
-    /// The same, with the white space around them.
-    padded: StringRecord,
     /// As it stands in the file, with its line's end if it has one.
     raw: &'a str,
 }
@@ -113,20 +141,20 @@ fn records(text: &str, delimiter: u8) -> impl Iterator<Item = Result<RawRow<'_>>
     builder.delimiter(delimiter).has_headers(false).flexible(true);
     let mut reader = builder.from_reader(text.as_bytes());
     std::iter::from_fn(move || {
-        let mut padded = StringRecord::new();
+        let mut cells = StringRecord::new();
         loop {
-            match reader.read_record(&mut padded) {
+            match reader.read_record(&mut cells) {
                 Err(error) => return Some(Err(Error::bad_input(error))),
                 Ok(false) => return None,
-                Ok(true) if padded.iter().all(|cell| cell.trim().is_empty()) => {}
+                Ok(true) if cells.iter().all(|cell| cell.trim().is_empty()) => {}
                 Ok(true) => break,
             }
         }
-        let start = padded.position().expect("a reader notes each record's position");
+        let start = cells.position().expect("a reader notes each record's position");
         let span = &text[start.byte() as usize..reader.position().byte() as usize];
         let raw = span.trim_start_matches('\n');
         let line = start.line() + (span.len() - raw.len()) as u64;
-        Some(Ok(RawRow { line, cells: padded.iter().map(str::trim).collect(), padded, raw }))
+        Some(Ok(RawRow { line, cells, raw }))
     })
 }
 
@@ -135,7 +163,7 @@ fn find_header<'a>(text: &'a str, columns: Columns) -> Result<Layout<'a>> {
     let mut fewest_missing = columns.required.to_vec();
     for delimiter in DELIMITERS {
         for (titles, record) in records(top, delimiter).take(MAX_TITLE_ROWS + 1).enumerate() {
-            let name = |cell: &str| cell.to_lowercase().replace([' ', '-'], "_");
+            let name = |cell: &str| cell.trim().to_lowercase().replace([' ', '-'], "_");
             let header: Vec<_> = record?.cells.iter().map(name).collect();
             let lacks = |column: &&str| !header.iter().any(|name| name == column);
             let missing: Vec<_> = columns.required.iter().copied().filter(lacks).collect();
@@ -175,7 +203,7 @@ impl Row<'_> {
     /// As [`Self::text`], with the white space around it.
     pub fn padded(&self, column: &str) -> &str {
         let index = self.header.iter().position(|name| name == column);
-        index.and_then(|index| self.record.padded.get(index)).unwrap_or_default()
+        index.and_then(|index| self.record.cells.get(index)).unwrap_or_default()
     }
 
     /// Fails if the file ends, with no line feed, in or before a column that `matters`. A quote does
@@ -193,13 +221,25 @@ impl Row<'_> {
         Ok(())
     }
 
-    /// Each cell that is not empty, after its column's name.
-    pub fn cells(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.header
-            .iter()
-            .map(String::as_str)
-            .zip(&self.record.cells)
-            .filter(|(_, cell)| !cell.is_empty())
+    /// Fails if the number in `column` may go on in the next cell, as `5,200` does among commas.
+    pub fn require_unsplit(&self, column: &str) -> Result<()> {
+        match self.cells().skip_while(|&(name, _)| name != column).nth(1) {
+            Some((_, rest)) if self.has_commas() && is_piece_of_number(rest) => Err(self.error(format_args!(
+                "\"{:.80},{rest:.80}\" may be one number. Write it without separators; if these are \
+                 two values, make {column} the last column or save the file with semicolons",
+                self.text(column)
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn has_commas(&self) -> bool {
+        self.delimiter == b','
+    }
+
+    /// Each cell, trimmed, after its column's name.
+    pub(crate) fn cells(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.header.iter().map(String::as_str).zip(self.record.cells.iter().map(str::trim))
     }
 
     pub fn get<T: FromStr<Err: Display + Any>>(&self, column: &str) -> Result<T> {
@@ -208,6 +248,11 @@ impl Row<'_> {
 
     pub fn optional<T: FromStr<Err: Display + Any>>(&self, column: &str) -> Result<Option<T>> {
         let text = self.text(column);
+        if text.contains(char::REPLACEMENT_CHARACTER) {
+            return Err(
+                self.error(format_args!("{column} is not UTF-8 text; save the file as UTF-8"))
+            );
+        }
         let parsed = (!text.is_empty()).then(|| text.parse()).transpose();
         parsed.map_err(|error: T::Err| {
             let shown: String = text.chars().take(80).collect();

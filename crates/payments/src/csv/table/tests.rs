@@ -3,7 +3,8 @@ use super::*;
 /// The amounts of a file of payments in which `@` stands for an account's id.
 fn amounts(text: &str) -> Result<Vec<u64>> {
     let columns = Columns { required: &["to", "amount", "reference"], quantity: Some("amount") };
-    from_text(&text.replace('@', &"ab".repeat(32)), columns, |row| {
+    from_bytes(text.replace('@', &"ab".repeat(32)).as_bytes(), columns, |row| {
+        row.require_unsplit("amount")?;
         row.get::<String>("reference")?;
         row.get("amount")
     })
@@ -14,16 +15,13 @@ fn every_way_of_saving_gives_the_same_rows() {
     for text in [
         "to,amount,reference\n@,52,A\n@,4750,B\n",
         "To;AMOUNT;Reference\r\n@;52;A\r\n;;\r\n\r\n@;4750;B",
-        "to\tamount\treference\r@\t 52 \tA\r@\t4750\tB\t\t\r",
+        "to\tamount\treference\r@\t 52 \tA\r@\t4750\tB\r",
         "Payroll,March,2027\n\namount,note,to,reference\n\"52\",\"a,\nb\",@,A\n4750,,@,B\n",
         "note,to,amount,reference\n\"12, High St,\n7, Leeds, UK, EU\",@,52,A\n5\" pipe,@,4750,B\n",
-        "reference,to,amount,note\nA,@,52\nB,@,4750,\"Rent\" for \"\"May\"\"\n",
-        "reference,to,amount,note\nA,@,52,\"say \"\"hi\"\", twice\"\nB,@,4750\n",
+        "reference,to,amount,note\nA,@,52,\nB,@,4750,\"Rent\" for \"\"May\"\"\n",
+        "reference,to,amount,note\nA,@,52,\"say \"\"hi\"\", twice\"\nB,@,4750,\n",
         "reference,to,amount,note,\nA,@,52,x,\nB,@,4750,y,",
-        "reference,to,amount,note\nA,@,52,x,\nB,@,4750,y,\n",
-        "reference,to,amount,branch\nA,@,52,100\nB,@,4750,200\n",
-        "reference,to,amount,month\nA,@,52,03\nB,@,4750,03\n",
-        "to,amount,reference\n@,52,101\n@,4750,102\n",
+        "reference;to;amount;branch\nA;@;52;100\nB;@;4750;200\n",
     ] {
         assert_eq!(amounts(text).expect(text), [52, 4750], "{text:?}");
     }
@@ -41,7 +39,7 @@ fn assert_refused(cases: &[(&str, &str)]) {
 fn an_ambiguous_file_is_refused_with_the_cause() {
     assert_refused(&[
         ("to,amount,reference\r\n\r\n@,2.5,A\r\n", "line 3: amount is \"2.5\""),
-        ("to,reference,amount\n@,A\n", "line 2: amount is empty"),
+        ("to,reference,amount\n@,A,\n", "line 2: amount is empty"),
         ("to,sum,reference\n@,2,A\n", "missing: amount"),
         ("to,amount,Amount,reference\n@,2,3,A\n", "two columns are named \"amount\""),
         ("to,amount,reference\n@,2,A\n@,3\0\0\0", "line 3: it holds a zero byte"),
@@ -78,15 +76,16 @@ fn no_digit_is_cut_off_or_shifted() {
             "line 2: a quote is opened and never",
         ),
         ("reference,to,amount\nA,@,\"70\"0\n", "line 2: a quote is opened, and the next"),
-        ("reference,to,amount,note\nA,@,52,x\nB,@,47", "line 3: 3 values for 4 columns, and the"),
+        ("reference,to,amount,note\nA,@,52,x\nB,@,47", "line 3: 3 values for 4 columns"),
         ("reference,to,amount\nA,@,5,200\n", "line 2: 4 values for 3 columns"),
         ("reference,to,amount,note\nA,@,5,200\n", "line 2: \"5,200\" may be one number"),
-        ("reference,to,amount,note\nA,@,5,200,\n", "line 2: \"5,200\" may be one number"),
-        ("reference,to,amount,,\nA,@,5,200.00\nB,@,7,\n", "\"5,200.00\" may be one number"),
+        ("reference,to,amount,note\nA,@,5,200,\n", "line 2: 5 values for 4 columns"),
+        ("reference,to,amount,\nA,@,5,200.00\nB,@,7,\n", "\"5,200.00\" may be one number"),
         ("reference,to,amount,note\nA,@,7,x\nB,@,52,00\n", "line 3: \"52,00\" may be one number"),
         ("to,amount,reference,note\n@,7,A,x\n@,5,200,B\n", "line 3: \"5,200\" may be one number"),
         ("reference,to,flat,amount,note\nA,@,1,7,\nB,@,C,12,5200,\n", "line 3: 6 values for 5"),
-        ("reference,to,team,amount,branch\nA,@,x,7,4001\nB,@,52,4001\n", "line 3: 4 values for 5"),
+        ("reference,to,team,amount,branch\nB,@,52,4001\n", "line 2: 4 values for 5"),
+        ("to,amount,name,reference,note\n@,5, \"Lee, Ann\", A\n", "a space stands before"),
     ]);
 }
 
@@ -94,7 +93,8 @@ fn no_digit_is_cut_off_or_shifted() {
 fn a_table_without_ids_loses_no_row_either() {
     let columns =
         Columns { required: &["validator", "operator", "weight"], quantity: Some("weight") };
-    let count = |text| from_text(text, columns, |_| Ok(())).map(|rows| rows.len());
+    let count =
+        |text: &str| from_bytes(text.as_bytes(), columns, |_| Ok(())).map(|rows| rows.len());
     assert_eq!(count("Weights, 2027\nvalidator,operator,weight\n0,alder,5\n").unwrap(), 1);
     assert_eq!(count("validator,operator,weight,2026\n0,alder,5,4\n").unwrap(), 1);
     assert!(count("validator,operator,weight,note0,alder,5,x\n1,birch,5,y\n").is_err());

@@ -4,7 +4,8 @@ use std::io::{Result, Write};
 
 use serde_json::Value;
 
-use super::spreadsheet::FORMULA_STARTS;
+/// A spreadsheet runs text that starts with one of these.
+const FORMULA_STARTS: [char; 6] = ['=', '+', '-', '@', '\t', '\r'];
 
 pub struct Writer<W: Write> {
     columns: &'static [&'static str],
