@@ -152,7 +152,10 @@ fn a_wallet_from_before_a_payment_under_version_3_does_not_repeat_it_under_versi
         assert_eq!(sandbox.ok(&pruned)["id"], rent["id"]);
     }
     let (pages, end) = (watch.requests("statement"), format!("to={}", activated - 1));
-    assert!(pages.len() == 2 && pages.iter().all(|page| page.ends_with(&end)), "{pages:?}");
+    assert!(
+        pages.len() == 2 && pages.iter().all(|page| page.split('&').any(|it| it == end)),
+        "{pages:?}"
+    );
     assert_eq!(balance(&sandbox), 1000);
 }
 
