@@ -1,6 +1,6 @@
 //! Short words for the trace.
 
-use keyturn_chain::control::Request;
+use keyturn_chain::control::{Request, Word};
 use keyturn_chain::{Ballot, Body, Header, Statement};
 use keyturn_protocol::{Consensus, Message};
 
@@ -30,7 +30,11 @@ pub fn describe_block(header: &Header, body: &Body) -> String {
             Request::Claim(..) => "claims granted keys".to_owned(),
             Request::Cancel(_) => "cancels".to_owned(),
             Request::Ready(readiness) => format!("is ready for {}", readiness.activation),
-            Request::Notice(notice) => format!("gives notice {:?}", notice.word),
+            Request::Notice(notice) => match notice.word {
+                Word::Seat { new, .. } => format!("claims its seat for {new}"),
+                Word::Accept { .. } => "accepts".to_owned(),
+                Word::Decline { .. } => "declines".to_owned(),
+            },
         };
         words += &format!("; {} {request} ({ruling:?})", control.validator);
     }

@@ -81,6 +81,7 @@ impl Simulation {
         let share = self.rng.one_of([0, 20, 40]);
         let group = self.rng.some_of(self.everyone(), share) | one.into();
         let others = self.rng.some_of(self.everyone(), 80);
+        self.meddle(one, lasts);
         match fault {
             Fault::Partition => self.impose_for(lasts, Rule::partition(group)),
             Fault::OneWay => {

@@ -50,6 +50,8 @@ pub struct Agenda {
     pub resumes: bool,
     /// Whether they try to cancel the next approved change of suite. They then propose it anew.
     pub regrets: bool,
+    /// The validator that cancels the pending proposal for a while, and then approves it again.
+    pub(super) doubter: Option<ValidatorId>,
     /// The last list of grants that they proposed, and the keys that any list has named.
     pub grants: Option<Grants>,
     pub granted_keys: BTreeMap<Hash, Owner>,
@@ -85,7 +87,11 @@ impl Agenda {
         if let Some(pending) = view.pending.as_ref().filter(|it| has_slot(it.terms.action.as_str()))
         {
             let cancels = self.regrets && matches!(motion.change, Change::Suite(_));
-            return cancels.then_some(Request::Cancel(pending.terms.proposal));
+            if cancels || self.doubter == Some(validator) {
+                return Some(Request::Cancel(pending.terms.proposal));
+            }
+            let had_doubts = pending.terms.cancellations.contains(&validator);
+            return had_doubts.then_some(Request::Approve(pending.terms.proposal));
         }
         if let Some(open) = view.open.iter().find(|open| open.action == motion.action) {
             return (!open.approvals.contains(&validator))

@@ -2,6 +2,7 @@
 
 mod agenda;
 mod keys;
+mod meddling;
 
 use std::time::Duration;
 
@@ -75,6 +76,10 @@ impl Simulation {
         self.machines[machine].operator.sent = Some((control.sequence, self.now));
         let elsewhere = self.rng.choose(self.machines_that(|machine| machine.running().is_some()));
         let node = elsewhere.filter(|_| self.rng.percent(30)).unwrap_or(machine);
+        self.offer_control_at(node, control);
+    }
+
+    fn offer_control_at(&mut self, node: usize, control: Control) {
         let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
         self.tell_replica(node, Input::Offer { bundle, again: false });
     }
