@@ -29,6 +29,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | Rules and the ledger | Decision |
 |---|---|
 | [schedule](schedule.md) | A switch waits until running nodes report that they can sign |
+| [accepted-handovers](accepted-handovers.md) | A committee takes over only once its members have accepted |
 | [version-3-governance](version-3-governance.md) | Late keys have a window, and a grant is the way back |
 | [bulks](bulks.md), [openings](openings.md) | One signature covers many payments, and openings have quotas |
 | [version-4](version-4.md) | Joint accounts, long orders and the sent record |
