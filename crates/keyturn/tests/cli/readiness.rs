@@ -11,7 +11,7 @@ use keyturn_node::{Config, Home};
 use rustix::process::Signal;
 
 use crate::acceptance::{of_version_5, postponed_because};
-use crate::operators::{activation, api, get, homes, pass, postponed};
+use crate::operators::{activation, api, confirming, get, homes, pass, postponed};
 use crate::signer::{Signer, move_key, operating, succeed};
 use crate::support::{BINARY, Sandbox, height, quick, reason, until, wait_blocks};
 
@@ -287,7 +287,8 @@ fn a_node_that_has_stopped_beside_a_thief_reports_ready_for_its_new_keys() {
     until("the owner stops", || reason(&net, 2).is_some_and(|why| why.contains("stopped signing")));
     sandbox.ok("key replace --home net/node2 --out request.json");
     let id = pass(&sandbox, 0..2, "--replace-keys request.json --min-ready 0.9");
-    sandbox.ok(&format!("schedule approve --home net/node3 --proposal {id}"));
+    let keys = confirming(&sandbox, "request.json");
+    sandbox.ok(&format!("schedule approve --home net/node3 --proposal {id} {keys}"));
     activation(&sandbox, &net, &id);
 }
 
