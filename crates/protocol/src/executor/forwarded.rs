@@ -1,12 +1,14 @@
 //! Checks what peers forward to this node's lane, since anyone may send it and forgeries are dear.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::control::{Control, Dropped, Ruling};
-use keyturn_chain::{AccountId, Genesis, Transfer};
+use keyturn_chain::{AccountId, Genesis, Height, Transfer};
 use keyturn_ledger::{Admissibility, Bundle, Refusal, State, cost};
 use keyturn_mempool::admission::{Census, OpeningRation};
+use keyturn_storage::ReferenceLog;
 
 use super::key_changes::KeyChanges;
 use super::pre_verifier::MANY_FORGERIES;
@@ -17,11 +19,16 @@ use crate::{Done, Peer};
 const SLICE: Duration = Duration::from_millis(8);
 /// One peer's part of a slice. Its forgeries take seven times as long.
 const PEER_SLICE: Duration = Duration::from_millis(2);
-/// A peer's forged transfers may cost this much a height, and so may its control messages. No more
-/// of that kind is checked then. An honest node forwards only what it has checked itself.
+/// A peer's forgeries and old repeats may cost this much a height, and so may its control messages. No
+/// more of that kind is checked then. An honest node forwards only what it has checked itself.
 const PEER_WASTE: Duration = Duration::from_millis(10);
+/// What a repeat costs that only the log shows: two reads from the disk.
+const LOGGED_REPEAT: Duration = Duration::from_micros(50);
 
 pub(super) struct Forwarded {
+    /// Long orders are public and stay validly signed, so anyone could fill a lane with old ones.
+    log: Arc<dyn ReferenceLog>,
+    window_blocks: u64,
     max_block_bytes: usize,
     /// They take turns, so a long one holds up no other.
     waiting: VecDeque<Parcel>,
@@ -48,6 +55,7 @@ struct Parcel {
 #[derive(Default)]
 struct Spent {
     forgeries: Duration,
+    reads: Duration,
     /// The sender of each forged transfer.
     forged: Vec<AccountId>,
     controls: Duration,
@@ -62,8 +70,10 @@ impl Parcel {
 }
 
 impl Forwarded {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(genesis: &Genesis, log: Arc<dyn ReferenceLog>) -> Self {
         Self {
+            log,
+            window_blocks: genesis.window_blocks,
             max_block_bytes: genesis.max_block_bytes as usize,
             waiting: VecDeque::new(),
             waiting_bytes: 0,
@@ -108,13 +118,22 @@ impl Forwarded {
         };
         let (turns, mut fit) = (self.take_turns(), Bundle::default());
         let transfers = || turns.iter().flat_map(|turn| &turn.rest.transfers);
-        let mut answers = state.admit_many(transfers()).verify(transfers()).into_iter();
+        let mut admitting = state.admit_many(transfers());
+        // While the index lags, the lane carries old repeats too, and execution drops them.
+        if let Some(answer) = admitting.query().and_then(|query| self.log.answer(query)) {
+            admitting.take_answer(answer);
+        }
+        let mut answers = admitting.verify_members(transfers()).into_iter();
+        let released = state.height().back(self.window_blocks);
         for Parcel { from, rest, is_last_try, .. } in turns {
             let spent = self.spent.entry((from, is_last_try)).or_default();
             let was_suspect = spent.suspicion(from, key_changes).is_some();
             fit.controls.extend(spent.check_controls(state, rest.controls));
-            let judged = rest.transfers.into_iter().zip(&mut answers);
-            let early = spent.sort(judged, key_changes, &mut fit.transfers);
+            let judged = Vec::from_iter(rest.transfers.into_iter().map(|transfer| {
+                let members = answers.by_ref().take(transfer.order.member_count());
+                (transfer, spent.count_reads(members, released))
+            }));
+            let early = spent.sort(judged.into_iter(), key_changes, &mut fit.transfers);
             if let Some(suspicion) = spent.suspicion(from, key_changes).filter(|_| !was_suspect) {
                 out(suspicion);
             }
@@ -139,7 +158,7 @@ impl Forwarded {
             if spent.controls >= PEER_WASTE {
                 parcel.rest.controls.clear();
             }
-            if spent.forgeries >= PEER_WASTE {
+            if spent.forgeries + spent.reads >= PEER_WASTE {
                 let unchecked = std::mem::take(&mut parcel.rest.transfers);
                 (!is_last_try).then(|| self.keep_for_next_height(from, unchecked));
             }
@@ -175,6 +194,24 @@ impl Spent {
             matches!(ruling, Ok(Ruling::Applied | Ruling::Unchanged))
         });
         controls
+    }
+
+    /// Counts the `members` of one transfer that repeat a block up to `released`, and returns the verdict
+    /// on the whole: fit if any is, and a repeat only if all are.
+    fn count_reads(
+        &mut self,
+        members: impl Iterator<Item = Admissibility>,
+        released: Height,
+    ) -> Admissibility {
+        let rank = |member: &Admissibility| match member {
+            Admissibility::Fit => 0,
+            Admissibility::Refused(_) => 1,
+            Admissibility::Repeat(first) => {
+                self.reads += LOGGED_REPEAT * u32::from(first.height <= released);
+                2
+            }
+        };
+        members.min_by_key(rank).expect("a transfer has a member")
     }
 
     /// Moves the transfers that are fit to `fit`, and returns those that the next block may make so.

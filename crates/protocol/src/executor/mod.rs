@@ -82,9 +82,9 @@ impl Executor {
         applied_state.load(&chain);
         Ok(Self {
             applied_state,
-            executions: Executions::new(genesis, settings.workers.get(), log),
+            executions: Executions::new(genesis, settings.workers.get(), log.clone()),
             deferred: None,
-            forwarded: Forwarded::new(genesis),
+            forwarded: Forwarded::new(genesis, log),
             fetcher: Fetcher::new(genesis, &settings, &chain)?,
             reporter: Reporter::default(),
             announced: None,

@@ -137,6 +137,7 @@ fn a_fetch_goes_on_where_the_log_ends() {
     node.link(&CHAIN.1);
     node.run_until(has_whole_log);
     assert_eq!(asked_segments(&node), [1, 2]);
+    node.disk.crash(0);
     assert_same_log(&node);
 }
 
@@ -200,4 +201,22 @@ fn a_spoilt_entry_holds_up_the_vote_until_a_peer_has_mended_it() {
     let size = CHAIN.1.log().size();
     assert!(node.asked.contains(&(peer(0), Ask::LogSegment { number: 1, size })));
     assert_eq!(verdicts(&mut node, None), [Verdict::Valid]);
+}
+
+#[test]
+fn a_lane_carries_no_old_repeat_for_a_peer_and_looks_up_only_a_few() {
+    let mut network = Network::of(ProtocolVersion::V5, 0);
+    network.node = restarted(|_| {});
+    let [old, flood, new] = [&[5][..], &Vec::from_iter(0..256), &[PAYMENTS]]
+        .map(|numbers| paying(&network, numbers).transfers.clone());
+    let mut carried = |from, transfers| {
+        let task = Task::CheckForwarded(peer(from), Bundle { controls: Vec::new(), transfers });
+        match network.node.perform(task).pop() {
+            Some(Done::Carry(bundle)) => bundle.transfers,
+            _ => Vec::new(),
+        }
+    };
+    assert_eq!(carried(1, [old, new.clone()].concat()), new);
+    assert_eq!([carried(1, flood), carried(1, new.clone())], [[], []]);
+    assert_eq!(carried(2, new.clone()), new);
 }

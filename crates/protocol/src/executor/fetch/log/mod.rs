@@ -119,6 +119,10 @@ impl Fetching {
                 }
                 log.append(indexes.start, &entries).map_err(Stop::References)?;
                 applied_state.logging.catch_up()?;
+                if indexes.end == self.target.tree.size() {
+                    // A start makes again only the entries after its snapshot.
+                    log.sync().map_err(Stop::References)?;
+                }
                 peers.wake_by(peers.now());
             }
             Step::Going(rebuild) => {
