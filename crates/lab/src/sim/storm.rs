@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Checkpoint, Round};
 use keyturn_crypto::Scheme;
-use keyturn_storage::MemoryChain;
+use keyturn_storage::{MemoryChain, ReferenceLog};
 
 use super::judge::{Verdict, is_quorum, is_under_a_third};
 use super::machine::Thread;
@@ -25,6 +25,8 @@ pub enum Fault {
     PowerCut,
     FailedWrite,
     LostDisk,
+    /// The index of references stalls or is lost, or a node loses some of their log.
+    References,
     MissingKey,
     Rotation,
     /// Only where there is a standby, and there in every run.
@@ -34,7 +36,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Partition,
         Self::OneWay,
         Self::Loss,
@@ -46,6 +48,7 @@ impl Fault {
         Self::PowerCut,
         Self::FailedWrite,
         Self::LostDisk,
+        Self::References,
         Self::MissingKey,
         Self::Rotation,
     ];
@@ -129,6 +132,7 @@ impl Simulation {
                 }
             }
             Fault::LostDisk => group.for_each(|machine| self.lose_disk(machine, lasts)),
+            Fault::References => self.harm_references(group, one, lasts),
             Fault::MissingKey => self.withhold_keys_for(lasts, group),
             Fault::Rotation => {
                 let schemes = self.judge.committee().suite;
@@ -176,6 +180,32 @@ impl Simulation {
                 _ => {}
             }
         });
+    }
+
+    fn harm_references(&mut self, group: Group, one: usize, lasts: Duration) {
+        let logs = Vec::from_iter(group.map(|machine| self.machines[machine].disk.chain.log()));
+        let (own, harm) = (self.machines[one].disk.chain.log(), self.rng.index(4));
+        match harm {
+            0 => {
+                trace!(self, Story, "the indexes of {group:?} stall");
+                logs.iter().for_each(|log| log.stall_index(true));
+                self.after(lasts, move |_| logs.iter().for_each(|log| log.stall_index(false)));
+            }
+            1 => {
+                trace!(self, Story, "{group:?} lose their indexes");
+                logs.iter().for_each(|log| log.lose_index());
+            }
+            2 => {
+                trace!(self, Story, "the log of references of m{one} is spoilt");
+                own.spoil(0);
+            }
+            _ => {
+                self.cut_power(one);
+                trace!(self, Story, "m{one} loses the end of its log of references");
+                own.cut(self.rng.number(0..=own.size()));
+                self.after(lasts, move |world| world.start(one));
+            }
+        }
     }
 
     fn withhold_keys_for(&mut self, lasts: Duration, group: Group) {
