@@ -36,13 +36,25 @@ virtual machine's host. Other work kept the load between 15 and 65 on 32 cores, 
 - **The runs of [the block index](indexes.md)** were not run. They have no filter, and merge only within a stretch of heights. So an absent key would cost a read in each of up to 176 runs at 3,000/s (calculated).
 - **Hashed runs** won, at the price of about 650 lines of our own. They were filled through their ordinary path, in 149 s of processor time. So that is also about what building a lost index takes.
 
+Two later runs of the winner, under a load of 40 to 90:
+
+| | With the log itself: 200 million references in 17 GB | 300 million with 64 MiB of filters, 100 blocks |
+|---|---|---|
+| Processor time a payment, at 3,000/s; 30,000/s | 2.6; 2.1 µs | 14.5; 13.4 |
+| One block's look-ups at 3,000/s: p50; p99 | 3.7; 15 ms | 27; 57 |
+| The same at 30,000/s | 32; 80 ms | 228; 325 |
+| Reads a payment at 30,000/s | 0.05 | 1.5 |
+| Peak resident memory; a start | 372 MB; 0.20 s | 97; 0.08 |
+
+The second has the share of filters that a node has with about 3.6 billion references.
+
 ## The design
 
 A key becomes 56 bits of SipHash under a secret of the node, and is stored with its index in the log, in 12 bytes. The log decides whether a match is real. Hashes are uniform, so a hash
 names its page, and a start reads no list of pages. Four runs of one size merge into one.
 
 Each run has a Bloom filter in pieces of 64 KiB. They are loaded in the background, newest first, up to 768 MiB. A missing piece costs a read, and never an answer. Beyond 500 million references, each of
-the oldest few runs so costs one read a look-up. **That regime is reached after two days at 3,000/s.** It needs a disk with tens of thousands of reads a second, which is why busy senders should be dated.
+the oldest few runs so costs one read a look-up. **That regime is reached after two days at 3,000/s.** A look-up then grows toward the second run above, which is why busy senders should be dated.
 
 Every frame has a checksum, and a key that ties it to its file and place. Each run names the log's root at its end. An answer says up to which height it holds, and the ledger refuses one that ends before its window.
 
@@ -57,9 +69,12 @@ Now one fetcher serves all four, and the node follows the chain meanwhile, since
 - fjall's first figure was 228 µs a look-up, with a read for each. Tables that were just ingested did not have their filters pinned. The benchmark now opens every store again after filling it.
 - We took fjall's slow start for the loading of 480 MB of filters. With none pinned it read 63 MB, and took as long.
 - The benchmark's first run of our own table gave a wrong answer. The benchmark had not given back the keys that a start drops from memory. In a node, the count of searched keys comes with each answer for that reason.
+- A lane at first carried whatever peers forwarded without a look-up, since execution drops repeats anyway. But long orders are public and stay validly signed, so anyone could have made an honest lane wasteful.
+  The first fix charged a peer for each repeated transfer, and its test showed that a bulk of 256 counted as one.
 
 ## Left open
 
-- The figures are of the index alone. No whole node has run on a log of 300 million entries, which takes 20 GB.
+- The figures are of the store alone. No whole node has run on such a log, so **the p99 of payments is not measured.**
 - A repeat costs two reads, and counts as waste only by its processor time. Look-ups wait until a batch's signatures are checked, but a faulty lane can still send expired or signed repeats up to its allowance.
+- The memory for filters is no setting yet, and nothing reads the log back to find damage early. The timed simulator charges nothing for a look-up.
 - A merge that a restart interrupts begins again.
