@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use keyturn::localnet::Init;
 use keyturn::operator::Terms;
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{LogRecord, Progress};
+use keyturn_archive::Location;
 use keyturn_chain::control::Change;
 use keyturn_chain::{
     AccountId, AccountKind, Action, Amount, Details, Fate, Height, Life, Order, Outcome, Payment,
@@ -16,6 +18,7 @@ use keyturn_crypto::ProtocolVersion;
 use serde_json::{Value, json};
 
 use crate::harness::{BALANCE, Net, Reply, settings, until};
+use crate::scratch::Scratch;
 
 const WINDOW: u64 = 20;
 
@@ -79,7 +82,7 @@ async fn bury(net: &Net, height: Height) {
         let run = net.localnet.home(index).data_dir().join(FIRST_RUN);
         until("the body to be pruned", async || {
             let status = net.node(index).status().await.unwrap();
-            (status.earliest.bodies > height && run.exists()).then_some(())
+            (status.earliest.local_bodies > height && run.exists()).then_some(())
         })
         .await;
     }
@@ -186,6 +189,38 @@ async fn nodes_that_have_pruned_prove_a_repeat_after_any_harm_to_their_log_or_in
     inclusion.clone().proof(&logged.sender).check(&logged.header).unwrap();
     assert!(matches!(committed.inclusions[..], [(1, _)]));
     assert_eq!([net.balance(0, 1).await, net.balance(0, 5).await], [BALANCE + 10, BALANCE + 7]);
+}
+
+#[tokio::test]
+async fn an_archive_gives_the_log_to_a_node_with_no_peer_and_to_an_audit_of_a_range() {
+    let archive = Scratch::new();
+    let location = Location::Directory(archive.path().to_owned());
+    let net = Net::up(&Init { archive: Some(location), ..pruning(1) }).await;
+    let payment = net.order(0, 1, 5, 1);
+    let paid = send(&net, 0, &net.sign(0, long(&payment, 0))).await.ok();
+    bury(&net, height_of(&paid)).await;
+    let (last, home) = (net.height(0).await, net.localnet.home(0));
+    let is_archived = async || net.node(0).status().await.unwrap().archived >= Some(last);
+    until("the archive", async || is_archived().await.then_some(())).await;
+    net.localnet.stop(&[0]).unwrap();
+    let run = |words: String| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_keyturn"));
+        let output = command.current_dir(home.dir()).args(words.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{words}: {output:?}");
+    };
+    let source = format!("--genesis genesis.json --archive {}", archive.path().display());
+    run(format!("audit {source} --depth transfers --from {last} --to {last}"));
+
+    fs::remove_dir_all(home.data_dir().join("references")).unwrap();
+    run("restore --home .".to_owned());
+    net.localnet.up().await.unwrap();
+    let record = entry(&net, 0, &payment).await.ok();
+    assert_eq!(fate(&net, 0, &record, &payment).await, Fate::Own(Outcome::Settled));
+    assert_eq!(send(&net, 0, &net.sign(0, long(&payment, 1))).await.ok()["id"], paid["id"]);
+    assert_eq!(net.balance(0, 1).await, BALANCE + 5);
+    for name in ["keyturn_references", "keyturn_references_stored", "keyturn_references_indexed"] {
+        assert_eq!(net.metric(0, name).await, 240_001.0, "{name}");
+    }
 }
 
 #[tokio::test]
