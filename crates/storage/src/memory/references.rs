@@ -24,6 +24,17 @@ pub(super) struct Entries {
 }
 
 impl Entries {
+    /// Has `new` follow its first `size` entries. If others follow those already, it returns such a copy.
+    fn continue_from(&mut self, size: usize, new: &[LogEntry]) -> Option<Self> {
+        if self.list[size..].iter().zip(new).all(|(held, new)| held == new) {
+            new.iter().skip(self.list.len() - size).for_each(|entry| self.push(*entry));
+            return None;
+        }
+        let mut copy = Self::default();
+        self.list[..size].iter().chain(new).for_each(|entry| copy.push(*entry));
+        Some(copy)
+    }
+
     fn push(&mut self, entry: LogEntry) {
         self.index.entry(entry.key).or_insert(self.list.len() as u64);
         self.list.push(entry);
@@ -122,18 +133,12 @@ impl ReferenceLog for MemoryLog {
         let held = &mut *self.0.lock();
         let Some(known) = held.size.checked_sub(first) else { return Ok(()) };
         let keeps_up = held.indexed == held.size && !held.is_stalled;
-        for entry in entries.iter().skip(known as usize) {
-            let shared = held.entries.lock().list.get(held.size as usize).copied();
-            if shared.is_some_and(|shared| shared != *entry) {
-                let mut own = Entries::default();
-                held.entries.lock().list[..held.size as usize].iter().for_each(|it| own.push(*it));
-                held.entries = Arc::new(own.into());
-            }
-            if shared != Some(*entry) {
-                held.entries.lock().push(*entry);
-            }
-            held.size += 1;
+        let (size, new) = (held.size as usize, entries.get(known as usize..).unwrap_or_default());
+        let parted = held.entries.lock().continue_from(size, new);
+        if let Some(own) = parted {
+            held.entries = Arc::new(own.into());
         }
+        held.size += new.len() as u64;
         held.indexed = if keeps_up { held.size } else { held.indexed };
         Ok(())
     }
@@ -174,5 +179,34 @@ impl ReferenceLog for MemoryLog {
         held.spoilt.remove(&segment);
         held.found_damaged.remove(&segment);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyturn_chain::{Height, Outcome, Reference, TransferId};
+
+    use super::*;
+
+    fn entry(sender: u32) -> LogEntry {
+        let (key, transfer) =
+            (LogKey { sender, reference: Reference([0; 16]) }, TransferId([0; 32]));
+        LogEntry { key, height: Height(1), position: 0, transfer, outcome: Outcome::Settled }
+    }
+
+    #[test]
+    fn logs_that_share_their_entries_across_threads_each_hold_what_they_were_given() {
+        let (shared, start) = (Arc::default(), std::sync::Barrier::new(4));
+        let fill = |last| {
+            let (log, all) =
+                (MemoryLog::default(), Vec::from_iter((0..50_000).chain([last]).map(entry)));
+            log.share(&shared);
+            start.wait();
+            (0..).zip(&all).for_each(|(index, entry)| log.append(index, &[*entry]).unwrap());
+            assert!(log.entries(0..log.size()).unwrap() == all);
+        };
+        std::thread::scope(|scope| {
+            (60_000..60_004).for_each(|last| _ = scope.spawn(move || fill(last)))
+        });
     }
 }
