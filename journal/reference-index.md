@@ -71,6 +71,7 @@ Now one fetcher serves all four, and the node follows the chain meanwhile, since
 - The benchmark's first run of our own table gave a wrong answer. The benchmark had not given back the keys that a start drops from memory. In a node, the count of searched keys comes with each answer for that reason.
 - A lane at first carried whatever peers forwarded without a look-up, since execution drops repeats anyway. But long orders are public and stay validly signed, so anyone could have made an honest lane wasteful.
   The first fix charged a peer for each repeated transfer, and its test showed that a bulk of 256 counted as one.
+- Simulated machines share one copy of the log. The timed simulator runs them on threads, and two could add the same entry. The check of the log's root after each block found that.
 
 ## Left open
 

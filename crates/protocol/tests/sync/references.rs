@@ -189,6 +189,16 @@ fn a_lagging_index_delays_the_vote_the_commit_and_the_leaders_use_of_the_batch()
 }
 
 #[test]
+fn a_batch_that_came_before_its_proposal_needs_no_look_up_for_the_vote() {
+    let ([vote, _], mut node) = (block_with_a_repeat(), restarted(|_| {}));
+    let Task::Execute { batches, .. } = &vote else { unreachable!() };
+    verdicts(&mut node, Some(Task::PreVerify(batches[0].clone(), ValidatorId(0))));
+    node.disk.log().lose_index();
+    node.disk.log().stall_index(true);
+    assert_eq!(verdicts(&mut node, Some(vote)), [Verdict::Valid]);
+}
+
+#[test]
 fn a_spoilt_entry_holds_up_the_vote_until_a_peer_has_mended_it() {
     let [vote, _] = block_with_a_repeat();
     let mut node = restarted(|disk| {
