@@ -34,7 +34,7 @@ virtual machine's host. Other work kept the load between 15 and 65 on 32 cores, 
   multiply it by five in bulks. Its start is mostly the replay of its journal, which a smaller memtable should shorten. That was not tried.
 - **redb** reads and rewrites a leaf for each random key. It ran only 100 blocks at each rate, and synced each. Fewer syncs would not spare it the read.
 - **The runs of [the block index](indexes.md)** were not run. They have no filter, and merge only within a stretch of heights. So an absent key would cost a read in each of up to 176 runs at 3,000/s (calculated).
-- **Hashed runs** won, at the price of about 650 lines of our own. They were filled through their ordinary path, in 149 s of processor time. So that is also about what building a lost index takes.
+- **Hashed runs** won, at the price of about 700 lines of our own. They were filled through their ordinary path, in 149 s of processor time. So that is also about what building a lost index takes.
 
 Two later runs of the winner, under a load of 40 to 90:
 
