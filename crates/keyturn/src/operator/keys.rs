@@ -26,9 +26,11 @@ impl OperatorClient {
     /// As [`Self::register`], but it takes a key that was made beforehand, if there is one. This is
     /// for test networks, whose nodes may run in copies of the homes and would lack any later key.
     pub async fn register_prepared(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
-        // A key of a scheme that has been in force may have had its day.
-        let is_new = self.link.eras().await?.iter().all(|era| !era.suite.contains(scheme));
-        match (self.registered(scheme).await?, self.files(scheme)?.pop().filter(|_| is_new)) {
+        // A key of a scheme that was once dropped has had its day.
+        let in_force =
+            Vec::from_iter(self.link.eras().await?.iter().map(|era| era.suite.contains(scheme)));
+        let was_dropped = in_force.windows(2).any(|step| step == [true, false]);
+        match (self.registered(scheme).await?, self.files(scheme)?.pop().filter(|_| !was_dropped)) {
             ((Some(file), view), _) => Ok((file, self.unchanged(&view))),
             ((None, view), Some(file)) => {
                 self.send_registration(view, &file).await.map(|outcome| (file, outcome))
