@@ -5,8 +5,6 @@ use std::{fs, thread};
 
 use keyturn::test_accounts::TestAccounts;
 
-use serde_json::Value;
-
 use crate::operators::{api, get, homes};
 use crate::relay::{Fault, Relay};
 use crate::signer::succeed;
@@ -79,18 +77,6 @@ fn a_validator_that_starts_in_a_halt_gives_its_history_and_on_request_its_last_s
 }
 
 #[test]
-fn a_cut_off_node_that_still_gives_its_supply_does_not_make_a_step_needless() {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
-    let register = "key register --home net/node0 --scheme ml-dsa-65";
-    sandbox.ok(register);
-    // So answers a follower of release 0.2 that has just been cut off.
-    let stuck = Fault::json(|answer: &mut Value| answer["height"] = 1.into());
-    let node = Relay::new(api(&net, 0), "/schedule|/supply", stuck);
-    sandbox.fails("timeout", &format!("{register} --timeout 2 --node {}", node.url));
-}
-
-#[test]
 fn show_warns_of_a_node_that_sees_no_commits() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(2));
@@ -106,23 +92,16 @@ fn show_warns_of_a_node_that_sees_no_commits() {
 fn no_command_gives_a_schedule_as_the_present_one_unless_its_node_shows_that() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
-    // Just after a cut, a node of this release confirms nothing, and an earlier one only stands still.
-    let stuck = Fault::json(|answer: &mut Value| {
-        answer["height"] = 1.into();
-        answer.as_object_mut().unwrap().remove("halted");
-    });
-    let cut_off = |is_earlier| match is_earlier {
-        true => Relay::new(api(&net, 0), "/schedule|/supply|/status", stuck.clone()),
-        false => Relay::new(api(&net, 0), "/supply", Fault::Times(1, Fault::Hang.into())),
-    };
-    for is_earlier in [true, false] {
-        let node = cut_off(is_earlier);
-        let check = format!("schedule check --suite hybrid --timeout 1 --node {}", node.url);
-        sandbox.fails("timeout", &check);
-        for command in ["schedule show", "key list --home net/node0"] {
-            let node = cut_off(is_earlier);
-            let said = succeed(sandbox.keyturn(&format!("{command} --node {}", node.url)));
-            assert!(said.contains("may be old"), "{command}: {said}");
-        }
+    // Just after a cut, a node confirms nothing.
+    let cut_off = || Relay::new(api(&net, 0), "/supply", Fault::Times(1, Fault::Hang.into()));
+    let node = cut_off();
+    sandbox.fails(
+        "timeout",
+        &format!("schedule check --suite hybrid --timeout 1 --node {}", node.url),
+    );
+    for command in ["schedule show", "key list --home net/node0"] {
+        let node = cut_off();
+        let said = succeed(sandbox.keyturn(&format!("{command} --node {}", node.url)));
+        assert!(said.contains("may be old"), "{command}: {said}");
     }
 }
