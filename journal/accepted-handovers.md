@@ -35,6 +35,8 @@ None of the others was built.
 
 - A node that had accepted at first said no more when it lost its links. A story cut a newcomer's links nine blocks before the acceptances, and the committee still took over, since a dead link looks alive
   for some seconds. A node now takes back its own acceptance.
+- Taking back then used the same count as accepting, which leaves out members that have declined or do not vote. In a seed with no weight to spare, one restarting twin made the others decline and accept
+  in turn, at every epoch. Two that had declined could also wait for each other. After its first acceptance a node now counts only links.
 - The first 1,000 seeds had four failures of progress. A signer refused the new kind of statement, so a validator behind one reported ready for ever and never accepted.
 
 ## Cost and limits

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use keyturn_chain::control::{Notice, Word};
 use keyturn_chain::{Committee, Height, SeatId, ValidatorId};
-use keyturn_crypto::{Keyring, Keys, ProtocolVersion};
+use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion};
 
 use crate::Governance;
 use crate::candidacy::Answer;
@@ -74,13 +74,21 @@ impl Governance {
 impl Summons {
     /// The candidate's members that this node does not reach, unless it is in a quorum without
     /// them. `link` says, if there is a proved link to a validator, whether that one votes.
-    pub fn unreached(&self, link: impl Fn(ValidatorId) -> Option<bool>) -> Vec<ValidatorId> {
+    ///
+    /// Once it `has_accepted`, only the links count. Otherwise each restart or decline of one member
+    /// would make the others decline, and those would then wait for each other.
+    pub fn unreached(
+        &self,
+        has_accepted: bool,
+        link: impl Fn(ValidatorId) -> Option<bool>,
+    ) -> Vec<ValidatorId> {
         let reaches = |id: &ValidatorId| {
-            let may_vote = self.present.signer(*id).is_ok();
-            *id == self.validator || link(*id).is_some_and(|votes| votes || !may_vote)
+            let must_vote = !has_accepted && self.present.signer(*id).is_ok();
+            *id == self.validator || link(*id).is_some_and(|votes| votes || !must_vote)
         };
         let members = self.candidate.keyed().map(|member| member.id);
-        let willing = members.filter(|id| *id == self.validator || !self.declined.contains(id));
+        let willing = members
+            .filter(|id| has_accepted || *id == self.validator || !self.declined.contains(id));
         let (reached, unreached): (Vec<_>, Vec<_>) = willing.partition(reaches);
         if self.candidate.is_quorum(self.candidate.weight_of(reached)) {
             Vec::new()
@@ -113,12 +121,7 @@ impl Summons {
         (self.recorded != Some(answer) && !is_on_its_way).then_some((Notice { after, word }, keys))
     }
 
-    /// Whether the chain holds an acceptance, and the process whose `last` notice this is gave it.
-    pub fn has_accepted(&self, last: Option<Notice>) -> bool {
-        let named = last.and_then(|notice| match notice.word {
-            Word::Accept { candidate, .. } | Word::Decline { candidate } => Some(candidate),
-            Word::Seat { .. } => None,
-        });
-        matches!(self.recorded, Some(Answer::Accepted(_))) && named == Some(self.candidate.hash())
+    pub fn candidate(&self) -> Hash {
+        self.candidate.hash()
     }
 }

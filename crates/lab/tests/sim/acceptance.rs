@@ -121,3 +121,21 @@ fn a_needed_newcomer_whose_links_are_blocked_after_the_cut_off_joins_once_they_w
     network.run_until(ACTIVATION + EPOCH + 5);
     assert_eq!(network.committee_at(ACTIVATION + EPOCH).members.len(), 5);
 }
+
+#[test]
+fn a_partition_that_heals_among_the_last_blocks_postpones_nothing() {
+    let mut network = of_version_5(7, vec![10; 7]);
+    network.set_min_ready(0.67);
+    let newcomers = network.add_validators(&[10, 10], ACTIVATION);
+    network.start(newcomers);
+    network.kill(5..7);
+    network.run_until(CUT_OFF);
+    let candidate = |network: &Simulation| network.governance().candidate.unwrap();
+    network.wait_for(|network| candidate(network).accepted.len() == 7);
+    let firewall = network.impose(Rule::new(7, 8, Effect::Sever).both_ways());
+    network.wait_for(|network| candidate(network).declined.len() >= 2);
+
+    network.lift(firewall);
+    network.run_until(ACTIVATION + 3);
+    assert_eq!(network.committee_at(ACTIVATION).members.len(), 9);
+}

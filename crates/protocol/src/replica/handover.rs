@@ -1,17 +1,26 @@
 //! Accepts or declines the committee that a cut-off has made the candidate.
 
-use keyturn_chain::control::Control;
+use keyturn_chain::control::{Control, Notice};
 use keyturn_consensus::{NextSeat, Standing};
-use keyturn_crypto::PublicKey;
+use keyturn_crypto::{Hash, PublicKey};
 use keyturn_governance::Summons;
 use keyturn_ledger::Bundle;
 
 use super::Replica;
 
+/// What this process has said to candidates.
+#[derive(Debug, Default)]
+pub(super) struct Answers {
+    last: Option<Notice>,
+    /// The last candidate that it has ever accepted.
+    accepted: Option<Hash>,
+}
+
 impl Replica {
     pub(super) fn answer_candidate(&mut self, summons: &Summons) {
         let Some(accepts) = self.would_accept(summons) else { return };
-        let Some((notice, keys)) = summons.answer(accepts, self.cx.core.seat_id(), self.answered)
+        let Some((notice, keys)) =
+            summons.answer(accepts, self.cx.core.seat_id(), self.answers.last)
         else {
             return;
         };
@@ -21,7 +30,10 @@ impl Replica {
                  version of it"
             );
         }
-        self.answered = Some(notice);
+        self.answers.last = Some(notice);
+        if accepts {
+            self.answers.accepted = Some(summons.candidate());
+        }
         self.cx.send_notice(notice.word, Some(keys));
     }
 
@@ -38,7 +50,9 @@ impl Replica {
         if !self.cx.core.can_pledge(seat, &keys) {
             return None;
         }
-        let unreached = summons.unreached(|id| Some(self.cx.peers.validator(id)?.voting));
+        let has_accepted = self.answers.accepted == Some(summons.candidate());
+        let unreached =
+            summons.unreached(has_accepted, |id| Some(self.cx.peers.validator(id)?.voting));
         if unreached.is_empty() {
             return Some(true);
         }
@@ -48,7 +62,7 @@ impl Replica {
              members; if that lasts, have them list this node, or add their addresses to `peers`"
         );
         // It takes back an acceptance of its own. After a restart, its links are still coming up.
-        summons.has_accepted(self.answered).then_some(false)
+        has_accepted.then_some(false)
     }
 
     /// Sends a control message that this node has signed by itself.

@@ -39,7 +39,7 @@ use std::time::Duration;
 pub use attendance::Attendance;
 pub use check::{Check, Checked};
 pub use interface::{Event, Input, Settings, Status};
-use keyturn_chain::control::{BlockSettings, Control, Notice, Request, Word};
+use keyturn_chain::control::{BlockSettings, Control, Request, Word};
 use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
 pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, SeatIds, Standing};
 use keyturn_consensus::{Core, Input as CoreInput, Start, Unused, VoteSet};
@@ -210,8 +210,7 @@ pub struct Replica {
     /// The part of the signing record that is for heights that are not open yet.
     recorded: Vec<Record>,
     was_voting: bool,
-    /// The last answer that it sent to a candidate committee.
-    answered: Option<Notice>,
+    answers: handover::Answers,
     waited: Waited,
 }
 
@@ -276,7 +275,7 @@ impl Replica {
             suspects: Suspects::default(),
             recorded,
             was_voting: false,
-            answered: None,
+            answers: handover::Answers::default(),
             waited: Waited::default(),
         }
     }
