@@ -74,18 +74,14 @@ impl Findings {
         self.ids.as_ref().map_or(Title::Strange, |ids| ids.title(id))
     }
 
-    /// The record has proved not to be whole, so it speaks for no earlier process.
-    fn doubt(&mut self, scene: &mut Scene<'_>) {
+    /// The record has proved to lack something. Unless that `was_known`, it has been rolled back, and so
+    /// speaks for no earlier process.
+    fn doubt(&mut self, was_known: bool, scene: &mut Scene<'_>) {
         scene.own.mark_lost(true, scene.actions);
-        if let Some(ids) = self.ids.as_mut().filter(|ids| ids.has_earlier()) {
+        if let Some(ids) = self.ids.as_mut().filter(|ids| ids.has_earlier() && !was_known) {
             ids.forget_earlier();
             scene.actions.push(Action::ForgetEarlierIds);
         }
-    }
-
-    fn on_lacking(&mut self, height: Height, scene: &mut Scene<'_>) {
-        self.doubt(scene);
-        self.last_lacked = self.last_lacked.max(Some(height));
     }
 
     fn member<'a>(&self, open: &'a OpenHeight) -> Option<&'a Member> {
@@ -104,6 +100,15 @@ impl Findings {
 enum Regime {
     Vacant(Vacancy),
     Named(Tenancy),
+}
+
+impl Regime {
+    fn doubt(&mut self, found: &mut Findings, scene: &mut Scene<'_>) {
+        match self {
+            Self::Vacant(vacancy) => vacancy.doubt(found, scene),
+            Self::Named(tenancy) => tenancy.doubt(found, scene),
+        }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -186,11 +191,7 @@ impl Restart {
         self.found.survey.on_stalled();
         // Rule R6: the disk has lost a block that it held, and perhaps the votes on that block.
         if scene.open.height.next() == scene.own.newest() && !scene.own.is_guarded() {
-            self.found.doubt(scene);
-            match &mut self.regime {
-                Regime::Vacant(vacancy) => vacancy.on_doubt(),
-                Regime::Named(tenancy) => tenancy.on(Event::Lacking),
-            }
+            self.regime.doubt(&mut self.found, scene);
         }
     }
 

@@ -41,14 +41,20 @@ impl Tenancy {
         }
     }
 
-    /// Rule S3. A vote from before the named id's heights is another's, and so may be one beyond the open height.
+    /// Rule S3.
+    pub fn doubt(&mut self, found: &mut Findings, scene: &mut Scene<'_>) {
+        found.doubt(self.is_strange(), scene);
+        self.on(Event::Lacking);
+    }
+
+    /// A vote from before the named id's heights is another's, and so may be one beyond the open height.
     pub fn on_lacking(&mut self, vote: Vote, found: &mut Findings, scene: &mut Scene<'_>) {
         let height = vote.statement.height;
         if height < self.occupant.since || (self.holds() && height > scene.open.height) {
             return;
         }
-        found.on_lacking(height, scene);
-        self.on(Event::Lacking);
+        self.doubt(found, scene);
+        found.last_lacked = found.last_lacked.max(Some(height));
         if found.survey.is_by_a_twin(height) {
             self.on(Event::Rival);
         } else if found.seating == Some(Seating::Seated) {
@@ -59,7 +65,7 @@ impl Tenancy {
     /// Another process of this validator says that it votes. The one that was there first goes on.
     pub fn on_rival(&mut self, report: &Report, found: &mut Findings, scene: &mut Scene<'_>) {
         if report.open_height >= self.occupant.since && self.warrant().is_none() {
-            found.doubt(scene);
+            self.doubt(found, scene);
             self.on(Event::Rival);
         }
     }

@@ -3,6 +3,8 @@
 //! Three validators run [`keyturn_consensus::Core`]. The adversary is the fourth, the leader of every
 //! round, the network and the timers. It takes any step that the [`Scenario`] allows, in any order.
 //! Each state is checked for safety, and for a way on once the faults have ended.
+//!
+//! The module `seats` checks the seat rule in the same way, for one validator on two machines.
 
 mod event;
 #[cfg(test)]
@@ -13,6 +15,7 @@ mod node;
 mod projection;
 mod scenario;
 mod search;
+mod seats;
 mod statements;
 mod world;
 
@@ -24,6 +27,7 @@ use keyturn::failure::Result;
 use keyturn::output::Report;
 pub use scenario::{Scenario, Size};
 pub use search::Explored;
+pub use seats::SeatScenario;
 use serde::Serialize;
 
 #[derive(Debug, clap::Args)]
@@ -49,14 +53,45 @@ pub struct Summary {
     pub scenarios: Vec<Explored>,
 }
 
+/// A scenario of either kind.
+#[derive(Debug, Clone, Copy)]
+pub enum Case {
+    Voting(Scenario),
+    Seats(SeatScenario),
+}
+
+impl Case {
+    pub fn voting(size: Size) -> Vec<Self> {
+        Scenario::all(size).into_iter().map(Self::Voting).collect()
+    }
+
+    pub fn seats(size: Size) -> Vec<Self> {
+        SeatScenario::all(size).into_iter().map(Self::Seats).collect()
+    }
+
+    fn description(&self) -> String {
+        match self {
+            Self::Voting(scenario) => scenario.to_string(),
+            Self::Seats(scenario) => scenario.to_string(),
+        }
+    }
+
+    fn explore(self, limit: &search::Limit) -> Explored {
+        match self {
+            Self::Voting(scenario) if scenario.only_safety => projection::explore(scenario, limit),
+            Self::Voting(scenario) => search::explore(scenario, limit),
+            Self::Seats(scenario) => seats::explore(scenario, limit),
+        }
+    }
+}
+
 impl Summary {
-    pub fn of(scenarios: Vec<Scenario>, max_states: usize) -> Self {
+    pub fn of(scenarios: Vec<Case>, max_states: usize) -> Self {
         let limit = &search::Limit::new(max_states);
         let scenarios: Vec<_> = thread::scope(|scope| {
-            let explore = |it: Scenario| {
-                let search = if it.only_safety { projection::explore } else { search::explore };
+            let explore = |it: Case| {
                 scope.spawn(move || {
-                    let explored = search(it, limit);
+                    let explored = it.explore(limit);
                     explored.violation.iter().for_each(|_| limit.end_all());
                     explored
                 })
@@ -76,8 +111,8 @@ impl Summary {
 impl Args {
     pub fn run(self) -> Result<Report> {
         let started = Instant::now();
-        let mut scenarios = Scenario::all(self.size);
-        scenarios.retain(|scenario| scenario.to_string().contains(&self.only));
+        let mut scenarios = [Case::voting(self.size), Case::seats(self.size)].concat();
+        scenarios.retain(|scenario| scenario.description().contains(&self.only));
         anyhow::ensure!(!scenarios.is_empty(), "no scenario of this size has {:?}", self.only);
         let summary = Summary::of(scenarios, self.max_states);
         let mut text = String::new();

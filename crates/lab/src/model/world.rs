@@ -6,21 +6,23 @@
 use std::sync::Arc;
 
 use keyturn_chain::{
-    Amount, Ballot, Committee, Founder, Genesis, Header, Height, Roster, Round, Schedule,
-    Statement, ValidatorId, Verified, Vote, Weight,
+    Amount, Ballot, Founder, Genesis, Header, Height, Roster, Round, Schedule, Statement,
+    ValidatorId, Verified, Vote, Weight,
 };
 use keyturn_consensus::{
     Certified, Core, Guarding, PartlyPrepared, Report, Start, Unrivalled, Unused, VerifiedAnswer,
     VoteSet,
 };
 use keyturn_crypto::registry::{self, Algorithm, Claim, Sign};
-use keyturn_crypto::{Hash, Keyring, PublicKey, Scheme, SecretKey, Seed};
+use keyturn_crypto::{Hash, Keyring, ProtocolVersion, PublicKey, Scheme, SecretKey, Seed};
 use keyturn_ledger::allocation;
 
 use super::statements::{Id, Statements, block};
 
 const NAME: &str = "model";
 pub const LIAR: u8 = 3;
+/// The key that validator 0 has in the second committee of [`Committees::Rekeyed`].
+const NEW_KEY: u8 = 4;
 /// The last height of the first committee, in a world that has a second.
 pub const HANDOVER: Height = Height(9);
 
@@ -62,6 +64,12 @@ pub enum Committees {
     Two,
     /// One, of which validator 0 is a quorum by itself.
     Lopsided,
+    /// One, of protocol version 5.
+    Seated,
+    /// Two of version 5. The second has another key for validator 0.
+    Rekeyed,
+    /// The first is of version 4, and the second of version 5.
+    Raised,
 }
 
 pub struct World {
@@ -76,27 +84,46 @@ pub struct World {
 
 impl World {
     pub fn on_this_thread(committees: Committees) -> Self {
-        let has_handover = committees == Committees::Two;
+        let has_handover =
+            matches!(committees, Committees::Two | Committees::Rekeyed | Committees::Raised);
         registry::simulate_on_this_thread(Some(|_| &Malleable));
         let key = |number| SecretKey::from_seed(Scheme::ED25519, &[number; 32]);
-        let keys: Vec<_> = (0..=LIAR).map(key).collect();
+        let keys: Vec<_> = (0..=NEW_KEY).map(key).collect();
         let founder = |(number, key): (usize, &SecretKey)| {
             let weight =
                 Weight(if (committees, number) == (Committees::Lopsided, 0) { 7 } else { 1 });
             Founder::sign(NAME, format!("operator-{number}"), weight, &key.clone().into())
         };
-        let founders = keys.iter().enumerate().map(founder).collect();
+        let founders = keys[..=LIAR.into()].iter().enumerate().map(founder).collect();
         let funds = allocation([(key(9).public().clone().into(), Amount(1))]);
         let genesis = Genesis::new(NAME.to_owned(), 0, founders, funds.expect("it is one account"));
         let epoch_blocks = if has_handover { HANDOVER.next().0 } else { genesis.epoch_blocks };
-        let first = Schedule::new(&Genesis { epoch_blocks, ..genesis });
+        let version = match committees {
+            Committees::Seated | Committees::Rekeyed => ProtocolVersion::V5,
+            _ => ProtocolVersion::V4,
+        };
+        let change = |roster: &mut Roster| match committees {
+            Committees::Raised => roster.version = ProtocolVersion::V5,
+            Committees::Rekeyed => roster.members[0].keys = key(NEW_KEY).public().clone().into(),
+            _ => {}
+        };
+        let first = Schedule::new(&Genesis { epoch_blocks, version, ..genesis });
         let first = first.expect("the genesis is sound");
-        let later = if has_handover { after_handover(&first) } else { first.clone() };
+        let later = if has_handover { after_handover(&first, change) } else { first.clone() };
         Self { committees, schedules: [first, later].map(Arc::new), keys, follows_lapses: false }
     }
 
     pub fn public_key(&self, validator: u8) -> &PublicKey {
         self.keys[usize::from(validator)].public()
+    }
+
+    pub fn replaces_keys(&self) -> bool {
+        self.committees == Committees::Rekeyed
+    }
+
+    fn key_at(&self, validator: u8, height: Height) -> &SecretKey {
+        let is_new = validator == 0 && height > HANDOVER && self.replaces_keys();
+        &self.keys[usize::from(if is_new { NEW_KEY } else { validator })]
     }
 
     /// The schedule of a node whose open height this is.
@@ -107,7 +134,9 @@ impl World {
     pub fn start(&self, signed: Statements, record_lost: bool) -> Start {
         Start {
             validator: Some(ValidatorId(0)),
-            signer: Arc::new(Keyring(vec![self.keys[0].clone()])),
+            signer: Arc::new(Keyring(
+                [0, NEW_KEY].map(|it| self.keys[usize::from(it)].clone()).into(),
+            )),
             nonce: [0; 16],
             signed: signed.iter().map(|id| self.vote(0, id.statement())).collect(),
             record_lost,
@@ -118,7 +147,8 @@ impl World {
     }
 
     pub fn vote(&self, signer: u8, statement: Statement) -> Vote {
-        let (schedule, keys) = (self.schedule(statement.height), &self.keys[usize::from(signer)]);
+        let (schedule, keys) =
+            (self.schedule(statement.height), self.key_at(signer, statement.height));
         let (committee, signer) = (schedule.newest().hash(), ValidatorId(signer.into()));
         Vote::sign(schedule.network(), committee, statement, signer, &keys.clone().into())
     }
@@ -167,7 +197,6 @@ impl World {
 
     /// `sent` is all that any process of the `asker` has signed.
     pub fn answer(&self, asker: &Core, reply: Reply, sent: Statements) -> VerifiedAnswer {
-        let (inquiry, schedule) = (asker.inquiry(), self.schedule(asker.height()));
         let own = |id: Id| self.vote(0, id.statement());
         let all = || sent.since(reply.height.back(1)).iter().map(own);
         let sign_anew = |mut vote: Vote| {
@@ -175,6 +204,20 @@ impl World {
             vote
         };
         let skip = |height| Statement { height, round: Round(0), ballot: Ballot::Skip };
+        let shown = match reply.shown {
+            Shown::Nothing => Vec::new(),
+            Shown::One(id) => vec![own(id)],
+            Shown::All => all().collect(),
+            Shown::SignedAnew => all().map(sign_anew).collect(),
+            Shown::FarOff => vec![self.vote(0, skip(Height(1 << 60)))],
+            Shown::Forged => vec![self.vote(0, skip(reply.height))],
+        };
+        self.answer_showing(asker, reply, shown)
+    }
+
+    /// The same, with these votes in place of those that `reply` names.
+    pub fn answer_showing(&self, asker: &Core, reply: Reply, shown: Vec<Vote>) -> VerifiedAnswer {
+        let (inquiry, schedule) = (asker.inquiry(), self.schedule(asker.height()));
         let report = Report {
             inquiry,
             signer: ValidatorId(reply.from.into()),
@@ -182,26 +225,20 @@ impl World {
             committee: schedule.committee_at(reply.height).hash(),
             voting: reply.voting,
             record_lost: reply.record_lost,
-            shown: match reply.shown {
-                Shown::Nothing => Vec::new(),
-                Shown::One(id) => vec![own(id)],
-                Shown::All => all().collect(),
-                Shown::SignedAnew => all().map(sign_anew).collect(),
-                Shown::FarOff => vec![self.vote(0, skip(Height(1 << 60)))],
-                Shown::Forged => vec![self.vote(0, skip(reply.height))],
-            },
+            shown,
         };
-        let keys = self.keys[usize::from(reply.from)].clone().into();
+        let keys = self.key_at(reply.from, reply.height).clone().into();
         let answer = report.sign(schedule.network(), &keys);
         answer.verify(schedule).expect("the answer is well signed")
     }
 }
 
 /// Adds a second committee. It has the same members, but no signature counts under both.
-fn after_handover(first: &Schedule) -> Schedule {
+fn after_handover(first: &Schedule, change: impl FnOnce(&mut Roster)) -> Schedule {
     let old = first.newest();
-    let new =
-        Committee::new(Roster { number: 1, first_height: HANDOVER.next(), ..Roster::clone(old) });
+    let mut roster = Roster { number: 1, first_height: HANDOVER.next(), ..Roster::clone(old) };
+    change(&mut roster);
+    let new = old.with_roster(roster);
     let none = Hash::default();
     let header = Header {
         height: HANDOVER,

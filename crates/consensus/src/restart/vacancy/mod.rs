@@ -139,8 +139,13 @@ impl Vacancy {
         survey.ask_again();
     }
 
+    pub fn doubt(&mut self, found: &mut Findings, scene: &mut Scene<'_>) {
+        found.doubt(scene.own.is_lost(), scene);
+        self.on_doubt();
+    }
+
     /// Its record may lack votes, so it no longer votes on the strength of that.
-    pub fn on_doubt(&mut self) {
+    fn on_doubt(&mut self) {
         (self.knows_from, self.unused.is_copy) = (None, false);
         if matches!(self.resumption, Resumption::Resumed { by_operator: false, .. }) {
             self.resumption = Resumption::None;
@@ -176,15 +181,14 @@ impl Vacancy {
     pub fn on_rival(&mut self, report: &Report, found: &mut Findings, scene: &mut Scene<'_>) {
         if self.standing(&found.survey, scene.open.height) != Standing::Voting {
             self.rival_in = Some(report.committee);
-            found.doubt(scene);
-            self.on_doubt();
+            self.doubt(found, scene);
         }
     }
 
     /// Rule R2.
     pub fn on_lacking(&mut self, vote: Vote, found: &mut Findings, scene: &mut Scene<'_>) {
-        found.on_lacking(vote.statement.height, scene);
-        self.on_doubt();
+        self.doubt(found, scene);
+        found.last_lacked = found.last_lacked.max(Some(vote.statement.height));
         if found.survey.is_by_a_twin(vote.statement.height) {
             self.twin = true;
         } else if found.seating == Some(Seating::Seated) {
