@@ -38,8 +38,11 @@ pub struct Status {
     pub standby: bool,
     /// The round of the open height.
     pub round: Round,
-    /// Whether its signing record is marked as lost.
+    /// Whether its signing record may lack votes of its validator.
     pub record_lost: bool,
+    /// Null until the chain names a process for its validator, which takes protocol version 5.
+    #[serde(default)]
+    pub seat: Option<Seat>,
     pub earliest: Earliest,
     /// The newest gap in each kind of history that its retention keeps.
     #[serde(default)]
@@ -54,6 +57,17 @@ pub struct Status {
     pub disk_free_bytes: Option<u64>,
     /// The whole days until that is used up, at the rate of the last day. Null while it does not shrink.
     pub disk_days_left: Option<u64>,
+}
+
+/// The process that may sign for a validator, as of the node's last block.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Seat {
+    /// The id that the process drew at its start.
+    pub id: String,
+    /// The first height that belongs to it.
+    pub since: Height,
+    /// Whether it is this node, or this node's signer.
+    pub own: bool,
 }
 
 /// The height from which on a node holds all data of a kind.

@@ -101,8 +101,6 @@ pub enum Input {
     Keys(Arc<dyn Signer>),
     /// The keys with these fingerprints may have signed on another machine (rule R12).
     StrangeKeys(Vec<Hash>),
-    /// Its signer has started again, and has these ids now.
-    Ids(SeatIds),
     /// The guard has signed what an [`Action::Sign`] asked for, and that is on disk.
     Signed(Vote),
     /// The keys gave no signature for that.

@@ -67,7 +67,6 @@ impl Core {
             }
             (Input::LaterCommittee(first), _) => self.restart.on_later_committee(first),
             (Input::StrangeKeys(keys), _) => self.restart.on_strange_keys(keys),
-            (Input::Ids(ids), _) => self.restart.on_ids(ids),
             (Input::Stop, _) => self.stopping = true,
             (Input::Signed(vote), _) => self.own.on_signed(vote),
             (Input::Refused(statement, warrant), _) => self.own.on_refused(statement, warrant),

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keyturn_chain::control::Control;
-use keyturn_chain::{AccountId, Certificate, Height, Round, Schedule, ValidatorId, Verified};
+use keyturn_chain::{
+    AccountId, Certificate, Height, Occupant, Round, Schedule, ValidatorId, Verified,
+};
 use keyturn_consensus::NextSeat;
 use keyturn_crypto::Hash;
 use keyturn_governance::{Leaders, Summons};
@@ -128,6 +130,8 @@ pub struct Tip {
     pub earliest_ms: u64,
     /// It holds the open height's committee.
     pub schedule: Arc<Schedule>,
+    /// Who may sign for this node's validator at the open height, unless the seat is vacant.
+    pub occupant: Option<Occupant>,
     pub leaders: Leaders,
     /// Those of the height after, unless the open one changes the bench or the committee.
     pub next_leaders: Leaders,

@@ -156,17 +156,6 @@ impl Restart {
         }
     }
 
-    pub fn on_ids(&mut self, ids: SeatIds) {
-        if self.found.ids.as_ref().is_some_and(|held| held.current() == ids.current()) {
-            return;
-        }
-        self.found.ids = Some(ids);
-        if let Regime::Named(tenancy) = &mut self.regime {
-            tenancy.on(Event::NewGuard(self.found.title(tenancy.occupant.id)));
-            self.found.survey.ask_again();
-        }
-    }
-
     pub fn on_seating(&mut self, seating: Seating, occasion: Occasion<'_>, scene: &mut Scene<'_>) {
         let before = self.found.seating.replace(seating);
         if let Regime::Vacant(vacancy) = &mut self.regime {

@@ -34,8 +34,6 @@ pub enum Stage {
 pub enum Event {
     /// The chain names another id than before.
     Named(Title),
-    /// Its guard has started again, so the id that the chain names has this title now.
-    NewGuard(Title),
     /// A height has opened.
     Opened,
     NewCommittee(Title),
@@ -68,7 +66,7 @@ impl Stage {
         match (self, event) {
             // Rule S7.
             (Holding | Displaced, Named(Title::Strange)) | (Holding, Lacking) => Displaced,
-            (Displaced | Rivalled, NewGuard(_)) | (Rivalled, Named(Title::Strange)) => self,
+            (Rivalled, Named(Title::Strange)) => self,
             (Inheriting | Resumed | ResumedForHandover | Watching | HeldBack | Adopted, Rival) => {
                 Rivalled
             }
@@ -84,9 +82,7 @@ impl Stage {
             (HeldBack, Resume) => Adopted,
             (HeldBack, Moving) | (Adopted, LeftBehind) => Watching,
             // Rule S1.
-            (_, Named(title) | NewGuard(title)) | (Rivalled, NewCommittee(title)) => {
-                Self::first(title)
-            }
+            (_, Named(title)) | (Rivalled, NewCommittee(title)) => Self::first(title),
             _ => self,
         }
     }

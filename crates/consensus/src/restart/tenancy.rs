@@ -30,7 +30,7 @@ impl Tenancy {
     pub fn on(&mut self, event: Event) {
         self.stage = self.stage.after(event);
         // Blocks that it only replays say nothing of how long its claim has waited.
-        if matches!(event, Event::Named(_) | Event::NewGuard(_) | Event::LeftBehind) {
+        if matches!(event, Event::Named(_) | Event::LeftBehind) {
             self.claims_since = None;
         }
     }

@@ -46,6 +46,7 @@ mod retirement;
 mod schedule;
 #[path = "../shared/scratch.rs"]
 mod scratch;
+mod seats;
 mod services;
 mod signer;
 mod support;

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use keyturn_chain::{Ballot, Genesis, Height, Statement, Vote};
+use keyturn_chain::{Ballot, Genesis, Height, SeatId, Statement, Vote};
 use keyturn_consensus::{SeatIds, Warrant};
 use keyturn_protocol::{Log, Record, Recovered};
 use keyturn_signer::{Guard, GuardLog, Label};
@@ -23,6 +23,8 @@ pub struct MemoryLog {
     label: Option<Label>,
     /// Whether the next start finds that it is a copy.
     pub is_copy: bool,
+    /// The simulator's own list of the starts since it was made or copied.
+    pub starts: Vec<SeatId>,
     pub discarded_below: Height,
     /// The next append fails, once it has written at most this many records.
     pub tear_after: Option<usize>,
@@ -51,6 +53,7 @@ impl Disk {
             held: self.log.held.clone(),
             label: self.log.label.clone(),
             is_copy: self.log.is_copy,
+            starts: self.log.starts.clone(),
             merged: self.log.merged.clone(),
             adopted: self.log.adopted.clone(),
             ..MemoryLog::default()
@@ -71,7 +74,7 @@ impl MemoryLog {
 
     /// What a node's start does to it.
     pub fn open_for_node(&mut self, keeper: Keeper, random: [u8; 16]) -> Recovered {
-        let opened = self.find().open_for_node(keeper, random, Path::new("signing.record"));
+        let opened = self.find(random).open_for_node(keeper, random, Path::new("signing.record"));
         let (held, label) = opened.expect("a machine keeps its validator");
         (self.held, self.label) = (held.clone(), Some(label));
         held
@@ -79,13 +82,18 @@ impl MemoryLog {
 
     /// Likewise a signer's.
     pub fn open_for_signer(mut self, random: [u8; 16]) -> Guard<Self> {
-        let (held, label) = self.find().open_for_signer(None, random, Path::new("signing.record"));
+        let (held, label) =
+            self.find(random).open_for_signer(None, random, Path::new("signing.record"));
         (self.held, self.label) = (held.clone(), Some(label.clone()));
         Guard::new(self, &held, label)
     }
 
     /// Only what a file holds outlasts a process.
-    fn find(&mut self) -> Found {
+    fn find(&mut self, random: [u8; 16]) -> Found {
+        if self.is_copy {
+            self.starts.clear();
+        }
+        self.starts.push(SeatId(random));
         let Recovered { records, lost, ids, .. } = std::mem::take(&mut self.held);
         let recovered = Recovered { records, lost, ids, ..Recovered::default() };
         Found { recovered, label: self.label.take(), is_copy: std::mem::take(&mut self.is_copy) }

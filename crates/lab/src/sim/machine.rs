@@ -60,6 +60,8 @@ pub struct Process {
     /// No two lives share a number.
     pub life: u64,
     pub started: Duration,
+    /// The highest block that any node had then.
+    pub chain_at_start: Height,
     pub paused: bool,
     pub replica: Replica,
     pub executor: Executor,

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use keyturn_api::{Earliest, Status};
+use keyturn_api::{Earliest, Seat, Status};
 use keyturn_chain::Height;
 use keyturn_protocol::Standing;
 use keyturn_protocol::executor::Reached;
@@ -75,6 +75,11 @@ impl App {
             record_lost: replica.record_lost
                 && !self.stands_by()
                 && self.handle.config.validator.is_some(),
+            seat: replica.occupant.map(|it| Seat {
+                id: it.id.to_string(),
+                since: it.since,
+                own: replica.seat_id == Some(it.id),
+            }),
             disk_free_bytes: room.map(|room| room.free_bytes),
             disk_days_left: room.and_then(|room| Some(room.days_left? as u64)),
             history_gaps: self.history_gaps(height),

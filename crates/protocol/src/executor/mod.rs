@@ -322,7 +322,17 @@ impl Executor {
             self.executions.pre_verifier.key_changes.skip_to(height);
             let (leaders, next_leaders) = (state.leaders(), state.likely_next_leaders());
             let earliest_ms = state.committee().earliest_time_ms(height.next(), state.time_ms());
-            let tip = Tip { height, hash, earliest_ms, schedule, leaders, next_leaders, rekeyed };
+            let occupant = self.settings.validator.and_then(|id| state.governance().occupant(id));
+            let tip = Tip {
+                height,
+                hash,
+                earliest_ms,
+                schedule,
+                occupant,
+                leaders,
+                next_leaders,
+                rekeyed,
+            };
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");
             let max_block_bytes = state.governance().block_settings().max_block_bytes;

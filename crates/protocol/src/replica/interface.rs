@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Height, Round, ValidatorId, Vote};
+use keyturn_chain::{Height, Occupant, Round, SeatId, ValidatorId, Vote};
 use keyturn_consensus::{Guarding, PastVotes, Standing};
 use keyturn_crypto::Keyring;
 use keyturn_ledger::Bundle;
@@ -80,6 +80,9 @@ pub struct Status {
     /// Whether blocks commit, but take no payments until their time has caught up with the clocks.
     pub time_is_behind: bool,
     pub record_lost: bool,
+    /// The id of its guard's present start, and what the chain has for its validator's seat.
+    pub seat_id: Option<SeatId>,
+    pub occupant: Option<Occupant>,
     pub past_votes: PastVotes,
     pub open_height: Height,
     pub round: Round,

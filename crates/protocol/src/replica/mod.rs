@@ -6,6 +6,7 @@
 mod attendance;
 mod blocks;
 mod check;
+mod claims;
 mod clocks;
 mod dating;
 mod early;
@@ -51,6 +52,7 @@ pub use tuning::Tuning;
 
 use self::attendance::RollCall;
 use self::check::Unchecked;
+use self::claims::Claims;
 use self::clocks::Clocks;
 use self::early::Early;
 use self::health::Health;
@@ -195,6 +197,7 @@ pub struct Replica {
     /// Those of genesis, which hold until a committee has its own.
     first_settings: BlockSettings,
     inquiries: Inquiries,
+    claims: Claims,
     /// The open height, and the votes and blocks of the one before.
     rounds: Option<Rounds>,
     previous: Option<Rounds>,
@@ -262,6 +265,7 @@ impl Replica {
             cx,
             first_settings: genesis.first_block_settings(),
             inquiries: Inquiries::default(),
+            claims: Claims::default(),
             rounds: None,
             previous: None,
             repair: Repair::default(),
@@ -342,6 +346,9 @@ impl Replica {
                 self.inquiries.act(&rounds.vote_set, stalled, &mut self.cx);
             }
         }
+        if !is_far_behind {
+            self.claims.act(&mut self.cx);
+        }
         let voting = self.cx.core.is_voting();
         if std::mem::replace(&mut self.was_voting, voting) != voting {
             self.on_standing_changed(voting);
@@ -391,6 +398,8 @@ impl Replica {
             time_is_behind: !stalled
                 && self.rounds.as_ref().is_some_and(|it| it.calendar(&self.cx).holds_payments()),
             record_lost: self.cx.core.is_record_lost(),
+            seat_id: self.cx.core.seat_id(),
+            occupant: self.rounds.as_ref().and_then(|rounds| rounds.tip.occupant),
             past_votes: self.cx.core.past_votes(),
             open_height,
             round: self.cx.core.round(),

@@ -62,7 +62,7 @@ impl Replica {
         let way = cx.peers.one_way() + cx.subscribers.longest_wait();
         cx.lead = (way + BATCH_MARGIN).min(cx.pacemaker.block / 2);
         cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);
-        let opened = CoreInput::Open(open, tip.schedule.clone(), None);
+        let opened = CoreInput::Open(open, tip.schedule.clone(), tip.occupant);
         self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);
         self.previous = closed;
         self.last_votes.advance(open);

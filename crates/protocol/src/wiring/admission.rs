@@ -158,6 +158,8 @@ mod tests {
             backlogged: false,
             time_is_behind: false,
             record_lost: false,
+            seat_id: None,
+            occupant: None,
             past_votes: Default::default(),
             open_height: Default::default(),
             round: Default::default(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keyturn_chain::{Height, Occupant, Round, SeatId, Statement};
 use keyturn_consensus::{
-    Action, Core, Guarding, Input, Proposal, SeatIds, Standing, Start, Warrant, verdict,
+    Action, Core, Guarding, Input, Proposal, SeatIds, Standing, Start, Warrant, keeps_from, verdict,
 };
 use keyturn_crypto::Keyring;
 
@@ -214,13 +214,13 @@ impl Machine {
     fn step(&mut self, input: Input) -> Verdict {
         for action in self.core.step(input) {
             match action {
-                Action::Cast(vote) => {
-                    self.sign(vote.statement, self.core.warrant().ok_or("it has no warrant")?)?
+                Action::Sign(request) => {
+                    self.sign(request.statement(), request.warrant())?;
+                    self.step(Input::Signed(request.sign().expect("it has its key")))?;
                 }
                 Action::Adopt(vote) => self.votes.insert(vote.statement),
                 Action::MarkLost(is_lost) => self.is_lost = is_lost,
                 Action::ForgetEarlierIds => self.ids.forget_earlier(),
-                Action::DiscardBelow(height) => self.votes = self.votes.since(height),
                 Action::Store(_) | Action::Enter { .. } => {}
             }
         }
@@ -242,6 +242,7 @@ impl Machine {
         verdict(&self.ids, signed.iter(), &statement, warrant)
             .map_err(|refusal| format!("its guard refuses it: {refusal}"))?;
         self.votes.insert(statement);
+        self.votes = self.votes.since(keeps_from(statement.height));
         Ok(())
     }
 

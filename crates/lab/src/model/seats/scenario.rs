@@ -9,8 +9,10 @@ use crate::model::world::{Committees, HANDOVER};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Fault {
-    /// The machine starts again with its disk. It may have been idle for long, as one that was left.
+    /// The machine starts again with its disk.
     Restart,
+    /// The same, for the first machine, once the seat has gone to the second.
+    Return,
     /// It starts again with no record.
     Wipe,
     /// The second machine starts from a copy of the first one's files, and notices that.
@@ -35,7 +37,8 @@ pub struct SeatScenario {
     /// The validator votes at this many of them, which the adversary chooses.
     pub(super) voted_heights: u32,
     pub(super) kinds: &'static [Fault],
-    /// How many of those happen, in any order. An operator's `resume` counts as one.
+    /// How many of those happen, in any order. An operator's `resume` counts as one, and a
+    /// [`Fault::Return`] does not.
     pub(super) faults: u8,
     /// Whether progress is also checked under leaders that leave out every claim.
     pub(super) is_censored: bool,
@@ -59,7 +62,8 @@ impl SeatScenario {
             of("liars that keep claims out", Seated, (2, 2), &[Restart, Wipe][..], 1 + more);
         vec![
             of("power cuts and wipes", Seated, (3, 2), &[Restart, Wipe], 2 + more),
-            of("twins and left machines", Seated, (4, 1), &[Restart, Copy], 1 + more),
+            of("twins", Seated, (3, 1), &[Restart, Copy], 1 + more),
+            of("a move and the left machine", Seated, (4, 1), &[Copy, Return], 1),
             of("a cloned volume", Seated, (2 + u64::from(more), 1), &[Restart, Clone], 2),
             of("standbys", Seated, (3, 3), &[Takeover, SignerRestart, Pause], 2 + more),
             of(

@@ -149,8 +149,12 @@ impl System {
         let (first, open) =
             (self.scenario.first_height(), self.machine(state, place).core.height());
         let mut moves = Vec::new();
-        for &fault in self.scenario.kinds.iter().filter(|_| state.faults < self.scenario.faults) {
+        let has_moved = state.starts == 2 && state.chain.named_at(state.chain.open) == Some(2);
+        for &fault in self.scenario.kinds {
             let lowest = match fault {
+                Fault::Return if place == 0 && has_moved => open,
+                Fault::Return => continue,
+                _ if state.faults >= self.scenario.faults => continue,
                 Fault::Copy | Fault::Clone if state.machines[1].is_some() => continue,
                 Fault::Wipe | Fault::Takeover => first,
                 _ => open,
@@ -197,7 +201,7 @@ impl System {
         let (target, found) = match fault {
             Fault::Pause => return self.show(state, place, Sight::LeftBehind),
             Fault::KeyReturns => return self.show(state, place, Sight::KeyReturns),
-            Fault::Restart => (place, Found::Intact),
+            Fault::Restart | Fault::Return => (place, Found::Intact),
             Fault::Wipe => (place, Found::Missing),
             Fault::Takeover => (place, Found::RunningGuard),
             Fault::SignerRestart => (place, Found::Guard),

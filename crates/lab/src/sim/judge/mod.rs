@@ -11,6 +11,7 @@ mod handover;
 mod holders;
 mod inclusion;
 mod money;
+mod seats;
 mod sent;
 mod waste;
 mod weights;
@@ -31,6 +32,7 @@ pub use self::findings::{Finding, Promise, Verdict};
 use self::handover::Mandates;
 pub use self::inclusion::{Accepted, Inclusion};
 pub use self::money::{Books, is_classical};
+pub use self::seats::{SeatBook, Signatory};
 use self::sent::SentRecords;
 pub use self::weights::{is_quorum, is_under_a_third, weight_where};
 
@@ -56,6 +58,7 @@ pub struct Judge {
     index: MemoryIndex,
     pub books: Books,
     pub sent: SentRecords,
+    pub seats: SeatBook,
     pub counts: Counts,
     /// How many signed messages the replicas have had verified.
     pub checks: usize,
@@ -97,6 +100,7 @@ impl Judge {
             index: MemoryIndex::default(),
             books: Books::new(funds),
             sent: SentRecords::new(genesis.window_blocks),
+            seats: SeatBook::default(),
             counts: Counts::default(),
             checks: 0,
             inclusion: None,
@@ -202,6 +206,10 @@ impl Judge {
         self.state.apply(execution);
         let (old, new) = (self.committee_at(header.height).clone(), self.state.committee().clone());
         self.mandates.enter(header, body, &old, &new, self.state.governance())?;
+        self.seats.enter((header.height, body), &old, &new, self.state.governance())?;
+        if self.first_schedule.epochs().is_last(header.height) {
+            self.seats.end_epoch();
+        }
         if old != new {
             self.committees.push(new);
         }

@@ -75,6 +75,7 @@ impl Simulation {
         host.process = Some(Process {
             life,
             started: self.now,
+            chain_at_start: self.judge.height(),
             paused: false,
             status: replica.status(),
             admission: AdmissionShell::new(

@@ -5,6 +5,7 @@ mod dates;
 mod links;
 mod observe;
 mod progress;
+mod seats;
 mod signer;
 mod threads;
 

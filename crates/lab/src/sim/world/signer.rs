@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use keyturn_chain::SeatId;
 use keyturn_crypto::{Custodian, Keyring, PublicKey, SecretKey, Signer, Unsigned};
 use keyturn_protocol::Recovered;
 use keyturn_signer::{Arbiter, Claim, Coverage, ProcessId, Renewal, Served, Tenure, Verdict};
@@ -166,6 +167,14 @@ impl Simulation {
         let guard = record.open_for_signer(id);
         let last = Served { network: *self.judge.network(), process: process_of(served) };
         (signer.arbiter, signer.served) = (Arbiter::new(self.now, guard, Some(last)), served);
+    }
+
+    /// The starts of the guard that signs for `machine`, since its record was made or copied.
+    pub(super) fn starts_of(&self, machine: usize) -> Vec<SeatId> {
+        match &self.machines[machine].signer {
+            Some(signer) => signer.lock().arbiter.guard().record().starts.clone(),
+            None => self.machines[machine].disk.log.starts.clone(),
+        }
     }
 
     /// Whether the signer of `machine` was started from a copy, and has not yet signed beyond it.

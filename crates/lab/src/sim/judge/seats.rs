@@ -1,0 +1,112 @@
+//! The seat rule: the blocks give each height of a validator to one id, and no other process signs there.
+
+use std::collections::BTreeMap;
+
+use keyturn_chain::control::{Notice, Request, Word};
+use keyturn_chain::{Body, Committee, Height, Member, SeatId, ValidatorId, Vote};
+use keyturn_crypto::{Hash, ProtocolVersion};
+use keyturn_governance::Governance;
+
+use super::{Verdict, require};
+use crate::sim::describe::describe_statement;
+
+const CLAIM_LIFE: u64 = 20;
+
+#[derive(Default)]
+pub struct SeatBook {
+    /// Each id that a seat has had, with its first height.
+    terms: BTreeMap<ValidatorId, Vec<(SeatId, Height)>>,
+    /// Each validator's standing acceptance in this epoch: the committee's hash, and its id.
+    accepted: BTreeMap<ValidatorId, (Hash, Option<SeatId>)>,
+    /// How many claims have moved a seat from one id to another.
+    pub moves: u64,
+}
+
+/// What the simulator knows of a process that signs.
+pub struct Signatory<'a> {
+    /// The ids of its guard's starts since the record was last lost or copied. The last one runs.
+    pub starts: &'a [SeatId],
+    /// Whether the chain has stalled for it, or it has waited for as long as a claim may take.
+    pub has_stalled: bool,
+    pub is_overruled: bool,
+}
+
+impl SeatBook {
+    pub fn id_at(&self, validator: ValidatorId, height: Height) -> Option<SeatId> {
+        self.terms.get(&validator)?.iter().rfind(|(_, since)| *since <= height).map(|(id, _)| *id)
+    }
+
+    /// `old` signs this block and `new` the next one.
+    pub fn enter(
+        &mut self,
+        (height, body): (Height, &Body),
+        old: &Committee,
+        new: &Committee,
+        governance: &Governance,
+    ) -> Verdict {
+        for (control, _) in &body.controls {
+            if let Request::Notice(notice) = control.request {
+                let has_seats = old.version >= ProtocolVersion::V5;
+                require!(has_seats, Replay, "block {height} has a notice before version 5")?;
+                self.note(height, control.validator, notice)?;
+            }
+        }
+        if old != new {
+            self.hand_over(old, new);
+        }
+        new.members.iter().try_for_each(|Member { id, .. }| {
+            let right = self.terms.get(id).and_then(|terms| terms.last().copied());
+            let its = governance.occupant(*id).map(|it| (it.id, it.since));
+            require!(its == right, Restarts, "block {height} seats {its:?} for {id}, not {right:?}")
+        })
+    }
+
+    /// An acceptance holds for one epoch.
+    pub fn end_epoch(&mut self) {
+        self.accepted.clear();
+    }
+
+    fn note(&mut self, height: Height, validator: ValidatorId, notice: Notice) -> Verdict {
+        match notice.word {
+            Word::Seat { previous, new } => {
+                let is_live = notice.after < height && height <= notice.after + CLAIM_LIFE;
+                let follows = previous == self.id_at(validator, height.next());
+                require!(
+                    is_live && follows,
+                    Restarts,
+                    "block {height} takes the stale {notice:?}"
+                )?;
+                self.moves += u64::from(previous.is_some());
+                self.terms.entry(validator).or_default().push((new, height.next()));
+            }
+            Word::Accept { candidate, seat } => {
+                _ = self.accepted.insert(validator, (candidate, seat))
+            }
+            Word::Decline { .. } => _ = self.accepted.remove(&validator),
+        }
+        Ok(())
+    }
+
+    fn hand_over(&mut self, old: &Committee, new: &Committee) {
+        for member in &new.members {
+            let before = old.member(member.id).filter(|it| it.keys.suite() == Some(old.suite));
+            let mut old_keys = before.iter().flat_map(|it| it.keys.iter());
+            let could_claim = old_keys.any(|key| member.keys.iter().any(|kept| kept == key));
+            if let Some(&(candidate, Some(id))) = self.accepted.get(&member.id)
+                && candidate == new.hash()
+                && !could_claim
+                && self.id_at(member.id, new.first_height) != Some(id)
+            {
+                self.terms.entry(member.id).or_default().push((id, new.first_height));
+            }
+        }
+    }
+
+    pub fn signed(&self, Vote { signer, statement, .. }: &Vote, by: &Signatory<'_>) -> Verdict {
+        let Some(id) = self.id_at(*signer, statement.height) else { return Ok(()) };
+        let may_sign = by.starts.last() == Some(&id)
+            || (by.has_stalled && (by.starts.contains(&id) || by.is_overruled));
+        let words = describe_statement(statement);
+        require!(may_sign, Restarts, "validator {signer} signs {words} in the seat of {id}")
+    }
+}

@@ -1,0 +1,226 @@
+//! From protocol version 5 on, the chain names the process that signs for each validator.
+
+use std::time::Duration;
+
+use keyturn_chain::Height;
+use keyturn_chain::control::Change;
+use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
+use keyturn_lab::sim::{Kind, Rule, Setup, Simulation};
+use keyturn_protocol::{Consensus, Message, Standing};
+
+use crate::{ALL, running_with, seconds};
+
+fn of_version(seed: u64, version: ProtocolVersion) -> Simulation {
+    running_with(seed, Setup { version, outliers: false, epoch_blocks: 20, ..Setup::new(4) })
+}
+
+/// Four validators, each of which holds its seat.
+fn seated(seed: u64) -> Simulation {
+    let mut network = of_version(seed, ProtocolVersion::V5);
+    wait_for_seats(&mut network);
+    network
+}
+
+fn wait_for_seats(network: &mut Simulation) {
+    network.wait_for(|network| (0..4).all(|node| network.holds_seat(node)));
+}
+
+fn is(network: &Simulation, node: usize, standing: Standing) -> bool {
+    network.status(node).standing == standing
+}
+
+fn move_away(network: &mut Simulation, node: usize) -> usize {
+    network.kill(node);
+    let moved = network.copy_home(node);
+    network.start(moved);
+    network.wait_until_voting(moved);
+    moved
+}
+
+#[test]
+fn a_restarted_validator_votes_again_within_four_blocks() {
+    for seed in 0..20 {
+        let mut network = seated(seed);
+        network.run_for(Duration::from_millis(seed * 27));
+        network.kill(3);
+        network.start(3);
+        let before = network.height();
+        network.wait_until_voting(3);
+        assert!(network.holds_seat(3));
+        assert!(network.height() <= before + 4, "seed {seed}: {before} to {}", network.height());
+    }
+}
+
+#[test]
+fn machines_that_validators_have_left_do_not_sign_in_a_halt() {
+    let mut network = seated(1);
+    let moved = [2, 3].map(|node| move_away(&mut network, node));
+    // Node 1 keeps the chain, and forgets the votes that it could show.
+    network.run_until(network.height() + 2);
+    network.kill(1);
+    network.run_until(network.height() + 5);
+    network.kill([0, moved[0], moved[1]]);
+
+    let last = network.height();
+    network.start(1..4);
+    let are_held = |network: &Simulation| (2..4).all(|node| is(network, node, Standing::HeldBack));
+    network.wait_for(are_held);
+    network.run_while(seconds(20), are_held);
+
+    network.start([0, moved[0], moved[1]]);
+    network.run_until(last + 10);
+    assert!(moved.into_iter().all(|node| network.holds_seat(node)));
+}
+
+#[test]
+fn of_two_copies_that_start_together_with_no_link_only_one_signs() {
+    for seed in 0..10 {
+        let mut network = seated(seed);
+        network.kill(3);
+        let copies = [network.copy_home(3), network.copy_home(3)];
+        network.impose(Rule::lose(copies[0], copies[1]).both_ways());
+        network.run_until(network.height() + 10);
+        network.start(copies);
+        network.run_until(network.height() + 30);
+        let count = |standing: Standing| {
+            copies.into_iter().filter(|node| is(&network, *node, standing.clone())).count()
+        };
+        assert_eq!((count(Standing::Voting), count(Standing::Twin)), (1, 1), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_copy_or_a_clone_leaves_a_running_validator_its_seat() {
+    for seed in 0..20 {
+        let mut network = seated(seed);
+        let copy = if seed % 2 == 0 { network.copy_home(3) } else { network.add_twin(3) };
+        network.run_for(Duration::from_millis(1000 + seed * 27));
+        network.impose(Rule::lose(3, copy).both_ways());
+        network.start(copy);
+        network.run_while(seconds(15), |network| network.holds_seat(3));
+        network.wait_for(|network| is(network, copy, Standing::Twin));
+        assert_eq!(network.counts().equivocations, 0);
+    }
+}
+
+#[test]
+fn a_process_that_has_lost_its_seat_does_not_take_it_back() {
+    let mut network = seated(1);
+    network.pause(3);
+    let copy = network.copy_home(3);
+    network.start(copy);
+    network.wait_until_voting(copy);
+    network.kill(copy);
+    network.run_until(network.height() + 6);
+    network.resume(3);
+    network.wait_for(|network| is(network, 3, Standing::Twin));
+    network.run_while(seconds(20), |network| !network.holds_seat(3));
+}
+
+#[test]
+fn power_cuts_of_all_need_no_operator_wherever_the_claims_have_got() {
+    let mut network = seated(2);
+    network.set_load(50);
+    for lasted in (0..4500).step_by(130) {
+        network.cut_power(0..4);
+        network.run_for(seconds(1));
+        network.start(0..4);
+        network.run_for(Duration::from_millis(lasted));
+    }
+    wait_for_seats(&mut network);
+    network.audit();
+}
+
+#[test]
+fn no_number_of_starts_in_a_halt_costs_a_validator_its_seat() {
+    let mut network = seated(3);
+    network.run_until(network.height() + 2);
+    network.kill(0..4);
+    for _ in 0..200 {
+        network.start(3);
+        network.kill(3);
+    }
+    network.start(1..4);
+    network.run_until(network.height() + 3);
+}
+
+#[test]
+fn a_validator_whose_claims_are_kept_out_votes_after_twenty_blocks() {
+    let mut network = seated(4);
+    network.impose(Rule::lose(3, ALL).only(|message| {
+        matches!(message, Message::Consensus(Consensus::Batch(batch)) if !batch.controls.is_empty())
+    }));
+    network.kill(3);
+    network.start(3);
+    let before = network.height();
+    network.wait_until_voting(3);
+    assert!(!network.holds_seat(3));
+    assert!((20..25).contains(&network.height().since(before)), "{}", network.height());
+}
+
+#[test]
+fn a_standby_takes_over_with_no_claim() {
+    let mut network = seated(5);
+    network.kill(3);
+    let standby = network.add_standby(3);
+    network.start(3);
+    network.wait_until_voting(3);
+    network.start(standby);
+    network.run_until(network.height() + 5);
+    network.impose(Rule::lose(standby, ALL).of_kinds([Kind::Batch]));
+    network.kill(3);
+    assert!(network.wait_until_voting(standby) < seconds(5));
+    assert!(network.holds_seat(standby));
+}
+
+#[test]
+fn a_raise_to_version_5_seats_every_validator_and_none_stops_voting() {
+    let mut network = of_version(6, ProtocolVersion::V4);
+    network.propose(Change::Version(ProtocolVersion::V5), None);
+    network.wait_for(|network| {
+        assert!((0..4).all(|node| is(network, node, Standing::Voting)));
+        (0..4).all(|node| network.holds_seat(node))
+    });
+    assert!(network.height() <= network.committee_at(network.height()).first_height + 3);
+}
+
+const ACTIVATION: Height = Height(40);
+
+fn about_to_go_hybrid(seed: u64) -> Simulation {
+    let mut network = seated(seed);
+    network.register_keys(0..4, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, ACTIVATION);
+    network
+}
+
+#[test]
+fn a_key_that_is_put_back_ends_a_halt_although_the_record_is_younger_than_the_key() {
+    let mut network = about_to_go_hybrid(7);
+    network.run_until(ACTIVATION.back(20));
+    network.wipe(1);
+    network.start(1);
+    network.run_until(ACTIVATION.back(1));
+    network.withhold_keys(1, Scheme::ML_DSA_65);
+    network.kill(3);
+    network.run_for(seconds(10));
+    assert_eq!(
+        (network.height().next(), network.suite_at(ACTIVATION)),
+        (ACTIVATION, Suite::HYBRID)
+    );
+    network.return_keys(1);
+    network.run_until(ACTIVATION + 5);
+}
+
+#[test]
+fn one_resume_takes_a_wiped_validator_through_an_activation() {
+    for before in 1..7 {
+        let mut network = about_to_go_hybrid(before);
+        network.run_until(ACTIVATION.back(before));
+        network.kill(3);
+        network.wipe(1);
+        network.start(1);
+        network.resume_once_held_back(1);
+        network.run_until(ACTIVATION + 25);
+        assert_eq!(network.suite_at(network.height()), Suite::HYBRID);
+    }
+}
