@@ -6,7 +6,7 @@ use keyturn_chain::{
     Allocation, Amount, Ballot, Founder, Genesis, Height, Round, Schedule, Statement, ValidatorId,
     Vote, Weight,
 };
-use keyturn_consensus::{Answer, Inquiry, Report};
+use keyturn_consensus::{Inquiry, Report};
 use keyturn_crypto::{
     Custodian, Hash, PublicKey, Scheme, SecretKey, Signer, Unsigned, try_signing,
 };
@@ -59,16 +59,4 @@ fn a_token_signs_the_longest_answer_in_a_few_bytes_that_bind_all_of_it() {
         assert!(changed.verify(&schedule).is_err());
     }
     answer.verify(&schedule).unwrap();
-}
-
-#[test]
-fn nodes_of_release_0_2_get_and_give_answers_that_are_signed_whole() {
-    let signer = Signer::from(key());
-    let (schedule, asked_by_old) = longest_report([7; 16]);
-    let Answer { report, signatures } = asked_by_old.sign(schedule.network(), &signer);
-    signer.keys().verify(schedule.network(), &report, &signatures).unwrap();
-
-    let (_, report) = longest_report(Inquiry::nonce_from([7; 16]));
-    let from_old = Answer { signatures: signer.sign(schedule.network(), &report), report };
-    from_old.verify(&schedule).unwrap();
 }

@@ -34,8 +34,7 @@ impl Signable for Report {
 }
 
 /// A report with a hash in place of its shown votes, since a token signs only so many bytes. It
-/// keeps the report's domain, which signers of release 0.2 know. A count that no list has tells the
-/// two apart.
+/// keeps the report's domain. A count that no list has tells the two apart.
 #[derive(BorshSerialize)]
 struct Summary {
     head: (Inquiry, ValidatorId, Height, Hash, bool, bool),
@@ -68,8 +67,7 @@ impl VerifiedAnswer {
 }
 
 impl Inquiry {
-    /// Starts the nonce of an asker that takes a signature over a [`Summary`]. Nodes of release 0.2
-    /// pass a nonce back unread, where they would refuse a new field.
+    /// Starts every nonce. A node of release 0.3 signs a [`Summary`] only for such a nonce.
     const TAKES_SUMMARY: [u8; 6] = *b"hashed";
 
     /// The nonce of a start, which keeps 80 bits of `random`.
@@ -97,11 +95,11 @@ impl Report {
         Answer { signatures, report: self }
     }
 
-    /// None if the report is short as it is, or its asker is of release 0.2.
+    /// None if the report is short as it is.
     fn summary(&self) -> Option<Summary> {
         let Self { inquiry, signer, open_height, committee, voting, record_lost, ref shown } =
             *self;
-        (!shown.is_empty() && inquiry.nonce.starts_with(&Inquiry::TAKES_SUMMARY)).then(|| Summary {
+        (!shown.is_empty()).then(|| Summary {
             head: (inquiry, signer, open_height, committee, voting, record_lost),
             no_count: u32::MAX,
             shown: Hash::of(Domain::new("keyturn/1/shown"), shown),
@@ -117,12 +115,11 @@ impl Answer {
             return Err(Rejection::WrongCommittee(report.open_height));
         }
         let keys = &committee.signer(report.signer)?.keys;
-        let is_signed = |summary| keys.verify(schedule.network(), &summary, &signatures).is_ok();
-        // A node of release 0.2 signs the whole report, whoever asks.
-        if !report.summary().is_some_and(is_signed) {
-            keys.verify(schedule.network(), &report, &signatures)
-                .map_err(|error| Rejection::Signature(report.signer, error))?;
+        match report.summary() {
+            Some(summary) => keys.verify(schedule.network(), &summary, &signatures),
+            None => keys.verify(schedule.network(), &report, &signatures),
         }
+        .map_err(|error| Rejection::Signature(report.signer, error))?;
         let mut shown = std::mem::take(&mut report.shown);
         shown.retain(|vote| Some(vote.signer) == report.inquiry.about);
         shown.sort_by_key(|vote| vote.statement.height);
