@@ -14,5 +14,6 @@ mod parameters;
 mod proposals;
 mod prospects;
 mod random;
+mod seats;
 mod stolen_keys;
 mod version_4;

@@ -73,6 +73,17 @@ fn machines_that_validators_have_left_do_not_sign_in_a_halt() {
 }
 
 #[test]
+fn a_copy_that_starts_in_a_halt_is_held_back() {
+    let mut network = seated(1);
+    network.kill([0, 3]);
+    let copy = network.copy_home(3);
+    network.start(copy);
+    network.wait_for(|network| is(network, copy, Standing::HeldBack));
+    network.overrule(copy);
+    network.wait_for(|network| network.holds_seat(copy));
+}
+
+#[test]
 fn of_two_copies_that_start_together_with_no_link_only_one_signs() {
     for seed in 0..10 {
         let mut network = seated(seed);
