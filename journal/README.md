@@ -13,6 +13,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [restarts](restarts.md) | No start trusts its own disk |
 | [forgetting-votes](forgetting-votes.md) | A process that may have forgotten a vote never resumes a halt by itself |
 | [proposer-time](proposer-time.md) | A block's time is its proposer's, and voters judge it once |
+| [seats](seats.md) | The chain names the process that may sign for each validator |
 | [leaders](leaders.md), [pace](pace.md) | The order of leaders follows from headers, and dead ones are skipped in idle time |
 | [inclusion](inclusion.md) | No rule trusts a count, cost or complaint that liars control |
 | [looser-limits](looser-limits.md) | Why the limits of P7 and of two stories were loosened, and what holds now |
