@@ -6,13 +6,14 @@ Up to version 4, a disk judged for itself whether its keys had signed elsewhere.
 
 - **A fork.** Two of four validators moved to new machines. In a halt their old machines were started. Their records were intact, so they resumed, and a block with a receipt was replaced. Nothing on an old machine's disk can show that it was left.
 - **Halts.** The rules that guess where a key has been held back nodes whose records were whole: one whose key file was put back at an activation, and one that its operator had resumed four blocks before.
+- **A late standby.** Just after a signer's start, a standby had to find the height of R3 first, which a handover puts off. Seed 1560317160 of the simulator at c39229f so misses the five seconds of a takeover.
 
 Each rule against the fork made such halts more likely, so no further rule could mend both.
 
 ## The decision
 
 The state names one random id for each validator, and a process signs only at the heights of its own ids. [The specification](../docs/specification/seats.md) has the rules.
-Keys play no part in them, which ends the halts. The old machine reads the new one's id in the chain, which ends the fork.
+Keys play no part in them, which ends the halts. The old machine reads the new one's id in the chain, which ends the fork. A standby has its signer's id, and signs at once.
 
 `restart/seat.rs` is the whole rule, as one function from a stage and an event to a stage. The earlier rules are in `restart/vacancy`, and run only until a seat has its first id.
 

@@ -223,6 +223,24 @@ fn a_key_that_is_put_back_ends_a_halt_although_the_record_is_younger_than_the_ke
 }
 
 #[test]
+fn a_standby_votes_in_time_at_a_handover_just_after_its_signers_start() {
+    for before in 3..10 {
+        let mut network = about_to_go_hybrid(before);
+        network.run_until(Height(10));
+        network.kill(3);
+        let standby = network.add_standby(3);
+        network.start(3);
+        network.wait_until_voting(3);
+        network.start(standby);
+        network.run_until(ACTIVATION.back(before));
+        network.restart_signer(3, None);
+        network.wait_for(|network| network.holds_seat(3));
+        network.kill(3);
+        assert!(network.wait_until_voting(standby) < seconds(3), "{before} blocks before");
+    }
+}
+
+#[test]
 fn one_resume_takes_a_wiped_validator_through_an_activation() {
     for before in 1..7 {
         let mut network = about_to_go_hybrid(before);
