@@ -91,6 +91,11 @@ impl Signer {
         &self.secrets
     }
 
+    /// Whether signing waits for a [`Custodian`].
+    pub fn has_custodian(&self) -> bool {
+        self.secrets.iter().any(|secret| matches!(secret.0.1, Private::InCustody(_)))
+    }
+
     pub fn keys(&self) -> Keys {
         let keys = self.secrets.iter().map(|secret| secret.public().clone());
         Keys::new(keys).expect("a signer's keys form a suite")

@@ -13,8 +13,10 @@ use super::directory::{Announcement, Directory, Source, Whereabouts};
 use super::fault::Fault;
 use super::frame::Signal;
 use super::identity::Proof;
+use super::identity::Prover;
 use super::limits::{ASK_TICKS, SIGNATURE_COST_BYTES};
 use super::link::LinkId;
+use super::signing::Purpose;
 use crate::PeerAddress;
 
 /// Present on a validator that announces its address and dials those that others announce.
@@ -103,7 +105,17 @@ impl Mesh {
         {
             let time_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             let (validator, address) = (prover.validator, address.to_string());
-            discovery.own = prover.announce(Whereabouts { validator, time_ms, address });
+            let (whereabouts, request) =
+                (Whereabouts { validator, time_ms, address }, (prover.clone(), Purpose::Address));
+            self.sign_then(
+                request,
+                |by| by.announce(whereabouts),
+                |mesh, announcement| {
+                    if let Some(discovery) = &mut mesh.discovery {
+                        discovery.own = announcement;
+                    }
+                },
+            );
         }
     }
 
@@ -130,10 +142,15 @@ impl Mesh {
         if let Some(prover) = self.credentials.new_seat_prover()
             && let Some(id) = self.validator_links().choose(&mut rand::rng())
             && let Some(session) = &self.links[&id].session
-            && let Some(proof) = prover.prove(session.own_end)
         {
-            let ask = Signal::NewSeatWantsAddresses(proof, wanted.to_vec());
-            self.step(id, |mesh, id| mesh.link(id).map(|link| link.signal(&ask)));
+            let (end, wanted) = (session.own_end, wanted.to_vec());
+            let ask =
+                move |by: &Prover| Some(Signal::NewSeatWantsAddresses(by.prove(end)?, wanted));
+            self.sign_then((prover, Purpose::Link(id)), ask, move |mesh, ask| {
+                if let Some(ask) = ask {
+                    mesh.step(id, |mesh, id| mesh.link(id).map(|link| link.signal(&ask)));
+                }
+            });
         }
     }
 

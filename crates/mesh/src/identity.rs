@@ -69,6 +69,7 @@ pub struct Credentials {
 }
 
 /// This validator's keys of the newest committee for which it has all their private halves.
+#[derive(Clone)]
 pub struct Prover {
     pub validator: ValidatorId,
     network: Hash,
@@ -169,6 +170,10 @@ impl Credentials {
 }
 
 impl Prover {
+    pub fn has_custodian(&self) -> bool {
+        self.signer.has_custodian()
+    }
+
     /// `None` if a remote signer did not sign, as for [`Self::announce`].
     pub fn prove(&self, end: End) -> Option<Proof> {
         let signatures = self.sign(&IdentityClaim(end, self.validator))?;

@@ -28,6 +28,7 @@ mod resolver;
 mod routes;
 mod sending;
 mod session;
+mod signing;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -64,6 +65,7 @@ use link::{Link, LinkId};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
 use process::ProcessKey;
+use signing::SigningQueue;
 use tls::Tls;
 use uplink::Uplink;
 
@@ -102,6 +104,7 @@ pub struct Mesh {
     genesis: Arc<Genesis>,
     credentials: Credentials,
     prover: Option<Prover>,
+    signing: SigningQueue,
     counters: Arc<Counters>,
 
     links: BTreeMap<LinkId, Box<Link>>,
@@ -149,9 +152,11 @@ impl Mesh {
         listener.set_nonblocking(true)?;
         let mut listener = TcpListener::from_std(listener);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let mut mesh = Self {
             events: Events::with_capacity(1024),
-            waker: Arc::new(Waker::new(poll.registry(), WAKER)?),
+            signing: SigningQueue::start(waker.clone())?,
+            waker,
             poll,
             address,
             listener,
@@ -269,6 +274,7 @@ impl Mesh {
             _ => self.note_events(),
         }
         self.accept();
+        self.take_signatures();
         self.read();
         self.prove();
         if Instant::now() >= self.next_tick {

@@ -15,7 +15,7 @@ use super::channel::{Channel, Traffic};
 use super::dialer::{Dialer, Origin, TargetId};
 use super::directory::Announcement;
 use super::fault::Fault;
-use super::frame::{Encoded, Signal};
+use super::frame::{Encoded, Incoming, Signal};
 use super::identity::{Credentials, End, Identity, Prover, Side};
 use super::limits::{Allowance, HANDSHAKE_TICKS, RETELL_TICKS, TICKS_A_SECOND};
 use super::loading::Loaders;
@@ -45,7 +45,9 @@ pub struct Link {
     pub is_routed: bool,
     /// When the first flight of the handshake left, which gives the first round trip.
     pub first_write: Option<Instant>,
-    /// Set once the handshake is done.
+    /// What came with the end of the handshake, while this node's hello waits for its signature.
+    pub held: Option<Vec<Incoming>>,
+    /// Set with this node's hello.
     pub session: Option<Session>,
     /// What this node last said of itself, and the keys under which it last announced its address.
     told_condition: Option<Condition>,
@@ -106,6 +108,7 @@ impl Link {
             age_ticks: 0,
             is_routed: false,
             first_write: None,
+            held: None,
             session: None,
             told_condition: None,
             told_address: None,
@@ -129,7 +132,7 @@ impl Link {
     }
 
     pub fn can_read(&self) -> bool {
-        self.channel.readable && self.credit > 0 && self.ration.has_room()
+        self.channel.readable && self.held.is_none() && self.credit > 0 && self.ration.has_room()
     }
 
     pub fn allow(&mut self, allowance: Allowance) {
@@ -220,25 +223,10 @@ impl Link {
             session.owed_proof(prover).is_some() || session.identity.has_untried_proof(credentials)
         })
     }
-
-    /// Proves this node's keys again if they changed, and tries the peer's kept proof.
-    pub fn refresh_proofs(
-        &mut self,
-        credentials: &Credentials,
-        prover: Option<&Prover>,
-    ) -> Result<(), Fault> {
-        let Some(session) = &mut self.session else { return Ok(()) };
-        session.identity.try_proof(credentials, session.own_end.opposite())?;
-        if let Some(proof) = session.owed_proof(prover).and_then(|by| by.prove(session.own_end)) {
-            session.own_keys = Some(proof.keys);
-            self.signal(&Signal::Proof(proof));
-        }
-        Ok(())
-    }
 }
 
 impl Session {
-    fn owed_proof<'a>(&self, prover: Option<&'a Prover>) -> Option<&'a Prover> {
+    pub fn owed_proof<'a>(&self, prover: Option<&'a Prover>) -> Option<&'a Prover> {
         prover.filter(|prover| self.own_keys != Some(prover.keys))
     }
 }

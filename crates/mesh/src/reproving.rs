@@ -5,8 +5,11 @@ use rand::seq::IteratorRandom;
 
 use super::Mesh;
 use super::fault::Fault;
+use super::frame::Signal;
+use super::identity::Proof;
 use super::limits::{COSTLY_STEPS_A_TURN, REPROOF_TICKS};
 use super::link::LinkId;
+use super::signing::Purpose;
 
 impl Mesh {
     /// Runs once a tick and at a new committee, so that a peer's proofs cost one verification a tick
@@ -28,12 +31,33 @@ impl Mesh {
         }
     }
 
+    /// Proves this node's keys again if they changed, and tries the peer's kept proof.
     fn refresh_proofs(&mut self, id: LinkId) -> Result<(), Fault> {
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
         let before = link.peer();
-        link.refresh_proofs(&self.credentials, self.prover.as_ref())?;
-        if link.peer() != before {
+        let Some(session) = &mut link.session else { return Ok(()) };
+        let end = session.own_end;
+        session.identity.try_proof(&self.credentials, end.opposite())?;
+        let owed = session.owed_proof(self.prover.as_ref()).cloned();
+        let has_changed = link.peer() != before;
+        if let Some(prover) = owed {
+            self.sign_then(
+                (prover, Purpose::Link(id)),
+                move |by| by.prove(end),
+                move |mesh, proof| mesh.step(id, |mesh, id| mesh.send_proof(id, proof)),
+            );
+        }
+        if has_changed {
             self.reroute();
+        }
+        Ok(())
+    }
+
+    fn send_proof(&mut self, id: LinkId, proof: Option<Proof>) -> Result<(), Fault> {
+        let link = self.link(id)?;
+        if let (Some(session), Some(proof)) = (&mut link.session, proof) {
+            session.own_keys = Some(proof.keys);
+            link.signal(&Signal::Proof(proof));
         }
         Ok(())
     }

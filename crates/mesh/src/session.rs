@@ -11,13 +11,14 @@ use super::dialer::TargetId;
 use super::fault::Fault;
 use super::frame::{Hello, Incoming, Signal};
 use super::heights::HeightNews;
-use super::identity::{End, Identity, Side};
+use super::identity::{End, Identity, Proof, Side};
 use super::limits::MESSAGE_COST_BYTES;
 use super::link::{Greeting, Link, LinkId, Session};
 use super::loading::Loaders;
 use super::process::Instance;
 use super::pulse::Pulse;
 use super::routes::guest_number;
+use super::signing::Purpose;
 use super::{Mesh, News, tls};
 
 impl Mesh {
@@ -35,7 +36,10 @@ impl Mesh {
         self.counters.received_bytes.fetch_add(bytes as u64, Relaxed);
         match &mut link.session {
             Some(session) if bytes > 0 => session.pulse.heard(),
-            None if !link.channel.tls.is_handshaking() => self.begin_session(id)?,
+            None if !link.channel.tls.is_handshaking() => {
+                link.held = Some(mem::take(&mut incoming));
+                self.begin_session(id)?;
+            }
             _ => {}
         }
         // What came before a fault still counts: a goodbye is followed by the end of the stream.
@@ -63,20 +67,40 @@ impl Mesh {
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
         tls::require_dialect(&link.channel.tls)?;
         let own_end = End { exporter, side: link.side };
-        let proof = self.prover.as_ref().and_then(|prover| prover.prove(own_end));
-        link.session = Some(Session {
-            instance: Instance { tls: key, lattice: None },
-            own_end,
-            own_keys: proof.as_ref().map(|proof| proof.keys),
-            pulse: Pulse::new(link.first_write.map(|at| at.elapsed()).unwrap_or_default()),
-            identity: Identity::default(),
-            loaders: Loaders::new(self.is_loading),
-            greeting: None,
-            done_sent: false,
-            done_received: false,
-        });
-        // `own_keys` does not name a new seat's keys, so it proves them again once it is seated.
-        let proof = proof.or_else(|| self.credentials.unseated_prover()?.prove(own_end));
+        let round_trip = link.first_write.map(|at| at.elapsed()).unwrap_or_default();
+        let is_seated = self.prover.is_some();
+        let hello = move |mesh: &mut Self, proof: Option<Proof>| {
+            let session = Session {
+                instance: Instance { tls: key, lattice: None },
+                own_end,
+                // It does not name a new seat's keys, so it proves them again once it is seated.
+                own_keys: proof.as_ref().filter(|_| is_seated).map(|proof| proof.keys),
+                pulse: Pulse::new(round_trip),
+                identity: Identity::default(),
+                loaders: Loaders::new(mesh.is_loading),
+                greeting: None,
+                done_sent: false,
+                done_received: false,
+            };
+            mesh.step(id, |mesh, id| mesh.say_hello(id, session, proof));
+        };
+        match self.prover.clone().or_else(|| self.credentials.unseated_prover()) {
+            Some(prover) => {
+                self.sign_then((prover, Purpose::Link(id)), move |by| by.prove(own_end), hello)
+            }
+            None => hello(self, None),
+        }
+        Ok(())
+    }
+
+    fn say_hello(
+        &mut self,
+        id: LinkId,
+        session: Session,
+        proof: Option<Proof>,
+    ) -> Result<(), Fault> {
+        let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
+        let own_end = link.session.insert(session).own_end;
         let (network, port) = (self.credentials.network, self.address.port());
         let (process, is_loading) = (self.process_key.prove(&network, own_end), self.is_loading);
         link.signal(&Signal::Hello(Hello {
@@ -87,7 +111,11 @@ impl Mesh {
             process,
             is_loading,
         }));
-        Ok(())
+        let held = link.held.take();
+        if link.can_read() {
+            self.to_read.insert(id);
+        }
+        held.into_iter().flatten().try_for_each(|item| self.handle(id, item))
     }
 
     fn handle(&mut self, id: LinkId, incoming: Incoming) -> Result<(), Fault> {

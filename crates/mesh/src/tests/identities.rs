@@ -160,3 +160,35 @@ fn a_question_about_the_height_and_its_answer_arrive() {
     assert_eq!(nodes[0].heights, [HeightNews::Answered(ValidatorId(1), 7, Height(5))]);
     assert_eq!(nodes[1].heights, [HeightNews::Asked(validator(0), question)]);
 }
+
+/// Signs only while the test does not hold the lock.
+struct SlowSigner(Signer, parking_lot::Mutex<()>, std::sync::atomic::AtomicBool);
+
+impl keyturn_crypto::Custodian for SlowSigner {
+    fn sign(
+        &self,
+        _: &[&keyturn_crypto::PublicKey],
+        message: &[u8],
+    ) -> Result<Vec<u8>, keyturn_crypto::Unsigned> {
+        self.2.store(true, Relaxed);
+        drop(self.1.try_lock_for(Duration::from_secs(60)).expect("the mesh waits for its signer"));
+        Ok(self.0.sign_encoded(message)?.0)
+    }
+}
+
+#[test]
+fn messages_flow_while_a_new_link_waits_for_a_slow_signer() {
+    let mut nodes = full_mesh(&[0, 1]);
+    let slow = Arc::new(SlowSigner(signer(0, Suite::CLASSICAL), ().into(), false.into()));
+    let key = SecretKey::in_custody(slow.0.secrets()[0].public().clone(), slow.clone());
+    nodes[0].mesh.set_keyring(Keyring(vec![key]));
+    let hanging = slow.1.lock();
+    nodes.push(TestNode::dialing(Some(2), &[nodes[0].address]));
+    run_until(&mut nodes, |_| slow.2.load(Relaxed));
+    nodes[1].mesh.send(EVERYONE, &Encoded::new(&numbered(7)));
+    run_until(&mut nodes, |nodes| nodes[0].heard == [Some(7)]);
+    drop(hanging);
+    run_until(&mut nodes, |nodes| {
+        nodes[2].peers.contains(&validator(0)) && nodes[0].peers.contains(&validator(2))
+    });
+}
