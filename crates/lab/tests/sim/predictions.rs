@@ -62,10 +62,15 @@ fn a_validator_that_sends_garbage_slows_the_others_little() {
 #[test]
 fn at_twice_its_saturation_a_network_says_busy_keeps_its_rate_and_recovers() {
     let overload = scenario(Name::Overload, 7, 24);
-    let prediction = Scenario { rate: 9000, account_suite: Suite::LATTICE, ..overload }.predict(1);
-    let recovery = prediction.recovery.as_ref().unwrap();
-    assert!(prediction.unanswered > 0 && recovery.normal_from < 10, "{prediction}");
-    assert!(recovery.receipts_a_second > 4000.0, "{prediction}");
+    let overload = Scenario { rate: 9000, account_suite: Suite::LATTICE, ..overload };
+    // One run's rate differs from the next by 7%, and any change of timing makes it another run.
+    let rates = [1, 2, 3, 4].map(|seed| {
+        let prediction = Scenario { seed, ..overload.clone() }.predict(1);
+        let recovery = prediction.recovery.as_ref().unwrap();
+        assert!(prediction.unanswered > 0 && recovery.normal_from < 10, "{prediction}");
+        recovery.receipts_a_second
+    });
+    assert!(rates.iter().sum::<f64>() / 4.0 > 4000.0, "{rates:?}");
 }
 
 #[test]
