@@ -22,6 +22,8 @@ mod owner_tests;
 mod policy;
 #[cfg(test)]
 mod restore_tests;
+#[cfg(test)]
+mod seat_tests;
 mod server;
 mod store;
 mod strange_keys;

@@ -113,7 +113,7 @@ pub struct Twin {
 }
 
 impl Twin {
-    fn start(&self) {
+    pub fn start(&self) {
         self.start_from(BINARY.as_ref());
     }
 
@@ -122,9 +122,12 @@ impl Twin {
         self.process.await_start(child, Instant::now() + DEADLINE).unwrap();
     }
 
+    pub fn status(&self) -> Option<keyturn_api::Status> {
+        ask(async { Ok(self.api.status().await?) }).ok()
+    }
+
     pub fn is(&self, voting: bool) -> bool {
-        let status = ask(async { Ok(self.api.status().await?) });
-        status.is_ok_and(|status| status.voting == voting)
+        self.status().is_some_and(|status| status.voting == voting)
     }
 }
 

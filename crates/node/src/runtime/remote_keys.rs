@@ -18,13 +18,15 @@ use keyturn_crypto::{Hash, Keyring};
 use keyturn_files::{PASSPHRASE_FILE_VARIABLE, Stamp, piped_passphrase, stamp};
 use keyturn_protocol::Status;
 use keyturn_protocol::wiring::Waited;
-use keyturn_signer::{Claim, FIRST_PATIENCE, LEASE, Lease, ProcessId, Renewal, Restart, Tenure};
+use keyturn_signer::{
+    Claim, FIRST_PATIENCE, Guarding, LEASE, Lease, ProcessId, Renewal, Restart, Tenure,
+};
 use keyturn_storage::{Log, Recovered};
 use parking_lot::Mutex;
 
 use crate::{Config, Home, signals};
 
-/// Holds the [`Legacy`] of the process that restarted to become this one.
+/// Holds the [`RestartHandoff`] of the process that restarted to become this one.
 const RESTARTED_FROM: &str = "KEYTURN_RESTARTED_FROM";
 /// Holds the settings that were in force in that process.
 const RESTARTED_WITH: &str = "KEYTURN_RESTARTED_WITH";
@@ -83,13 +85,13 @@ impl LeaseTerm {
 }
 
 /// What a process leaves to the one that it restarts into.
-pub struct Legacy {
+pub struct RestartHandoff {
     /// The signer keeps the lease for its heir.
     process: ProcessId,
     waited: Waited,
 }
 
-impl Legacy {
+impl RestartHandoff {
     fn to_text(&self) -> String {
         let Waited { height, time } = self.waited;
         format!("{} {} {}", hex::encode(self.process), height.0, time.as_millis())
@@ -131,8 +133,8 @@ impl RemoteKeys {
         recovered: &mut Recovered,
     ) -> Result<Self> {
         let (tenure, trouble, stands_by, failures, addresses) = Default::default();
-        let legacy = env::var(RESTARTED_FROM).ok().and_then(|text| Legacy::parse(&text));
-        let (after, waited) = legacy.map(|it| (it.process, it.waited)).unzip();
+        let handoff = env::var(RESTARTED_FROM).ok().and_then(|text| RestartHandoff::parse(&text));
+        let (after, waited) = handoff.map(|it| (it.process, it.waited)).unzip();
         let mut keys = Self {
             home: home.clone(),
             lease,
@@ -148,6 +150,11 @@ impl RemoteKeys {
         let claim = Claim::Starting { after, last_vote: recovered.last_vote() };
         keys.tenure = Tenure::start(keys.renew(claim), record, recovered)
             .context("cannot write the signing record")?;
+        if keys.tenure.guarding() != Guarding::None && recovered.ids.is_none() {
+            tracing::warn!(
+                "upgrade the signer: on protocol version 5 it could neither claim a seat nor accept a committee"
+            );
+        }
         keys.inherit_addresses();
         Ok(keys)
     }
@@ -213,8 +220,8 @@ impl RemoteKeys {
         match self.tenure.renew(renewal) {
             Ok(has_changed) => Ok(has_changed || has_failed),
             Err(cause) => {
-                let legacy = Legacy { process: self.lease.process(), waited };
-                restart(cause, Some(legacy), config, is_stopping).map(|()| false)
+                let handoff = RestartHandoff { process: self.lease.process(), waited };
+                restart(cause, Some(handoff), config, is_stopping).map(|()| false)
             }
         }
     }
@@ -251,7 +258,7 @@ impl RemoteKeys {
 /// or if the node has been told to stop: the new program would know nothing of that.
 pub fn restart(
     Restart { why }: Restart,
-    legacy: Option<Legacy>,
+    handoff: Option<RestartHandoff>,
     config: &Config,
     is_stopping: &AtomicBool,
 ) -> Result<()> {
@@ -262,7 +269,7 @@ pub fn restart(
         return Ok(());
     }
     tracing::warn!("restarting: {why}");
-    let Err(error) = run_anew(legacy, config);
+    let Err(error) = run_anew(handoff, config);
     Err(error.context("cannot restart by itself; start the node again"))
 }
 
@@ -274,10 +281,10 @@ pub fn inherited_config() -> Option<Config> {
 
 /// Not by `Command::exec`, which first makes SIGPIPE deadly again. Other threads are still writing
 /// then, perhaps to a peer that has gone.
-fn run_anew(legacy: Option<Legacy>, config: &Config) -> Result<Infallible> {
+fn run_anew(handoff: Option<RestartHandoff>, config: &Config) -> Result<Infallible> {
     let words = c_strings(env::args_os())?;
     let mut variables = BTreeMap::from_iter(env::vars_os().filter(|it| it.0 != RESTARTED_FROM));
-    variables.extend(legacy.map(|it| (RESTARTED_FROM.into(), it.to_text().into())));
+    variables.extend(handoff.map(|it| (RESTARTED_FROM.into(), it.to_text().into())));
     variables.insert(RESTARTED_WITH.into(), toml::to_string(config)?.into());
     if let Some(passphrase) = piped_passphrase() {
         variables.insert(PASSPHRASE_FILE_VARIABLE.into(), pipe_to_heir(&passphrase)?.into());
@@ -307,7 +314,8 @@ mod tests {
     #[test]
     fn an_heir_reads_what_its_process_left() {
         let waited = Waited { height: Height(7), time: Duration::from_millis(2100) };
-        let read = Legacy::parse(&Legacy { process: [3; 16], waited }.to_text()).unwrap();
+        let read =
+            RestartHandoff::parse(&RestartHandoff { process: [3; 16], waited }.to_text()).unwrap();
         assert_eq!((read.process, read.waited.at(Height(7))), ([3; 16], waited.time));
         assert_eq!(read.waited.at(Height(8)), Duration::ZERO);
     }

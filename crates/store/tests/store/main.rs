@@ -4,6 +4,7 @@ mod chain;
 mod crashes;
 mod damage;
 mod gap;
+mod guard;
 mod index;
 mod record;
 mod references;

@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 
 use keyturn_chain::encode;
 use keyturn_crypto::Hash;
+use keyturn_store::{Keeper, SigningRecord};
 
 use crate::support::{BINARY, Sandbox};
 
@@ -65,4 +66,24 @@ fn in_its_day(sandbox: &Sandbox) -> PathBuf {
         symlink(BINARY, link.with_extension("program")).unwrap();
     }
     link
+}
+
+#[test]
+fn the_signing_record_of_every_release_keeps_its_contents_and_gains_an_id() {
+    for folder in ["format-1", "release-0.2", "release-0.3"] {
+        let sandbox = scratch_copy(folder);
+        let home = keyturn_node::Home::new(sandbox.path("home"));
+        let (network, validator) =
+            (home.genesis().unwrap().hash(), home.config().unwrap().validator);
+        let before = SigningRecord::find(&home.data_dir()).unwrap().recovered;
+        assert!(before.ids.is_none() && before.last_vote().is_some(), "{folder}");
+        let (_, opened) =
+            SigningRecord::open(&home.data_dir(), Keeper { network, validator, signer: None })
+                .unwrap();
+        let after = SigningRecord::find(&home.data_dir()).unwrap().recovered;
+        assert!(
+            after.ids.is_some() && after.ids == opened.ids && after.records == before.records,
+            "{folder}"
+        );
+    }
 }

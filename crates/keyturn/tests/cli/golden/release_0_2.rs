@@ -168,6 +168,7 @@ fn the_guard_and_the_addresses_hold_what_they_did() {
     let guard = Guard::open(&sandbox.path("signer")).unwrap();
     let newest = guard.votes().iter().map(|vote| vote.statement.height).max();
     assert_eq!(newest, Some(Height(83)));
+    assert!(guard.ids().is_some());
     let addresses: BTreeMap<ValidatorId, PeerAddress> =
         serde_json::from_slice(&read(&sandbox, "home/data/addresses.json")).unwrap();
     assert_eq!(addresses, [(ValidatorId(1), "127.0.0.1:30202".parse().unwrap())].into());
