@@ -18,6 +18,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [inclusion](inclusion.md) | No rule trusts a count, cost or complaint that liars control |
 | [looser-limits](looser-limits.md) | Why the limits of P7 and of two stories were loosened, and what holds now |
 | [signer](signer.md) | Keys can live in another process, behind a guard |
+| [one-guard](one-guard.md) | Nodes and signers share one guard, and signing is an effect that the core waits for |
 
 | From entry to block | Decision |
 |---|---|
@@ -116,6 +117,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`pay` repeated a row that release 0.1 paid from a column during the run](bug-columns-searched-once-a-run.md)
 - [Operators' commands went by an old schedule](bug-commands-go-by-an-old-schedule.md)
 - [Operators' commands reported failure though they had worked](bug-commands-report-false-failure.md)
+- [Ordinary platforms kept a validator down](bug-platform-conventions.md)
 - [A node in a crash loop kept the signer from its standby](bug-crash-loop-kept-the-signer.md)
 - [One cut listing ended an audit](bug-cut-listing-ended-an-audit.md)
 - [A file that was cut inside a reference paid that row twice](bug-cut-reference-paid-twice.md)
