@@ -58,7 +58,13 @@ impl Reconciler {
             Job::Merge(span) => span.children().map(|child| self.roots[&child]).collect(),
             _ => Vec::new(),
         };
-        Some(Assignment { job, witnesses: Witnesses { first: rooted.next(), newest }, children })
+        let has_root = job.span().is_some_and(|span| self.roots.contains_key(&span));
+        Some(Assignment {
+            job,
+            has_root,
+            witnesses: Witnesses { first: rooted.next(), newest },
+            children,
+        })
     }
 
     /// What the archive lacks, and peers are to put on the disk.

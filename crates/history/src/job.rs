@@ -62,6 +62,8 @@ impl Job {
 pub struct Assignment {
     pub job: Job,
     pub witnesses: Witnesses,
+    /// Whether the node has worked out the index of the job's span before.
+    pub has_root: bool,
     /// For a merge, the roots of the children.
     pub children: Vec<Root>,
 }

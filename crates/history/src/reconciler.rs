@@ -209,7 +209,7 @@ impl Reconciler {
         let Checked { root, mut lack, is_cold, has_written, has_met_damage } = checked;
         let span = job.span().expect("only spans are checked");
         let earlier = self.lack(span).cloned().unwrap_or_default();
-        // Only a mend looks at snapshots, and a release looks at no index.
+        // Only a mend looks at snapshots, and a release passes over an index that is known.
         if !matches!(job, Job::Mend(_)) {
             lack.snapshot.clone_from(&earlier.snapshot);
         }

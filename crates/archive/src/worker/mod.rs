@@ -53,14 +53,19 @@ fn unless_cold<T>(result: io::Result<T>, checked: &mut Checked) -> io::Result<Op
 impl<D: ChainReader + Lineage> Worker<D> {
     /// It makes sure that the place is the node's archive before the job, and again before it
     /// believes what the job has found.
-    pub fn perform(&self, Assignment { job, witnesses, children }: &Assignment) -> Outcome {
+    pub fn perform(
+        &self,
+        Assignment { job, witnesses, has_root, children }: &Assignment,
+    ) -> Outcome {
         let require_own = || self.archive.require_own(self.mark(), (&self.disk, witnesses));
         let work = || match *job {
             Job::Survey => unreachable!("it has checks of its own"),
             Job::Snapshot(height) => self.upload_snapshot(height).map(|()| Outcome::Stored),
-            Job::Release(epoch) => self.read_back(epoch).map(|it| Outcome::Checked(it.into())),
+            Job::Release(epoch) => {
+                self.read_back(epoch, !has_root).map(|it| Outcome::Checked(it.into()))
+            }
             Job::Upload(epoch) | Job::Learn(epoch) | Job::Mend(epoch) => {
-                self.check_epoch(*job, epoch).map(|it| Outcome::Checked(it.into()))
+                self.check_epoch(*job, epoch, true).map(|it| Outcome::Checked(it.into()))
             }
             Job::Merge(span) => {
                 let (archive, mut checked) = (self.counted(), Box::<Checked>::default());
@@ -108,12 +113,12 @@ impl<D: ChainReader + Lineage> Worker<D> {
 
     /// Ends with a pass that wrote nothing. One that wrote proves too little: a directory that is
     /// unmounted and mounted again meanwhile gives back what went into its mount point.
-    fn read_back(&self, epoch: u64) -> io::Result<Checked> {
-        let first = self.check_epoch(Job::Release(epoch), epoch)?;
+    fn read_back(&self, epoch: u64, indexes: bool) -> io::Result<Checked> {
+        let first = self.check_epoch(Job::Release(epoch), epoch, indexes)?;
         if !first.has_written {
             return Ok(first);
         }
-        let second = self.check_epoch(Job::Release(epoch), epoch)?;
+        let second = self.check_epoch(Job::Release(epoch), epoch, indexes)?;
         if second.has_written {
             return Err(io::Error::other(format!("epoch {epoch} does not stay as it was written")));
         }
@@ -122,10 +127,9 @@ impl<D: ChainReader + Lineage> Worker<D> {
 
     /// Reads all of an epoch that has ended, checks it against the node's headers, and adds what
     /// the archive lacks.
-    fn check_epoch(&self, job: Job, epoch: u64) -> io::Result<Checked> {
+    fn check_epoch(&self, job: Job, epoch: u64, indexes: bool) -> io::Result<Checked> {
         let run = self.disk.header_run(epoch)?.ok_or_else(|| damaged("an epoch is missing"))?;
         let (archive, block) = (self.counted(), RunId::of(self.disk.epochs(), &run).last);
-        let indexes = !matches!(job, Job::Release(_));
         let mut keys = indexes.then(|| EpochKeys::new(&archive, block, &self.scratch));
         let CopiedBodies { missing, is_cold, damage } = archive.copy_bodies(
             (&run, &[block]),

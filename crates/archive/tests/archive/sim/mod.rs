@@ -154,6 +154,13 @@ impl World {
                 "node {number} prunes block {height}, which the archive lacks"
             );
         }
+        let span = Span::epoch(epoch);
+        let is_searchable = node.root(span).is_some();
+        let has_holes = node.reconciler.lack(span).is_some_and(|lack| lack.bodies.is_some());
+        assert!(
+            is_searchable || has_holes,
+            "node {number} prunes epoch {epoch}, which has no index"
+        );
         if node.look().due.contains(&epoch) {
             node.disk.remove_bodies(heights);
         }

@@ -191,3 +191,16 @@ fn a_seed_gives_the_same_run_each_time() {
     });
     assert!(one == other);
 }
+
+#[test]
+fn skipped_epochs_that_peers_bring_all_at_once_are_indexed_before_they_are_pruned() {
+    let mut world = World::new(1, &[(0, 0)]);
+    world.store.0.lock().set_mode(Mode::Away);
+    world.run_for(14);
+    world.nodes[0].disk.remove_bodies(Height(1)..Height(120));
+    world.heal(true);
+    world.run_for(5);
+    (1..120).for_each(|_| world.answer_from_peers(true));
+    world.run_with_peers(6);
+    world.assert_whole();
+}
