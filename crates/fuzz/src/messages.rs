@@ -4,8 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use keyturn_chain::control::{Author, Change, Parameter, Proposal, Request};
 use keyturn_chain::{
-    AccountId, Action, Amount, Ballot, Founder, Genesis, Height, Order, Reference, Round,
-    Statement, ValidatorId, Vote, Weight, decode, encode,
+    AccountId, AccountKind, Action, Amount, Ballot, Details, Founder, Genesis, Height, Life, Memo,
+    Order, Payment, Reference, Round, Statement, ValidatorId, Vote, Weight, decode, encode,
 };
 use keyturn_crypto::{Hash, ProtocolVersion, Scheme, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, State};
@@ -50,11 +50,22 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let (network, sender) = (genesis.hash(), AccountId::of(&keys().keys()));
     let action = Action::Pay { receiver: sender, amount: Amount(5) };
     let order = Order::new(sender, Reference([2; 16]), Height(9), action);
+    let details = Details { created: Some(1), memo: Memo::new(b"rent").unwrap() };
+    let first = Payment::new(Reference([3; 16]), sender, Amount(1));
+    let bulk =
+        Order::bulk(sender, Height(9), &[first.clone(), Payment { details, ..first }]).unwrap();
+    let open =
+        Action::Open { keys: keys().keys().into(), amount: Amount(1), kind: AccountKind::Dated };
+    let [open, cancel] = [(4, open), (5, Action::Cancel)]
+        .map(|(byte, action)| Order::new(sender, Reference([byte; 16]), Height(9), action));
+    let orders = [order, Order { life: Life::Long, ..bulk }, open, cancel];
     let change = Change::Parameters(vec![Parameter::BlockMs(250)]);
     let proposal = Proposal::new(change, genesis.epochs().start(1), genesis.epochs());
     let author = Author { network, validator, sequence: 0, suite: genesis.suite, signer: keys() };
-    let (controls, transfers) =
-        (vec![author.sign(Request::Propose(proposal))], vec![order.sign(&network, &keys())]);
+    let (controls, transfers) = (
+        vec![author.sign(Request::Propose(proposal))],
+        orders.map(|order| order.sign(&network, &keys())).into(),
+    );
     let bundle = Bundle { controls, transfers };
     let statement = Statement { height: Height(1), round: Round(0), ballot: Ballot::Skip };
     let vote = Vote::sign(&network, genesis.committee().hash(), statement, validator, &keys());

@@ -5,6 +5,7 @@ mod certificates;
 mod golden;
 mod handovers;
 mod merkle;
+mod orders;
 mod proof_files;
 #[path = "../../../crypto/tests/crypto/vectors.rs"]
 mod vectors;

@@ -67,3 +67,14 @@ fn a_path_proves_its_own_leaf_at_its_own_place_and_nothing_else() {
         }
     }
 }
+
+#[test]
+fn pushing_many_leaves_at_once_gives_the_same_peaks() {
+    let leaves = merkle::leaves(0..70_u32);
+    for (first, end) in (0..=leaves.len()).flat_map(|end| (0..=end).map(move |first| (first, end)))
+    {
+        let mut frontier = merkle::Frontier::from_iter(leaves[..first].iter().copied());
+        frontier.push_all(&leaves[first..end]);
+        assert_eq!(frontier, leaves[..end].iter().copied().collect());
+    }
+}

@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use keyturn_chain::control::{Author, Change, Control, Proposal, Request};
 use keyturn_chain::{
-    AccountId, Action, Amount, Body, Founder, Genesis, Header, Height, History, Life, Order,
-    Outcome, Payment, Reference, Rekeying, Round, Transfer, ValidatorId, Weight, decode, encode,
+    AccountId, AccountKind, Action, Amount, Body, Details, Founder, Genesis, Header, Height,
+    History, Life, LogEntry, Order, Outcome, Payment, Reference, Rekeying, Round, Transfer,
+    ValidatorId, Weight, decode, encode,
 };
 use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, SecretKey, Signer, Suite};
 use keyturn_governance::Reporter;
-use keyturn_ledger::{Batch, Bundle, Execution, PreVerified, State, allocation};
+use keyturn_ledger::{
+    Admissibility, Batch, Bundle, Execution, MemoryIndex, PreVerified, State, allocation,
+};
 
 pub const WINDOW: u64 = 10;
 pub const BALANCE: u64 = 100;
@@ -44,6 +47,23 @@ pub fn open(signer: &Signer, amount: u64) -> Action {
     Action::open(signer.keys(), Amount(amount))
 }
 
+/// The dated account with the first keys of `who`.
+pub fn dated_id(who: u32) -> AccountId {
+    AccountId::of_kind(AccountKind::Dated, &signer(who).keys().into())
+}
+
+pub fn open_dated(who: u32, amount: u64) -> Action {
+    Action::Open {
+        keys: signer(who).keys().into(),
+        amount: Amount(amount),
+        kind: AccountKind::Dated,
+    }
+}
+
+pub fn created(time_ms: u64) -> Details {
+    Details { created: Some(time_ms), ..Details::NONE }
+}
+
 pub fn batch(transfers: &[Transfer]) -> Arc<Batch> {
     let bundle = Bundle { controls: Vec::new(), transfers: transfers.to_vec() };
     Arc::new(Batch::new(ValidatorId(0), Height(1), bundle))
@@ -65,6 +85,8 @@ pub struct Bank {
     pub genesis: Genesis,
     pub state: State,
     pub blocks: Vec<(Header, Arc<Body>)>,
+    pub log: Vec<LogEntry>,
+    pub index: MemoryIndex,
     history: History,
 }
 
@@ -82,6 +104,10 @@ impl Bank {
         Self::of(Genesis { version: ProtocolVersion::V4, ..genesis(&accounts) }, accounts)
     }
 
+    pub fn of_version_5(accounts: Vec<(Keys, Amount)>) -> Self {
+        Self::of(Genesis { version: ProtocolVersion::V5, ..genesis(&accounts) }, accounts)
+    }
+
     pub fn with(accounts: Vec<(Keys, Amount)>) -> Self {
         Self::of(genesis(&accounts), accounts)
     }
@@ -89,7 +115,14 @@ impl Bank {
     pub fn of(genesis: Genesis, accounts: Vec<(Keys, Amount)>) -> Self {
         let state = State::genesis(&genesis, accounts).unwrap();
         let history = History::new(genesis.epochs(), genesis.hash());
-        Self { genesis, state, blocks: Vec::new(), history }
+        Self {
+            genesis,
+            state,
+            blocks: Vec::new(),
+            log: Vec::new(),
+            index: MemoryIndex::default(),
+            history,
+        }
     }
 
     /// An order that is valid for as long as a client that knows the tip can make it.
@@ -128,8 +161,25 @@ impl Bank {
 
     pub fn execute(&self, batches: &[PreVerified]) -> (Header, Execution) {
         let clock_ms = 1_000 + 500 * self.state.height().next().0;
-        let execution = self.state.execute(Round(0), clock_ms, Hash::default(), batches);
+        let mut batches = batches.to_vec();
+        batches.iter_mut().for_each(|batch| self.look_up(batch));
+        let execution = self.state.execute(Round(0), clock_ms, Hash::default(), &batches);
         (execution.header(self.history.cursor()), execution)
+    }
+
+    pub fn look_up(&self, batch: &mut PreVerified) {
+        if let Some(query) = batch.query(&self.state) {
+            batch.take_answer(self.index.answer(query).unwrap());
+        }
+    }
+
+    /// What a node says of each member of `transfer`, once it has asked its index.
+    pub fn admit(&self, transfer: &Transfer) -> Vec<Admissibility> {
+        let mut admitting = self.state.admit_many([transfer]);
+        if let Some(query) = admitting.query() {
+            admitting.take_answer(self.index.answer(query).unwrap());
+        }
+        admitting.verify_members([transfer])
     }
 
     /// Commits a block, and returns the outcomes of the transfers that it did not drop.
@@ -146,14 +196,20 @@ impl Bank {
         let ids = Vec::from_iter(body.transfers.iter().map(|(transfer, _)| transfer.order.id()));
         assert_eq!(*execution.ids, ids);
         assert_eq!(*self.state.replay(&header, body.clone()).unwrap().ids, ids);
-        self.state.audit(&header, self.state.prepare_audit(body.clone()).verify()).unwrap();
+        self.index
+            .audit(&self.state, &header, self.state.prepare_audit(body.clone()).verify())
+            .unwrap();
         self.apply(header, execution);
         body.transfers.iter().map(|(_, outcome)| *outcome).collect()
     }
 
     pub fn apply(&mut self, header: Header, execution: Execution) {
         let body = execution.body.clone();
+        let logged = execution.logged.clone();
         self.state.apply(execution);
+        assert_eq!(self.state.logged_by(header.height, &body), *logged);
+        self.index.add(header.height, &logged);
+        self.log.extend(&*logged);
         assert_eq!(self.state.root(), header.state);
         self.history.push(header.hash());
         self.blocks.push((header, body));

@@ -20,7 +20,10 @@ pub fn restore(bank: &Bank, frozen: Frozen) -> State {
 
 /// A bank with keys of two suites, and references both held and released.
 fn small_bank() -> Bank {
-    let mut bank = Bank::new(2);
+    with_some_history(Bank::new(2))
+}
+
+fn with_some_history(mut bank: Bank) -> Bank {
     bank.commit(&[bank.transfer(0, 1, open(&signer_of(Suite::LATTICE, 9), 1))]);
     bank.idle(WINDOW);
     bank.commit(&[bank.transfer(0, 2, pay(1, 1)), bank.transfer(1, 2, pay(0, 2))]);
@@ -36,8 +39,22 @@ fn alterations(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
 }
 
 #[test]
+fn a_manifest_cannot_give_the_logs_root_in_place_of_its_peaks() {
+    let mut bank = Bank::of_version_5(funded(2));
+    bank.commit(&[1, 2, 3].map(|number| bank.transfer(0, number, pay(1, 1))));
+    let (tree, manifest) =
+        (&bank.state.log().unwrap().frontier, encode(&bank.state.freeze().manifest()));
+    let peaks = encode(tree.peaks());
+    let at = manifest.windows(peaks.len()).position(|some| some == peaks).unwrap();
+    let forged =
+        [&manifest[..at], &encode(&vec![tree.root()]), &manifest[at + peaks.len()..]].concat();
+    let checked = decode::<Manifest>(&forged).unwrap().check(&bank.genesis, bank.tip());
+    assert_eq!(checked, Err(SnapshotError::Manifest));
+}
+
+#[test]
 fn no_field_of_a_manifest_can_be_altered() {
-    for bank in [Bank::new(2), small_bank()] {
+    for bank in [Bank::new(2), small_bank(), with_some_history(Bank::of_version_5(funded(2)))] {
         let accepts = |bytes: &[u8]| {
             decode(bytes).is_ok_and(|read| Restore::new(&bank.genesis, read, bank.tip()).is_ok())
         };
