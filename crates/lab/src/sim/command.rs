@@ -15,7 +15,7 @@ use keyturn_crypto::ProtocolVersion;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::versions::Version4;
+use super::versions::{Orders5, Version4};
 use super::{Finding, Inclusion, Promise, Schemes, Seed, Simulation, Trace};
 
 /// The most violations that a report lists.
@@ -53,6 +53,7 @@ pub struct Run {
     pub claimed_seats: u64,
     pub claimed_accounts: u64,
     pub version_4: Version4,
+    pub orders_5: Orders5,
     pub trial: Trial,
     /// Depends on the time and order of every event, and on the chain.
     pub fingerprint: u64,
@@ -111,6 +112,7 @@ pub struct Summary {
     pub claimed_seats: u64,
     pub claimed_accounts: u64,
     pub version_4: Version4,
+    pub orders_5: Orders5,
     pub blocks: u64,
     pub handovers: u64,
     pub acknowledged: u64,
@@ -164,6 +166,7 @@ impl Run {
             claimed_accounts: actions.filter(|it| matches!(it, Action::Claim { .. })).count()
                 as u64,
             version_4: Version4::of(&world),
+            orders_5: Orders5::of(&world),
             blocks: world.judge.height().0,
             handovers: world.judge.committee().number.into(),
             acknowledged: world.clients.acknowledged.len() as u64,
@@ -227,6 +230,7 @@ impl Summary {
         self.claimed_seats += run.claimed_seats;
         self.claimed_accounts += run.claimed_accounts;
         self.version_4.add(run.version_4);
+        self.orders_5.add(run.orders_5);
         self.blocks += run.blocks;
         self.handovers += run.handovers;
         self.acknowledged += run.acknowledged;
@@ -266,6 +270,7 @@ impl std::fmt::Display for Summary {
         let Self { claimed_seats, claimed_accounts, .. } = self;
         writeln!(f, "{claimed_seats} seats and {claimed_accounts} accounts came back by a grant.")?;
         writeln!(f, "{}", self.version_4)?;
+        writeln!(f, "{}", self.orders_5)?;
         let Self { blocks, handovers, acknowledged, simulated_seconds, fingerprint, .. } = self;
         writeln!(
             f,

@@ -3,10 +3,11 @@
 //! These draws come from streams of their own, so they change nothing else that a seed decides
 //! before it starts.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
-use keyturn_chain::Height;
 use keyturn_chain::control::ClassicalAccounts::{Closed, Frozen};
+use keyturn_chain::{Action, Height, LastingLimits, Life, Order};
 use keyturn_crypto::{ProtocolVersion, Rule, Scheme};
 use serde::Serialize;
 
@@ -55,6 +56,24 @@ impl Simulation {
                 self.keep_treasury();
             }
             self.give_forger_targets();
+            self.draw_version_5();
+        }
+    }
+
+    /// Gives most runs a gateway, and some a while with tight limits on the log.
+    fn draw_version_5(&mut self) {
+        let (goals, rng) = (&mut self.agenda.goals, &mut self.clients.rng);
+        let arrives = self.genesis.version == ProtocolVersion::V5
+            || goals.contains(&Goal::Version(ProtocolVersion::V5));
+        if arrives && rng.percent(12) {
+            let tight = LastingLimits {
+                per_second: rng.one_of([5, 12, 100]),
+                per_account: rng.one_of([6, 15]),
+            };
+            goals.extend([tight, LastingLimits::FIRST].map(Goal::LastingLimits));
+        }
+        if arrives && rng.percent(70) {
+            self.keep_gateway();
         }
     }
 
@@ -130,6 +149,52 @@ impl fmt::Display for Version4 {
             "{upgrades} went on from version 3. {policies} joint policies and {long_orders} long \
              orders got outcomes.\nThe forger signed {thefts_in_freeze} orders of frozen joint accounts, \
              and tried {vetoes} vetoes of new keys."
+        )
+    }
+}
+
+/// How much of version 5's orders some runs have met.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct Orders5 {
+    /// Runs that came to it from version 4.
+    pub raises: u64,
+    pub outcomes: BTreeMap<&'static str, u64>,
+    /// Members of committed bulks, by the reason.
+    pub dropped: BTreeMap<&'static str, u64>,
+}
+
+impl Orders5 {
+    pub(super) fn of(Simulation { judge, .. }: &Simulation) -> Self {
+        let mut heights = (1..=judge.height().0).map(Height);
+        let bodies = heights.clone().flat_map(|height| judge.block(height)).map(|(_, body)| body);
+        let orders = bodies.flat_map(|body| &body.transfers).map(|(it, _)| &it.order);
+        let count = |is_it: fn(&&Order) -> bool| orders.clone().filter(is_it).count() as u64;
+        let outcomes = [
+            ("long", count(|order| order.life == Life::Long)),
+            ("dated", count(|order| order.details.created.is_some())),
+            ("cancelled", count(|order| order.action == Action::Cancel)),
+        ];
+        let had_4 = heights.any(|it| judge.committee_at(it).version == ProtocolVersion::V4);
+        let raises = (had_4 && judge.committee().version > ProtocolVersion::V4).into();
+        Self { raises, outcomes: outcomes.into(), dropped: judge.references.dropped.clone() }
+    }
+
+    pub(super) fn add(&mut self, other: Self) {
+        self.raises += other.raises;
+        for (sums, more) in
+            [(&mut self.outcomes, other.outcomes), (&mut self.dropped, other.dropped)]
+        {
+            more.into_iter().for_each(|(kind, count)| *sums.entry(kind).or_default() += count);
+        }
+    }
+}
+
+impl fmt::Display for Orders5 {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { raises, outcomes, dropped } = self;
+        write!(
+            f,
+            "{raises} went from version 4 to 5. Outcomes under it: {outcomes:?}.\nMembers dropped: {dropped:?}."
         )
     }
 }

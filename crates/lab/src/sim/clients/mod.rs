@@ -3,6 +3,7 @@
 //! They keep the one rule that protects a payer, on the last valid height, and are otherwise as
 //! awkward as can be: they put one payment in many bulks, also after it has its outcome.
 
+mod gateway;
 mod holders;
 mod owners;
 mod treasury;
@@ -13,12 +14,13 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use keyturn_api::{ErrorCode, LogProofs, Progress, Receipts};
-use keyturn_chain::{AccountId, Action, Height, Order, Outcome, Reference, Transfer};
+use keyturn_chain::{AccountId, Action, Fate, Height, Order, Outcome, Reference, Transfer};
 use keyturn_crypto::{Keys, ProtocolVersion, Suite};
 use keyturn_ledger::Bundle;
 use keyturn_protocol::Input;
 use keyturn_storage::{ChainReader, Extent, Proofs};
 
+use self::gateway::Gateway;
 use self::owners::{Person, sole};
 use self::treasury::{TREASURER, Treasury};
 use super::judge::{Verdict, require};
@@ -36,7 +38,7 @@ const REMEMBERED: usize = 16;
 
 pub struct Clients {
     owners: Vec<Person>,
-    /// Decides all that clients and thieves do with version 4. A run that has none of it is the same
+    /// Decides all that clients and thieves do with versions 4 and 5. A run that has none of it is the same
     /// whatever is drawn here.
     pub rng: SimRng,
     /// The chance of a new payment at each tick.
@@ -50,6 +52,7 @@ pub struct Clients {
     /// How often a thief had all the signatures that a frozen joint account needs.
     pub thefts_in_freeze: u64,
     treasury: Option<Treasury>,
+    gateway: Option<Gateway>,
     waiting: Vec<Payment>,
     answered: Vec<Payment>,
     /// What clients were told.
@@ -69,8 +72,8 @@ struct Payment {
     /// Whether its last attempt went singly to an honest node, with all the time that it has left.
     /// If not, the next does: nothing is promised to a client that only tries liars.
     had_fair_chance: bool,
-    /// The last height at which its sender was frozen, so that the rules dropped it.
-    frozen_at: Option<Height>,
+    /// The last height at which its sender was [held up](Simulation::is_held_up).
+    held_up_at: Option<Height>,
 }
 
 impl Clients {
@@ -84,6 +87,7 @@ impl Clients {
             joint_percent: 0,
             thefts_in_freeze: 0,
             treasury: None,
+            gateway: None,
             waiting: Vec::new(),
             answered: Vec::new(),
             acknowledged: Vec::new(),
@@ -93,6 +97,11 @@ impl Clients {
 
     pub fn are_done(&self) -> bool {
         self.waiting.is_empty() && self.treasury.as_ref().is_none_or(|it| !it.is_waiting)
+    }
+
+    /// Whether different payments were signed with `reference`.
+    fn is_contested(&self, reference: Reference) -> bool {
+        self.gateway.as_ref().is_some_and(|gateway| gateway.contested.contains(&reference))
     }
 
     pub fn first_keys(&self, account: &AccountId) -> Option<Keys> {
@@ -153,7 +162,7 @@ impl Simulation {
             retry_at: self.now + PATIENCE,
             retry_height: first_signed + PATIENCE_BLOCKS,
             had_fair_chance: false,
-            frozen_at: self.is_frozen(&sender).then_some(first_signed),
+            held_up_at: self.is_held_up(&sender).then_some(first_signed),
         }
     }
 
@@ -168,11 +177,12 @@ impl Simulation {
             self.pay_at(machine);
         }
         self.tend_treasury();
+        self.tend_gateway();
         let (now, height) = (self.now, self.judge.height());
         for index in 0..self.clients.waiting.len() {
-            if self.is_frozen(&self.clients.waiting[index].order.sender) {
+            if self.is_held_up(&self.clients.waiting[index].order.sender) {
                 let payment = &mut self.clients.waiting[index];
-                (payment.frozen_at, payment.had_fair_chance) = (Some(height), false);
+                (payment.held_up_at, payment.had_fair_chance) = (Some(height), false);
             }
         }
         let is_due = |it: &Payment| now >= it.retry_at || height >= it.retry_height;
@@ -190,12 +200,12 @@ impl Simulation {
         let outcome = self.judge.books.outcome_of(&payment.order.reference);
         if self.judge.height() >= last_chance {
             // After a thaw it takes one wait until the next attempt, and one for that to commit.
-            let was_frozen =
-                payment.frozen_at.is_some_and(|at| at + 2 * PATIENCE_BLOCKS > last_chance);
+            let was_held_up =
+                payment.held_up_at.is_some_and(|at| at + 2 * PATIENCE_BLOCKS > last_chance);
             // Owners also make claims that no grant in force covers.
             let is_claim = matches!(payment.order.action, Action::Claim { .. });
             let is_too_new = payment.order.since() > self.judge.committee().version;
-            let is_lost = outcome.is_none() && !was_frozen && !is_claim && !is_too_new;
+            let is_lost = outcome.is_none() && !was_held_up && !is_claim && !is_too_new;
             self.clients.expired.extend(is_lost.then_some(payment.first_signed));
             return false;
         }
@@ -293,7 +303,10 @@ impl Simulation {
                 let holds = |(it, _): &(Transfer, _)| it.order.id() == order.id();
                 let is_false = error.code == ErrorCode::Expired
                     && block.is_some_and(|(_, body)| body.transfers.iter().any(holds));
-                require!(!is_false, ExactlyOnce, "m{machine} calls {} expired", order.reference)
+                require!(!is_false, ExactlyOnce, "m{machine} calls {} expired", order.reference)?;
+                let is_true =
+                    error.code != ErrorCode::TooOld || self.judge.references.is_too_old(&order);
+                require!(is_true, ExactlyOnce, "m{machine} calls {} too old", order.reference)
             }),
         };
         self.check(verdict);
@@ -317,7 +330,9 @@ impl Simulation {
             let receipt = inclusion.receipt(&own, &header, &contents);
             let reference = own.order.reference;
             let is_valid = receipt.check_inclusion().is_ok()
-                && receipt.transfer.order.is_same_payment(&own.order);
+                && receipt.transfer.order.reference == reference
+                && (receipt.transfer.order.is_same_payment(&own.order)
+                    || self.clients.is_contested(reference));
             require!(is_valid, Durability, "the receipt of {reference} does not prove it")?;
             if own.order.sender == self.clients.owners[TREASURER].account {
                 self.clients.treasury.iter_mut().for_each(|it| it.note_receipt(&receipt));
@@ -332,7 +347,10 @@ impl Simulation {
         self.judge.agrees(header.height, header.hash())?;
         for (member, inclusion) in inclusions {
             let (order, proof) = (transfer.order.member(member as usize), inclusion.proof(&sender));
-            let is_valid = proof.check(&header).is_ok() && proof.entry.is_of(&order);
+            let is_valid = proof.check(&header).is_ok()
+                && proof.fate_of(&order).is_some_and(|fate| {
+                    matches!(fate, Fate::Own(_)) || self.clients.is_contested(order.reference)
+                });
             require!(
                 is_valid,
                 Durability,

@@ -1,7 +1,9 @@
 //! The accounts' owners: what they decide to do, and how they sign it.
 
 use keyturn_chain::control::{ClassicalAccounts, Grant, Holder};
-use keyturn_chain::{AccountId, Action, Amount, Order, Reference, Rekeying, Transfer};
+use keyturn_chain::{
+    AccountId, AccountKind, Action, Amount, LastingLimits, Order, Reference, Rekeying, Transfer,
+};
 use keyturn_crypto::{Keyring, Keys, Owner, SecretKey, Signer, Suite};
 
 use super::treasury::TREASURER;
@@ -15,14 +17,24 @@ const MAX_OWNERS: usize = 9;
 /// Whoever is behind an account. All the holders of a joint one count as one person.
 pub struct Person {
     pub account: AccountId,
+    kind: AccountKind,
     pub first_keys: Owner,
     /// Every key that it has ever made.
     keyring: Keyring,
 }
 
 impl Person {
-    pub fn new((first_keys, secrets): NewKeys) -> Self {
-        Self { account: AccountId::of_owner(&first_keys), first_keys, keyring: Keyring(secrets) }
+    pub fn new(keys: NewKeys) -> Self {
+        Self::of_kind(AccountKind::Lasting, keys)
+    }
+
+    pub fn of_kind(kind: AccountKind, (first_keys, secrets): NewKeys) -> Self {
+        Self {
+            account: AccountId::of_kind(kind, &first_keys),
+            kind,
+            first_keys,
+            keyring: Keyring(secrets),
+        }
     }
 
     pub fn signer(&self, holder: &Keys) -> Signer {
@@ -48,10 +60,21 @@ impl Simulation {
             && self.judge.books.keys_of(account).is_some_and(is_classical)
     }
 
-    /// An owner whose account is open. It is seldom the treasurer, whose long orders that would void.
+    /// Whether a freeze or tight limits on the log may drop what `account` sends.
+    pub(super) fn is_held_up(&self, account: &AccountId) -> bool {
+        self.is_frozen(account)
+            || self.judge.state.governance().lasting_limits() != LastingLimits::FIRST
+    }
+
+    /// An owner whose lasting account is open. It is seldom the treasurer, whose long orders that would void.
     pub(super) fn draw_owner(&mut self) -> usize {
         let is_left_alone = self.clients.treasury.is_some() && self.clients.rng.percent(85);
-        let owners = self.clients.owners.iter().enumerate();
+        let owners = self
+            .clients
+            .owners
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.kind == AccountKind::Lasting);
         let owners = owners.filter(|(owner, _)| !(is_left_alone && *owner == TREASURER));
         let open = owners.filter(|(_, it)| self.judge.books.keys_of(&it.account).is_some());
         self.rng.choose(open).expect("the first accounts are open").0

@@ -3,16 +3,18 @@
 //! Its wallet never asks the judge whether an invoice is paid. It is restored from old backups, is
 //! shown stale proofs, and signs an invoice again whenever its record lacks it. What it has signed is
 //! sent late, out of order and for ever. So only the rules keep an invoice from being paid twice.
+//!
+//! Under protocol version 5 its record ends with the frozen one, so it signs later invoices for ever.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use keyturn_chain::{
-    AccountId, Amount, Height, Order, Payment, Receipt, Reference, SentOrder, Transfer,
+    AccountId, Amount, Height, Life, Order, Payment, Receipt, Reference, SentOrder, Transfer,
 };
-use keyturn_crypto::{Hash, ProtocolVersion, Rule};
+use keyturn_crypto::{Hash, Owner, ProtocolVersion, Rule};
 
 use crate::sim::Simulation;
-use crate::sim::judge::require;
+use crate::sim::judge::{Judge, require};
 use crate::sim::setup::ACCOUNTS;
 use crate::sim::world::trace;
 
@@ -28,7 +30,10 @@ pub struct Treasury {
     backups: Vec<Record>,
     /// The last height at which a node proved the account, and the hash of its sent record there.
     proved: (Height, Hash),
-    signed: VecDeque<Transfer>,
+    /// The first height of protocol version 5, once such a proof has shown it.
+    lasting_since: Option<Height>,
+    /// With the keys that have signed.
+    signed: VecDeque<(Transfer, Owner)>,
     /// The holders take until this height to sign a row, and the wallet waits for them.
     signing_until: Height,
     /// The height at which the order whose turn it is was last sent.
@@ -70,7 +75,11 @@ impl Simulation {
     pub(super) fn tend_treasury(&mut self) {
         let Some(mut treasury) = self.clients.treasury.take() else { return };
         let (height, is_busy) = (self.judge.height(), self.clients.percent > 0);
-        let next = treasury.signed.iter().find(|it| self.has_its_turn(&it.order)).cloned();
+        let next = treasury
+            .signed
+            .iter()
+            .find(|(it, keys)| self.has_its_turn(&it.order, keys))
+            .map(|(it, _)| it.clone());
         treasury.is_waiting = next.is_some();
         if height >= treasury.signing_until || !is_busy {
             if let Some(next) = next.filter(|_| height > treasury.sent_at) {
@@ -79,7 +88,7 @@ impl Simulation {
             }
             if is_busy && self.clients.rng.percent(4) {
                 let old = self.clients.rng.choose(&treasury.signed).cloned();
-                old.into_iter().for_each(|old| self.send_to_any(old));
+                old.into_iter().for_each(|(old, _)| self.send_to_any(old));
             }
             if is_busy && self.clients.rng.percent(if treasury.is_waiting { 3 } else { 12 }) {
                 self.pay_invoices(&mut treasury);
@@ -88,25 +97,39 @@ impl Simulation {
         self.clients.treasury = Some(treasury);
     }
 
-    /// Whether `order` is long, and the next block must take it.
-    fn has_its_turn(&self, order: &Order) -> bool {
-        order.after() == Some(&self.judge.sent.hash_of(&order.sender))
-            && order.last_valid > self.judge.height()
-            && self.judge.committee().version == ProtocolVersion::V4
-            && !self.is_frozen(&order.sender)
+    /// Whether `order`, which `keys` have signed, is long and must get an outcome.
+    fn has_its_turn(&self, order: &Order, keys: &Owner) -> bool {
+        let Judge { books, sent, .. } = &self.judge;
+        let is_due = match &order.life {
+            Life::Window => false,
+            Life::After(hash) => {
+                self.judge.committee().version == ProtocolVersion::V4
+                    && **hash == sent.hash_of(&order.sender)
+            }
+            Life::Long => {
+                order.references().any(|it| books.outcome_of(&it).is_none())
+                    && books.keys_of(&order.sender) == Some(keys)
+            }
+        };
+        is_due && order.last_valid > self.judge.height() && !self.is_frozen(&order.sender)
     }
 
-    fn send_to_any(&mut self, transfer: Transfer) {
+    pub(super) fn send_to_any(&mut self, transfer: Transfer) {
         let serving = self.serving();
         if let Some(machine) = self.clients.rng.choose(serving) {
-            trace!(self, Messages, "m{machine} is given the treasury's {:?}", transfer.order);
-            self.hand_in(machine, transfer, !self.machines[machine].is_honest());
+            trace!(self, Messages, "m{machine} is given {:?}", transfer.order);
+            // A node that is behind would offer a repeat too.
+            let is_stale = self.process(machine).is_some_and(|it| {
+                self.judge.committee_at(it.height).version.has(Rule::LastingReferences)
+            }) && self.clients.rng.percent(20);
+            self.hand_in(machine, transfer, is_stale || !self.machines[machine].is_honest());
         }
     }
 
     fn pay_invoices(&mut self, treasury: &mut Treasury) {
         let (sender, window) = (self.clients.owners[TREASURER].account, self.genesis.window_blocks);
-        if self.clients.rng.percent(85) && self.judge.state.log().is_none() {
+        let keys = self.judge.books.keys_of(&sender).expect("genesis has the account").clone();
+        if self.clients.rng.percent(85) {
             self.prove(sender, treasury);
         }
         let rng = &mut self.clients.rng;
@@ -115,7 +138,8 @@ impl Simulation {
             let backup = rng.choose(&treasury.backups).filter(|_| rng.percent(70));
             treasury.record = backup.cloned().unwrap_or_default();
         }
-        if !self.complete(sender, &mut treasury.record, treasury.proved) {
+        let through = treasury.lasting_since.map_or(treasury.proved.0, |since| since.back(1));
+        if !self.complete(sender, &mut treasury.record, (through, treasury.proved.1)) {
             return;
         }
         treasury.backups.push(treasury.record.clone());
@@ -137,7 +161,7 @@ impl Simulation {
             let last_valid = proved + rng.number(1..=window);
             for invoice in unpaid.into_iter().take(2) {
                 let transfer = self.sign_order(TREASURER, invoice.order(sender, last_valid));
-                treasury.signed.push_back(transfer.clone());
+                treasury.signed.push_back((transfer.clone(), keys.clone()));
                 self.send_to_any(transfer);
             }
         } else {
@@ -152,8 +176,11 @@ impl Simulation {
                 let action = self.rekeying(TREASURER, reference, keys);
                 row.push(Order::new(sender, reference, last_valid, action));
             }
-            for order in Order::in_a_row(hash, row) {
-                treasury.signed.push_back(self.sign_order(TREASURER, order));
+            for mut order in Order::in_a_row(hash, row) {
+                if treasury.lasting_since.is_some() {
+                    order.life = Life::Long;
+                }
+                treasury.signed.push_back((self.sign_order(TREASURER, order), keys.clone()));
             }
         }
         treasury.signed.drain(..treasury.signed.len().saturating_sub(KEPT_ORDERS));
@@ -164,6 +191,7 @@ impl Simulation {
         let proof = self.judge.state.prove_account(&account).expect("genesis has the account");
         let (height, is_valid) = (header.height, proof.check(header).is_ok());
         treasury.proved = (height, proof.account.sent().hash);
+        treasury.lasting_since = proof.state.log.map(|log| log.since);
         self.check(require!(is_valid, Money, "the proof of {account} at {height} does not hold"));
     }
 

@@ -11,6 +11,7 @@ mod handover;
 mod holders;
 mod inclusion;
 mod money;
+mod references;
 mod seats;
 mod sent;
 mod waste;
@@ -20,7 +21,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keyturn_chain::control::Control;
-use keyturn_chain::{Amount, Body, Certificate, Committee, Genesis, Header, Height, Schedule};
+use keyturn_chain::{
+    AccountId, Amount, Body, Certificate, Committee, Genesis, Header, Height, Schedule,
+};
 use keyturn_crypto::{Hash, Keys, ProtocolVersion};
 use keyturn_ledger::{MemoryIndex, State};
 use keyturn_protocol::{Event, Tip};
@@ -32,6 +35,7 @@ pub use self::findings::{Finding, Promise, Verdict};
 use self::handover::Mandates;
 pub use self::inclusion::{Accepted, Inclusion};
 pub use self::money::{Books, is_classical};
+use self::references::References;
 pub use self::seats::{SeatBook, Signatory};
 use self::sent::SentRecords;
 pub use self::weights::{is_quorum, is_under_a_third, weight_where};
@@ -59,6 +63,7 @@ pub struct Judge {
     pub books: Books,
     pub sent: SentRecords,
     pub seats: SeatBook,
+    pub references: References,
     pub counts: Counts,
     /// How many signed messages the replicas have had verified.
     pub checks: usize,
@@ -91,6 +96,7 @@ impl Judge {
         state: State,
         funds: impl Iterator<Item = (Keys, Amount)>,
     ) -> Self {
+        let funds = Vec::from_iter(funds);
         Self {
             first_schedule: Schedule::new(genesis).expect("the setup makes a valid genesis"),
             blocks: Vec::new(),
@@ -98,7 +104,8 @@ impl Judge {
             committees: vec![Arc::new(genesis.committee())],
             state,
             index: MemoryIndex::default(),
-            books: Books::new(funds),
+            references: References::new(genesis, funds.iter().map(|(keys, _)| AccountId::of(keys))),
+            books: Books::new(funds.into_iter()),
             sent: SentRecords::new(genesis.window_blocks),
             seats: SeatBook::default(),
             counts: Counts::default(),
@@ -191,6 +198,7 @@ impl Judge {
         let has_rules = version >= ProtocolVersion::V3;
         let rules = has_rules.then(|| self.state.governance().account_rules());
         self.books.enter(height, body, rules)?;
+        self.references.enter(&self.state, &self.books, body, &signed)?;
         let leader = self.state.leaders().of(header.round);
         self.replay(header, body)?;
         self.check_inclusion(leader)
@@ -214,6 +222,7 @@ impl Judge {
             self.committees.push(new);
         }
         self.sent.agree_with(&self.state, body)?;
+        self.references.agree_with(&self.state)?;
         self.books.agree_with(&self.state)
     }
 

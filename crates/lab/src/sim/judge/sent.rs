@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keyturn_chain::{AccountId, Body, Height, Order, Sent, Transfer};
+use keyturn_chain::{AccountId, Body, Height, Life, Order, Sent, Transfer};
 use keyturn_crypto::{Domain, Hash, ProtocolVersion};
 use keyturn_ledger::State;
 
@@ -41,7 +41,8 @@ impl SentRecords {
         let mut senders = BTreeSet::new();
         for order in signed.iter().map(|it| &it.order) {
             let (Order { sender, reference, last_valid, .. }, after) = (order, order.after());
-            let life = self.window_blocks * if after.is_some() { LONG_WINDOWS } else { 1 };
+            let life =
+                self.window_blocks * if order.life == Life::Window { 1 } else { LONG_WINDOWS };
             let is_near = *last_valid <= height + life;
             require!(is_near, ExactlyOnce, "{reference} is valid for too long after {height}")?;
             let has_turn = senders.insert(sender) && version == ProtocolVersion::V4;
@@ -77,9 +78,9 @@ impl SentRecords {
 }
 
 /// The id of an order as a block lists it, which is without a proof.
-fn id_of(order: &Order) -> [u8; 32] {
+pub fn id_of(order: &Order) -> [u8; 32] {
     let Hash(mut id) = Hash::of(Domain::new("keyturn/1/transfer-id"), order);
     id[..8].copy_from_slice(&order.last_valid.0.to_be_bytes());
-    id[0] |= u8::from(order.after().is_some()) << 7;
+    id[0] |= u8::from(order.life != Life::Window) << 7;
     id
 }

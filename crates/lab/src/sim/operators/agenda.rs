@@ -7,7 +7,9 @@ use keyturn_chain::control::{
     Applicant, Author, Change, ClassicalAccounts, Control, Grant, Grants, Holder, Membership,
     Parameter, Proposal, Replacement, Request, Ruling, Share,
 };
-use keyturn_chain::{Committee, Epochs, Height, Member, Roster, ValidatorId, Weight};
+use keyturn_chain::{
+    Committee, Epochs, Height, LastingLimits, Member, Roster, ValidatorId, Weight,
+};
 use keyturn_crypto::{Hash, Keyring, Owner, ProtocolVersion, Rule, SecretKey, Signer, Suite};
 
 use crate::sim::judge::is_under_a_third;
@@ -23,6 +25,7 @@ pub enum Goal {
     /// Some change of the block settings or of who may open accounts.
     Parameters,
     ClassicalAccounts(ClassicalAccounts),
+    LastingLimits(LastingLimits),
     /// New keys for every validator that has none, and for every classical account.
     Grants,
     Version(ProtocolVersion),
@@ -214,6 +217,16 @@ impl Simulation {
                 if parameters.is_some_and(|it| it.accounts.classical != rule) =>
             {
                 self.propose(Change::Parameters(vec![Parameter::ClassicalAccounts(rule)]), None);
+            }
+            Goal::LastingLimits(limits @ LastingLimits { per_second, per_account })
+                if self.judge.committee().version >= ProtocolVersion::V5
+                    && self.judge.state.governance().lasting_limits() != limits =>
+            {
+                let both = [
+                    Parameter::LastingPerSecond(per_second),
+                    Parameter::LastingPerAccount(per_account),
+                ];
+                self.propose(Change::Parameters(both.into()), None);
             }
             Goal::Grants
                 if parameters.is_some()
