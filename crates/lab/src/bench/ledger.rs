@@ -119,7 +119,9 @@ fn first_state(
     let founder = Founder::sign("bench", "bench".to_owned(), Weight(1), &accounts.signer(0));
     let genesis = Genesis::new("bench".to_owned(), 0, vec![founder], allocation(funded())?);
     let max_block_bytes = *BlockSettings::MAX_BLOCK_BYTES.end();
-    let genesis = Genesis { version, max_block_bytes, ..genesis };
+    // The slowest pace gives a block the most room in the log.
+    let block_ms = *BlockSettings::BLOCK_MS.end();
+    let genesis = Genesis { version, block_ms, max_block_bytes, ..genesis };
     genesis.check()?;
     let state = State::genesis(&genesis, funded())?;
     Ok((genesis, state, funded().map(|(keys, _)| AccountId::of(&keys)).collect()))
