@@ -1,7 +1,7 @@
 //! What the protocol version and the proposals in force ask of a block's transfers.
 
 use keyturn_chain::control::{AccountRules, ClassicalAccounts};
-use keyturn_chain::{AccountId, Action, Floor, Height, LastingLimits, Order, Standing, Transfer};
+use keyturn_chain::{AccountId, Action, Floor, Height, Order, Standing, Transfer};
 use keyturn_crypto::{Owner, ProtocolVersion, Rule, Suite};
 
 use crate::accounts::AccountKeys;
@@ -84,7 +84,8 @@ impl<'a> Rules<'a> {
         } else {
             (usize::MAX, usize::MAX)
         };
-        let (limits, block_ms) = (LastingLimits::FIRST, governance.block_settings().block_ms);
+        let (limits, block_ms) =
+            (governance.lasting_limits(), governance.block_settings().block_ms);
         let (max_logged, max_logged_by_account) = if version.has(Rule::LastingReferences) {
             (limits.per_block(block_ms), limits.per_account)
         } else {
