@@ -89,6 +89,18 @@ impl Order {
         Self { action, life: self.life.clone(), details: self.details.clone(), ..*self }
     }
 
+    /// The receiver and the amount of the member at `index`, if that is a payment. This copies no order.
+    #[inline]
+    pub fn pays(&self, index: usize) -> Option<(&AccountId, Amount)> {
+        match (index, &self.action) {
+            (0, Action::Pay { receiver, amount } | Action::Bulk { receiver, amount, .. }) => {
+                Some((receiver, *amount))
+            }
+            (0, _) => None,
+            _ => self.rest().get(index - 1).map(|payment| (&payment.receiver, payment.amount)),
+        }
+    }
+
     /// The reference of each member.
     #[inline]
     pub fn references(&self) -> impl Iterator<Item = Reference> + Clone {

@@ -66,23 +66,40 @@ impl Entry {
         (transfer, order): (TransferId, &Order),
         outcome: Outcome,
     ) -> impl Iterator<Item = (AccountId, Self)> + use<> {
+        let sent = Self::of_sender(height, position, (transfer, order), outcome);
+        let received = sent.of_receiver(order.sender).map(|entry| (sent.counterparty, entry));
+        std::iter::once((order.sender, sent)).chain(received)
+    }
+
+    /// The first of [`Self::of_transfer`].
+    #[inline]
+    pub fn of_sender(
+        height: Height,
+        position: u32,
+        (transfer, order): (TransferId, &Order),
+        outcome: Outcome,
+    ) -> Self {
         let (role, counterparty, amount) = order.effect();
-        let (reference, balance) = (order.reference, Amount(0));
-        let sent = Self {
+        let (reference, details, balance) = (order.reference, order.details.clone(), Amount(0));
+        Self {
             height,
             position,
             transfer,
             reference,
-            details: order.details.clone(),
+            details,
             role,
             counterparty,
             amount,
             outcome,
             balance,
-        };
-        let received = Self { role: Role::Receiver, counterparty: order.sender, ..sent.clone() };
-        let count = 1 + usize::from(outcome == Outcome::Settled && role != Role::Rekeyer);
-        [(order.sender, sent), (counterparty, received)].into_iter().take(count)
+        }
+    }
+
+    /// The entry that goes with this one of `sender`, if money has moved.
+    #[inline]
+    pub fn of_receiver(&self, sender: AccountId) -> Option<Self> {
+        let has_moved = self.outcome == Outcome::Settled && self.role != Role::Rekeyer;
+        has_moved.then(|| Self { role: Role::Receiver, counterparty: sender, ..self.clone() })
     }
 
     /// The entries that the block at `height` gives `account`, in order.
@@ -154,6 +171,7 @@ impl Posting {
 impl Order {
     /// The sender's role, the other account, and the amount that moves if the order settles. For a
     /// bulk, they are those of its first member.
+    #[inline]
     pub fn effect(&self) -> (Role, AccountId, Amount) {
         match &self.action {
             Action::Pay { receiver, amount } | Action::Bulk { receiver, amount, .. } => {

@@ -77,9 +77,10 @@ fn post_to(
             accounts[own(slot).unwrap_or(0)].1.warm_hashes();
         }
         for (position, &Decided { member, sender, receiver, outcome }) in ours.drain(..) {
-            let transfer = (member.cleared.id, &member.order());
-            Entry::of_transfer(height, position, transfer, outcome).for_each(|(_, entry)| {
-                let slot = if entry.role == Role::Receiver { receiver } else { sender };
+            let order = member.order();
+            let sent = Entry::of_sender(height, position, (member.cleared.id, &order), outcome);
+            let received = sent.of_receiver(order.sender);
+            let mut post = |slot, mut entry: Entry| {
                 let Some(slot) = own(slot) else { return };
                 if let Some(orders) = &mut orders {
                     let sent = accounts[slot].1.start_sent();
@@ -98,9 +99,14 @@ fn post_to(
                 posting.balance = Amount(balance.expect("settlement has checked the funds"));
                 posting.entries += 1;
                 if hashes_entries {
-                    entries.push(slot, Entry { balance: posting.balance, ..entry }, accounts);
+                    entry.balance = posting.balance;
+                    entries.push(slot, entry, accounts);
                 }
-            });
+            };
+            post(sender, sent);
+            if let Some(received) = received {
+                post(receiver, received);
+            }
         }
     }
     entries.finish(accounts);

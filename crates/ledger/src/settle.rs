@@ -63,6 +63,11 @@ impl Member<'_> {
     pub fn order(&self) -> Order {
         self.whole.member(self.index as usize)
     }
+
+    #[inline]
+    fn pays(&self) -> Option<(&AccountId, Amount)> {
+        self.whole.pays(self.index as usize)
+    }
 }
 
 /// A member's outcome, and the slots of its accounts.
@@ -133,8 +138,8 @@ impl State {
                 std::hint::black_box((touched.id(slot).0[0], touched.id(slot).0[31]));
             });
             for (slots, member) in slots.iter_mut().zip(some) {
-                let receiver = member.order().payment().map(|payment| payment.receiver);
-                slots.receiver = slots.receiver.filter(|&slot| Some(*touched.id(slot)) == receiver);
+                let receiver = member.pays().map(|(receiver, _)| receiver);
+                slots.receiver = slots.receiver.filter(|&slot| Some(touched.id(slot)) == receiver);
             }
             slots
         });
@@ -198,14 +203,14 @@ impl<'a> Settlement<'a> {
 
     #[inline]
     fn settle(&mut self, member: Member<'a>, slots: Slots, first_claimant: u32) -> Option<Outcome> {
-        let order = &member.order();
+        let order = member.whole;
         if (order.after().is_some() && !self.takes_long(member, slots))
             || !self.has_room_for(order, member.cleared, slots)
             || std::mem::replace(&mut self.is_used[first_claimant as usize], true)
         {
             return None;
         }
-        let (sender, paid) = (slots.sender, self.decide(order, member.cleared, slots));
+        let (sender, paid) = (slots.sender, self.decide(member, slots));
         if member.cleared.log_room.is_some() {
             self.touched.tallies[sender as usize].undated += 1;
             self.undated += 1;
@@ -256,20 +261,21 @@ impl<'a> Settlement<'a> {
     #[inline]
     fn decide(
         &mut self,
-        order: &Order,
-        member: &Cleared,
+        member: Member<'_>,
         slots: Slots,
     ) -> Result<Option<(u32, Amount)>, Reason> {
         let sender = slots.sender as usize;
         let require = |holds: bool, reason| holds.then_some(()).ok_or(reason);
         let balance = self.touched.tallies[sender].balance;
+        let Member { whole: order, cleared, .. } = member;
         match &order.action {
-            Action::Pay { receiver, amount } => {
+            Action::Pay { .. } | Action::Bulk { .. } => {
+                let (receiver, amount) = member.pays().expect("each of their members is a payment");
                 require(amount.0 > 0, Reason::ZeroAmount)?;
                 let receiver = slots.receiver.or_else(|| self.find(receiver));
                 let receiver = receiver.ok_or(Reason::UnknownReceiver)?;
-                require(*amount <= balance, Reason::InsufficientFunds)?;
-                Ok(Some((receiver, *amount)))
+                require(amount <= balance, Reason::InsufficientFunds)?;
+                Ok(Some((receiver, amount)))
             }
             Action::Open { keys, amount, kind } => {
                 require(self.rules.lets_open(&order.sender), Reason::NotAnOpener)?;
@@ -277,7 +283,7 @@ impl<'a> Settlement<'a> {
                 require(self.rules.is_open_to(keys.suite()), Reason::ClassicalClosed)?;
                 let exists = self.before.number(&id).is_some() || self.opened.contains_key(&id);
                 require(!exists, Reason::AccountExists)?;
-                let (opener, accounts) = (member.held.sender, self.count());
+                let (opener, accounts) = (cleared.held.sender, self.count());
                 require(self.rules.has_room_after(accounts), Reason::TooManyAccounts)?;
                 require(self.quotas.allows(opener, accounts), Reason::NoQuota)?;
                 require(*amount <= balance, Reason::InsufficientFunds)?;
@@ -286,7 +292,7 @@ impl<'a> Settlement<'a> {
             }
             Action::Rekey { keys, .. } => {
                 let keys = self.usable(keys)?;
-                require(member.proved, Reason::BadProof)?;
+                require(cleared.proved, Reason::BadProof)?;
                 let present = &mut self.touched.records[sender].1.keys;
                 require(
                     self.rules.allows_rekey(present.suite(), keys.suite()),
@@ -298,11 +304,10 @@ impl<'a> Settlement<'a> {
             Action::Claim { keys, .. } => {
                 let (_, record) = &mut self.touched.records[sender];
                 record.keys = AccountKeys::new(keys).expect("the gate lets no empty keys through");
-                self.claimed.insert(member.held.sender);
+                self.claimed.insert(cleared.held.sender);
                 Ok(None)
             }
             Action::Cancel => Err(Reason::Cancelled),
-            Action::Bulk { .. } => unreachable!("a bulk comes here as its members"),
         }
     }
 
