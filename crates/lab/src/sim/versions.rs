@@ -63,14 +63,16 @@ impl Simulation {
     /// Gives most runs a gateway, and some a while with tight limits on the log.
     fn draw_version_5(&mut self) {
         let (goals, rng) = (&mut self.agenda.goals, &mut self.clients.rng);
-        let arrives = self.genesis.version == ProtocolVersion::V5
-            || goals.contains(&Goal::Version(ProtocolVersion::V5));
+        let raise = goals.iter().position(|goal| *goal == Goal::Version(ProtocolVersion::V5));
+        let arrives = raise.is_some() || self.genesis.version == ProtocolVersion::V5;
         if arrives && rng.percent(12) {
             let tight = LastingLimits {
-                per_second: rng.one_of([5, 12, 100]),
-                per_account: rng.one_of([6, 15]),
+                per_second: rng.one_of([3, 9, 100]),
+                per_account: rng.one_of([3, 12]),
             };
-            goals.extend([tight, LastingLimits::FIRST].map(Goal::LastingLimits));
+            goals.insert(raise.map_or(0, |at| at + 1), Goal::LastingLimits(tight));
+            // The trial of P7 needs room in the log.
+            goals.push_back(Goal::LastingLimits(LastingLimits::FIRST));
         }
         if arrives && rng.percent(70) {
             self.keep_gateway();

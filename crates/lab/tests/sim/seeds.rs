@@ -1,5 +1,7 @@
 //! Seeded runs under every fault.
 
+use std::collections::BTreeMap;
+
 use keyturn_lab::sim::{Run, Seed, Summary, Trace};
 
 #[test]
@@ -13,6 +15,10 @@ fn a_thousand_seeds_keep_every_promise() {
     let met = summary.version_4;
     assert!(met.upgrades > 100 && met.policies > 1000 && met.long_orders > 3000, "{summary}");
     assert!(met.thefts_in_freeze > 50 && met.vetoes > 5, "{summary}");
+    let (met, fewest) =
+        (&summary.orders_5, |counts: &BTreeMap<_, u64>| counts.values().min().copied());
+    assert!(met.raises > 250 && fewest(&met.outcomes) > Some(500), "{summary}");
+    assert!(met.dropped.len() == 7 && fewest(&met.dropped) > Some(100), "{summary}");
     assert!(summary.claimed_seats > 10 && summary.claimed_accounts > 10, "{summary}");
 }
 

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::control::{Author, Change, Control, Proposal, Request};
+use keyturn_chain::control::{
+    Author, Change, Control, Notice, Proposal, Request, UnsignedNotice, Word,
+};
 use keyturn_chain::{
     AccountId, AccountKind, Action, Amount, Body, Details, Founder, Genesis, Header, Height,
     History, Life, LogEntry, Order, Outcome, Payment, Reference, Rekeying, Round, Transfer,
@@ -240,6 +242,12 @@ impl Bank {
                 &keyring,
                 ProtocolVersion::newest(),
             ));
+        }
+        if let Some(candidate) = self.state.governance().candidate().map(|it| it.hash()) {
+            let notice =
+                Notice { after: self.state.height(), word: Word::Accept { candidate, seat: None } };
+            let notice = UnsignedNotice { validator, suite: author.suite, notice };
+            self.commit_controls([notice.sign(&author.network, &author.signer)]);
         }
         activation
     }

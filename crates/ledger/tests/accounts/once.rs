@@ -64,7 +64,7 @@ fn draw(bank: &Bank, rng: &mut StdRng) -> Transfer {
     let (who, height) = (rng.random_range(0..4), bank.state.height());
     let (is_dated, members) = (DATED.contains(&who), rng.random_range(1..4));
     let payments = Vec::from_iter((0..members).map(|_| {
-        let time = bank.state.time_ms() + rng.random_range(0..40) * 250 - 8000;
+        let time = (bank.state.time_ms() + rng.random_range(0..40) * 250).saturating_sub(8000);
         let memo = Memo::new(&b"rent"[..rng.random_range(0..2)]).unwrap();
         let details =
             Details { created: (is_dated != rng.random_bool(0.05)).then_some(time), memo };
