@@ -5,7 +5,6 @@
 mod approvals;
 mod audit;
 mod claims;
-mod earlier_log;
 mod epoch;
 mod export;
 mod fault;
@@ -13,6 +12,7 @@ mod lead_in;
 mod meter;
 mod node;
 mod range;
+mod references;
 mod replay;
 mod report;
 mod source;

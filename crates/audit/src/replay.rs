@@ -9,12 +9,13 @@ use std::sync::Arc;
 use keyturn_api::Holding;
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::{Body, Epochs, Header, Height};
-use keyturn_ledger::{Audited, MemoryIndex, Mismatch, State, Unaudited};
+use keyturn_ledger::{Audited, Mismatch, State, Unaudited};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::epoch::{Epoch, blocks};
-use crate::{ApprovedChange, Backing, Claim, Failure, Fault, Meter, Source, earlier_log};
+use crate::references::References;
+use crate::{ApprovedChange, Backing, Claim, Failure, Fault, Meter, Source};
 
 /// A group ends at either limit. Three groups are in memory at once.
 const GROUP_BYTES: usize = 16 << 20;
@@ -24,7 +25,7 @@ type Group<'a, T> = Vec<(&'a Header, Result<T, Fault>)>;
 
 pub(crate) struct Replay {
     state: State,
-    references: MemoryIndex,
+    references: References,
     /// Execution has threads of its own. In one pool, its short parallel steps would each wait
     /// behind a whole group's signatures.
     pool: Arc<ThreadPool>,
@@ -50,7 +51,7 @@ impl Replay {
         let (changes, claims) = Default::default();
         let backings = Backing::standing_in(&state.governance().view()).collect();
         Ok(Self {
-            references: earlier_log::index_of(source, epochs, (&state, snapshot))?,
+            references: References::of(source, epochs, (&state, snapshot))?,
             state,
             pool,
             epochs,
@@ -107,8 +108,12 @@ impl Replay {
                 Mismatch::Pruned => Fault::missing(mismatch),
                 _ => Fault::bad(mismatch),
             };
-            let execution = audited
-                .and_then(|body| self.references.audit(&self.state, header, body).map_err(fault));
+            let execution = audited.and_then(|mut body| {
+                if let Some(query) = body.query(&self.state) {
+                    body.take_answer(self.references.answer(query)?);
+                }
+                self.state.audit(header, body).map_err(fault)
+            });
             let execution = execution.map_err(|fault| {
                 fault.of(format_args!("the body of block {}", header.height)).at(header.height)
             })?;
@@ -123,7 +128,9 @@ impl Replay {
             if self.epochs.is_last(header.height) {
                 self.due = ApprovedChange::due_after(header, &self.state.governance().view());
             }
-            self.references.add(header.height, &execution.logged);
+            self.references
+                .add(header.height, &execution.logged)
+                .map_err(|fault| fault.at(header.height))?;
             self.state.apply(execution);
             let activated = due.filter(|due| self.has_activated(due));
             self.changes

@@ -131,6 +131,15 @@ fn a_false_body_between_the_snapshot_and_a_range_fails_that_range_and_the_one_th
 }
 
 #[test]
+fn a_late_repeat_is_found_in_any_range_that_holds_it() {
+    let archive = Network::forgetting_after(30, LAST.0).export();
+    for from in [1, 9, 26] {
+        assert_eq!(verdict(&between(&archive, Transfers, from, 30)), None);
+        assert_eq!(verdict(&between(&archive, Transfers, from, LAST.0)), Some((Bad, 31)));
+    }
+}
+
+#[test]
 fn a_report_has_the_supply_and_where_it_rests() {
     let archive = Network::new(12).export();
     let report = |depth| archive.report(Options { depth, ..Options::default() });

@@ -9,8 +9,8 @@ use keyturn_chain::{
     HeaderRun, Height, History, Order, Reference, Round, Statement, ValidatorId, Vote, Weight,
     encode,
 };
-use keyturn_crypto::{Hash, Scheme, SecretKey, Signer};
-use keyturn_ledger::{Batch, Bundle, State, allocation};
+use keyturn_crypto::{Hash, ProtocolVersion, Scheme, SecretKey, Signer};
+use keyturn_ledger::{Batch, Bundle, PreVerified, State, allocation};
 use keyturn_store::Preamble;
 use tempfile::{TempDir, tempdir};
 
@@ -45,24 +45,41 @@ impl Network {
     }
 
     pub fn paying(blocks: u64, amount: u8, change: impl Fn(Height, &mut Body)) -> Self {
+        Self::of((ProtocolVersion::FIRST, u64::MAX), blocks, amount, change)
+    }
+
+    /// A network of version 5 whose quorum looks nothing up, and whose references repeat after `period` blocks.
+    pub fn forgetting_after(period: u64, blocks: u64) -> Self {
+        Self::of((ProtocolVersion::V5, period), blocks, 1, |_, _| ())
+    }
+
+    fn of(
+        (version, period): (ProtocolVersion, u64),
+        blocks: u64,
+        amount: u8,
+        change: impl Fn(Height, &mut Body),
+    ) -> Self {
         let (validator, payer) = (signer(0), signer(1));
         let accounts = [1, 2].map(|seed| (signer(seed).keys(), Amount(1000)));
         let founder = Founder::sign("test", "one".to_owned(), Weight(1), &validator);
         let allocation = allocation(accounts.clone()).unwrap();
         let genesis = Genesis::new("test".to_owned(), 0, vec![founder], allocation);
-        let genesis = Genesis { epoch_blocks: EPOCH_BLOCKS, ..genesis };
+        let genesis = Genesis { version, epoch_blocks: EPOCH_BLOCKS, window_blocks: 10, ..genesis };
         let [sender, receiver] = accounts.each_ref().map(|(keys, _)| AccountId::of(keys));
         let (network, mut state) = (genesis.hash(), State::genesis(&genesis, accounts).unwrap());
         let mut snapshots = vec![(Height::GENESIS, state.freeze().into_parts().collect())];
         let mut history = History::new(genesis.epochs(), network);
         let block = |height: Height| {
-            let reference = Reference(u128::from(height.0).to_le_bytes());
+            let reference = Reference(u128::from(height.0 % period).to_le_bytes());
             let action = Action::Pay { receiver, amount: Amount(amount.into()) };
             let order = Order::new(sender, reference, height, action);
             let bundle =
                 Bundle { transfers: vec![order.sign(&network, &payer)], controls: Vec::new() };
-            let batch = Arc::new(Batch::new(ValidatorId(0), height, bundle));
-            let execution = state.execute(Round(0), height.0, Hash::default(), &[batch.into()]);
+            let mut batch = PreVerified::from(Arc::new(Batch::new(ValidatorId(0), height, bundle)));
+            if let Some(query) = batch.query(&state) {
+                batch.take_answer(query.answer(height, vec![None]).unwrap());
+            }
+            let execution = state.execute(Round(0), height.0, Hash::default(), &[batch]);
             let mut body = Body::clone(&execution.body);
             change(height, &mut body);
             let header =
