@@ -50,6 +50,26 @@ and the second takes them.
   because a rejection would itself be an entry.
 - **Details are in the statement's entry.** The id commits to them already, but a reader could check that only by rebuilding the order, which an opening's entry does not allow.
 
+## What it costs
+
+A small program ran 60 blocks of 60 bulks of 256 payments among 200,000 accounts, on one thread of a busy machine. The figures are nanoseconds a payment in the fastest block, for each of three runs. Execution includes decoding,
+the signatures, encoding the body and applying it, and no look-up.
+
+| Build | Execution | Redo |
+|---|---|---|
+| Release 0.3, version 4 | 1,722, 1,779, 1,862 | 482, 519, 518 |
+| First try, version 4 | 2,373, 2,232, 2,347 | 1,075, 980, 925 |
+| First try, version 5 | 2,430, 2,474, 2,274 | 1,080, 1,260, 1,024 |
+| No copies of a bulk's members in settlement, version 4 | 1,947, 1,953, 3,022 | 918, 926, 1,545 |
+| The same, version 5 | 1,973, 2,010, 1,988 | 944, 956, 929 |
+
+The guess was that the log's tree would be the cost. It only replaces the hashing of the sent record. The loss came from `Details`, which made an order and an entry larger and no longer plain copies, and so it hit version 4 alike.
+Settlement built each member's order twice more than it had to. About a tenth is still lost. `Details` takes 32 bytes and could take 16.
+
+**One settlement for redo too.** A redo used to write a body's postings, and had its own copy of the rules for keys, quotas and sent records. Version 5 would have added the floor, the counts and the log to that copy. It now settles
+the body by the ordinary rules and compares the outcomes and postings, and leaves out only the hashing of entries and trees. That nearly doubles its time, to half of an execution's. The rule for a busy node's snapshots, in
+`executor/snapshots.rs`, still assumes a third.
+
 ## What comes next, and where it goes
 
 | Feature | Addition |
