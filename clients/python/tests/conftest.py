@@ -12,8 +12,9 @@ def state_dir(tmp_path, monkeypatch):
 
 
 @pytest.fixture(scope="module")
-def network(tmp_path_factory):
-    network = LocalNetwork(tmp_path_factory.mktemp("network"))
+def network(request, tmp_path_factory):
+    """Four validators under the protocol version that the test's module names as `VERSION`."""
+    network = LocalNetwork(tmp_path_factory.mktemp("network"), version=request.module.VERSION)
     with network.running():
         yield network
 

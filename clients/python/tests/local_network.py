@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import subprocess
 import time
 from collections.abc import Iterator
@@ -13,16 +12,15 @@ from typing import Self
 import httpx
 
 from keyturn import Client, Genesis, Wallet
-from keyturn.parts import FileParts
-from keyturn.sent_directory import SentDirectory
-from keyturn.sent_store import Coverage, SentStore
 
 REPOSITORY = Path(__file__).parents[3]
 BINARY = Path(os.environ.get("KEYTURN_BIN", REPOSITORY / "target/debug/keyturn")).resolve()
 
 
 class LocalNetwork:
-    def __init__(self, directory: Path, *options: str, window_blocks: int = 200) -> None:
+    def __init__(
+        self, directory: Path, *options: str, version: int, window_blocks: int = 200
+    ) -> None:
         self.directory = directory
         self.run(
             "localnet",
@@ -32,6 +30,7 @@ class LocalNetwork:
             "--block-ms=100",
             "--epoch-blocks=20",
             f"--window-blocks={window_blocks}",
+            f"--protocol-version={version}",
             *options,
         )
         self.genesis = Genesis.load(directory / "net/genesis.json")
@@ -81,20 +80,13 @@ class LocalNetwork:
 
     def fund(self, directory: Path, suite: str = "classical") -> Wallet:
         """Makes a wallet and opens its account with 1,000."""
-        self.run("account", "new", directory, "--suite", suite)
-        self.run("account", "open", directory / "account.json", "--from=test:0", "--amount=1000")
-        return Wallet.load(directory)
-
-
-def as_of_an_earlier_release(wallet: Wallet, genesis: Genesis) -> Path:
-    """Moves the wallet's record into a `sent.sqlite`, and returns that file."""
-    empty = Coverage(genesis.hash, wallet.account, 0, 0, None, 0)
-    shared = SentDirectory(wallet.directory / "sent", empty, may_write=False)
-    old = SentStore(FileParts(file := wallet.directory / "sent.sqlite"))
-    old.extend(old.begin(empty), shared.coverage(), shared.orders())
-    old.add_recent(shared.recent())
-    shutil.rmtree(wallet.directory / "sent")
-    return file
+        wallet, funder = (
+            Wallet.create(directory, suite),
+            Wallet.load_test(self.directory / "net", 0),
+        )
+        with self.client(remember=False) as client:
+            assert client.open(funder, wallet.keys, 1000, client.new_reference(funder)).settled
+        return wallet
 
 
 class Meddler(httpx.HTTPTransport):
@@ -152,3 +144,18 @@ class Counter(httpx.HTTPTransport):
 
     def count(self, text: str) -> int:
         return sum(text in path for path in self.asked)
+
+
+class Gone(Counter):
+    """Its nodes have pruned accounts' orders and entries below a height, and perhaps all receipts."""
+
+    def __init__(self, below: int = 2**63, receipts: bool = False) -> None:
+        super().__init__()
+        self.below, self.receipts = below, receipts
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        path, is_old = request.url.path, int(request.url.params.get("from", 0)) < self.below
+        is_history = is_old and path.endswith(("/statement", "/sent"))
+        if is_history or (self.receipts and path.startswith("/v1/transfers/")):
+            return httpx.Response(410, json={"error": {"code": "pruned", "message": "it is gone"}})
+        return super().handle_request(request)

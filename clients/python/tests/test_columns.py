@@ -14,8 +14,9 @@ from test_payments import wait_for
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    options = ("--validators=1", "--protocol-version=1")
-    with LocalNetwork(tmp_path_factory.mktemp("network"), *options).running() as network:
+    with LocalNetwork(
+        tmp_path_factory.mktemp("network"), "--validators=1", version=1
+    ).running() as network:
         yield network
 
 

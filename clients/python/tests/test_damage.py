@@ -8,6 +8,7 @@ import pytest
 from keyturn import Invalid, KeyFileError, Payment, Signer, Wallet
 from test_payments import wait_for
 
+VERSION = 5
 NAMES = ("OLD-0", "OLD-19", "LATE", "LAST")
 HARMS = ("start", "middle", "end", "cut", "empty", "older")
 # For each file, the harms that may stop a payment, and the words of the remedy.
@@ -16,13 +17,6 @@ FILES = {
     "bank/keys/ed25519.0.key": (HARMS[:5], "restore"),
     "bank/keys/ed25519.1.key": (HARMS, "restore"),
     "bank/keys/ml-dsa-65.0.key": (HARMS, "restore"),
-    "bank/signed/*/*.run": (HARMS[:5], "Restore that file"),
-    "bank/sent/*.run": ((), None),
-    "bank/sent/manifest": ((), None),
-    "bank/sent/recent": ((), None),
-    "bank/sent/network": ((), None),
-    "bank/sent/lock": ((), None),
-    "bank/last-payment": ((), None),
     "state/*.anchor": (HARMS[:5], "restore it"),
     "state/*.acknowledged/*": ((), None),
     "state/*.lock": ((), None),

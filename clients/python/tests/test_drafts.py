@@ -31,14 +31,16 @@ from keyturn import (
     WrongHolder,
 )
 from keyturn.approving import Approval
+from keyturn.runs import Run
 from local_network import Counter, LocalNetwork
 from test_payments import wait_for
 
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    options = ("--validators=1", "--protocol-version=4")
-    network = LocalNetwork(tmp_path_factory.mktemp("network"), *options, window_blocks=100)
+    network = LocalNetwork(
+        tmp_path_factory.mktemp("network"), "--validators=1", version=4, window_blocks=100
+    )
     with network.running():
         yield network
 
@@ -71,14 +73,19 @@ def rows(shop, count, name="PAY"):
     return [Payment(shop, 1, f"{name}-{number}") for number in range(count)]
 
 
+def run_readme(heading, names):
+    """Runs the first example under that heading."""
+    readme = (Path(__file__).parents[1] / "README.md").read_text().split(heading)[1]
+    Path("readme.py").write_text(re.search(r"```python\n(.*?)```", readme, re.DOTALL)[1])
+    return runpy.run_path("readme.py", names)
+
+
 def test_the_readme_shows_two_of_three_holders_pay(
     network, client, bank, shop, tmp_path, monkeypatch
 ):
     monkeypatch.chdir(tmp_path)
-    readme = (Path(__file__).parents[1] / "README.md").read_text().split("## Several holders")[1]
-    Path("readme.py").write_text(re.search(r"```python\n(.*?)```", readme, re.DOTALL)[1])
     names = {"client": client, "genesis": network.genesis, "bank": bank, "supplier": shop}
-    treasury = runpy.run_path("readme.py", names)["treasury"]
+    treasury = run_readme("## Several holders", names)["treasury"]
     assert client.account(treasury.account).balance == 100
 
 
@@ -261,7 +268,6 @@ def test_a_check_that_cannot_be_made_signs_nothing(network, client, treasury, ho
     down = httpx.MockTransport(lambda _: httpx.Response(502))
     with network.client(transport=down, timeout_s=1) as cut, pytest.raises(Timeout):
         cut.sign_draft(draft, holders[0])
-    assert not (holders[0].directory / "signed").exists()
 
 
 def test_a_sole_signer_signs_no_paid_row_and_none_is_sent(
@@ -279,7 +285,7 @@ def test_a_sole_signer_signs_no_paid_row_and_none_is_sent(
     with pytest.raises(Invalid, match="have had an outcome"):
         client.sign_draft(forged, restored)
     # Earlier releases signed it.
-    signed = forged._sign(restored, network.genesis, lambda _: Approval())
+    signed = forged._sign(restored, network.genesis, Approval)
     with pytest.raises(NodeError, match="would be paid again"):
         client.submit_draft(signed)
     assert client.account(bank.account).balance == 999
@@ -325,7 +331,9 @@ def test_a_draft_that_is_dated_ahead_holds_back_its_payment(network, client, ban
         sign(ahead, bank)
     # Earlier releases signed it.
     wakes_at = ahead.last_valid - network.genesis.window_blocks
-    bank.attempts(network.genesis.hash).add((it, wakes_at) for it in ahead.references)
+    (noted := bank.old_signatures(network.genesis.hash)).mkdir(parents=True)
+    note = ahead.references[0] + wakes_at.to_bytes(8, "little")
+    Run(noted / f"1-{7:016x}-1.run", 7, 1, 169, unpack=None).write([note])
     with pytest.raises(NodeError, match="undecided"):
         client.pay_many(bank, rows(shop, 1))
     with pytest.raises(Unchecked, match="this wallet has signed"):
@@ -484,7 +492,7 @@ def test_an_account_that_passes_to_one_new_holder_can_pay_in_both_clients(
 
 
 def test_a_frozen_joint_account_claims_new_holders(tmp_path, holders):
-    network = LocalNetwork(tmp_path, "--validators=1", "--protocol-version=4")
+    network = LocalNetwork(tmp_path, "--validators=1", version=4)
     with network.running(), network.client() as client:
         # One classical holder is enough for the freeze.
         old = Wallet.create_joint(tmp_path / "old", 2, [it.keys for it in holders])
@@ -506,7 +514,9 @@ def test_a_frozen_joint_account_claims_new_holders(tmp_path, holders):
 @pytest.mark.parametrize(
     ("change", "problem"),
     [
-        ({"format": 2}, "format 2 is unknown"),
+        ({"format": 3}, "format 3 is unknown"),
+        ({"format": 2}, "has no `after`"),
+        ({"cancel": True}, "needs protocol version 5"),
         ({"bulk_size": 0}, "bulk_size"),
         ({"after": "00"}, "32 bytes"),
         ({"last_valid": "7"}, "whole number"),

@@ -14,6 +14,8 @@ from keyturn import Client, NodeError, Outcome, Receipt, Timeout, decode, encode
 from keyturn.accounts import AccountProof, StatementPage
 from local_network import Meddler
 
+VERSION = 5
+
 
 def change(answer, field, kind, how):
     if "results" in answer:
@@ -99,8 +101,8 @@ def test_a_true_receipt_of_another_transfer_is_no_acknowledgement(network, clien
     first, second = (client.pay(bank, shop, 1, name).proof.subject for name in ("INV-1", "INV-2"))
     swap = Meddler(lambda _, answer: change(answer, "receipt", Receipt, lambda _: first))
     with network.client(transport=swap) as deceived:
-        with pytest.raises(NodeError, match="another transfer"):
-            deceived.submit(second.transfer)
+        # The nodes' proofs from the log are left alone.
+        assert deceived.submit(second.transfer).order == second.transfer.order
         with pytest.raises(NodeError, match="another transfer"):
             deceived.receipt(second.transfer.order.id)
 

@@ -8,17 +8,19 @@ from hashlib import sha256
 import pytest
 
 from keyturn import Draft, Invalid, NodeError, Order, Pay, Payment, Unchecked, Wallet
-from keyturn.parts import FileParts
-from keyturn.sent_store import Coverage, SentStore
 from local_network import Counter, LocalNetwork
 from test_payments import wait_for
-from test_pruning import new_wallet, prune
+from test_pruning import prune
 
 
 @pytest.fixture(scope="module", params=[3, 4])
 def network(request, tmp_path_factory):
-    options = ("--validators=1", f"--protocol-version={request.param}")
-    network = LocalNetwork(tmp_path_factory.mktemp("network"), *options, window_blocks=50)
+    network = LocalNetwork(
+        tmp_path_factory.mktemp("network"),
+        "--validators=1",
+        version=request.param,
+        window_blocks=50,
+    )
     with network.running():
         yield network
 
@@ -47,15 +49,15 @@ def test_a_draft_by_the_accounts_id_leaves_out_what_is_paid(network, client, ban
 
 @pytest.mark.parametrize("version", [3, 4])
 def test_a_wallet_whose_orders_are_gone_signs_only_a_new_reference(tmp_path, version):
-    options = ("--validators=1", "--body-blocks=1", f"--protocol-version={version}")
-    network = LocalNetwork(tmp_path, *options, window_blocks=100)
+    options = ("--validators=1", "--body-blocks=1")
+    network = LocalNetwork(tmp_path, *options, version=version, window_blocks=100)
     with network.running(), network.client() as client:
-        bank = new_wallet(network, client, tmp_path / "bank")
+        bank = network.fund(tmp_path / "bank")
         backup = Wallet.load(shutil.copytree(bank.directory, tmp_path / "backup"))
         client.pay(bank, bank.account, 1, "INV-1")
         prune(network, client)
         # A search from a later height starts with the entry before it, which the node must hold.
-        heir = new_wallet(network, client, tmp_path / "heir")
+        heir = network.fund(tmp_path / "heir")
         client.pay(heir, bank.account, 1, "IN")
         keys_alone, payments = Wallet(bank.signer(bank.keys)), [Payment(bank.account, 1, "INV-1")]
         for make, sender in (
@@ -80,20 +82,6 @@ def test_a_wallet_whose_orders_are_gone_signs_only_a_new_reference(tmp_path, ver
                 rest.sign(backup, network.genesis)
             assert client.pay(backup, heir.account, 501, client.new_reference(backup)).settled
         assert client.account(bank.account).balance == 0
-
-
-def test_a_record_that_an_earlier_release_began_late_hides_nothing(network, client, bank, shop):
-    paid = client.pay(Wallet(bank.signer(bank.keys)), shop, 1, "INV-1")
-    wait_for(client, paid.height + network.genesis.window_blocks + 1)
-    account, store = (
-        client.account(bank.account),
-        SentStore(FileParts(bank.directory / "sent.sqlite")),
-    )
-    since, hashes = account.height + 1, (account.entries_hash, account.entries, account.sent_hash)
-    store.begin(Coverage(network.genesis.hash, bank.account, since, since, *hashes))
-    with network.client() as upgraded:
-        assert upgraded.pay(bank, shop, 1, "INV-1", since=since) == paid
-    assert store.coverage().first == since
 
 
 def test_an_order_that_its_caller_has_signed_repeats_nothing(network, client, bank, shop):

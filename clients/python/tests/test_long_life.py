@@ -1,6 +1,5 @@
-"""A client inside a server or a task queue: many senders, forks, pickles and no home directory."""
+"""A client inside a server or a task queue: forks, pickles and no home directory."""
 
-import gc
 import multiprocessing
 import pickle
 import pwd
@@ -15,28 +14,14 @@ from keyturn import (
     Client,
     Conflict,
     Genesis,
-    KeyFileError,
     KeyturnError,
     NodeError,
-    Wallet,
     connections,
-    files,
 )
-from keyturn.used import Record
 from local_network import Counter
 from test_inputs import GENESIS
 
-
-def test_looking_up_many_senders_holds_the_caches_of_few(network, client, bank, tmp_path):
-    def open_and_look_up(number):
-        wallet = Wallet.create(tmp_path / str(number), "classical")
-        assert client.open(bank, wallet.keys, 0, f"OPEN-{number}").settled
-        assert client.look_up(wallet.account, "NONE") == []
-
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(open_and_look_up, range(64)))
-    gc.collect()
-    assert sum(isinstance(it, Record) for it in gc.get_objects()) <= 32
+VERSION = 4
 
 
 class Ports(Counter):
@@ -71,7 +56,7 @@ def test_a_child_uses_neither_the_sockets_nor_the_locks_of_its_parent(network, b
         assert client.pay(bank, shop, 1, "CHILD").settled
         assert transport.ports.isdisjoint(inherited)
 
-    # An order from elsewhere makes the parent fetch it, under its cache's lock.
+    # An earlier order makes the parent's search ask a node.
     elsewhere = shutil.copytree(bank.directory, bank.directory.with_name("elsewhere"))
     network.run("transfer", "--from", elsewhere, "--to", shop.hex(), "--amount=1")
     with network.client(transport=(transport := Ports()), patience_s=300) as client:
@@ -139,14 +124,6 @@ def test_no_child_hangs_on_the_lock_of_a_transport(network, monkeypatch):
         transport.lock,
     ):
         assert (in_a_child(own.tip), in_a_child(fails)) == (0, 0)
-
-
-def test_a_paused_process_does_not_hold_up_a_payment_for_ever(client, bank, shop, monkeypatch):
-    client.pay(bank, shop, 1, "INV-1")
-    monkeypatch.setattr(files, "_LOCK_PATIENCE_S", 0.1)
-    signed = bank.directory / "signed" / client.genesis.hash.hex()
-    with files.locked_directory(signed), pytest.raises(KeyFileError, match="keeps it locked"):
-        client.pay(bank, shop, 1, "INV-2")
 
 
 def test_a_nodes_control_codes_reach_no_message():

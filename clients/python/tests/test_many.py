@@ -7,8 +7,10 @@ import time
 import httpx
 import pytest
 
-from keyturn import Invalid, Payment, Verifier, Wallet
+from keyturn import Invalid, Payment, Wallet
 from local_network import Counter
+
+VERSION = 5
 
 
 class Interrupter(httpx.HTTPTransport):
@@ -92,14 +94,3 @@ def test_many_receivers_are_checked_in_few_requests(network, bank, has_route):
         assert all(receipt.settled for receipt in client.pay_many(bank, payments))
     of_receivers = counter.count("/v1/accounts") - counter.count(bank.account.hex())
     assert (of_receivers < 20) == has_route
-
-
-def test_a_repeated_list_fetches_no_receipt_until_its_proof_is_used(network, client, bank, shop):
-    payments = [Payment(shop, number % 3, f"PAY-{number}") for number in range(256)]
-    first = client.pay_many(bank, payments)
-    assert {receipt.settled for receipt in first} == {True, False}
-    with network.client(transport=(counter := Counter())) as other:
-        again = other.pay_many(bank, payments)
-        assert (again, counter.posted, counter.count("/v1/transfers/")) == (first, [], 0)
-        proved = Verifier(network.genesis).verify(again[7].proof)
-    assert proved.transfer.order == first[7].order

@@ -21,14 +21,14 @@ from keyturn import (
 from keyturn.encoding import encode
 from keyturn.replaced import check_unreplaced
 from keyturn.times import block_times
-from local_network import LocalNetwork, Meddler
+from local_network import Gone, LocalNetwork, Meddler
 
 DOWN = ["http://127.0.0.1:1", "http://127.0.0.1:2"]
 
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    with LocalNetwork(tmp_path_factory.mktemp("net"), "--validators=1").running() as it:
+    with LocalNetwork(tmp_path_factory.mktemp("net"), "--validators=1", version=4).running() as it:
         yield it
 
 
@@ -174,3 +174,22 @@ def test_proving_the_same_header_again_does_not_put_off_the_timeout(
     monkeypatch.setattr(fetching, "ancestor", all_but_the_second)
     with network.client(timeout_s=3) as brief, pytest.raises(Timeout):
         block_times(brief._queries, [1, 2, 3])
+
+
+@pytest.mark.parametrize("trouble", ["busy", "down"])
+def test_nodes_that_have_pruned_do_not_outvote_one_that_has_the_history(network, bank, trouble):
+    class OneKeeper(Gone):
+        def handle_request(self, request):
+            is_keeper = request.url.path.startswith("/keeper")
+            request.url = request.url.copy_with(path="/" + request.url.path.split("/", 2)[2])
+            if not is_keeper:
+                return super().handle_request(request)
+            if request.url.path.endswith("/statement") and next(tries) < 4:
+                if trouble == "down":
+                    raise httpx.ConnectError("the connection was refused")
+                return httpx.Response(429, json={"error": {"code": "busy", "message": ""}})
+            return httpx.HTTPTransport.handle_request(self, request)
+
+    tries, urls = count(), [f"{network.urls[0]}/{name}" for name in ("a", "b", "keeper")]
+    with Client(network.genesis, urls, transport=OneKeeper()) as client:
+        assert len(client.statement(bank.account).entries) == 1

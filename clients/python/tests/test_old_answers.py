@@ -6,12 +6,25 @@ from dataclasses import replace
 import httpx
 import pytest
 
-from keyturn import Client, Invalid, NodeError, Payment, Timeout, Wallet, decode, encode, reader
+from keyturn import (
+    Client,
+    Invalid,
+    NodeError,
+    Payment,
+    Timeout,
+    Verifier,
+    Wallet,
+    decode,
+    encode,
+    reader,
+)
 from keyturn.approving import Approval
 from keyturn.lacking import _Page
-from local_network import Counter, Meddler, Replayer
+from local_network import Counter, Gone, Meddler, Replayer
 from test_payments import wait_for
-from test_sent_record import NoStatements, copy
+from test_sent_record import copy
+
+VERSION = 4
 
 
 def test_a_live_draft_is_not_called_void_by_a_node_that_is_behind(network, client, bank, shop):
@@ -30,7 +43,7 @@ def test_a_live_draft_is_not_called_void_by_a_node_that_is_behind(network, clien
 def test_a_draft_is_undecided_while_no_node_shows_what_came_before_it(network, client, bank, shop):
     draft = client.draft(bank, [Payment(shop, 1, "SECOND")], valid_hours=1)
     to_come = replace(draft, after=bytes([1]) * 32, history=None)
-    to_come = to_come._sign(bank, network.genesis, lambda _: Approval())
+    to_come = to_come._sign(bank, network.genesis, Approval)
     with pytest.raises(NodeError, match="undecided"):
         client.submit_draft(to_come)
 
@@ -64,7 +77,7 @@ def test_an_old_balance_gets_no_list_half_paid(network, client, bank, shop):
         deceived.pay_many(other, [Payment(shop, 100, f"PAY-{n}") for n in range(9)])
 
 
-class FalseLists(NoStatements):
+class FalseLists(Gone):
     """The first node changes each page of an account's orders. No node has a statement."""
 
     def __init__(self, network, change):
@@ -206,3 +219,14 @@ def first_node(network, transport, **options):
         transport=transport,
         **{"timeout_s": 300, "remember": False} | options,
     )
+
+
+def test_a_repeated_list_fetches_no_receipt_until_its_proof_is_used(network, client, bank, shop):
+    payments = [Payment(shop, number % 3, f"PAY-{number}") for number in range(256)]
+    first = client.pay_many(bank, payments)
+    assert {receipt.settled for receipt in first} == {True, False}
+    with network.client(transport=(counter := Counter())) as other:
+        again = other.pay_many(bank, payments)
+        assert (again, counter.posted, counter.count("/v1/transfers/")) == (first, [], 0)
+        proved = Verifier(network.genesis).verify(again[7].proof)
+    assert proved.transfer.order == first[7].order

@@ -35,14 +35,14 @@ USES = []
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     """The account of its wallet `old` has paid both before and under protocol version 4."""
-    options = ("--validators=1", "--protocol-version=3")
-    network = LocalNetwork(tmp_path_factory.mktemp("network"), *options, window_blocks=3000)
+    network = LocalNetwork(
+        tmp_path_factory.mktemp("network"), "--validators=1", version=3, window_blocks=3000
+    )
     with network.running(), network.client(remember=False) as client:
         old = network.fund(network.directory / "old")
         client.pay(old, old.account, 1, "EARLY")
         network.enact("--protocol-version=4")
         client.pay(old, old.account, 1, "LATE")
-        shutil.rmtree(old.directory / "sent")
         network.localnet("migrate", "--suite=hybrid")
         yield network
 
@@ -83,7 +83,7 @@ class Scene:
         return [Payment(self.to, 1, name) for name in ("PAID", "NEW-1", "NEW-2")]
 
     def write_rows(self):
-        lines = (f"{to.hex()},{amount},{name}\n" for to, amount, name in self.rows())
+        lines = (f"{to.hex()},{amount},{name}\n" for to, amount, name, *_ in self.rows())
         (self.directory / "rows.csv").write_text("to,amount,reference\n" + "".join(lines))
 
     def old(self):

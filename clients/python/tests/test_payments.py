@@ -10,9 +10,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from hashlib import sha256
 from pathlib import Path
-from uuid import uuid4
 
 import httpx
 import pytest
@@ -34,6 +32,13 @@ from keyturn import (
     make_reference,
 )
 from keyturn.keys import PublicKey
+from local_network import LocalNetwork
+
+
+@pytest.fixture(scope="module", params=[4, 5])
+def network(request, tmp_path_factory):
+    with LocalNetwork(tmp_path_factory.mktemp("network"), version=request.param).running() as it:
+        yield it
 
 
 def signed(client, wallet, action, reference, blocks=200):
@@ -95,9 +100,11 @@ def test_another_payment_with_the_reference_is_a_conflict(client, bank, shop):
     assert by_statement.value.first.order == by_node.value.first.order == first.order
 
 
-def test_a_conflict_that_does_not_outlast_the_transfer_is_not_called_final(client, bank, shop):
+def test_a_conflict_that_does_not_outlast_the_transfer_is_final_only_with_the_log(
+    client, bank, shop
+):
     wait_for(client, client.pay(bank, shop, 10, "INV-1").height + 1)
-    with pytest.raises(NodeError, match="conflict"):
+    with pytest.raises(Conflict if client.genesis.version >= 5 else NodeError, match="at height"):
         client.submit(signed(client, bank, Pay(shop, 20), "INV-1"))
 
 
@@ -214,19 +221,6 @@ def test_a_date_in_place_of_a_height_is_refused(client, bank, shop):
         client.pay(bank, shop, 10, "INV-1", since=20270106)
     assert client.pay(bank, shop, 10, "INV-1", since=client.tip().height + 1).settled
     assert client.account(bank.account).balance == 990
-
-
-def test_a_uuid_pays_once_in_any_spelling_also_after_a_hashed_payment(client, bank, shop):
-    new, old = uuid4(), uuid4()
-    hashed = sha256(str(old).upper().encode()).digest()[:16]
-    first = {new: client.pay(bank, shop, 10, str(new)), old: client.pay(bank, shop, 10, hashed)}
-    assert first[new].order.reference == new.bytes
-    for uuid, receipt in first.items():
-        for spelling in (uuid, str(uuid), str(uuid).upper(), uuid.hex):
-            assert client.pay(bank, shop, 10, spelling).order == receipt.order
-    assert client.account(bank.account).balance == 980
-    again = client.submit(signed(client, bank, Pay(shop, 10), old))
-    assert [r.order for r in client.look_up(bank.account, old)] == [first[old].order, again.order]
 
 
 def test_many_payments_each_happen_once_in_any_order(network, client, shop, tmp_path):

@@ -4,15 +4,20 @@ import struct
 import time
 from datetime import UTC, date, datetime, timedelta
 from io import BytesIO
+from random import Random
+from unittest.mock import Mock
 from zoneinfo import ZoneInfo
 
 import httpx
 import pytest
 
-from keyturn import Client, Invalid, NodeError
-from keyturn.times import end_ms, start_ms
+from keyturn import Client, Invalid, NodeError, fetching
+from keyturn.committee import SetBack
+from keyturn.times import end_ms, first_height_at, lowest_height_at, start_ms
 from local_network import Replayer
 from test_dates import moment
+
+VERSION = 5
 
 
 def zone(rule):
@@ -86,3 +91,28 @@ def test_a_statement_from_nodes_that_are_behind_fails_as_worth_another_try(netwo
         assert raised.value.retryable
         behind.catch_up()
         assert slow.statement(bank.account, 0, last).through == last
+
+
+def test_a_period_is_open_until_the_readers_clock_has_passed_its_end(client, bank, monkeypatch):
+    end = datetime.fromtimestamp(client.tip().time_ms / 1000 - 1, UTC)
+    assert client.statement(bank.account, 0, end).closed
+    monkeypatch.setattr("keyturn.statements.time", Mock(time=lambda: end.timestamp() - 1))
+    assert not client.statement(bank.account, 0, end).closed
+
+
+def test_periods_miss_no_block_however_the_time_was_set_back(monkeypatch):
+    random, times = Random(5), {}
+    reader = Mock(header=lambda height: Mock(time_ms=times[height]))
+    monkeypatch.setattr(fetching, "unverified_header", lambda _, height: reader.header(height))
+    queries = Mock(ask=lambda question: question(reader))
+    for _ in range(40):
+        cuts, tip = sorted(random.sample(range(2, 25), random.randrange(4))), random.randint(1, 20)
+        queries.trust.committee.time_set_backs = [SetBack(height, 0) for height in cuts]
+        for height in (heights := range(1, tip + 1)):
+            earliest = random.randrange(15) if height in cuts else times.get(height - 1, 0)
+            times[height] = earliest + random.randrange(3)
+        for time_ms in range(0, 30, 2):
+            last_before = max((it for it in heights if times[it] < time_ms), default=0)
+            lowest = min((it for it in heights if times[it] >= time_ms), default=tip + 1)
+            assert first_height_at(queries, time_ms, tip) == last_before + 1
+            assert lowest_height_at(queries, time_ms, tip) == lowest

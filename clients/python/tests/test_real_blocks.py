@@ -1,105 +1,33 @@
-"""Rival orders race through four nodes, and their blocks are held to the specification's version 4."""
+"""Rival orders race through four nodes, and their blocks are held to the specification."""
 
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
 from random import Random
 
-import httpx
 import pytest
 
+from bodies import Accept, Notice, OfBulkWithDetails, bodies, post
 from keyturn import (
     Invalid,
     Joint,
     JointSigner,
     Open,
     Order,
-    Outcome,
     Pay,
+    Payment,
     Reason,
     Signer,
     Transfer,
     Wallet,
-    decode_frames,
     encode,
 )
-from keyturn.accounts import Posting
-from keyturn.encoding import U8, U32, U64, Hash
+from keyturn.encoding import U32
 from keyturn.owners import digest_statement, join_parts
 from keyturn.sent import ZERO, Sent, link
-from keyturn.transfers import LONG_WINDOWS, BulkPayment
+from keyturn.transfers import LONG_WINDOWS
+from local_network import LocalNetwork
 
-
-@dataclass(frozen=True)
-class Single:
-    signatures: bytes
-
-
-@dataclass(frozen=True)
-class OfRekey:
-    signatures: bytes
-    proof: bytes
-
-
-@dataclass(frozen=True)
-class Dropped:
-    place: U32
-    payment: BulkPayment
-
-
-@dataclass(frozen=True)
-class OfBulk:
-    signatures: bytes
-    members: U32
-    dropped: tuple[Dropped, ...]
-
-
-@dataclass(frozen=True)
-class Listed:
-    transfer: Transfer
-    outcome: Outcome
-
-
-@dataclass(frozen=True)
-class Body:
-    """One with its witnesses, and no control message."""
-
-    clock_ms: U64
-    batches: Hash
-    mark: U32
-    pruned: U8
-    witnesses: tuple[Single | OfRekey | OfBulk, ...]
-    controls: U32
-    transfers: tuple[Listed, ...]
-    postings: tuple[Posting, ...]
-
-    def signed(self):
-        """Each signed transfer, with those of its members that got an outcome."""
-        rest = list(self.transfers)
-        for witness in self.witnesses:
-            count = witness.members - len(witness.dropped) if isinstance(witness, OfBulk) else 1
-            listed, rest = rest[:count], rest[count:]
-            orders = [it.transfer.order for it in listed]
-            for dropped in getattr(witness, "dropped", ()):
-                pay = Pay(dropped.payment.receiver, dropped.payment.amount)
-                member = replace(orders[0], reference=dropped.payment.reference, action=pay)
-                orders.insert(dropped.place, member)
-            order = Order.bulk(orders) if isinstance(witness, OfBulk) else orders[0]
-            yield Transfer(order, witness.signatures), listed
-        assert rest == []
-
-
-def post(url, transfer):
-    body = {"transfers": [encode(transfer).hex()]}
-    return httpx.post(f"{url}/v1/transfers", json=body, trust_env=False, timeout=300).json()
-
-
-def bodies(network, first, last):
-    while first <= last:
-        url = f"{network.urls[0]}/v1/archive/bodies?from={first}&to={last}"
-        for body in decode_frames(Body, httpx.get(url, trust_env=False, timeout=300).content):
-            yield first, body
-            first += 1
+VERSION = 4
 
 
 def test_rival_orders_take_effect_only_as_the_specification_says(network, client, bank, tmp_path):
@@ -175,3 +103,25 @@ def test_the_chain_and_the_client_agree_on_which_holders_fit(
         with pytest.raises(Invalid, match="do not fit"):
             joint.check_size()
         assert client.receipt(order.id, allow_rejected=True).reason is Reason.BAD_KEYS
+
+
+def test_notices_and_bulks_with_details_are_signed_as_version_5_says(tmp_path):
+    network = LocalNetwork(tmp_path, "--validators=1", version=5)
+    with network.running(), network.client() as client:
+        bank, genesis = network.fund(tmp_path / "bank"), network.genesis
+        network.enact("--block-ms=120")
+        payments = [Payment(bank.account, 1, name, f"memo of {name}") for name in "ABC"]
+        client.pay(bank, *payments[1])
+        last = client.pay_many(bank, payments)[0].height
+        blocks, committee = dict(bodies(network, 1, last)), client.verifier.schedule.newest
+    ((bulk, listed),), (witness,) = blocks[last].signed(), blocks[last].witnesses
+    bulk.check(bank.keys, genesis.hash, 5)
+    assert (type(witness), len(listed)) == (OfBulkWithDetails, 2)
+    accepted = set()
+    for height, control in ((h, it) for h, body in blocks.items() for it in body.controls):
+        if isinstance(notice := control.request, Notice):
+            signed = encode(control.validator, U32) + encode(control.suite) + encode(notice)
+            committee.members[0].keys.check(control.signatures, genesis.hash, "notice", signed)
+            assert (control.sequence, 0 < height - notice.after <= 20) == (0, True)
+            accepted |= {notice.word.candidate} if isinstance(notice.word, Accept) else set()
+    assert accepted == {committee.hash}

@@ -2,13 +2,16 @@
 
 import json
 from hashlib import sha256
+from uuid import uuid4
 
 import pytest
 
-from keyturn import Invalid
+from keyturn import Invalid, Pay
 from keyturn.references import known_as
 from local_network import REPOSITORY
+from test_payments import signed
 
+VERSION = 4
 CASES = json.loads((REPOSITORY / "golden/references.json").read_bytes())
 
 
@@ -38,3 +41,16 @@ def test_what_release_0_1_paid_with_white_space_is_not_paid_again(network, clien
     )
     network.run("pay", file, "--from", bank.directory)
     assert client.account(bank.account).balance == 997
+
+
+def test_a_uuid_pays_once_in_any_spelling_also_after_a_hashed_payment(client, bank, shop):
+    new, old = uuid4(), uuid4()
+    hashed = sha256(str(old).upper().encode()).digest()[:16]
+    first = {new: client.pay(bank, shop, 10, str(new)), old: client.pay(bank, shop, 10, hashed)}
+    assert first[new].order.reference == new.bytes
+    for uuid, receipt in first.items():
+        for spelling in (uuid, str(uuid), str(uuid).upper(), uuid.hex):
+            assert client.pay(bank, shop, 10, spelling).order == receipt.order
+    assert client.account(bank.account).balance == 980
+    again = client.submit(signed(client, bank, Pay(shop, 10), old))
+    assert [r.order for r in client.look_up(bank.account, old)] == [first[old].order, again.order]

@@ -1,6 +1,7 @@
 """The files that release 0.2 wrote, which every later version must read as that one did."""
 
 import shutil
+from hashlib import sha256
 from pathlib import Path
 
 import pytest
@@ -9,10 +10,9 @@ from keyturn import Checkpoint, Genesis, Outcome, ProofFile, Reason, Verifier, W
 from keyturn.anchors import AnchorFile
 from keyturn.cursors import Cursor
 from keyturn.grants import claim, read_grants
-from keyturn.last_payment import LastPayment
-from keyturn.parts import FileParts
+from keyturn.old_records import records_in
+from keyturn.past import OPENING
 from keyturn.references import make_reference
-from keyturn.sent_store import SentStore
 
 GOLDEN = Path(__file__).parents[3] / "golden" / "release-0.2"
 GENESIS = Genesis.load(GOLDEN / "genesis.json")
@@ -46,19 +46,37 @@ def test_anchors_open(directory: str) -> None:
     assert (anchor.committee.number, anchor.header.height) == (4, 79)
 
 
-def test_the_last_payment_and_the_grant_lead_to_the_claim_on_the_chain(bank: Path) -> None:
-    last = LastPayment.take(bank)
-    assert (last.account, last.header.height) == (Wallet.load(bank).account, 83)
-    action = claim(read_grants(GOLDEN / "grants.csv"), last.account, last.keys)
-    assert action == receipt("claim").transfer.order.action
+def test_the_grant_leads_to_the_claim_on_the_chain(bank: Path) -> None:
+    action, account = receipt("claim").transfer.order.action, Wallet.load(bank).account
+    assert claim(read_grants(GOLDEN / "grants.csv"), account, action.keys) == action
 
 
-def test_the_cache_of_references_is_read_whole(bank: Path) -> None:
-    store = SentStore(FileParts(bank / "sent.sqlite"))
-    names = {make_reference(name): name for name in ("BULK-1", "BULK-5", "short", "never sent")}
-    found = store.find(store.coverage(), names)
-    heights = {names[key]: [height for height, _ in sent] for key, sent in found.items()}
-    assert heights == {"BULK-1": [21], "BULK-5": [21], "short": [81]}
+def test_both_clients_records_of_orders_are_read_whole(bank: Path) -> None:
+    records = records_in(bank, None, GENESIS.hash, Wallet.load(bank).account)
+    paid = {
+        make_reference(name): at for name, at in (("BULK-1", 21), ("BULK-5", 21), ("short", 81))
+    }
+    assert len(records) == 2
+    for record in records:
+        assert paid.items() <= {(use.reference, use.height) for use in record.uses}
+
+
+def test_a_record_that_is_damaged_or_another_accounts_shows_nothing_to_be_unused(
+    bank: Path,
+) -> None:
+    assert {it.mark for it in records_in(bank, None, GENESIS.hash, bytes(32))} == {OPENING}
+    for file in (bank / "sent.sqlite", *bank.glob("sent/*.run")):
+        file.write_bytes(file.read_bytes().replace(make_reference("BULK-1"), bytes(16)))
+    assert records_in(bank, None, GENESIS.hash, Wallet.load(bank).account) == []
+
+
+def test_a_record_that_was_begun_late_shows_nothing_to_be_unused(bank: Path) -> None:
+    (bank / "sent.sqlite").unlink()
+    content = bytearray((bank / "sent/manifest").read_bytes()[:-32])
+    content[66] = 9
+    (bank / "sent/manifest").write_bytes(content + sha256(content).digest())
+    (record,) = records_in(bank, None, GENESIS.hash, Wallet.load(bank).account)
+    assert (record.mark, record.uses) == (OPENING, [])
 
 
 def test_the_cursor_names_its_payment() -> None:
@@ -72,11 +90,8 @@ def test_a_cursor_of_format_2_has_the_running_hash() -> None:
 
 
 def test_a_cache_with_a_sent_record_is_read_whole(tmp_path: Path) -> None:
-    store = SentStore(
-        FileParts(Path(shutil.copy(GOLDEN.parent / "python-sent-1.sqlite", tmp_path)))
-    )
-    held, recent = store.coverage(), store.recent()
-    found = store.find(held, [bytes([5]) * 16])
-    assert (held.end, held.sent_hash) == (8, bytes([3]) * 32)
-    assert found == {bytes([5]) * 16: {(7, bytes([4]) * 32)}}
+    shutil.copy(GOLDEN.parent / "python-sent-1.sqlite", tmp_path / "sent.sqlite")
+    ((mark, uses, recent),) = records_in(tmp_path, None, bytes(32), bytes([1]) * 32)
+    assert (mark.end, mark.sent_hash) == (8, bytes([3]) * 32)
+    assert uses == [(bytes([5]) * 16, bytes([4]) * 32, 7, None)]
     assert recent == [(9, 2, bytes([6]) * 32, bytes([7]) * 16, Outcome(Reason.ZERO_AMOUNT))]

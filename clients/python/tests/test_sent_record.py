@@ -6,18 +6,18 @@ from dataclasses import replace
 import httpx
 import pytest
 
-from keyturn import Checkpoint, NodeError, Payment, Verifier, Wallet, decode, encode
+from keyturn import Checkpoint, Payment, Verifier, Wallet, decode, encode
 from keyturn.lacking import _Page
 from local_network import Counter, LocalNetwork
 from test_payments import wait_for
-from test_pruning import new_wallet, prune
 
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     """It activates version 4 after `early` has paid OLD, of which its `backup` knows nothing."""
-    options = ("--validators=1", "--protocol-version=3")
-    network = LocalNetwork(tmp_path_factory.mktemp("network"), *options, window_blocks=50)
+    network = LocalNetwork(
+        tmp_path_factory.mktemp("network"), "--validators=1", version=3, window_blocks=50
+    )
     with network.running(), network.client(remember=False) as client:
         early = network.fund(network.directory / "early")
         client.pay(early, early.account, 1, "FIRST")
@@ -25,13 +25,6 @@ def network(tmp_path_factory):
         network.old = client.pay(early, early.account, 1, "OLD")
         network.enact("--protocol-version=4")
         yield network
-
-
-class NoStatements(Counter):
-    def handle_request(self, request):
-        if not request.url.path.endswith(("/statement", "/sent")):
-            return super().handle_request(request)
-        return httpx.Response(410, json={"error": {"code": "pruned", "message": "it is gone"}})
 
 
 def copy(wallet, name):
@@ -47,31 +40,6 @@ def flood(network, client, wallet, name):
     client.pay_many(stranger, [Payment(wallet.account, 1, f"{name}-{n}") for n in range(3000)])
 
 
-def test_a_wallet_pays_where_no_statement_is_served_and_an_older_copy_does_not(
-    network, client, bank, shop
-):
-    def pay(wallet, name):
-        with network.client(transport=NoStatements()) as blind:
-            return blind.pay(wallet, shop, 1, name)
-
-    first = pay(bank, "INV-1")
-    older = copy(bank, "older")
-    second = pay(bank, "INV-2")
-    with network.client(transport=NoStatements()) as blind:
-        assert all(
-            it.settled
-            for it in blind.pay_many(bank, [Payment(shop, 1, f"P-{n}") for n in range(300)])
-        )
-    release_references(network, client)
-    assert [pay(bank, "INV-1"), pay(bank, "INV-2")] == [first, second]
-    for name in ("INV-2", "NEW"):
-        with pytest.raises(NodeError, match="pruned"):
-            pay(older, name)
-    assert client.pay(older, shop, 1, "INV-2") == second
-    assert pay(older, "NEW").settled
-    assert client.account(bank.account).balance == 1000 - 303
-
-
 def test_strangers_payments_are_not_read(network, client, bank, shop):
     other = copy(bank, "other")
     first = client.pay(bank, shop, 1, "INV-1")
@@ -81,7 +49,7 @@ def test_strangers_payments_are_not_read(network, client, bank, shop):
         second = watched.pay(bank, shop, 1, "INV-2")
         for wallet in (other, Wallet(bank.signer(bank.keys))):
             assert watched.pay(wallet, shop, 1, "INV-2") == second
-        assert (counter.count("/statement"), counter.count("/sent")) == (0, 2)
+        assert (counter.count("/statement"), counter.count("/sent")) == (0, 4)
 
 
 @pytest.mark.parametrize("lie", ["hidden", "late", "reference", "endless"])
@@ -162,32 +130,3 @@ def test_a_late_since_on_another_machine_repeats_nothing(network, client, bank, 
     release_references(network, client)
     assert pay_late(Wallet(bank.signer(bank.keys))) == pay_late(unused) == pay_late(other) == paid
     assert client.account(bank.account).balance == 998
-
-
-def test_a_sole_and_a_joint_account_pay_on_a_pruning_node(tmp_path):
-    options = ("--validators=1", "--body-blocks=1", "--protocol-version=4")
-    network = LocalNetwork(tmp_path, *options, window_blocks=100)
-    with network.running(), network.client() as client:
-        bank = new_wallet(network, client, tmp_path / "bank")
-        holders = [Wallet.create(tmp_path / name, "classical") for name in ("ann", "bob")]
-        joint = Wallet.create_joint(tmp_path / "joint", 1, [it.keys for it in holders])
-        older = copy(bank, "older")
-        client.open(bank, joint.keys, 100, "OPEN")
-
-        def pay_both(name):
-            with network.client() as anew:
-                assert anew.pay(Wallet.load(bank.directory), joint.account, 1, name).settled
-                draft = anew.draft(joint, [Payment(bank.account, 2, name)])
-                signed = anew.sign_draft(draft, holders[0], joint)
-            with network.client() as anew:
-                assert anew.submit_draft(signed, joint)[0].settled
-
-        pay_both("INV-1")
-        prune(network, client)
-        pay_both("INV-2")
-        for wallet, note in ((bank, "have had an outcome"), (older, "Client.new_reference")):
-            with pytest.raises(NodeError, match=rf"(?s)pruned.*{note}"):
-                client.pay(wallet, joint.account, 1, "INV-1", since=client.tip().height + 1)
-        pay_both("INV-3")
-        assert client.pay(older, joint.account, 1, client.new_reference(older)).settled
-        assert client.account(joint.account).balance == 98

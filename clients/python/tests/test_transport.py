@@ -10,6 +10,8 @@ import pytest
 
 from keyturn import Client, KeyturnError, NodeError, Timeout
 
+VERSION = 5
+
 
 class Refuser(BaseHTTPRequestHandler):
     def do_CONNECT(self):

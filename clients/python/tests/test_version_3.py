@@ -26,7 +26,7 @@ from local_network import Counter, LocalNetwork, Meddler
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     """It activates version 3 while one wallet pays."""
-    network = LocalNetwork(tmp_path_factory.mktemp("network"), "--protocol-version=2")
+    network = LocalNetwork(tmp_path_factory.mktemp("network"), version=2)
     try:
         network.localnet("up")
         bank = network.fund(network.directory / "early", "lattice")

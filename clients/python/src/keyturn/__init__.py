@@ -3,6 +3,7 @@
 from .accounts import Entry, Role, Statement
 from .blocks import Handover, Header
 from .client import Client, Payment
+from .details import Details
 from .drafts import Draft
 from .encoding import decode, decode_frames, encode
 from .errors import (
@@ -23,26 +24,29 @@ from .errors import (
 from .following import Incoming
 from .genesis import Genesis
 from .history import HeaderRun, verify_history
+from .intents import NewReference
 from .keys import Keys, Suite
+from .log import LogEntry
 from .owners import Joint
 from .proofs import Checkpoint, ProofFile
 from .reader import Account, VerifiedReceipt
 from .references import make_reference
+from .results import Conflict, TooOld
 from .schedule import Schedule
-from .searching import NewReference
-from .sending import Conflict
 from .signer import JointSigner, Signer
-from .transfers import Claim, Open, Order, Outcome, Pay, Reason, Receipt, Rekey, Transfer
+from .transfers import Cancel, Claim, Open, Order, Outcome, Pay, Reason, Receipt, Rekey, Transfer
 from .verifier import Verifier
 from .wallet import Wallet
 
 __all__ = [
     "Account",
     "AlteredDraft",
+    "Cancel",
     "Checkpoint",
     "Claim",
     "Client",
     "Conflict",
+    "Details",
     "Draft",
     "Entry",
     "Fork",
@@ -57,6 +61,7 @@ __all__ = [
     "KeyFileError",
     "Keys",
     "KeyturnError",
+    "LogEntry",
     "NewReference",
     "NodeError",
     "Open",
@@ -77,6 +82,7 @@ __all__ = [
     "Suite",
     "Timeout",
     "TooFewSignatures",
+    "TooOld",
     "Transfer",
     "Unchecked",
     "VerifiedReceipt",

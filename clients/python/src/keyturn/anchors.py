@@ -75,7 +75,7 @@ class AnchorFile:
                 (self._receipts / str(lower)).unlink(missing_ok=True)
 
     def record_of(self, sender: bytes) -> Path:
-        """Where the command line keeps the orders that it has sent with no wallet."""
+        """Where release 0.3's command line kept the orders that it sent with no wallet."""
         return self.path.with_suffix(".sent") / sender.hex()
 
     @contextmanager

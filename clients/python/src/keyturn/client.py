@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from datetime import UTC, date, tzinfo
+from datetime import UTC, date, datetime, tzinfo
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -13,35 +13,44 @@ import httpx
 from .accounts import Statement
 from .anchors import AnchorFile, default_directory
 from .blocks import Header
-from .columns import used_spellings
 from .connections import Connections
-from .drafting import approve_online, check_draft, draft_move, draft_payments, draft_rekey
-from .drafts import Draft, Line
+from .details import NO_DETAILS, Details
+from .drafting import (
+    approve_online,
+    check_draft,
+    draft_cancel,
+    draft_move,
+    draft_payments,
+    draft_rekey,
+)
+from .drafts import Draft
 from .encoding import U64, Hash, encode
 from .errors import require
 from .expectations import Expected
 from .following import Incoming, Start, cursor_now, follow
 from .genesis import Genesis
 from .grants import claim, read_grants
+from .intents import Intent, NewReference
+from .lines import Line
 from .nodes import Nodes
 from .owners import Owner
-from .paying import Payer
+from .past import Uses
+from .paying import pay, pay_many
 from .proofs import Checkpoint
 from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, VerifiedReceipt
-from .records import Records
-from .references import known_as, make_reference
+from .references import make_reference
 from .replaced import check_can_open, check_not_overtaken, check_unreplaced
-from .searching import Intent, NewReference, Search, receipts_in
-from .sending import Conflict, Result
+from .results import Result
+from .searching import Search
 from .signer import Signer
 from .statements import statement
 from .submitting import Submission, submit_signed
 from .times import block_times
-from .transfers import Action, Bulk, Open, Pay, Rekey, Transfer
+from .transfers import Action, Bulk, Cancel, Open, Pay, Rekey, Transfer
 from .trust import Trust
 from .verifier import Verifier
-from .wallet import Wallet
+from .wallet import Wallet, read_account_file
 
 Name = str | bytes | UUID
 
@@ -50,6 +59,8 @@ class Payment(NamedTuple):
     receiver: bytes
     amount: int
     reference: Name
+    memo: str | bytes = b""
+    created: datetime | None = None
 
 
 class Client:
@@ -84,8 +95,7 @@ class Client:
         self._connections = Connections(transport)
         failover = Nodes(nodes, self._connections, patience_s, lambda: trust.block_s)
         self._queries = Queries(failover, trust, timeout_s)
-        self._records = Records(self._queries)
-        self._payer = Payer(self._queries, self._records)
+        self._earlier_lists: dict[bytes, Uses] = {}
         self._verifier = Verifier(genesis, checkpoint)
 
     @property
@@ -144,14 +154,8 @@ class Client:
 
         Those before the height `since` may be left out.
         """
-        references = known_as(reference)
-        self._check_since(_id(sender), since)
-        account = self._queries.account(_id(sender))
-        record = self._records.since(account.id, since)
-        if isinstance(reference, str):
-            spellings = used_spellings(self._queries.trust, record, account, [reference])
-            references += spellings.get(reference, ())
-        return receipts_in(self._queries, record, account, references)
+        name, search = Intent.of(Cancel(), reference), self._search(sender, since)
+        return search.every_outcome(self._queries.account(_id(sender)), name, since)
 
     def statement(
         self,
@@ -196,42 +200,64 @@ class Client:
         receiver: bytes,
         amount: int,
         reference: Name | NewReference,
+        memo: str | bytes = b"",
+        created: datetime | None = None,
         *,
         since: int = 0,
     ) -> VerifiedReceipt:
         """Pays once for each reference, however often and whenever it is called.
 
-        It first searches all the sender's orders, whatever `since` says. A rejection is a receipt
-        too, so read `settled`.
+        A rejection is a receipt too, so read `settled`. A dated account's payment is named by its
+        reference and `created` together, so every try must repeat both.
         """
-        return self._once(wallet, Pay(receiver, amount), reference, since)
+        return self._once(
+            wallet, Pay(receiver, amount), reference, since, Details.of(memo, created)
+        )
+
+    def cancel(
+        self, wallet: Wallet, reference: Name, created: datetime | None = None
+    ) -> VerifiedReceipt:
+        """Uses up the reference, so that no order that was signed under it can take effect.
+
+        The receipt has the reason `CANCELLED`. It raises `Conflict` if a payment came first.
+        """
+        return self._once(wallet, Cancel(), reference, 0, Details.of(created=created))
 
     def pay_many(
         self, wallet: Wallet, payments: Iterable[Payment], *, since: int = 0
-    ) -> list[VerifiedReceipt | Conflict]:
+    ) -> list[Result]:
         """Makes each payment as `pay` does, thousands at a time, and returns a result for each.
 
         They may commit in any order. If the balance does not cover those that are still to be made,
         or one's receiver has no account, it raises `Invalid` and sends none. After any other error,
         call it again with the same payments.
         """
-        intents = [Intent.of(Pay(to, amount), reference) for to, amount, reference in payments]
-        self._check_since(wallet.account, since)
-        return self._payer.pay_many(wallet, intents)
+        rows = (Payment(*row) for row in payments)
+        intents = [
+            Intent.of(Pay(*it[:2]), it.reference, Details.of(it.memo, it.created)) for it in rows
+        ]
+        return pay_many(self._queries, self._search(wallet, since), wallet, intents)
 
     def open(
         self,
         wallet: Wallet,
-        keys: Owner,
+        keys: Owner | str | Path,
         amount: int,
         reference: Name | NewReference,
+        memo: str | bytes = b"",
+        created: datetime | None = None,
         *,
         since: int = 0,
     ) -> VerifiedReceipt:
-        """Opens and funds the account `keys.account_id`. It is as safe to repeat as `pay`."""
+        """Opens and funds the account `keys.account_id`. It is as safe to repeat as `pay`.
+
+        `keys` may be the path of a wallet or an `account.json`, and must be for a dated account.
+        """
+        keys, dated = read_account_file(keys) if isinstance(keys, str | Path) else (keys, False)
         check_can_open(self._queries, keys)
         wallet.keep_opened(keys)
-        return self._once(wallet, Open(keys, amount), reference, since)
+        action = Open(keys, amount, dated=dated)
+        return self._once(wallet, action, reference, since, Details.of(memo, created))
 
     def rekey(
         self, wallet: Wallet, signer: Signer, reference: Name | NewReference, *, since: int = 0
@@ -278,13 +304,10 @@ class Client:
     ) -> Draft:
         """Those of the payments that are not settled yet, for signing apart. It needs no key.
 
-        A joint account's draft lasts 24 hours, and another's under one window. With `valid_hours`,
-        up to 511 windows, any other order of the account that comes first voids it.
+        A joint account's draft lasts 24 hours, and another's under one window. `valid_hours` gives
+        it up to 511 windows. Under version 4, any other order of the account then voids it.
         """
-        lines = [
-            Line(to, amount, name if isinstance(name, str) else make_reference(name).hex(), n)
-            for n, (to, amount, name) in enumerate(payments, 1)
-        ]
+        lines = [_line(Payment(*row), number) for number, row in enumerate(payments, 1)]
         search = self._search(sender, since)
         return draft_payments(self._queries, search, _id(sender), lines, valid_hours)
 
@@ -298,6 +321,10 @@ class Client:
     ) -> Draft:
         """One payment under a new reference, for an account whose orders no node has any more."""
         return draft_move(self._queries, _id(sender), Pay(receiver, amount), valid_hours)
+
+    def draft_cancel(self, draft: Draft) -> Draft:
+        """Withdraws that draft, once it is signed and submitted. Each result is as that of `cancel`."""
+        return draft_cancel(self._queries, draft)
 
     def draft_rekey(
         self,
@@ -315,31 +342,29 @@ class Client:
         return draft_rekey(self._queries, _id(sender), keys, valid_hours, grants)
 
     def check_draft(self, draft: Draft, wallet: Wallet | None = None, *, since: int = 0) -> float:
-        """Proves what a holder would otherwise take on the drafter's word: that none of the payments
-        has had an outcome, and that the draft can take effect now. Returns about how many seconds it
-        stays valid. `wallet` is the account's own, whose record then serves the search.
+        """Proves what a holder would otherwise take on the drafter's word: that no payment
+        would be repeated, and that the draft can take effect now. Returns about how many seconds it
+        stays valid. `wallet` is the account's own, whose files then serve the search.
         """
         search = self._search(_sender(draft.sender, wallet), since)
-        height = check_draft(self._queries, search, draft).account.height
+        height = check_draft(self._queries, search, draft).height
         return (draft.last_valid - height) * self._queries.trust.block_s
 
     def sign_draft(self, draft: Draft, holder: Wallet, wallet: Wallet | None = None) -> Draft:
         """As `Draft.sign`, once `check_draft` has passed. Any error signs nothing."""
-        wallet = wallet or (holder if holder.account == draft.sender else None)
-        unpaid = check_draft(self._queries, self._search(_sender(draft.sender, wallet)), draft)
-        approve = partial(approve_online, draft, unpaid)
+        _sender(draft.sender, wallet)
+        account = check_draft(self._queries, self._search(wallet or holder), draft)
+        approve = partial(approve_online, draft, account, holder)
         return draft._sign(holder, self.genesis, approve)
 
-    def submit_draft(
-        self, draft: Draft, wallet: Wallet | None = None
-    ) -> list[VerifiedReceipt | Conflict]:
+    def submit_draft(self, draft: Draft, wallet: Wallet | None = None) -> list[Result]:
         """Sends a signed draft, and returns a result for each payment. It is safe to repeat.
 
-        It raises `Voided` once the rest can never take effect. `wallet` is the account's own, which
-        then keeps the orders for its next draft.
+        It raises `Voided` once the rest can never take effect. `wallet` is the account's own, whose
+        files then serve the search.
         """
-        _sender(draft.sender, wallet)
-        results = Submission(self._queries, self._records, draft, wallet).run()
+        search = self._search(_sender(draft.sender, wallet))
+        results = Submission(self._queries, search, draft).run()
         if draft.rekey is not None and isinstance(results[0], VerifiedReceipt):
             check_not_overtaken(self._queries, results[0], draft.rekey.keys)
         return results
@@ -347,23 +372,23 @@ class Client:
     def submit(self, transfer: Transfer, wallet: Wallet | None = None) -> VerifiedReceipt:
         """Sends the same bytes to one node after another, until one proves their outcome.
 
-        It first searches the sender's orders as `pay` does, and sends no payment that has had an
-        outcome. `wallet` is the sender's own, whose record then serves the search.
+        It first searches as `pay` does, and sends nothing that would repeat a payment.
+        `wallet` is the sender's own, whose files then serve the search.
         """
         require(not isinstance(transfer.order.action, Bulk), "send a bulk with submit_bulk")
         return _receipt(self.submit_bulk(transfer, wallet)[0])
 
-    def submit_bulk(
-        self, transfer: Transfer, wallet: Wallet | None = None
-    ) -> list[VerifiedReceipt | Conflict]:
+    def submit_bulk(self, transfer: Transfer, wallet: Wallet | None = None) -> list[Result]:
         """As `submit`, with a result for each of the order's members."""
-        _sender(transfer.order.sender, wallet)
-        return submit_signed(self._queries, self._records, transfer, wallet)
+        search = self._search(_sender(transfer.order.sender, wallet))
+        return submit_signed(self._queries, search, transfer)
 
-    def _search(self, sender: Wallet | bytes, since: int = 0) -> Search:
+    def _search(
+        self, sender: Wallet | bytes, since: int = 0, new: NewReference | None = None
+    ) -> Search:
         self._check_since(_id(sender), since)
         directory = sender.directory if isinstance(sender, Wallet) else None
-        return Search(self._queries, self._records, _id(sender), directory)
+        return Search(self._queries, self._earlier_lists, directory, new)
 
     def _check_since(self, sender: bytes, since: int) -> None:
         """A date or a time in its place is a mistake that the caller should hear of."""
@@ -371,17 +396,27 @@ class Client:
         self._queries.await_height(sender, since - 1)
 
     def _once(
-        self, wallet: Wallet, action: Action, reference: Name | NewReference, since: int
+        self,
+        wallet: Wallet,
+        action: Action,
+        reference: Name | NewReference,
+        since: int,
+        details: Details = NO_DETAILS,
     ) -> VerifiedReceipt:
-        intent = Intent.of(action, _name(reference))
+        intent = Intent.of(action, _name(reference), details)
         new = reference if isinstance(reference, NewReference) else None
         if new is not None:
             require(new.drawn_after.id == wallet.account, "the reference is for another account")
             require(new.network == self.genesis.hash, "the reference is for another network")
             # No search may end before the state that it starts from.
             self._queries.account(wallet.account, at_least=new.drawn_after.height)
-        self._check_since(wallet.account, since)
-        return _receipt(self._payer.pay(wallet, intent, new))
+        return _receipt(pay(self._queries, self._search(wallet, since, new), wallet, intent))
+
+
+def _line(payment: Payment, number: int) -> Line:
+    to, amount, name, memo, created = payment
+    text = name if isinstance(name, str) else make_reference(name).hex()
+    return Line(to, amount, text, number, Details.of(memo, created))
 
 
 def _name(reference: Name | NewReference) -> Name:
@@ -398,6 +433,6 @@ def _id(sender: Wallet | bytes) -> bytes:
 
 
 def _receipt(result: Result) -> VerifiedReceipt:
-    if isinstance(result, Conflict):
+    if not isinstance(result, VerifiedReceipt):
         raise result
     return result

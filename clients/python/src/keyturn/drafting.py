@@ -3,28 +3,28 @@
 import logging
 import secrets
 from collections.abc import Sequence
-from contextlib import suppress
 from dataclasses import replace
+from math import inf
 from pathlib import Path
 
 from .approving import Approval
-from .attempts import Attempts
-from .drafts import Draft, GrantPath, KeyChange, KeyClaim, Line
+from .chained_drafts import orders_since_drafting, undecided
+from .drafts import Draft, GrantPath, KeyChange, KeyClaim
 from .encoding import encode
-from .errors import AlteredDraft, Invalid, NodeError, OrdersPruned, Voided, require
+from .errors import AlteredDraft, NodeError, OrdersPruned, Voided, require
 from .grants import claim, read_grants
-from .lacking import Listing
+from .intents import check_intents
+from .lines import Line
 from .owners import Joint, Owner
 from .queries import Queries
-from .reader import Account, Reader
+from .reader import Account, Reader, VerifiedReceipt
 from .receivers import require_covered, require_known
 from .replaced import check_unreplaced
-from .searching import Intent, Search, Unpaid, check_intents, require_awake
-from .sending import Conflict
-from .sent import SentOrder, hash_after
-from .sent_history import fetch_history, fetch_proved_history, fresh_reference
+from .searching import Search, require_awake
+from .sent_history import fetch_history, fetch_proved_state, fresh_reference
 from .signer import check_can_receive
 from .transfers import LONG_WINDOWS, MAX_BULK_PAYMENTS, Pay
+from .wallet import Wallet
 
 # How long the holders of a joint account have to sign, unless the draft says otherwise.
 JOINT_HOURS = 24
@@ -35,35 +35,40 @@ _log = logging.getLogger("keyturn")
 def draft_payments(
     queries: Queries, search: Search, sender: bytes, lines: Sequence[Line], hours: float | None
 ) -> Draft:
-    """Refuses a list that would meet a rejection, since that voids the rest of a long draft."""
-    intents, account = intents_of(sender, lines), search.newest_account()
+    """Refuses a list that would meet a rejection, since that uses up its reference."""
+    check_intents(sender, intents := [line.intent for line in lines])
+    account = queries.account(sender)
     draft = _empty_draft(queries, account, hours, isinstance(account.keys, Joint))
     results, left, _ = search.sort_past_pruned(account, intents)
-    unused, unpaid = {intent.references[0] for intent in left.intents}, []
+    shown, left = search.ask_nodes(account, left)
+    results, unused, unpaid = results | shown, {intent.reference for intent in left}, []
     for line, intent in zip(lines, intents, strict=True):
-        result = results.get(intent.references[0])
-        if intent.references[0] in unused:
+        result = results.get(intent.reference)
+        if intent.reference in unused:
             unpaid.append(line)
-        elif isinstance(result, Conflict):
-            result.add_note(f"It is payment {line.line}, {line.reference!r}. Correct or drop it.")
+        elif isinstance(result, VerifiedReceipt):
+            cause = f"was rejected before as {result.reason.name}" if result.reason else ""
+            require(result.settled, f"{line.name} {cause}; give it a new reference")
+        elif result is not None:
+            result.add_note(f"It is {line.name} so correct or drop that.")
             raise result
-        elif result is not None and result.reason is not None:
-            cause = f"was rejected before as {result.reason.name}; give it a new reference"
-            raise Invalid(f"payment {line.line}, {line.reference!r}, {cause}")
     _require_no_rejection(queries, account, unpaid)
-    return _with_history(queries, account, replace(draft, payments=tuple(unpaid)))
+    return _with_evidence(queries, account, replace(draft, payments=tuple(unpaid)))
 
 
-def _with_history(queries: Queries, account: Account, draft: Draft) -> Draft:
+def _with_evidence(queries: Queries, account: Account, draft: Draft) -> Draft:
+    """Adds what a signer with no node needs."""
     if not draft.payments:
         return draft
     if draft.after is not None:
         draft = replace(draft, history=fetch_history(queries, account))
-    elif proved := fetch_proved_history(queries, account.id):
-        draft = replace(draft, history=proved[0], proof=proved[1])
-    if draft.history is None:
+    elif proof := fetch_proved_state(queries, account.id):
+        proved = Account.of(proof.state, proof.block.header)
+        history = None if draft.long else fetch_history(queries, proved)
+        draft = replace(draft, history=history, proof=proof if draft.long or history else None)
+    if draft.history is None and draft.proof is None:
         cost = "it must be signed with Client.sign_draft"
-        _log.warning("the draft lacks the account's orders, which are pruned or too many: %s", cost)
+        _log.warning("the draft's evidence is pruned or too long: %s", cost)
     return draft
 
 
@@ -71,12 +76,22 @@ def draft_move(queries: Queries, sender: bytes, payment: Pay, hours: float | Non
     """One payment under a reference that cannot have been used, so it needs no search."""
     encode(payment)
     account, has_long_orders = queries.account(sender), queries.trust.committee.version >= 4
+    require(not account.dated, "a dated account needs no search; use Client.draft")
     draft = _empty_draft(queries, account, hours, is_slow=has_long_orders)
-    reference = fresh_reference(draft.after) if draft.after else secrets.token_bytes(16)
-    line = Line(payment.receiver, payment.amount, reference.hex(), 1)
+    line = Line(payment.receiver, payment.amount, fresh_reference(account.sent.hash).hex(), 1)
     _require_no_rejection(queries, account, [line])
     draft = replace(draft, payments=(line,))
-    return draft if draft.after else _with_history(queries, account, draft)
+    return draft if draft.after else _with_evidence(queries, account, draft)
+
+
+def draft_cancel(queries: Queries, draft: Draft) -> Draft:
+    """It lasts as long as an order can, and so outlasts the draft that it withdraws."""
+    require(draft.network == queries.trust.genesis.hash, "the draft is for another network")
+    lines, change = draft.payments, draft.rekey or draft.claim
+    if change is not None:
+        lines = (Line(draft.sender, 0, change.reference.hex(), 1),)
+    empty = _empty_draft(queries, queries.account(draft.sender), inf, is_slow=True)
+    return replace(empty, payments=lines, cancels=True)
 
 
 def draft_rekey(
@@ -97,14 +112,20 @@ def draft_rekey(
     return replace(draft, keys=keys, claim=KeyClaim(secrets.token_bytes(16), grant))
 
 
-def check_draft(queries: Queries, search: Search, draft: Draft) -> Unpaid:
-    """Raises unless the draft can take effect now, and none of its payments has had an outcome."""
+def check_draft(queries: Queries, search: Search, draft: Draft) -> Account:
+    """Raises unless the draft can take effect now, and would repeat no payment."""
     genesis = queries.trust.genesis
     require(draft.network == genesis.hash, "the draft is for another network")
     # A node that has not reached the drafter's state knows nothing of the draft.
-    account = search.newest_account(at_least=draft.unpaid_through)
-    unpaid = _require_unpaid(search, draft, account)
-    if draft.after is not None and draft.after != account.sent_hash:
+    account = queries.account(draft.sender, at_least=draft.unpaid_through)
+    if draft.payments and not draft.cancels:
+        _require_unpaid(search, draft, account)
+    if account.log_since is None:
+        # It would wake at the activation, when the search would be out of date.
+        require(not draft.long, "the draft needs protocol version 5, which is not in force")
+    elif draft.after is not None:
+        raise Voided("the draft is from before protocol version 5; draft it again")
+    if draft.after is not None and draft.after != account.sent.hash:
         if orders_since_drafting(queries, draft, account) is None:
             raise undecided()
         raise Voided("another order of the account came before the draft; draft it again")
@@ -113,61 +134,31 @@ def check_draft(queries: Queries, search: Search, draft: Draft) -> Unpaid:
     require_keys(draft, account)
     if draft.new_keys is not None:
         check_unreplaced(queries, draft.new_keys)
-    life = genesis.window_blocks * (1 if draft.after is None else LONG_WINDOWS)
+    life = genesis.window_blocks * (LONG_WINDOWS if draft.long or draft.after else 1)
     blocks = draft.last_valid - account.height
     require(blocks <= life, f"the draft is dated ahead: it would wait for {blocks - life} blocks")
-    return unpaid
+    return account
 
 
-def approve_online(draft: Draft, unpaid: Unpaid, attempts: Attempts) -> Approval:
+def approve_online(draft: Draft, checked: Account, holder: Wallet) -> Approval:
     if not isinstance(draft.keys, Joint):
-        require_awake(unpaid.last_attempt(attempts), unpaid.account.height)
+        require_awake(holder.old_signatures(draft.network, draft.sender), checked, draft.intents)
     return Approval()
 
 
-def orders_since_drafting(
-    queries: Queries, draft: Draft, account: Account
-) -> list[SentOrder] | None:
-    """The orders that lead from a long draft's `after` to the proved hash, if nodes show any."""
-    after, first, sent = draft.after, draft.unpaid_through + 1, account.sent
-    if after is None or sent is None:
-        return None
-
-    def leads(orders: list[SentOrder]) -> bool:
-        return hash_after(after, orders) == sent.hash
-
-    if (orders := Listing(queries, account).fetch([], first, leads)) is not None:
-        return orders
-    with suppress(NodeError):
-        pages = queries.pages(account.id, first, sent.height)
-        if leads(orders := [order for page in pages for order in page.own_orders()]):
-            return orders
-    return None
-
-
-def undecided() -> NodeError:
-    problem = (
-        "the draft does not follow the account's last order, and no node shows that it is past"
-    )
-    return NodeError("undecided", f"{problem}. It may still take effect until it expires")
-
-
-def _require_unpaid(search: Search, draft: Draft, account: Account) -> Unpaid:
-    intents = intents_of(draft.sender, draft.payments)
-    if not intents:
-        return Unpaid(account, intents)
+def _require_unpaid(search: Search, draft: Draft, account: Account) -> None:
+    check_intents(draft.sender, draft.intents)
     try:
-        paid, unpaid = search.sort(account, intents)
+        paid, left = search.sort(account, draft.intents)
     except OrdersPruned:
-        if draft.after == account.sent_hash and draft.proves_unpaid():
-            return Unpaid(account, intents)
+        is_fresh = draft.long and draft.is_fresh_after(account.sent.hash)
+        if is_fresh or (draft.after == account.sent.hash and draft.proves_unpaid()):
+            return
         raise
+    paid |= search.ask_nodes(account, left)[0]
     for line, reference in zip(draft.payments, draft.references, strict=True):
         count = f"{len(paid)} of its references have had an outcome"
-        require(
-            reference not in paid, f"{count}, first that of payment {line.line}, {line.reference!r}"
-        )
-    return unpaid
+        require(reference not in paid, f"{count}, and {line.name} is the first")
 
 
 def _require_no_rejection(queries: Queries, account: Account, lines: Sequence[Line]) -> None:
@@ -195,12 +186,6 @@ def _require_not_frozen(queries: Queries, account: Account) -> None:
         queries.ask(ask)
 
 
-def intents_of(sender: bytes, lines: Sequence[Line]) -> list[Intent]:
-    intents = [Intent.of(Pay(line.receiver, line.amount), line.reference) for line in lines]
-    check_intents(sender, intents)
-    return intents
-
-
 def _empty_draft(queries: Queries, account: Account, hours: float | None, is_slow: bool) -> Draft:
     """`is_slow` if it takes several signers."""
     trust, hours = queries.trust, JOINT_HOURS if hours is None and is_slow else hours
@@ -212,13 +197,15 @@ def _empty_draft(queries: Queries, account: Account, hours: float | None, is_slo
         require(isinstance(hours, int | float) and hours > 0, "valid_hours must be above 0")
         require(version >= 4, _needs_version_4("valid_hours"))
         blocks = max(1, int(min(hours * 3600 / trust.block_s, (LONG_WINDOWS - 1) * blocks)))
+    is_logged = account.log_since is not None
     return Draft(
         network=trust.genesis.hash,
         sender=account.id,
         keys=account.keys,
         unpaid_through=account.height,
         last_valid=account.height + blocks,
-        after=None if hours is None else account.sent_hash,
+        long=is_logged,
+        after=None if hours is None or is_logged else account.sent.hash,
         bulk_size=MAX_BULK_PAYMENTS if version >= 3 else 1,
     )
 

@@ -8,11 +8,11 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple, Self
+from typing import Any, Self
 
 from .approving import Approval, approve_offline
-from .attempts import Attempts
 from .caching import cached_property
+from .details import Details
 from .encoding import FORMAT_VERSION, U32, U64, Hash, decode, encode, from_hex
 from .errors import (
     AlteredDraft,
@@ -24,25 +24,28 @@ from .errors import (
 from .files import parse_json, read_json, write_file
 from .genesis import Genesis
 from .holders import Approvals, Signing
+from .intents import Intent
+from .lines import Line
 from .owners import Joint, Owner, owner_from_json
 from .proofs import Checkpoint
 from .references import Reference, in_columns, known_as, make_reference
 from .sent import link
 from .sent_history import ProvedState, SentHistory, is_fresh
-from .transfers import MAX_BULK_PAYMENTS, Action, Claim, Order, Outcome, Pay, Rekey, Transfer
+from .transfers import (
+    MAX_BULK_PAYMENTS,
+    Cancel,
+    Claim,
+    Order,
+    Outcome,
+    Rekey,
+    Transfer,
+)
 from .verifier import Verifier
 from .wallet import Wallet
 
 _KIND = "keyturn-payments"
+_FORMAT_OF_VERSION_5 = 2
 _WHAT = "a draft of payments"
-
-
-class Line(NamedTuple):
-    receiver: bytes
-    amount: int
-    reference: str
-    line: int
-    """Its place in the list or file that it came from, counted from 1."""
 
 
 @dataclass(frozen=True)
@@ -78,12 +81,16 @@ class Draft:
     unpaid_through: int
     """Its drafter says that no payment had an outcome through this height. Nobody signs this."""
     last_valid: int
-    after: bytes | None
-    """Makes its orders long: the hash of the sender's sent record when it was drafted."""
+    long: bool = False
+    """Whether it is of protocol version 5, under which alone its orders count."""
+    cancels: bool = False
+    """Whether it withdraws its `payments`, and makes none."""
+    after: bytes | None = None
+    """Chains its orders under version 4: the hash of the sender's sent record when it was drafted."""
     history: SentHistory | None = field(default=None, repr=False)
     """The sender's orders that lead to `after` or `proof`, by which a signer needs no node."""
     proof: ProvedState | None = field(default=None, repr=False)
-    """The state that `history` leads to, if its orders are short."""
+    """The sender's state when it was drafted, unless it has an `after`."""
     bulk_size: int
     payments: tuple[Line, ...] = ()
     rekey: KeyChange | None = None
@@ -96,6 +103,11 @@ class Draft:
         require(1 <= self.bulk_size <= MAX_BULK_PAYMENTS, "bulk_size must be from 1 to 256")
         kinds = sum(map(bool, (self.payments, self.rekey, self.claim)))
         require(kinds <= 1, "it has more than one of payments, a rekey and a claim")
+        if self.long:
+            require(self.after is None, "a draft of protocol version 5 has no `after`")
+        else:
+            is_new = self.cancels or any(line.details for line in self.payments)
+            require(not is_new, "a memo, `created` or a cancellation needs protocol version 5")
 
     @classmethod
     def load(cls, file: str | Path) -> Self:
@@ -117,7 +129,7 @@ class Draft:
     def to_text(self) -> str:
         fields: dict[str, Any] = {
             "kind": _KIND,
-            "format": FORMAT_VERSION,
+            "format": _FORMAT_OF_VERSION_5 if self.long else FORMAT_VERSION,
             "network": self.network.hex(),
             "sender": self.sender.hex(),
             "since": self.since or None,
@@ -125,10 +137,8 @@ class Draft:
             "last_valid": self.last_valid,
             "after": self.after and self.after.hex(),
             "bulk_size": self.bulk_size,
-            "payments": [
-                {"line": line, "to": to.hex(), "amount": str(amount), "reference": reference}
-                for to, amount, reference, line in self.payments
-            ],
+            "cancel": self.cancels or None,
+            "payments": [*map(Line.to_json, self.payments)],
             "keys": self.keys.to_json(),
             "history": self.history and encode(self.history).hex(),
             "proof": self.proof and encode(self.proof).hex(),
@@ -158,7 +168,7 @@ class Draft:
     def total(self) -> int:
         """Of its payments. A change of keys has none to go by, since it gives away all the money."""
         require(not (self.rekey or self.claim), "the draft gives the account to other keys")
-        return sum(line.amount for line in self.payments)
+        return 0 if self.cancels else sum(line.amount for line in self.payments)
 
     @property
     def signed_by(self) -> list[bytes]:
@@ -174,15 +184,14 @@ class Draft:
         """All that a holder agrees to, in plain words. It first checks the signatures so far."""
         self._check(genesis)
         lines = [f"From the account {self.sender.hex()}, on the network {genesis.name!r}"]
-        lines += (
-            f"  to {to.hex()}  {amount:>20}  {reference.strip()}"
-            for to, amount, reference, _ in self.payments
-        )
+        lines += map(Line.describe, self.payments)
         if rekey := self.rekey:
             lines.append("The account and all its money go to new keys.")
             lines += _describe_holders("new holder", rekey.keys, rekey.proofs)
         elif self.claim:
             lines.append("The frozen account and all its money go to the keys that it was granted.")
+        elif self.cancels:
+            lines.append(f"These {len(self.payments)} payments are withdrawn, and no money moves.")
         else:
             lines.append(f"{len(self.payments)} payments, {self.total} in all.")
         role = "new holder" if self.claim else "present holder"
@@ -207,21 +216,18 @@ class Draft:
     ) -> Self:
         """The draft with all the signatures that the wallet can give by now.
 
-        It asks no node, and raises `Unchecked` unless the draft proves its payments unpaid. A short
-        draft needs its drafter's `checkpoint`, if that had one. `again` has no effect.
+        It asks no node, and raises `Unchecked` unless it can tell that no payment would be
+        repeated. It needs its drafter's `checkpoint`, if that had one. `again` has no effect.
         """
         return self._sign(
-            wallet, genesis, partial(approve_offline, self, Verifier(genesis, checkpoint))
+            wallet, genesis, partial(approve_offline, self, Verifier(genesis, checkpoint), wallet)
         )
 
-    def _sign(
-        self, wallet: Wallet, genesis: Genesis, approve: Callable[[Attempts], Approval]
-    ) -> Self:
-        """`approve` is given what the wallet has signed before, and raises unless it may sign."""
+    def _sign(self, wallet: Wallet, genesis: Genesis, approve: Callable[[], Approval]) -> Self:
+        """`approve` raises unless the wallet may sign the payments."""
         self._check(genesis)
         if self.new_keys is not None:
             wallet.require_unreplaced_in(self.new_keys)
-        attempts = wallet.attempts(self.network, self.sender)
         signed, has_proved = self, False
         if self.rekey and self._lacking_proofs:
             # The order covers the proof, so that takes no further holder once it is whole.
@@ -237,12 +243,8 @@ class Draft:
             raise WrongHolder(f"this wallet is no holder of the account {self.sender.hex()}")
         if set(wallet.holders_among(self.keys)) <= self.approvals.keys():
             return signed
-        approve(attempts)
-        # A token that fails to sign must not use up the references.
-        approvals = {**self.approvals, **signed._approving.sign(wallet)}
-        # An approved draft does not lie dormant, so no later signature has a height to wait for.
-        attempts.add((reference, 0) for reference in self.references)
-        return replace(signed, approvals=approvals)
+        approve()
+        return replace(signed, approvals={**self.approvals, **signed._approving.sign(wallet)})
 
     def transfers(self) -> list[Transfer]:
         """The signed orders, in the order in which they are sent."""
@@ -251,13 +253,13 @@ class Draft:
 
     @cached_property
     def orders(self) -> list[Order]:
-        """Each long one follows the hash that the one before leaves if all its members settle."""
+        """Each chained one follows the hash that the one before leaves if all its members settle."""
         self._check_references()
         orders, after = [], self.after
         for run in self._runs():
             members = [
-                Order(self.sender, reference, self.last_valid, action, after=after)
-                for reference, action in run
+                replace(it.order(self.sender, self.last_valid), after=after, long=self.long)
+                for it in run
             ]
             orders.append(members[0] if len(members) == 1 else Order.bulk(members))
             after = after and hash_if_settled(after, members)
@@ -268,9 +270,18 @@ class Draft:
         return [make_reference(line.reference) for line in self.payments]
 
     @cached_property
-    def all_references(self) -> set[bytes]:
-        """With those under which an earlier release may have made the payments."""
-        return {reference for line in self.payments for reference in known_as(line.reference)}
+    def intents(self) -> list[Intent]:
+        """One for each of its `payments`."""
+        if not self.cancels:
+            return [line.intent for line in self.payments]
+        return [
+            Intent.of(Cancel(), it.reference, Details(it.details.created_ms))
+            for it in self.payments
+        ]
+
+    def is_fresh_after(self, sent_hash: bytes) -> bool:
+        """Whether its one reference is such that no order which leads to that hash can have it."""
+        return len(self.references) == 1 and is_fresh(self.references[0], sent_hash)
 
     def proves_unpaid(self) -> bool:
         """Whether it shows that its references are absent from the orders that lead to `after`.
@@ -280,7 +291,7 @@ class Draft:
         if self.after is None:
             return False
         if self.history is None:
-            return len(self.references) == 1 and is_fresh(self.references[0], self.after)
+            return self.is_fresh_after(self.after)
         self._check_history()
         self.require_absent_from(self.history)
         return True
@@ -290,7 +301,7 @@ class Draft:
             is_unused = history.references.isdisjoint(known_as(line.reference))
             if history.early_references:
                 is_unused &= history.early_references.isdisjoint(in_columns(line.reference))
-            require(is_unused, f"payment {line.line}, {line.reference!r}, has had an outcome")
+            require(is_unused, f"{line.name} has had an outcome")
 
     def _check_history(self) -> None:
         if self.history is not None and self.after not in (None, self.history.hash):
@@ -301,16 +312,17 @@ class Draft:
         is_unique = len(set(self.references)) == len(self.references)
         require(is_unique, "two payments have the same reference")
 
-    def _runs(self) -> Iterator[Sequence[tuple[bytes, Action]]]:
+    def _runs(self) -> Iterator[Sequence[Intent]]:
         if rekey := self.rekey:
             (proof,) = self._proving(rekey).join(rekey.proofs)
-            yield [(rekey.reference, Rekey(rekey.keys, proof))]
+            yield [Intent(Rekey(rekey.keys, proof), [rekey.reference])]
         if claim := self.claim:
-            yield [(claim.reference, Claim(self.keys, claim.grant.position, claim.grant.path))]
-        pays = (Pay(line.receiver, line.amount) for line in self.payments)
-        payments = list(zip(self.references, pays, strict=True))
-        for at in range(0, len(payments), self.bulk_size):
-            yield payments[at : at + self.bulk_size]
+            yield [
+                Intent(Claim(self.keys, claim.grant.position, claim.grant.path), [claim.reference])
+            ]
+        size = 1 if self.cancels else self.bulk_size
+        for at in range(0, len(self.intents), size):
+            yield self.intents[at : at + size]
 
     @property
     def _lacking_proofs(self) -> int:
@@ -326,7 +338,7 @@ class Draft:
 
     def _check(self, genesis: Genesis) -> None:
         require(self.network == genesis.hash, "the draft is for another network")
-        if self.after is None:
+        if self.after is None and not self.long:
             # Its drafter could date it so that it wakes after the payment was made another way.
             problem = "a draft of a joint account must be long, and this one has no `after`"
             require(not isinstance(self.keys, Joint), problem)
@@ -344,7 +356,11 @@ class Draft:
     @classmethod
     def _from_fields(cls, fields: Any) -> Self:
         require(fields["kind"] == _KIND, "it is of another kind")
-        require(fields["format"] == FORMAT_VERSION, f"format {fields['format']!r} is unknown")
+        is_long = fields["format"] == _FORMAT_OF_VERSION_5
+        require(type(cancels := fields.get("cancel", False)) is bool, "cancel is not true or false")
+        require(
+            is_long or fields["format"] == FORMAT_VERSION, f"format {fields['format']!r} is unknown"
+        )
         keys, rekey, after = owner_from_json(fields["keys"]), None, fields.get("after")
         if (change := fields.get("rekey")) is not None:
             reference, new = from_hex(change["reference"]), owner_from_json(change["keys"])
@@ -365,11 +381,13 @@ class Draft:
             since=fields.get("since", 0),
             unpaid_through=fields["unpaid_through"],
             last_valid=fields["last_valid"],
+            long=is_long,
+            cancels=cancels,
             after=None if after is None else encode(from_hex(after), Hash),
             history=None if history is None else decode(SentHistory, from_hex(history)),
             proof=None if proof is None else decode(ProvedState, from_hex(proof)),
             bulk_size=fields["bulk_size"],
-            payments=tuple(map(_read_line, fields["payments"])),
+            payments=tuple(map(Line.from_json, fields["payments"])),
             rekey=rekey,
             claim=claim,
             approvals=_read_approvals(keys, approvals),
@@ -395,16 +413,6 @@ def _describe_holders(role: str, owner: Owner, approvals: Approvals) -> Iterator
     for number, holder in enumerate(owner.holders):
         state = "has signed" if number in approvals else "has not signed"
         yield f"  {holder.account_id.hex()}  {holder.suite}  {state}"
-
-
-def _read_line(fields: Any) -> Line:
-    amount, reference = fields["amount"], fields["reference"]
-    is_number = isinstance(amount, str) and amount.isascii() and amount.isdigit()
-    require(is_number, f"the amount {amount!r:.40} is not digits in quotes")
-    require(isinstance(reference, str), f"the reference {reference!r:.40} is not text")
-    line = Line(from_hex(fields["to"]), int(amount), reference, fields["line"])
-    encode(Pay(line.receiver, line.amount)), encode(line.line, U64)
-    return line
 
 
 def _read_approvals(owner: Owner, fields: Any) -> Approvals:

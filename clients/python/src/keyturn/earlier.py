@@ -1,30 +1,62 @@
 """The receipts of transfers that a search has found, with few requests."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from functools import partial
 
 from .accounts import Role
 from .errors import NodeError
+from .intents import Intent
 from .parallel import for_each
-from .proofs import ProofFile
+from .past import Use, Uses
 from .queries import Queries
 from .reader import VerifiedReceipt
+from .results import Conflict, Result
+from .runs import Run
 from .transfers import Order, Pay, last_valid_of
 
 # From this many transfers in a block, its part of the statement costs less than their receipts.
 MIN_TRANSFERS_A_PAGE = 8
 
-Use = tuple[int, bytes]
-"""The height and id of a transfer. The height is only a hint."""
+
+def results_of(
+    queries: Queries, sender: bytes, intents: Sequence[Intent], among: Uses | Run[Use]
+) -> dict[bytes, Result]:
+    """Fetches the receipts of their references, and tells each payment's own from a rival's."""
+    found = Uses(among.find({reference for intent in intents for reference in intent.references}))
+    uses, results = [[*found.find(it.references)] for it in intents], dict[bytes, Result]()
+    try:
+        receipts = _receipts(queries, sender, found.items())
+    except NodeError as error:
+        error.add_note(
+            f"{sum(map(bool, uses))} of these references have had an outcome, so none of them is "
+            "sent again. Their receipts are what is missing."
+        )
+        raise
+    for intent, each in zip(intents, uses, strict=True):
+        if outcomes := _oldest_first(receipts[use.transfer] for use in each):
+            same = [it for it in outcomes if it.order.does(intent.action, intent.details)]
+            # If one attempt was rejected and another settled, the money has moved.
+            best = max(same, key=lambda receipt: receipt.settled, default=None)
+            results[intent.reference] = best or Conflict(outcomes[0])
+    return results
 
 
-def receipts(queries: Queries, sender: bytes, uses: Iterable[Use]) -> dict[bytes, VerifiedReceipt]:
+def receipts_of(queries: Queries, sender: bytes, uses: Iterable[Use]) -> list[VerifiedReceipt]:
+    return _oldest_first(_receipts(queries, sender, uses).values())
+
+
+def _oldest_first(receipts: Iterable[VerifiedReceipt]) -> list[VerifiedReceipt]:
+    return sorted(receipts, key=lambda receipt: (receipt.height, receipt.position))
+
+
+def _receipts(queries: Queries, sender: bytes, uses: Iterable[Use]) -> dict[bytes, VerifiedReceipt]:
     """By transfer id."""
     # Those with no height that were signed together are mostly in a few blocks.
     groups, found = defaultdict[object, set[bytes]](set), dict[bytes, VerifiedReceipt]()
-    for height, transfer in uses:
-        groups[height or last_valid_of(transfer)].add(transfer)
+    for use in uses:
+        groups[use.height or last_valid_of(use.transfer)].add(use.transfer)
     for key, ids in groups.items():
         while len(ids) >= MIN_TRANSFERS_A_PAGE:
             if isinstance(key, int):
@@ -52,7 +84,7 @@ def _from_statement(
 ) -> dict[bytes, VerifiedReceipt]:
     """An entry and its transfer's id give the whole order of a payment, but of no other action.
 
-    A long order also takes its `after`, which all of a sender's in one block share.
+    A long order of version 4 also takes its `after`, which all of a sender's in one block share.
     """
     try:
         (page,) = queries.pages(sender, height, height)
@@ -63,16 +95,15 @@ def _from_statement(
     for entry in page.entries:
         if entry.role is Role.PAYER and entry.transfer in ids:
             last_valid, is_long = last_valid_of(entry.transfer)
-            if is_long and after is None:
-                after = queries.receipt(entry.transfer).order.after
-            pay, named = Pay(entry.counterparty, entry.amount), after if is_long else None
-            order = Order(sender, entry.reference, last_valid, pay, after=named)
-            proof = partial(_proof, queries, entry.transfer)
+            pay = Pay(entry.counterparty, entry.amount)
+            order = Order(
+                sender, entry.reference, last_valid, pay, long=is_long, details=entry.details
+            )
+            if order.id != entry.transfer:
+                after = after or queries.receipt(entry.transfer).order.after
+                order = replace(order, long=False, after=after)
+            proof = partial(queries.proof, entry.transfer)
             found[entry.transfer] = VerifiedReceipt.of(
                 order, entry.outcome, entry.position, header, proof
             )
     return found
-
-
-def _proof(queries: Queries, transfer: bytes) -> ProofFile:
-    return queries.receipt(transfer).proof

@@ -5,6 +5,7 @@ from typing import Any, Self
 
 _PASSING_CODES = frozenset(
     {"busy", "catching_up", "stalled", "undecided", "timeout", "internal", "unreachable"}
+    | {"created_ahead", "lasting_limit"}
 )
 
 
@@ -30,10 +31,6 @@ class Rejected(Invalid):
 
     def __str__(self) -> str:
         return str(self.args[0])
-
-
-class Damaged(Invalid):
-    """A wallet's record has a wrong checksum or format, or is proved to be of another history."""
 
 
 class Fork(KeyturnError):
@@ -91,11 +88,12 @@ class NodeError(KeyturnError):
 
 
 class OrdersPruned(NodeError):
-    """A search needs orders that neither the sender's record nor any node has."""
+    """A search needs orders that neither the sender's wallet nor any node has."""
 
     def __str__(self) -> str:
         return (
-            f"{super().__str__()}. The search needs all the account's orders, so name a node with "
+            f"{super().__str__()}. The search needs all the account's orders before protocol "
+            "version 5, so name a node with "
             "an archive. If there is none, move the money to a new account: see Client.new_reference"
         )
 

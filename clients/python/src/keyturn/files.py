@@ -6,7 +6,7 @@ import os
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -75,18 +75,6 @@ def locked(file: Path, *, waits: bool = True) -> Iterator[None]:
             if os.fstat(handle).st_nlink > 0:
                 yield
                 return
-
-
-@contextmanager
-def locked_directory(directory: Path) -> Iterator[None]:
-    """Locks the directory, and a file in it, since only that lock reaches other machines."""
-    with locked_here(directory), ExitStack() as held:
-        try:
-            held.enter_context(locked(directory / ".lock"))
-        except OSError as error:
-            if error.errno not in (errno.EACCES, errno.EPERM, errno.EROFS):
-                raise
-        yield
 
 
 @contextmanager

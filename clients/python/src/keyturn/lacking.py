@@ -1,4 +1,4 @@
-"""Fetches an account's own orders, such as those that another copy of its wallet has sent."""
+"""Fetches an account's own orders of protocol version 4, as a node lists them."""
 
 from collections.abc import Callable
 from contextlib import suppress
@@ -6,7 +6,6 @@ from dataclasses import dataclass
 
 from .encoding import U64, Hash
 from .errors import NodeError, require
-from .node import field
 from .queries import Queries
 from .reader import Account, Reader
 from .references import Reference
@@ -18,7 +17,7 @@ _ORDER_S = 0.05
 
 
 @dataclass(frozen=True)
-class _Own:
+class Own:
     reference: Reference
     transfer: Hash
     height: U64
@@ -29,7 +28,7 @@ class _Own:
 class _Page:
     activation: U64
     through: U64
-    orders: tuple[_Own, ...]
+    orders: tuple[Own, ...]
 
 
 @dataclass(frozen=True)
@@ -56,7 +55,7 @@ class Listing:
 
         After a refusal, the statement has them or names the cause.
         """
-        if (sent := self._account.sent) is None or sent.height < max(first, 1):
+        if (sent := self._account.sent).height < max(first, 1):
             return None
 
         def ask(reader: Reader) -> list[SentOrder]:
@@ -65,32 +64,6 @@ class Listing:
             require(leads(orders := known + listed.orders), "the orders do not give the hash")
             return orders
 
-        return self._ask(ask)
-
-    def complete_unpruned(
-        self,
-        known: list[SentOrder],
-        first: int,
-        complete: Callable[[list[SentOrder]], list[SentOrder] | None],
-    ) -> list[SentOrder] | None:
-        """What `complete` makes of the orders from the height `first` on that a node has not pruned,
-        and of the `known` ones before those."""
-        if (sent := self._account.sent) is None:
-            return None
-
-        def ask(reader: Reader) -> list[SentOrder]:
-            earliest = field(reader.node.get("/v1/status"), "earliest", dict)
-            start = max(first, field(earliest, "bodies", int))
-            require(start <= sent.height, "it has none of the account's orders")
-            listed = read(reader, self._account.id, sent, start).orders
-            orders = complete([it for it in known if it.height < start] + listed) or []
-            require(bool(orders), "the orders do not give the hash")
-            # The hash covers no height, so those of the list are not kept.
-            return [it if it.height < start else it._replace(height=0) for it in orders]
-
-        return self._ask(ask)
-
-    def _ask(self, ask: Callable[[Reader], list[SentOrder]]) -> list[SentOrder] | None:
         with suppress(NodeError):
             refusals = ("not_found", "pruned", "unauthorized", "bad_answer")
             return self._queries.ask(ask, give_up_on=refusals)

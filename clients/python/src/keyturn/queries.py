@@ -42,6 +42,10 @@ class Queries:
             give_up_on,
         )
 
+    def ask_each(self, question: Callable[[Reader], T], deadline: Deadline) -> dict[int, T]:
+        floor = self._floor()
+        return self.nodes.ask_each(lambda node: question(self._reader(node, floor)), deadline)
+
     def ask_newest(
         self, question: Callable[[Reader], T], deadline: Deadline | None = None, at_least: int = 0
     ) -> T:
@@ -90,6 +94,9 @@ class Queries:
 
     def receipt(self, transfer: bytes, deadline: Deadline | None = None) -> VerifiedReceipt:
         return self.ask(lambda reader: reader.receipt(transfer), deadline)
+
+    def proof(self, transfer: bytes) -> ProofFile:
+        return self.receipt(transfer).proof
 
     def whole_schedule(self) -> Schedule:
         """Every handover from genesis up to the newest that has been verified."""

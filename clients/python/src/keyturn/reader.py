@@ -7,14 +7,14 @@ from dataclasses import field as attribute
 from functools import partial
 from typing import Self, TypeVar
 
-from .accounts import AccountProof, Posting, Statement, StatementPage
+from .accounts import AccountProof, Statement, StatementPage
 from .blocks import Evidence, Header
 from .caching import cached_property
 from .errors import KeyturnError, NodeError, require
 from .node import Node, encoded_field, field
 from .owners import Owner
 from .proofs import ProofFile
-from .sent import Sent, SentOrder
+from .sent import NOTHING_SENT, Sent, SentOrder
 from .transfers import OUTCOMES, Order, Outcome, Reason, Receipt
 from .trust import Trust
 
@@ -37,34 +37,32 @@ class Account:
     entries_hash: bytes
     frozen: bool = False
     """Whether it can only receive, until it claims new keys. This is the node's word, unproved."""
-    sent: Sent | None = None
-    """Its sent record. `Client.account` always has it."""
+    sent: Sent = NOTHING_SENT
+    """Its sent record, which ends where protocol version 5 begins."""
+    log_since: int | None = None
+    """The first height of protocol version 5, once the chain has reached it."""
+    floor_ms: int | None = None
+    """A dated account can make no more payments that were created at or before this time."""
 
     @classmethod
-    def of(
-        cls,
-        posting: Posting,
-        keys: Owner,
-        header: Header,
-        frozen: bool = False,
-        sent: Sent | None = None,
-    ) -> Self:
+    def of(cls, proof: AccountProof, header: Header, frozen: bool = False) -> Self:
         return cls(
-            id=posting.account,
-            balance=posting.balance,
-            keys=keys,
-            entries=posting.entries,
+            id=proof.posting.account,
+            balance=proof.posting.balance,
+            keys=proof.keys,
+            entries=proof.posting.entries,
             height=header.height,
             time_ms=header.time_ms,
-            entries_hash=posting.entries_hash,
-            frozen=frozen and keys.suite.strength == 0,
-            sent=sent,
+            entries_hash=proof.posting.entries_hash,
+            frozen=frozen and proof.keys.suite.strength == 0,
+            sent=proof.sent_record,
+            log_since=proof.state.log.since if proof.state.log else None,
+            floor_ms=proof.floor.at(header.height + 1) if proof.floor else None,
         )
 
     @property
-    def sent_hash(self) -> bytes | None:
-        """What a long order names as its `after`."""
-        return self.sent.hash if self.sent else None
+    def dated(self) -> bool:
+        return self.floor_ms is not None
 
 
 @dataclass(frozen=True)
@@ -120,7 +118,10 @@ class VerifiedReceipt:
 
     @cached_property
     def proof(self) -> ProofFile:
-        """Its first use may fetch what the file needs and the client did not."""
+        """Its first use may fetch what the file needs and the client did not.
+
+        It takes a node that has the block, also if the outcome came from the log.
+        """
         return self._write_proof()
 
     def __getstate__(self) -> dict[str, object]:
@@ -164,8 +165,7 @@ class Reader:
         return header
 
     def account(self, account: bytes, stale: bool = False) -> Account:
-        proof, header, is_frozen = self.account_proof(account, stale)
-        return Account.of(proof.posting, proof.keys, header, is_frozen, proof.sent_record)
+        return Account.of(*self.account_proof(account, stale))
 
     def account_proof(
         self, account: bytes, stale: bool = False
@@ -188,20 +188,6 @@ class Reader:
             self._check_current(header)
         return proof, header, answer.get("frozen") is True
 
-    def unverified_account(self, account: bytes) -> AccountProof:
-        return encoded_field(self.node.get(f"/v1/accounts/{account.hex()}"), "proof", AccountProof)
-
-    def account_at(self, account: bytes, header: Header, keys: Owner) -> Account:
-        """As a trusted block that gave it an entry left it. The caller vouches for `keys`."""
-        query = f"from={header.height}&to={header.height}"
-        anchor = self.unverified_page(account, query, stale=True).anchor
-        anchor.check(header, account)
-        return Account.of(anchor.posting, keys, header)
-
-    def unverified_page(self, account: bytes, query: str, stale: bool) -> StatementPage:
-        get = partial(self.node.get_encoded, kind=StatementPage, name="page")
-        return _get_state(get, f"/v1/accounts/{account.hex()}/statement?{query}&", stale)
-
     def statement_page(
         self, account: bytes, first: int, last: int, limit: int, known: bytes | None
     ) -> Statement:
@@ -210,7 +196,8 @@ class Reader:
         if known is not None:
             query += f"&hash_before={known.hex()}"
         # A range of heights is as true from a node that has stopped as from any other.
-        page = self.unverified_page(account, query, stale=True)
+        get = partial(self.node.get_encoded, kind=StatementPage, name="page")
+        page = _get_state(get, f"/v1/accounts/{account.hex()}/statement?{query}&", stale=True)
         statement = page.check(account, first, last, known)
         self.trust.prove(self.node, page.header)
         return statement

@@ -8,7 +8,7 @@ from .errors import NodeError
 # How long a node that is down is waited for, if the others have pruned what is wanted.
 RESTART_S = 10
 
-# Once a node has had time to catch up, asking it again will not change these.
+# Once a node has had time to catch up, asking it again will not soon change these.
 LASTING_CODES = frozenset(
     {
         "malformed",
@@ -23,6 +23,13 @@ LASTING_CODES = frozenset(
         "not_granted",
         "out_of_turn",
         "needs_version4",
+        "needs_version5",
+        "after_retired",
+        "needs_created",
+        "not_dated",
+        "too_old",
+        "created_ahead",
+        "lasting_limit",
         "too_large",
         "unauthorized",
         "wrong_network",

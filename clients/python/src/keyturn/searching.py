@@ -1,156 +1,60 @@
-"""Finds out which payments have had an outcome, before any of them is signed or sent."""
+"""Finds the outcomes that the chain would not stop from being repeated, before anything is signed.
 
-from collections.abc import Collection, Sequence
-from dataclasses import dataclass, replace
+Before protocol version 5 those are all of the sender's. From then on they are those before it.
+"""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple, Self
-from uuid import UUID
 
-from . import earlier
-from .attempts import Attempts
-from .columns import end_of_early_orders, used_spellings
-from .details import NO_DETAILS
-from .earlier import Use
-from .encoding import encode
+from . import frozen_list, old_records
+from .columns import with_columns
+from .earlier import receipts_of, results_of
 from .errors import Invalid, NodeError, OrdersPruned
+from .intents import Intent, NewReference, require_fit
+from .looking_up import own_entries, shown_by_nodes, under_the_floor, use_in
+from .past import OPENING, Mark, Use, Uses, orders_since
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
-from .records import Records
-from .references import known_as
-from .sending import Conflict, Result
-from .sent_store import Found
-from .transfers import Action, Order, last_valid_of
-from .used import Record
+from .results import Conflict, Result
+from .runs import Run
+from .transfers import Cancel, last_valid_of
 
-
-@dataclass(frozen=True)
-class NewReference:
-    """A random reference from `Client.new_reference`. No order up to that state can have it."""
-
-    reference: bytes
-    network: bytes
-    drawn_after: Account
-
-
-@dataclass(frozen=True)
-class Intent:
-    """An order without its last valid height."""
-
-    action: Action
-    references: Sequence[bytes]
-    """The one to use, and then any under which it may have been made before."""
-    text: str | None = None
-    """Its name, if that is a text."""
-
-    @classmethod
-    def of(cls, action: Action, name: str | bytes | UUID) -> Self:
-        return cls(action, known_as(name), name if isinstance(name, str) else None)
-
-    def order(self, sender: bytes, last_valid: int) -> Order:
-        return Order(sender, self.references[0], last_valid, self.action)
-
-
-def check_intents(sender: bytes, intents: Sequence[Intent]) -> None:
-    """A bad argument fails here, before anything is paid, and not as some node's fault."""
-    seen: set[bytes] = set()
-    for place, intent in enumerate(intents):
-        encode(intent.order(sender, 0))
-        if intent.references[0] in seen:
-            raise Invalid(f"payment {place} repeats a reference")
-        seen.add(intent.references[0])
-
-
-class Unpaid(NamedTuple):
-    """None of the account's orders, up to its height, has one of these references.
-
-    It comes from `Search.sort`, or from a draft that proves it. A client signs nothing without one.
-    """
-
-    account: Account
-    intents: Sequence[Intent]
-
-    def last_attempt(self, attempts: Attempts) -> int:
-        """The highest height above which one of the wallet's signatures on these takes effect."""
-        return max((height for _, height in attempts.heights(_references(self.intents))), default=0)
-
-
-def require_awake(last_attempt: int, height: int) -> None:
-    """A signature that is dated ahead could wake once a payment made now has released its hold."""
-    if last_attempt > height:
-        problem = "this wallet has signed one of the references in a draft that may take effect"
-        remedy = f"Submit that draft, or try again once the chain has passed height {last_attempt}"
-        raise NodeError("undecided", f"{problem} later. {remedy}")
+Sorted = tuple[dict[bytes, Result], list[Intent]]
+"""By reference, the results that are known. And then the payments that are safe to sign."""
 
 
 class Search:
-    """Of all of one sender's orders since its opening, with its wallet's record if there is one.
+    """Serves one call. For a `new` reference, only orders since it was drawn are searched.
 
-    For a `new` reference, those since it was drawn are all that can have it.
+    `lists` keeps, by the hash of a frozen record, the earlier uses that no wallet could store.
     """
 
     def __init__(
         self,
         queries: Queries,
-        records: Records,
-        sender: bytes,
-        directory: Path | None,
+        lists: dict[bytes, Uses],
+        wallet: Path | None,
         new: NewReference | None = None,
     ) -> None:
-        self._queries, self._sender = queries, sender
-        self._spellings: dict[str, Collection[bytes]] = {}
-        self._spellings_height = 0
-        """The spellings that the account has used are known up to here."""
-        self.record = records.whole(sender, directory)
-        self._record = self.record if new is None else records.after(new.drawn_after)
+        self._queries, self._lists, self._wallet = queries, lists, wallet
+        self._is_whole = new is None
+        self._uses, self._mark = Uses(), Mark.after(new.drawn_after) if new else OPENING
 
-    def newest_account(self, at_least: int = 0) -> Account:
-        """The newest state that any node proves, and none from before the wallet's last order."""
-        at_least = max(at_least, self.record.known_height())
-        return self._queries.account(self._sender, at_least=at_least)
-
-    def sort(
-        self, account: Account, intents: Sequence[Intent]
-    ) -> tuple[dict[bytes, Result], Unpaid]:
-        """By reference, the result of each that has had an outcome. And then the others."""
-        try:
-            intents = self._with_columns(self._record, account, intents)
-            found = self._record.find(account, _references(intents))
-        except NodeError as error:
-            if error.code == "pruned":
-                raise OrdersPruned(*error.args) from None
-            raise
-        results = results_of(self._queries, account.id, intents, found)
-        return results, Unpaid(account, [it for it in intents if it.references[0] not in results])
-
-    def results_in(
-        self, record: Record, account: Account, intents: Sequence[Intent]
-    ) -> dict[bytes, Result]:
-        """What a record that may start late shows. That it lacks a reference proves nothing."""
-        intents = self._with_columns(record, account, intents)
-        self._spellings = {}
-        found = record.find(account, _references(intents))
-        return results_of(self._queries, account.id, intents, found)
-
-    def _with_columns(
-        self, record: Record, account: Account, intents: Sequence[Intent]
-    ) -> list[Intent]:
-        lower, higher = sorted((self._spellings_height, account.height))
-        if lower < min(higher, end_of_early_orders(self._queries.trust)):
-            self._spellings, self._spellings_height = {}, account.height
-        new = {it.text for it in intents if it.text and it.text not in self._spellings}
-        used = used_spellings(self._queries.trust, record, account, new)
-        self._spellings |= {text: used.get(text, ()) for text in new}
-        return [
-            replace(it, references=[*it.references, *more])
-            if it.text and (more := self._spellings[it.text])
-            else it
-            for it in intents
-        ]
+    def sort(self, account: Account, intents: Sequence[Intent]) -> Sorted:
+        require_fit(account, intents)
+        if account.dated:
+            results = under_the_floor(self._queries, account, intents)
+        else:
+            uses = self._unlogged(account)
+            spelled = with_columns(self._queries.trust.genesis, uses, intents)
+            results = results_of(self._queries, account.id, spelled, uses)
+        return results, _without(intents, results)
 
     def sort_past_pruned(
         self, account: Account, intents: Sequence[Intent]
-    ) -> tuple[dict[bytes, Result], Unpaid, NodeError | None]:
-        """As `sort`. If receipts are pruned, it leaves out the payments that the record shows to be
+    ) -> tuple[dict[bytes, Result], list[Intent], NodeError | None]:
+        """As `sort`. If receipts are pruned, it leaves out the payments that the wallet knows to be
         settled, and also returns the refusal."""
         try:
             return *self.sort(account, intents), None
@@ -158,59 +62,100 @@ class Search:
             if error.code != "pruned" or isinstance(error, OrdersPruned):
                 raise
             refusal = error
-        found, own = self._record.find(account, _references(intents)), dict[bytes, bytes]()
-        for intent in intents:
-            for _, transfer in found.get(intent.references[0], ()):
-                if intent.order(account.id, last_valid_of(transfer)[0]).id == transfer:
-                    own[transfer] = intent.references[0]
-        settled = {own[transfer] for transfer in self._record.settled_among(own)}
-        others = [intent for intent in intents if intent.references[0] not in settled]
-        return *self.sort(account, others), refusal
+        others = {intent.reference: intent for intent in intents}
+        for use in self._unlogged(account).find([*others]):
+            if use.outcome and use.outcome.settled and (intent := others.get(use.reference)):
+                order = intent.order(account.id, last_valid_of(use.transfer)[0])
+                if order.id == use.transfer:
+                    del others[use.reference]
+        return *self.sort(account, [*others.values()]), refusal
+
+    def ask_nodes(self, account: Account, intents: Sequence[Intent]) -> Sorted:
+        """Sorts further what `sort` has left, by the outcomes that nodes prove under version 5."""
+        results = shown_by_nodes(self._queries, account, intents) if account.log_since else {}
+        return results, _without(intents, results)
+
+    def foresee(
+        self, account: Account, intents: Sequence[Intent], check: Callable[[Sequence[Intent]], None]
+    ) -> Sorted:
+        """Holds the unpaid ones to `check`. Nodes are asked for outcomes only if that fails for all."""
+        try:
+            check(intents)
+            return {}, [*intents]
+        except Invalid:
+            results, rest = self.ask_nodes(account, intents)
+            if not results:
+                raise
+        check(rest)
+        return results, rest
+
+    def every_outcome(self, account: Account, name: Intent, since: int) -> list[VerifiedReceipt]:
+        """Of that reference, oldest first. Those before the height `since` may be left out."""
+        queries, genesis = self._queries, self._queries.trust.genesis
+
+        def among(uses: Uses | Run[Use]) -> list[VerifiedReceipt]:
+            (spelled,) = with_columns(genesis, uses, [name])
+            return receipts_of(queries, account.id, [*uses.find(spelled.references)])
+
+        is_late = since > 1 or account.dated
+        earlier = [] if is_late else among(self._unlogged(account))
+        if account.log_since and not account.dated:
+            shown = shown_by_nodes(queries, account, [Intent(Cancel(), [name.reference])])
+            match shown.get(name.reference):
+                case (VerifiedReceipt() as first) | Conflict(first=VerifiedReceipt() as first):
+                    return [*earlier, first]
+        first_height = since if is_late else account.log_since or account.height + 1
+        return earlier + among(Uses(map(use_in, own_entries(queries, account, first_height))))
+
+    def _unlogged(self, account: Account) -> Uses | Run[Use]:
+        """All its orders that lead to its sent record."""
+        frozen = account.sent
+        if account.log_since is None or frozen.count == 0 or not self._is_whole:
+            return self._read(account)
+        if listed := frozen_list.read(self._wallet, frozen):
+            return listed
+        uses = self._lists.get(frozen.hash) or self._read(account)
+        if not (self._wallet and frozen_list.write(self._wallet, frozen, uses.items())):
+            self._lists[frozen.hash] = uses
+        return uses
+
+    def _read(self, account: Account) -> Uses:
+        try:
+            if (orders := orders_since(self._queries, account, self._mark)) is None:
+                raise Invalid("the new reference was drawn in another history")
+            self._uses.add(map(Use.of, orders))
+        except NodeError as error:
+            if error.code != "pruned":
+                raise
+            if (uses := self._from_old_records(account)) is None:
+                raise OrdersPruned(*error.args) from None
+            self._uses = uses
+        self._mark = Mark.after(account)
+        return self._uses
+
+    def _from_old_records(self, account: Account) -> Uses | None:
+        trust = self._queries.trust
+        of_machine = trust.record_on_machine(account.id)
+        records = old_records.records_in(self._wallet, of_machine, trust.genesis.hash, account.id)
+        receipts = [receipt for record in records for receipt in record.receipts]
+        for record in records:
+            with suppress(NodeError):
+                if (
+                    later := orders_since(self._queries, account, record.mark, receipts)
+                ) is not None:
+                    return Uses([*record.uses, *map(Use.of, later)])
+        return None
 
 
-def receipts_in(
-    queries: Queries, record: Record, account: Account, references: Sequence[bytes]
-) -> list[VerifiedReceipt]:
-    """Of every order in the record that has one of these references, oldest first."""
-    uses = _uses(record.find(account, references), references)
-    return _oldest_first(earlier.receipts(queries, account.id, uses), uses)
+def require_awake(signed: Path | None, account: Account, intents: Sequence[Intent]) -> None:
+    """Release 0.2 signed drafts that were dated ahead, which could wake after a payment made now."""
+    if account.log_since is None:
+        references = {reference for intent in intents for reference in intent.references}
+        if (height := old_records.wakes_after(signed, references)) > account.height:
+            problem = "this wallet has signed one of the references in a draft that may take effect"
+            remedy = f"Submit that draft, or try again once the chain has passed height {height}"
+            raise NodeError("undecided", f"{problem} later. {remedy}")
 
 
-def results_of(
-    queries: Queries, sender: bytes, intents: Sequence[Intent], found: Found
-) -> dict[bytes, Result]:
-    """Fetches the receipts of what was found, and tells each payment's own from a rival's."""
-    if not found:
-        return {}
-    uses, results = [_uses(found, intent.references) for intent in intents], dict[bytes, Result]()
-    try:
-        receipts = earlier.receipts(queries, sender, (it for each in uses for it in each))
-    except NodeError as error:
-        error.add_note(
-            f"{sum(map(bool, uses))} of these references have had an outcome, so none of them is "
-            "sent again. Their receipts are what is missing."
-        )
-        raise
-    for intent, each in zip(intents, uses, strict=True):
-        if outcomes := _oldest_first(receipts, each):
-            same = [
-                receipt for receipt in outcomes if receipt.order.does(intent.action, NO_DETAILS)
-            ]
-            # If one attempt was rejected and another settled, the money has moved.
-            best = max(same, key=lambda receipt: receipt.settled, default=None)
-            results[intent.references[0]] = best or Conflict(outcomes[0])
-    return results
-
-
-def _references(intents: Sequence[Intent]) -> set[bytes]:
-    return {reference for intent in intents for reference in intent.references}
-
-
-def _uses(found: Found, references: Sequence[bytes]) -> list[Use]:
-    """The transfers that had any of these references."""
-    return [use for reference in references for use in found.get(reference, ())]
-
-
-def _oldest_first(receipts: dict[bytes, VerifiedReceipt], uses: list[Use]) -> list[VerifiedReceipt]:
-    own = (receipts[transfer] for transfer in {transfer for _, transfer in uses})
-    return sorted(own, key=lambda receipt: (receipt.height, receipt.position))
+def _without(intents: Sequence[Intent], results: dict[bytes, Result]) -> list[Intent]:
+    return [intent for intent in intents if intent.reference not in results]

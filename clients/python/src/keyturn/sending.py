@@ -2,14 +2,16 @@
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import partial
+from math import inf
 
 from .deadline import Deadline
-from .encoding import encode, from_hex
-from .errors import KeyturnError, NodeError, require
+from .encoding import encode
+from .errors import NodeError, require
 from .node import field, refusal
 from .parallel import for_each
 from .queries import Queries
-from .reader import Reader, VerifiedReceipt
+from .reader import Account, Reader, VerifiedReceipt
+from .results import Conflict, Judge, Result
 from .signer import check_can_receive
 from .transfers import Claim, Open, Order, ReceiptDecoder, Rekey, Transfer
 
@@ -20,18 +22,6 @@ MAX_REQUEST_BYTES = 1_000_000
 SMALL_REQUEST_BYTES = 32_000
 
 
-class Conflict(KeyturnError):
-    """Another payment, `first`, has the reference, and this one was not made."""
-
-    def __init__(self, first: VerifiedReceipt) -> None:
-        super().__init__(first)
-        self.first = first
-
-    def __str__(self) -> str:
-        return f"another payment used the reference at height {self.first.height}"
-
-
-Result = VerifiedReceipt | Conflict
 _Request = list[tuple[list[Order], str]]
 """Each transfer's members, and its encoding."""
 
@@ -39,11 +29,11 @@ _Request = list[tuple[list[Order], str]]
 class Sending:
     """Transfers of one sender with different references."""
 
-    def __init__(self, queries: Queries, transfers: Sequence[Transfer]) -> None:
+    def __init__(self, queries: Queries, sender: Account, transfers: Sequence[Transfer]) -> None:
         for transfer in transfers:
             if isinstance(transfer.order.action, Open | Rekey | Claim):
                 check_can_receive(transfer.order.action.keys)
-        self._queries = queries
+        self._queries, self._judge = queries, Judge(queries, sender)
         self._transfers = [(it.order.members(), encode(it).hex()) for it in transfers]
         self.results: dict[bytes, Result] = {}
         """By reference. After an error it holds those that were proved before it."""
@@ -98,7 +88,6 @@ class Sending:
             raise refusal(answer)
         results = field(answer, "results", list)
         require(len(results) == len(orders), "the answer has another number of results")
-        window = self._queries.trust.genesis.window_blocks
         refusals, decoder = list[NodeError](), ReceiptDecoder()
         for order, result in zip(orders, results, strict=True):
             require(isinstance(result, dict), "a result is not an object")
@@ -106,9 +95,10 @@ class Sending:
                 refusals.append(refusal(result))
                 continue
             try:
-                encoded = field(result.get("first") or result, "receipt", str)
-                receipt = reader.verify_receipt(decoder.decode(from_hex(encoded)))
-                self.results[order.reference] = judge(order, receipt, window)
+                record = result.get("first") or result
+                self.results[order.reference] = self._judge.by_record(
+                    reader, order, record, decoder
+                )
             except NodeError as error:
                 if error.code != "conflict":
                     raise
@@ -118,27 +108,15 @@ class Sending:
             raise refusals[0]
 
 
-def judge(order: Order, receipt: VerifiedReceipt, window: int) -> Result:
-    """What a receipt under the same reference means for a signed order."""
-    other = receipt.order
-    is_rival = other.sender == order.sender and other.reference == order.reference
-    require(is_rival, "the receipt is of another transfer")
-    if other.is_same_payment(order):
-        return receipt
-    if order.after is None and 0 <= order.last_valid - receipt.height <= window:
-        return Conflict(receipt)
-    # That payment holds the reference for only some of the heights at which ours is valid.
-    raise NodeError("conflict", f"the reference was used at height {receipt.height}")
-
-
 def require_no_repeat(
-    members: Sequence[Order], results: Mapping[bytes, Result], window: int
+    members: Sequence[Order], results: Mapping[bytes, Result], sender: Account, window: int
 ) -> None:
     """A bulk is sent whole, so the chain must still hold the reference of each that is paid."""
     for member in members:
-        if (result := results.get(member.reference)) is None:
-            continue
+        result = results.get(member.reference)
         receipt = result.first if isinstance(result, Conflict) else result
+        if not isinstance(receipt, VerifiedReceipt) or receipt.height >= (sender.log_since or inf):
+            continue
         is_same = receipt.order.reference == member.reference
         if not (is_same and member.after is None and member.last_valid <= receipt.height + window):
             problem = f"one of its references had an outcome at height {receipt.height}"

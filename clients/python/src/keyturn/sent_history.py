@@ -65,7 +65,7 @@ class SentHistory:
 
 @dataclass(frozen=True)
 class ProvedState:
-    """An account as a committed block left it. It ties a short draft's history to a height."""
+    """An account as a committed block left it. It shows a signer with no node the sent record."""
 
     state: AccountProof
     block: ProofFile
@@ -86,7 +86,7 @@ def _salted(after: bytes, salt: bytes) -> bytes:
 
 def fetch_history(queries: Queries, account: Account) -> SentHistory | None:
     """None if it is too long, or if the nodes have pruned a part of it."""
-    if (sent := account.sent) is None or sent.count > MAX_LENGTH:
+    if (sent := account.sent).count > MAX_LENGTH:
         return None
     reached = [0]
     try:
@@ -96,14 +96,11 @@ def fetch_history(queries: Queries, account: Account) -> SentHistory | None:
         return None
 
 
-def fetch_proved_history(queries: Queries, sender: bytes) -> tuple[SentHistory, ProvedState] | None:
-    """The present history, with the proof that it is whole. None also if that is too long."""
+def fetch_proved_state(queries: Queries, sender: bytes) -> ProvedState | None:
+    """The present one. None if its proof is too long."""
     state, header, _ = queries.ask(lambda reader: reader.account_proof(sender))
-    account = Account.of(state.posting, state.keys, header, sent=state.sent_record)
-    if (history := fetch_history(queries, account)) is None:
-        return None
     proof = ProvedState(state, queries.write_proof(header))
-    return (history, proof) if len(encode(proof)) <= MAX_PROOF_BYTES else None
+    return proof if len(encode(proof)) <= MAX_PROOF_BYTES else None
 
 
 def _read(reader: Reader, account: Account, sent: Sent, reached: list[int]) -> SentHistory:

@@ -1,73 +1,72 @@
 """Sends a signed draft or transfer, and finds out what became of it if it was sent before."""
 
 import time
-from collections import defaultdict
 from collections.abc import Sequence
 
+from .chained_drafts import orders_since_drafting, settled_before, turn_of, undecided
+from .columns import with_columns
 from .deadline import Deadline
-from .drafting import intents_of, orders_since_drafting, require_keys, undecided
-from .drafts import Draft, hash_if_settled
+from .drafting import require_keys
+from .drafts import Draft
+from .earlier import results_of
 from .errors import NodeError, OrdersPruned, Timeout, Voided, require
+from .intents import Intent, payments_among
+from .looking_up import own_entries, use_in
+from .past import Use, Uses
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .receivers import require_covered
-from .records import Records
 from .replaced import check_unreplaced
-from .searching import Intent, Search, results_of
-from .sending import Conflict, Result, judge, require_no_repeat
-from .sent import hash_after
-from .sent_store import Found
+from .results import Conflict, Judge, Result
+from .searching import Search
+from .sending import require_no_repeat
 from .tally import Tally
-from .transfers import LONG_WINDOWS, Pay, Transfer
-from .wallet import Wallet
+from .transfers import Transfer, first_valid
 
 # A node gives these for an order that may have its outcome already, or whose turn it has not seen.
 _UNSETTLING = ("out_of_turn", "expired", "pruned", "stale", "conflict")
 
 
-def submit_signed(
-    queries: Queries, records: Records, transfer: Transfer, wallet: Wallet | None
-) -> list[Result]:
+def submit_signed(queries: Queries, search: Search, transfer: Transfer) -> list[Result]:
     """Sends a transfer that the caller has signed, unless that could repeat a payment."""
-    order, members, window = (
-        transfer.order,
-        transfer.order.members(),
-        queries.trust.genesis.window_blocks,
-    )
-    references = [member.reference for member in members]
+    order, members = transfer.order, transfer.order.members()
+    references, window = [it.reference for it in members], queries.trust.genesis.window_blocks
     require(len(set(references)) == len(references), "the bulk repeats a reference")
-    search = Search(queries, records, order.sender, wallet.directory if wallet else None)
-    tally = Tally(queries, records, order.sender, len(members))
+    tally = Tally(queries, len(members))
     with tally.noting_doubt(), queries.trust.turn_to_submit(members[0].id.hex()):
         # A payment that the search is too early for must hold its reference until this one expires.
-        account = search.newest_account()
-        if order.after is None and order.last_valid > account.height + window:
+        account = queries.account(order.sender)
+        if order.after is None and not order.long and order.last_valid > account.height + window:
             time.sleep(queries.trust.block_s)
-            account = search.newest_account()
+            account = queries.account(order.sender)
             require(order.last_valid <= account.height + window, "the order is dated ahead")
-        found, unpaid = search.sort(account, [Intent(m.action, [m.reference]) for m in members])
+        found, unpaid = search.sort(account, [*map(Intent.behind, members)])
         for member in members:
-            if isinstance(result := found.get(member.reference), Conflict):
-                judge(member, result.first, window)
+            match found.get(member.reference):
+                case Conflict(first=VerifiedReceipt() as first):
+                    Judge(queries, account).by_receipt(member, first)
         tally.take(found)
-        if unpaid.intents:
-            require_no_repeat(members, found, window)
-            tally.send([transfer], queries.deadline())
+        if unpaid:
+            require_no_repeat(members, found, account, window)
+            try:
+                tally.send(account, [transfer], queries.deadline())
+            except NodeError:
+                # Its outcome may have come before it expired, or before its keys were replaced.
+                tally.take(search.ask_nodes(account, unpaid)[0])
+                if len(tally.results) < len(members):
+                    raise
     return [tally.results[reference] for reference in references]
 
 
 class Submission:
-    def __init__(self, queries: Queries, records: Records, draft: Draft, wallet: Wallet | None):
+    def __init__(self, queries: Queries, search: Search, draft: Draft):
         require(draft.network == queries.trust.genesis.hash, "the draft is for another network")
-        self._queries, self._records, self._draft = queries, records, draft
+        self._queries, self._search, self._draft = queries, search, draft
         self._window = queries.trust.genesis.window_blocks
         self._transfers = draft.transfers()
         self._members = [transfer.order.members() for transfer in self._transfers]
-        self._intents = intents_of(draft.sender, draft.payments) or [
-            Intent(member.action, [member.reference]) for it in self._members for member in it
-        ]
-        self._search = Search(queries, records, draft.sender, wallet.directory if wallet else None)
-        self._tally = Tally(queries, records, draft.sender, len(self._intents))
+        self._intents = draft.intents or [*map(Intent.behind, draft.orders)]
+        self._tally = Tally(queries, len(self._intents))
         self._results = self._tally.results
 
     def run(self) -> list[Result]:
@@ -78,26 +77,25 @@ class Submission:
         among_drafts = turn(f"{first.sender.hex()}-{first.last_valid}")
         with self._tally.noting_doubt(), among_drafts, turn(first.id.hex()):
             self._run(self._queries.deadline())
-        return [self._results[intent.references[0]] for intent in self._intents]
+        return [self._results[intent.reference] for intent in self._intents]
 
     def _run(self, deadline: Deadline) -> None:
         draft, refusal, count, at_least = self._draft, None, 0, 0
-        has_searched = False
         while self._open():
-            account = self._search.newest_account(at_least)
-            turn = self._turn(account)
-            is_overtaken = self._catch_up(account, turn)
-            if not has_searched:
-                # The first search of a long draft can take longer than the limit.
-                has_searched = True
-                deadline.restart()
+            account = self._queries.account(draft.sender, at_least=at_least)
+            turn = 0 if draft.after is None else turn_of(draft, account)
+            is_at_odds = turn is None or (draft.claim is None and draft.keys != account.keys)
+            end = self._catch_up(account, turn)
+            if end or is_at_odds or refusal or draft.new_keys:
+                self._tally.take(self._search.ask_nodes(account, self._open())[0])
+            # The first search of a long draft can take longer than the limit.
+            deadline.restart_once_for("search")
+            if end:
+                self._read_its_life(account)
             if not self._open():
                 return
-            if is_overtaken:
-                raise self._voided("another order of the account came before it, or was rejected")
-            if account.height >= draft.last_valid:
-                raise self._voided(f"it expired at height {draft.last_valid}")
-            is_at_odds = turn is None or (draft.claim is None and draft.keys != account.keys)
+            if end:
+                raise self._voided(end)
             if is_at_odds and account.height < draft.unpaid_through:
                 # These nodes have not reached the state that it was drafted on.
                 at_least = draft.unpaid_through
@@ -112,99 +110,99 @@ class Submission:
                 deadline.sleep(self._queries.trust.block_s)
                 if deadline.left() <= 0:
                     raise Timeout(f"no node took the draft in time; {refusal}")
-            unsent = self._unsent(turn)
             if not self._tally.has_sent:
-                due = [it.action for it in self._open() if isinstance(it.action, Pay)]
-                require_covered(account, due)
-                if draft.new_keys is not None:
-                    check_unreplaced(self._queries, draft.new_keys)
+                self._foresee(account)
+            unsent = self._unsent(account, turn)
             try:
-                self._send(unsent, deadline)
+                self._send(account, unsent, deadline)
                 refusal = None
             except NodeError as error:
                 refusal, count = error, len(self._results)
 
-    def _unsent(self, turn: int) -> list[Transfer]:
+    def _foresee(self, account: Account) -> None:
+        def check(due: Sequence[Intent]) -> None:
+            require_covered(account, payments_among(due))
+
+        self._tally.take(self._search.foresee(account, self._open(), check)[0])
+        if self._draft.new_keys is not None:
+            check_unreplaced(self._queries, self._draft.new_keys)
+
+    def _unsent(self, account: Account, turn: int) -> list[Transfer]:
         """The orders that are still to be sent. It raises if one would repeat a payment."""
-        unsent, is_long = [], self._draft.after is not None
+        unsent, is_chained = [], self._draft.after is not None
         for transfer, members in list(zip(self._transfers, self._members, strict=True))[turn:]:
-            if is_long or any(member.reference not in self._results for member in members):
-                require_no_repeat(members, self._results, self._window)
+            if is_chained or any(member.reference not in self._results for member in members):
+                require_no_repeat(members, self._results, account, self._window)
                 unsent.append(transfer)
         return unsent
 
-    def _send(self, transfers: Sequence[Transfer], deadline: Deadline) -> None:
+    def _send(self, account: Account, transfers: Sequence[Transfer], deadline: Deadline) -> None:
         if self._draft.after is None:
-            self._tally.send(transfers, deadline, _UNSETTLING)
+            self._tally.send(account, transfers, deadline, _UNSETTLING)
             return
         for transfer in transfers:
-            self._tally.send([transfer], deadline, _UNSETTLING)
+            self._tally.send(account, [transfer], deadline, _UNSETTLING)
             deadline.restart()
             results = (self._results[member.reference] for member in transfer.order.members())
             if not all(isinstance(it, VerifiedReceipt) and it.settled for it in results):
                 return
 
-    def _turn(self, account: Account) -> int | None:
-        """The place of the next order. None if the account's hash is not one of a long draft's."""
-        if (after := self._draft.after) is None:
-            return 0
-        row = [transfer.order.after or after for transfer in self._transfers]
-        row.append(hash_if_settled(row[-1], self._members[-1]))
-        return row.index(account.sent_hash) if account.sent_hash in row else None
-
-    def _catch_up(self, account: Account, turn: int | None) -> bool:
-        """Takes the results so far. Returns whether the account's orders are past a long draft."""
-        after = self._draft.after
-        if after is not None and turn is not None:
-            self._take_found(self._settled_before(turn))
-            self._search_past(account, has_whole_life=True)
-            return False
-        receipts = (it for it in self._results.values() if isinstance(it, VerifiedReceipt))
-        known = sorted(receipt.sent_order() for receipt in receipts)
-        if after is not None and hash_after(after, known) == account.sent_hash:
-            return True
-        orders, found = orders_since_drafting(self._queries, self._draft, account), defaultdict(set)
-        for order in orders or ():
-            found[order.reference].add((order.height, order.transfer))
-        self._take_found(found)
-        self._search_past(account, has_whole_life=orders is not None)
-        return orders is not None
+    def _catch_up(self, account: Account, turn: int | None) -> str | None:
+        """Takes what a search finds. Returns why the rest can never take effect, if that is so."""
+        draft = self._draft
+        if draft.after is not None and turn is not None:
+            since_drafting: list[Use] | None = settled_before(draft, turn)
+        else:
+            receipts = (it for it in self._results.values() if isinstance(it, VerifiedReceipt))
+            known = sorted(receipt.sent_order() for receipt in receipts)
+            since_drafting = orders_since_drafting(self._queries, draft, account, known)
+        if since_drafting:
+            self._take(Uses(since_drafting))
+        self._search_past(account, has_whole_life=since_drafting is not None)
+        if draft.after is not None and account.log_since:
+            return "it was drafted before protocol version 5"
+        if turn is None and since_drafting is not None:
+            return "another order of the account came before it, or was rejected"
+        is_expired = account.height >= draft.last_valid
+        return f"it expired at height {draft.last_valid}" if is_expired else None
 
     def _search_past(self, account: Account, has_whole_life: bool) -> None:
-        """Searches all the sender's orders. If some are pruned, it relies on the signers for those
+        """Searches the sender's orders. If some are pruned, it relies on the signers for those
         before the draft. `has_whole_life` if the orders since the draft are accounted for."""
         draft = self._draft
-        if not self._open() or (has_whole_life and not draft.payments):
+        if not self._open() or ((has_whole_life or draft.long) and not draft.payments):
             return
         try:
             self._tally.take(self._search.sort(account, self._open())[0])
-            return
         except OrdersPruned:
-            if not draft.proves_unpaid() and draft.since > 0:
+            if draft.cancels or (not draft.proves_unpaid() and draft.since > 0):
                 raise
-        # `unpaid_through` is not signed, so a search that must be sure covers the orders' whole life.
-        life = self._window * (1 if draft.after is None else LONG_WINDOWS)
-        first = max(0, min(draft.unpaid_through + 1, draft.last_valid - life))
-        if not has_whole_life and first <= account.height:
-            record = self._records.since(draft.sender, first)
-            self._tally.take(self._search.results_in(record, account, self._open()))
+            if not (has_whole_life or draft.long):
+                # `unpaid_through` is not signed, so the search covers the orders' whole life too.
+                first = min(draft.unpaid_through + 1, self._first_valid())
+                self._take(Uses(map(use_in, own_entries(self._queries, account, first))))
 
-    def _settled_before(self, turn: int) -> Found:
-        """All members of a long order are in one block, which the first one's receipt names."""
-        found: Found = {}
-        for members in self._members[:turn]:
-            if any(member.reference not in self._results for member in members):
-                height = self._queries.receipt(members[0].id).height
-                found |= {member.reference: {(height, member.id)} for member in members}
-        return found
+    def _read_its_life(self, account: Account) -> None:
+        """The log proves no absence, so only the statement shows what a past draft has not paid."""
+        if account.log_since and self._draft.after is None and self._open():
+            names = {(it.reference, it.details.created_ms) for it in self._open()}
+            first = max(account.log_since, self._first_valid())
+            entries = own_entries(self._queries, account, first, self._draft.last_valid)
+            self._take(
+                Uses(use_in(it) for it in entries if (it.reference, it.details.created_ms) in names)
+            )
+
+    def _first_valid(self) -> int:
+        return first_valid(self._members[0][0].id, self._window)
 
     def _open(self) -> list[Intent]:
-        return [intent for intent in self._intents if intent.references[0] not in self._results]
+        return [intent for intent in self._intents if intent.reference not in self._results]
 
-    def _take_found(self, found: Found) -> None:
-        self._tally.take(results_of(self._queries, self._draft.sender, self._open(), found))
+    def _take(self, uses: Uses) -> None:
+        intents = with_columns(self._queries.trust.genesis, uses, self._open())
+        self._tally.take(results_of(self._queries, self._draft.sender, intents, uses))
 
     def _voided(self, cause: str) -> Voided:
-        results = [self._results.get(intent.references[0]) for intent in self._intents]
+        results = [self._results.get(intent.reference) for intent in self._intents]
         count = f"{results.count(None)} of its {len(results)} orders have had no outcome"
         return Voided(f"the draft is void: {cause}. {count}; draft them again", results)

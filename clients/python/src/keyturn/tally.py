@@ -1,23 +1,23 @@
 """The account that one call keeps of its payments."""
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from math import inf
 
 from .deadline import Deadline
 from .errors import Voided
 from .queries import Queries
-from .reader import VerifiedReceipt
-from .records import Records
-from .sending import Conflict, Result, Sending
+from .reader import Account, VerifiedReceipt
+from .results import Result
+from .sending import Sending
 from .transfers import Transfer
 
 
 class Tally:
     """What one call has sent, and the results that it has so far."""
 
-    def __init__(self, queries: Queries, records: Records, sender: bytes, count: int) -> None:
-        self._queries, self._records, self._sender, self._count = queries, records, sender, count
+    def __init__(self, queries: Queries, count: int) -> None:
+        self._queries, self._count = queries, count
         self.results: dict[bytes, Result] = {}
         self._sent: dict[bytes, int] = {}
         self._sent_after: dict[bytes, int] = {}
@@ -30,7 +30,9 @@ class Tally:
     def take(self, results: Mapping[bytes, Result]) -> None:
         """Marks each as `earlier`, unless it is the outcome of the very order that was sent."""
         for reference, it in dict(results).items():
-            if not isinstance(it, Conflict) and it.height <= self._sent_after.get(it.order.id, inf):
+            if isinstance(it, VerifiedReceipt) and it.height <= self._sent_after.get(
+                it.order.id, inf
+            ):
                 it = it.as_earlier()
             self.results.setdefault(reference, it)
 
@@ -38,24 +40,25 @@ class Tally:
         self._count -= count
 
     def send(
-        self, transfers: Sequence[Transfer], deadline: Deadline, give_up_on: Collection[str] = ()
+        self,
+        sender: Account,
+        transfers: Sequence[Transfer],
+        deadline: Deadline,
+        give_up_on: Collection[str] = (),
     ) -> None:
-        sending, height = Sending(self._queries, transfers), self._queries.trust.height
-        files = self._records.keep_unanswered(self._sender, [it.order for it in transfers])
+        sending, trust = Sending(self._queries, sender, transfers), self._queries.trust
+        height = max(trust.height, trust.acknowledged_height())
         try:
             sending.run(deadline, give_up_on)
         finally:
             self._sent |= sending.sent
             self._sent_after = dict.fromkeys(set(sending.sent_ids), height) | self._sent_after
             self.take(sending.results)
-            if receipts := _receipts_of(sending.results):
-                if not self._records.note(self._sender, receipts):
-                    # Those files are then all that the wallet has of the orders.
-                    files = []
-                self._queries.trust.acknowledge(max(receipt.height for receipt in receipts))
-        for file in files:
-            with suppress(OSError):
-                file.unlink()
+            heights = [
+                it.height for it in [*sending.results.values()] if isinstance(it, VerifiedReceipt)
+            ]
+            if heights:
+                trust.acknowledge(max(heights))
 
     @contextmanager
     def noting_doubt(self) -> Iterator[None]:
@@ -78,8 +81,3 @@ def _describe_doubt(count: int, results: Collection[bytes], sent: Mapping[bytes,
         f"Not sent by this call: {count - len(results) - len(open_until)}. Nothing more is sent. "
         "The same call is safe to repeat."
     )
-
-
-def _receipts_of(results: Mapping[bytes, Result]) -> list[VerifiedReceipt]:
-    """Those of the sender's own orders, also of the ones that made a conflict."""
-    return [it.first if isinstance(it, Conflict) else it for it in dict(results).values()]

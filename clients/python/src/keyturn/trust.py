@@ -116,19 +116,6 @@ class Trust:
             self._proofs.popitem(last=False)
         return evidence
 
-    def recall(self, header: Header) -> bool:
-        """Trusts a header that an earlier run verified, if the committee that is trusted now is the
-        one that certified it. What an earlier run believed of another committee may be forged."""
-        anchor = self.anchor
-        is_own = header.committee == header.next_committee == self._committee_of(anchor).hash
-        if not (is_own and self._is_started()) or (
-            anchor and header.height <= anchor.header.height
-        ):
-            return False
-        self._seen.add([header])
-        self._proofs.setdefault(header.hash, None)
-        return True
-
     def _prove(self, node: Node, header: Header) -> Evidence | None:
         anchor = self._follow(node, header)
         if anchor is not None and header.height <= anchor.header.height:

@@ -7,13 +7,12 @@ from itertools import product
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-from .attempts import Attempts
 from .encoding import FORMAT_VERSION, U8, U64, Hash, encode, from_hex
 from .errors import Invalid, KeyFileError, TooFewSignatures, require
 from .files import make_directory, read_json, write_file
 from .hashing import digest
 from .keys import Keys, Suite
-from .owners import Joint, Owner, owner_from_json
+from .owners import Joint, Owner, account_id, owner_from_json
 from .schemes import ED25519, find_scheme
 from .signer import JointSigner, Signer, SigningKey, check_can_receive, public_key, unsaved
 from .tokens import Token, TokenKey
@@ -24,6 +23,7 @@ _log = logging.getLogger("keyturn")
 # By these a node's home or a signer's directory is known, also if its keys are elsewhere.
 _OTHERS_FILES = ("config.toml", "signer.json", "token.json", "signing.record", "fingerprints.json")
 _REPLACED = "the wallet has made keys to replace its first ones; make a new wallet, and name that"
+_DATED = "is of a dated account, which its keys alone do not open; give Client.open its path"
 
 
 class Wallet:
@@ -34,7 +34,6 @@ class Wallet:
         require(bool(signers or account), "a wallet needs a signer")
         self.account = account or signers[0].keys.account_id
         self.directory: Path | None = None
-        self._unwritten_attempts: dict[Path, dict[bytes, int]] = {}
         self._token: Token | None = None
         self._first_keys: Owner | None = signers[0].keys if signers and account is None else None
         self._has_added_keys = False
@@ -44,19 +43,30 @@ class Wallet:
         }
 
     @classmethod
-    def create(cls, directory: str | Path, suite: str, passphrase: str | None = None) -> Self:
+    def create(
+        cls,
+        directory: str | Path,
+        suite: str,
+        passphrase: str | None = None,
+        *,
+        dated: bool = False,
+    ) -> Self:
         """Makes new keys in a new directory, as `keyturn account new` does."""
         _require_no_keys(directory)
         signer = Signer.generate(suite)
-        _write_wallet(Path(directory), signer.keys, signer, passphrase)
-        return cls(signer)._stored_in(directory, passphrase)
+        _write_wallet(Path(directory), signer.keys, signer, passphrase, dated=dated)
+        wallet = cls(signer, account=account_id(signer.keys, dated))
+        wallet._first_keys = signer.keys
+        return wallet._stored_in(directory, passphrase)
 
     @classmethod
-    def create_joint(cls, directory: str | Path, threshold: int, holders: Iterable[Owner]) -> Self:
+    def create_joint(
+        cls, directory: str | Path, threshold: int, holders: Iterable[Owner], *, dated: bool = False
+    ) -> Self:
         """A wallet with no keys, for an account of any `threshold` of the holders."""
         _require_no_keys(directory)
         check_can_receive(joint := Joint.of(threshold, holders))
-        _write_wallet(Path(directory), joint)
+        _write_wallet(Path(directory), joint, dated=dated)
         return cls.load(directory)
 
     @staticmethod
@@ -65,21 +75,20 @@ class Wallet:
 
         They are the wallet's first keys, so a wallet that has made later ones is refused.
         """
-        file = Path(path, "account.json") if Path(path).is_dir() else Path(path)
-        keys, real = _read_keys(file), file.resolve()
-        if real.name == "account.json" and _has_later_keys(real.parent, keys):
-            raise KeyFileError(f"{file}: {_REPLACED}")
+        keys, dated = read_account_file(path)
+        if dated:
+            raise KeyFileError(f"{path} {_DATED}")
         return keys
 
     @classmethod
     def load(cls, directory: str | Path, passphrase: str | None = None) -> Self:
         """Reads what `create` or `keyturn account new` made. For a token, `passphrase` is the PIN."""
-        keys = _read_keys(Path(directory, "account.json"))
+        keys, dated = _read_keys(Path(directory, "account.json"))
         try:
             signers = [Signer.load(key, passphrase=passphrase) for key in _key_files(directory)]
         except KeyFileError as error:
             raise KeyFileError(f"{error}. If it is damaged, restore it from a backup") from None
-        wallet = cls(*signers, account=keys.account_id)
+        wallet = cls(*signers, account=account_id(keys, dated))
         wallet._first_keys = keys
         return wallet._stored_in(directory, passphrase)
 
@@ -94,6 +103,8 @@ class Wallet:
     @property
     def keys(self) -> Owner:
         """The public keys that open the account. As `read_keys`, it refuses replaced ones."""
+        if self._first_keys and account_id(self._first_keys, dated=True) == self.account:
+            raise KeyFileError(f"the wallet {_DATED}")
         if self._first_keys is None or self._first_keys.account_id != self.account:
             raise KeyFileError("the wallet does not know the keys that open its account")
         if self._has_added_keys or self._has_replaced(self._first_keys):
@@ -178,12 +189,10 @@ class Wallet:
             _write_wallet(directory, keys, Signer(*private), self._passphrase)
             _log.warning("back up %s now: it holds the only keys of a new account", directory)
 
-    def attempts(self, network: bytes, account: bytes | None = None) -> Attempts:
-        """The references that it has signed for the network, as its own or as a holder of `account`."""
+    def old_signatures(self, network: bytes, account: bytes | None = None) -> Path | None:
+        """Where earlier releases noted what it signed, as its own or as a holder of `account`."""
         other = f"for-{account.hex()}" if account and account != self.account else ""
-        place = Path("signed", other, network.hex())
-        directory = self.directory / place if self.directory else None
-        return Attempts(directory, self._unwritten_attempts.setdefault(place, {}))
+        return self.directory and self.directory / "signed" / other / network.hex()
 
     def _has_replaced(self, first: Owner) -> bool:
         return self.directory is not None and _has_later_keys(self.directory, first)
@@ -224,6 +233,15 @@ class Wallet:
         return self
 
 
+def read_account_file(path: str | Path) -> tuple[Owner, bool]:
+    """The first keys in an `account.json` or a wallet, and whether their account is dated."""
+    file = Path(path, "account.json") if Path(path).is_dir() else Path(path)
+    (keys, dated), real = _read_keys(file), file.resolve()
+    if real.name == "account.json" and _has_later_keys(real.parent, keys):
+        raise KeyFileError(f"{file}: {_REPLACED}")
+    return keys, dated
+
+
 def _require_no_keys(directory: str | Path) -> None:
     is_used = _key_files(directory) or any(Path(directory, it).exists() for it in _OTHERS_FILES)
     if is_used and not Path(directory, "account.json").exists():
@@ -231,7 +249,12 @@ def _require_no_keys(directory: str | Path) -> None:
 
 
 def _write_wallet(
-    directory: Path, keys: Owner, signer: Signer | None = None, passphrase: str | None = None
+    directory: Path,
+    keys: Owner,
+    signer: Signer | None = None,
+    passphrase: str | None = None,
+    *,
+    dated: bool = False,
 ) -> None:
     file = directory / "account.json"
     if file.exists():
@@ -242,8 +265,9 @@ def _write_wallet(
     fields = {
         "kind": "keyturn-account",
         "format": FORMAT_VERSION,
-        "id": keys.account_id.hex(),
+        "id": account_id(keys, dated).hex(),
         "keys": keys.to_json(),
+        **({"dated": True} if dated else {}),
     }
     try:
         make_directory(directory)
@@ -273,14 +297,14 @@ def _key_files(directory: str | Path) -> list[Path]:
     return sorted(Path(directory, "keys").glob("*.key"))
 
 
-def _read_keys(file: Path) -> Owner:
+def _read_keys(file: Path) -> tuple[Owner, bool]:
     return _read(file, "keyturn-account", _first_keys, "; restore it from the wallet's backup")
 
 
-def _first_keys(fields: Any) -> Owner:
-    keys = owner_from_json(fields["keys"])
-    require(_hash(fields["id"]) == keys.account_id, "the id is not that of the keys")
-    return keys
+def _first_keys(fields: Any) -> tuple[Owner, bool]:
+    keys, dated = owner_from_json(fields["keys"]), fields.get("dated") is True
+    require(_hash(fields["id"]) == account_id(keys, dated), "the id is not that of the keys")
+    return keys, dated
 
 
 def _hash(text: object) -> bytes:

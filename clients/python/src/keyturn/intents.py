@@ -1,0 +1,80 @@
+"""Payments as a caller names them, before they are given a life and a signature."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Self
+from uuid import UUID
+
+from .details import NO_DETAILS, Details
+from .encoding import encode
+from .errors import Invalid, require
+from .reader import Account
+from .references import known_as
+from .transfers import Action, Claim, Order, Pay, Rekey
+
+
+@dataclass(frozen=True)
+class NewReference:
+    """A random reference from `Client.new_reference`. No order up to that state can have it."""
+
+    reference: bytes
+    network: bytes
+    drawn_after: Account
+
+
+@dataclass(frozen=True)
+class Intent:
+    """An order without its last valid height."""
+
+    action: Action
+    references: Sequence[bytes]
+    """The one to use, and then any under which it may have been made before."""
+    details: Details = NO_DETAILS
+    text: str | None = None
+    """Its name, if that is a text."""
+
+    @classmethod
+    def of(cls, action: Action, name: str | bytes | UUID, details: Details = NO_DETAILS) -> Self:
+        return cls(action, known_as(name), details, name if isinstance(name, str) else None)
+
+    @classmethod
+    def behind(cls, order: Order) -> Self:
+        return cls(order.action, [order.reference], order.details)
+
+    @property
+    def reference(self) -> bytes:
+        return self.references[0]
+
+    def order(self, sender: bytes, last_valid: int) -> Order:
+        return Order(sender, self.reference, last_valid, self.action, details=self.details)
+
+
+def check_intents(sender: bytes, intents: Sequence[Intent]) -> None:
+    """A bad argument fails here, before anything is paid, and not as some node's fault."""
+    seen: set[bytes] = set()
+    for place, intent in enumerate(intents):
+        encode(intent.order(sender, 0))
+        if intent.reference in seen:
+            raise Invalid(f"payment {place} repeats a reference")
+        seen.add(intent.reference)
+
+
+def require_fit(account: Account, intents: Sequence[Intent]) -> None:
+    """Refuses what the account's kind, or its network's version, does not have."""
+    for intent in intents:
+        if account.log_since is None:
+            problem = (
+                "a memo, `created`, a dated account or a cancellation needs protocol version 5"
+            )
+            require(not intent.order(account.id, 0).needs_version_5, problem)
+        elif account.dated and not isinstance(intent.action, Rekey | Claim):
+            problem = "a dated account's payment needs `created`, and the same one on every try"
+            require(intent.details.created_ms is not None, problem)
+        else:
+            require(
+                intent.details.created_ms is None, "only a dated account's payment has `created`"
+            )
+
+
+def payments_among(intents: Sequence[Intent]) -> list[Pay]:
+    return [intent.action for intent in intents if isinstance(intent.action, Pay)]

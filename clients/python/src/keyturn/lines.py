@@ -1,0 +1,66 @@
+"""One payment of a draft."""
+
+from contextlib import suppress
+from typing import Any, NamedTuple, Self
+
+from .details import MILLISECOND, NO_DETAILS, START_OF_1970, Details
+from .encoding import U64, encode, from_hex
+from .errors import Invalid, require
+from .intents import Intent
+from .transfers import Pay
+
+
+class Line(NamedTuple):
+    receiver: bytes
+    amount: int
+    reference: str
+    line: int
+    """Its place in the list or file that it came from, counted from 1."""
+    details: Details = NO_DETAILS
+
+    @property
+    def name(self) -> str:
+        return f"payment {self.line}, {self.reference!r},"
+
+    @property
+    def intent(self) -> Intent:
+        return Intent.of(Pay(self.receiver, self.amount), self.reference, self.details)
+
+    @property
+    def memo(self) -> str:
+        try:
+            return self.details.memo.decode()
+        except UnicodeError:
+            raise Invalid(f"{self.name} has a memo that its signers cannot read as text") from None
+
+    @classmethod
+    def from_json(cls, fields: Any) -> Self:
+        amount, reference = fields["amount"], fields["reference"]
+        is_number = isinstance(amount, str) and amount.isascii() and amount.isdigit()
+        require(is_number, f"the amount {amount!r:.40} is not digits in quotes")
+        require(isinstance(reference, str), f"the reference {reference!r:.40} is not text")
+        details = Details(fields.get("created_ms"), Details.of(fields.get("memo", "")).memo)
+        line = cls(from_hex(fields["to"]), int(amount), reference, fields["line"], details)
+        encode(Pay(line.receiver, line.amount)), encode(line.line, U64), encode(details)
+        return line
+
+    def to_json(self) -> dict[str, object]:
+        fields = {
+            "line": self.line,
+            "to": self.receiver.hex(),
+            "amount": str(self.amount),
+            "reference": self.reference,
+            "memo": self.memo or None,
+            "created_ms": self.details.created_ms,
+        }
+        return {name: value for name, value in fields.items() if value is not None}
+
+    def describe(self) -> str:
+        text = f"  to {self.receiver.hex()}  {self.amount:>20}  {self.reference.strip()}"
+        if (created_ms := self.details.created_ms) is not None:
+            created = f"{created_ms} ms after 1970"
+            with suppress(OverflowError):
+                created = (START_OF_1970 + created_ms * MILLISECOND).isoformat("T", "milliseconds")
+            text += f"  created {created}"
+        # Quoting keeps a memo from forging a line, or steering a terminal.
+        return f"{text}  memo {self.memo!r}" if self.memo else text

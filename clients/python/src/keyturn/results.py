@@ -1,0 +1,88 @@
+"""What can become of a payment, and what a node's answer proves about that."""
+
+from contextlib import suppress
+from functools import partial
+
+from .blocks import Header
+from .encoding import from_hex
+from .errors import KeyturnError, NodeError, require
+from .log import LogEntry, LogProof
+from .node import encoded_field, field
+from .queries import Queries
+from .reader import Account, Reader, VerifiedReceipt
+from .transfers import Order, Reason, ReceiptDecoder
+
+
+class Conflict(KeyturnError):
+    """Another order, `first`, has the reference, and this one was not made.
+
+    `first` is only the log's entry if the node has pruned that order's block.
+    """
+
+    def __init__(self, first: VerifiedReceipt | LogEntry) -> None:
+        super().__init__(first)
+        self.first = first
+
+    @property
+    def cancelled(self) -> bool:
+        return self.first.reason is Reason.CANCELLED
+
+    def __str__(self) -> str:
+        user = "a cancellation" if self.cancelled else "another payment"
+        return f"{user} used the reference at height {self.first.height}"
+
+
+class TooOld(KeyturnError):
+    """A dated account's payment was never made, and can no longer be made with that `created`."""
+
+
+Result = VerifiedReceipt | Conflict | TooOld
+
+
+class Judge:
+    """Verifies what nodes say of one account's orders. Threads may share one."""
+
+    def __init__(self, queries: Queries, sender: Account) -> None:
+        self._queries, self._log_since = queries, sender.log_since
+        self._headers: dict[int, Header] = {}
+
+    def by_record(
+        self, reader: Reader, order: Order, record: object, decoder: ReceiptDecoder
+    ) -> Result:
+        """`record` has a receipt or a proof from the log, under the order's reference."""
+        if isinstance(record, dict) and "proof" in record:
+            return self._by_log(reader, order, record)
+        receipt = decoder.decode(from_hex(field(record, "receipt", str)))
+        return self.by_receipt(order, reader.verify_receipt(receipt))
+
+    def by_receipt(self, order: Order, receipt: VerifiedReceipt) -> Result:
+        """Raises a `NodeError` if another payment has the reference, but may release it in time."""
+        other, height = receipt.order, receipt.height
+        is_rival = other.sender == order.sender and other.reference == order.reference
+        require(is_rival, "the receipt is of another transfer")
+        if other.is_same_payment(order):
+            return receipt
+        problem = f"the reference was used at height {height}"
+        if other.details.created_ms != order.details.created_ms:
+            raise NodeError("conflict", f"{problem} with another `created`; a retry must repeat it")
+        is_for_ever = self._log_since is not None and height >= self._log_since
+        is_short = order.after is None and not order.long
+        window = self._queries.trust.genesis.window_blocks
+        if is_for_ever or (is_short and 0 <= order.last_valid - height <= window):
+            return Conflict(receipt)
+        raise NodeError("conflict", problem)
+
+    def _by_log(self, reader: Reader, order: Order, record: object) -> Result:
+        proof = encoded_field(record, "proof", LogProof)
+        proof.check(recent := encoded_field(record, "header", Header), order.sender)
+        reader.trust.prove(reader.node, recent)
+        entry = proof.entry
+        if (attempt := entry.attempt_at(order)) is None:
+            with suppress(NodeError):
+                return Conflict(reader.receipt(entry.transfer))
+            return Conflict(entry)
+        if entry.height not in self._headers:
+            self._headers[entry.height] = reader.header(entry.height, known=True)
+            reader.node.note_progress()
+        header, write_proof = self._headers[entry.height], partial(self._queries.proof, attempt.id)
+        return VerifiedReceipt.of(attempt, entry.outcome, entry.position, header, write_proof)
