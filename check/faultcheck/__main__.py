@@ -26,7 +26,9 @@ BACKGROUND_RUN_S = 10
 
 
 async def _run(args: argparse.Namespace) -> list[Stuck]:
-    async with network.running(args.out / "net", args.validators, args.machines, args.prune) as net:
+    async with network.running(
+        args.out / "net", args.validators, args.machines, args.prune, args.protocol_version
+    ) as net:
         with forger.running(net) as rival:
             await storms.false_start(net, Random(args.seed))
 
@@ -34,7 +36,7 @@ async def _run(args: argparse.Namespace) -> list[Stuck]:
                 async with _background(tap, net.directory, args.background_rate):
                     with (args.out / TIMELINE).open("w", encoding="utf-8") as timeline:
                         faults = Faults(net, tap, timeline, Random(args.seed))
-                        await scenario.play(faults, rival, args.rounds)
+                        await scenario.play(faults, rival, args.rounds, args.protocol_version)
 
             return await record(net.directory, [], args.out, args.seed, args.rate, inject)
 
@@ -110,6 +112,9 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--round-trip-ms", type=int, default=0, help="between regions of --machines")
     run.add_argument("--prune", action="store_true", help="half of the nodes prune")
     run.add_argument("--rounds", type=int, default=1, help="how often each episode is played")
+    run.add_argument(
+        "--protocol-version", type=int, choices=(4, 5), default=4, help="the one that it reaches"
+    )
     watch = commands.add_parser("record", help="record a running network")
     watch.add_argument("--network", type=Path, required=True, help="holds network.json")
     watch.add_argument("--node", action="append", default=[], help="each validator's URL, in order")
@@ -175,7 +180,9 @@ def main(argv: list[str] | None = None) -> int:
         failures = asyncio.run(
             {"run": _run, "record": _record, "conduct": _conduct}[args.command](args)
         )
-        held = args.command != "run" or _judge(args.out, None, partial=False, timed=args.timed)
+        held = args.command != "run" or _judge(
+            args.out, None, partial=args.rounds == 0, timed=args.timed
+        )
     except (Stuck, OSError, ValueError, KeyturnError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 1

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any, Self, TextIO
 
 from keyturn.genesis import Genesis
-from keyturn.owners import Owner, owner_from_json
+from keyturn.owners import Owner, account_id, owner_from_json
 
 EXCHANGES = "exchanges.jsonl"
 TIMELINE = "timeline.jsonl"
@@ -123,13 +123,26 @@ class Record:
                 "Wait for its recorder to exit, or record again if that was cut short"
             )
         listed = json.loads((directory / ACCOUNTS).read_text())
-        accounts = map(owner_from_json, listed)
         return cls(
             Genesis.load(directory / GENESIS),
-            {keys.account_id: keys for keys in accounts},
+            dict(map(_account, listed)),
             [Exchange(**fields) for fields in _read_lines(directory / EXCHANGES)],
             [Fault.parse(fields) for fields in _read_lines(timeline or directory / TIMELINE)],
         )
+
+
+def _account(listed: Any) -> tuple[bytes, Owner]:
+    is_dated = "dated" in listed
+    owner = owner_from_json(listed["dated"] if is_dated else listed)
+    return account_id(owner, is_dated), owner
+
+
+def write_accounts(directory: Path, accounts: dict[bytes, Owner]) -> None:
+    listed = [
+        owner.to_json() if account == owner.account_id else {"dated": owner.to_json()}
+        for account, owner in accounts.items()
+    ]
+    (directory / ACCOUNTS).write_text(json.dumps(listed))
 
 
 def write_line(file: TextIO, item: Exchange | Fault) -> None:

@@ -18,6 +18,7 @@ from faultcheck.judge import (
     progress,
     version_3,
     version_4,
+    version_5,
 )
 from faultcheck.judge.facts import Facts, Send, parse
 from faultcheck.judge.verdicts import RULES, Rule, apply
@@ -720,4 +721,7 @@ def test_the_rule_fails(record: Record, rule: Rule, words: str, doctor: Doctor) 
 
 
 def test_every_rule_has_a_doctored_record() -> None:
-    assert {rule for rule, _, _ in CASES} == set(RULES)
+    """Those of version 5 have theirs in `test_version_5_run.py`."""
+    assert {rule for rule, _, _ in CASES} == {
+        rule for rule in RULES if rule.__module__ != version_5.__name__
+    }

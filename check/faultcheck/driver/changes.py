@@ -1,4 +1,4 @@
-"""The changes of a run: two migrations, two protocol versions, a freeze, and a late-key window."""
+"""The changes of a run: two migrations, protocol versions, a freeze, and a late-key window."""
 
 import asyncio
 import json
@@ -16,6 +16,8 @@ from .governance import activate_under_faults, activation, await_pending, insist
 from .network import EPOCH_BLOCKS
 from .storms import storm
 from .treasury import restored_wallet
+
+LATE_STORIES = 40
 
 
 async def to_hybrid(f: Faults) -> None:
@@ -53,6 +55,29 @@ async def to_version_4(f: Faults) -> None:
         await _raise_the_version(f, 4)
         await await_rejoin(f.tap)
     await until(lambda: f.tap.has_joint_accounts, REJOIN_LIMIT_S, "the joint accounts")
+
+
+async def to_version_5(f: Faults) -> None:
+    await until(lambda: f.tap.has_joint_accounts, REJOIN_LIMIT_S, "the joint accounts")
+    async with restored_wallet(f):
+        await _raise_the_version(f, 5)
+        await await_rejoin(f.tap)
+        # So that only a client's own care keeps it from repeating a payment of version 4.
+        await f.blocks(f.tap.genesis.window_blocks + 1)
+
+
+async def late_repeats(f: Faults) -> None:
+    """Nodes die, and lose their disks, while payments return that the chain no longer holds."""
+    for episode in (episodes.repeated_kills, episodes.replaced_machines, episodes.blackout):
+        await _late_stories(f)
+        await episode(f)
+        await await_rejoin(f.tap)
+    await _late_stories(f)
+
+
+async def _late_stories(f: Faults) -> None:
+    goal = f.tap.late_stories + LATE_STORIES
+    await until(lambda: f.tap.late_stories >= goal, REJOIN_LIMIT_S, "late repeats")
 
 
 async def _raise_the_version(f: Faults, version: int) -> None:

@@ -57,6 +57,17 @@ async def activate_under_faults(f: Faults, node: int, choices: list[Episode]) ->
         await f.blocks(1)
     await _strike_at(f, await await_pending(f, node, "locked"), "activation", episode)
     await f.blocks(4)
+    if f.tap.version >= 5:
+        await _await_acceptance(f, node)
+
+
+async def _await_acceptance(f: Faults, node: int) -> None:
+    """A fault can keep the next committee from accepting, which moves the change by an epoch."""
+    for _ in range(MAX_EPOCHS_TO_DECIDE * EPOCH_BLOCKS):
+        if (view := await f.tap.ask(node, "schedule")).ok and view.answer["pending"] is None:
+            return
+        await f.blocks(1)
+    raise Stuck("the next committee never accepted")
 
 
 async def _strike_at(f: Faults, height: int, name: str, episode: Episode) -> None:

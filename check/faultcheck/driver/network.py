@@ -23,18 +23,23 @@ from .machines import Machines
 
 BLOCK_MS = 200
 EPOCH_BLOCKS = 10
-# Bodies inside the window are never pruned, and the default one is longer than a run.
+# Inside the window no body is pruned and no repeat is late, and the default one is longer than a run.
 PRUNING_WINDOW_BLOCKS = 300
 
 
 async def init(
-    directory: Path, count: int, prune: bool, p2p: Callable[[int], str], api: Callable[[int], str]
+    directory: Path,
+    count: int,
+    prune: bool,
+    p2p: Callable[[int], str],
+    api: Callable[[int], str],
+    goal: int = 4,
 ) -> None:
-    """Writes a network of protocol version 1, and lists those addresses for it."""
+    """Writes a network that is to reach the protocol version `goal`, and lists those addresses for it."""
     shape = ["--validators", count, "--accounts", 1000, "--base-port", 7600]
-    shape += ["--protocol-version", 1]
+    shape += ["--protocol-version", 4 if goal >= 5 else 1]
     pace = ["--block-ms", BLOCK_MS, "--epoch-blocks", EPOCH_BLOCKS]
-    window = ["--window-blocks", PRUNING_WINDOW_BLOCKS] if prune else []
+    window = ["--window-blocks", PRUNING_WINDOW_BLOCKS] if prune or goal >= 5 else []
     await keyturn("localnet", "init", "--dir", directory, *shape, *pace, *window)
     (directory / "logs").mkdir(exist_ok=True)
     listing = json.loads((directory / "network.json").read_text())
@@ -90,8 +95,10 @@ class Network:
     def home_options(self, nodes: list[int]) -> list[object]:
         return [word for node in nodes for word in ("--home", self.home(node))]
 
-    async def found(self) -> None:
-        await init(self.directory, len(self.nodes), self._prune, self.hosts.p2p, self.hosts.api)
+    async def found(self, goal: int) -> None:
+        await init(
+            self.directory, len(self.nodes), self._prune, self.hosts.p2p, self.hosts.api, goal
+        )
         for node in self.nodes:
             first = self.home(node).rename(self.directory / "first")
             await self.install(node, first, first / "data")
@@ -235,7 +242,7 @@ class Network:
 
 @asynccontextmanager
 async def running(
-    directory: Path, count: int, machines: bool, prune: bool
+    directory: Path, count: int, machines: bool, prune: bool, goal: int
 ) -> AsyncIterator[Network]:
     homes = [*(directory / f"node{node}" for node in range(count)), directory / "twin"]
     async with AsyncExitStack() as stack:
@@ -247,5 +254,5 @@ async def running(
         objects = await stack.enter_async_context(store.running(hosts.store()))
         net = Network(directory, homes, hosts, objects, prune)
         stack.callback(net.close)
-        await net.found()
+        await net.found(goal)
         yield net

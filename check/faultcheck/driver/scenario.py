@@ -26,8 +26,19 @@ CHANGES: list[list[Episode]] = [
 ]
 
 
-async def play(f: Faults, forger: Forger, rounds: int) -> None:
+# A run of version 5 starts at version 4, and has the treasury's drafts before it raises that.
+BEFORE_VERSION_5 = (changes.to_version_3, changes.to_version_4, treasury)
+
+
+async def play(f: Faults, forger: Forger, rounds: int, version: int) -> None:
     """Plays each episode `rounds` times. With three rounds, each comes once in every era."""
+    if version >= 5:
+        await f.back_up(f.net.nodes)
+        await await_rejoin(f.tap)
+        for opening in (treasury, changes.to_version_5, changes.late_repeats):
+            await _play(f, opening)
+        if rounds == 0:
+            return
     playable = [*episodes.FAULTS, *episodes.TASKS, follow_payments, signer_failover]
     playable += episodes.NEED_DISKS if f.net.hosts.disks else []
     shuffled = f.random.sample(playable, len(playable))
@@ -38,7 +49,8 @@ async def play(f: Faults, forger: Forger, rounds: int) -> None:
             for episode in [*shuffled[(era + turn) % 3 :: 3], storm]:
                 await _play(f, episode)
         for ending in endings:
-            await _play(f, ending)
+            if version < 5 or ending not in BEFORE_VERSION_5:
+                await _play(f, ending)
     if f.net.hosts.disks:
         await _play(f, power_cut_with_signers)
     if f.net.prunes(f.net.archivers[0]):

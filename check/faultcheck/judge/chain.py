@@ -134,12 +134,16 @@ def activates_as_locked(facts: Facts, tally: Tally) -> None:
                 locked = (pending["suite"], pending["version"])
                 old, new = (facts.schedule.committee(h) for h in (height - 1, height))
                 was, became = ((str(each.suite), each.version) for each in (old, new))
+                if old.version >= 5 and was == became != locked:
+                    # Its next committee did not accept in time, so the present one went on.
+                    continue
                 is_right = locked == became and (was != became or not _is_migration(pending))
                 require(is_right, f"it locked {locked}, but {was} became {became}")
                 keyed = sum(member.weight for member in new.keyed.values())
                 ready = new.is_quorum(pending["ready_weight"]) and pending["ready_weight"] <= keyed
                 require(ready, "it locked with no ready quorum")
-    if tally.cases:
+    ends_with_version_5 = facts.first_of_version(5) is not None and len(eras) == 1
+    if tally.cases and not ends_with_version_5:
         with tally.case("the run"):
             require(len(eras) >= 3, f"it did not go through both migrations: {eras}")
     tally.note = "eras from " + ", ".join(str(height) for height, _ in eras)

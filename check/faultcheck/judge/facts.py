@@ -22,7 +22,6 @@ T = TypeVar("T")
 Life = tuple[int, int | None]
 """A node, and how often it has restarted if that is certain."""
 
-NEWEST_VERSION = 4
 # Stands in where an answer has too few results. No rule allows its code.
 NO_RESULT = {"error": {"code": "no result"}}
 
@@ -142,8 +141,9 @@ class Facts:
 
     @cached_property
     def payments(self) -> list[tuple[bytes, Entry]]:
-        """Each committed payment's sender and entry, in the order of execution."""
-        paid = [(a, e) for a, es in self.ledger.items() for e in es if e.role is Role.PAYER]
+        """Each committed payment's or cancellation's sender and entry, in the order of execution."""
+        own = (Role.PAYER, Role.CANCELLER)
+        paid = [(a, e) for a, es in self.ledger.items() for e in es if e.role in own]
         return sorted(paid, key=lambda payment: (payment[1].height, payment[1].position))
 
     @cached_property
@@ -171,13 +171,17 @@ class Facts:
         return sends
 
     @cached_property
+    def orders(self) -> dict[bytes, Order]:
+        return {send.order.id: send.order for send in self.sends}
+
+    @cached_property
     def genuine(self) -> set[Transfer]:
         """The sent transfers whose signatures are good."""
         genuine = set()
         for transfer in {send.transfer for send in self.sends}:
             keys = self.record.accounts[transfer.order.sender]
             with suppress(Invalid):
-                transfer.check(keys, self.genesis.hash, NEWEST_VERSION)
+                transfer.check(keys, self.genesis.hash, 4 if transfer.order.after else 5)
                 genuine.add(transfer)
         return genuine
 
@@ -195,6 +199,10 @@ class Facts:
         """The highest that the answering process had reported before it was asked."""
         reported = self.reported_by_life.get(self.life(exchange))
         return reported.at(exchange.sent) if reported else 0
+
+    def highest_tip(self, exchange: Exchange) -> int:
+        """The answering node's tip may be above any that was reported."""
+        return self.known.at(exchange.done) + 2
 
     def life(self, exchange: Exchange) -> Life:
         return exchange.node, self.timeline.life(exchange)

@@ -1,13 +1,15 @@
 """Rules about transfers, balances and statements."""
 
 from collections import Counter
+from functools import partial
 from typing import Any
 
 from keyturn.accounts import AccountProof, Entry, Role
 from keyturn.blocks import Header
 from keyturn.encoding import from_hex
 from keyturn.errors import require
-from keyturn.transfers import Order, Outcome, Pay, Reason, Receipt
+from keyturn.log import LogProof
+from keyturn.transfers import Cancel, Order, Outcome, Pay, Reason, Receipt
 
 from ..record import Exchange
 from .facts import Facts, Send, parse
@@ -24,7 +26,7 @@ def never_lost(facts: Facts, tally: Tally) -> None:
 
 
 def check_acknowledgement(facts: Facts, send: Send) -> None:
-    proved = _proved_order(facts, send.result)
+    proved = proved_order(facts, send.result)
     require(proved.is_same_payment(send.order), "it is of another payment")
 
 
@@ -52,7 +54,7 @@ def true_refusals(facts: Facts, tally: Tally) -> None:
         order = send.order
         if send.error == "conflict":
             with tally.case(send):
-                first = _proved_order(facts, send.result["first"])
+                first = proved_order(facts, send.result["first"])
                 shared = (first.sender, first.reference) == (order.sender, order.reference)
                 require(shared and not first.is_same_payment(order), "there is no conflict")
         elif send.error == "expired":
@@ -70,11 +72,10 @@ def true_refusals(facts: Facts, tally: Tally) -> None:
 
 def right_outcomes(facts: Facts, tally: Tally) -> None:
     """Outcomes and balances are those of a replay, and the supply is constant"""
-    orders = {send.order.id: send.order for send in facts.sends}
     replayed = {account: entries[:1] for account, entries in facts.ledger.items()}
     for _, entry in facts.payments:
         with tally.case(entry.transfer.hex()):
-            _replay(replayed, orders[entry.transfer], entry)
+            _replay(replayed, facts.orders[entry.transfer], entry)
     for account, entries in facts.ledger.items():
         with tally.case(f"account {account.hex()}"):
             require(bool(entries), "no closing statement proves its entries")
@@ -89,6 +90,14 @@ def right_outcomes(facts: Facts, tally: Tally) -> None:
 def _replay(entries: dict[bytes, list[Entry]], order: Order, place: Entry) -> None:
     """Takes only the height and position from the chain."""
     pay, reason = order.action, None
+    where = (place.height, place.position, order.id, order.reference)
+    entry = partial(Entry, *where, details=order.details)
+    if isinstance(pay, Cancel):
+        own = entries[order.sender]
+        own.append(
+            entry(Role.CANCELLER, order.sender, 0, Outcome(Reason.CANCELLED), own[-1].balance)
+        )
+        return
     if not isinstance(pay, Pay):
         raise TypeError("the recorder only pays")
     if pay.amount == 0:
@@ -101,9 +110,8 @@ def _replay(entries: dict[bytes, list[Entry]], order: Order, place: Entry) -> No
     if reason is None:
         sides.append((pay.receiver, Role.RECEIVER, order.sender, pay.amount))
     for account, role, other, change in sides:
-        where = (place.height, place.position, order.id, order.reference)
         balance = entries[account][-1].balance + change
-        entries[account].append(Entry(*where, role, other, pay.amount, Outcome(reason), balance))
+        entries[account].append(entry(role, other, pay.amount, Outcome(reason), balance))
 
 
 def right_balances(facts: Facts, tally: Tally) -> None:
@@ -137,7 +145,7 @@ def right_lookups(facts: Facts, tally: Tally) -> None:
     """A look-up gives the committed transfer that was asked for"""
     for exchange in facts.answered("transfer", "reference"):
         with tally.case(exchange):
-            order = _proved_order(facts, exchange.answer)
+            order = proved_order(facts, exchange.answer)
             found = {"id": order.id, "account": order.sender, "reference": order.reference}
             asked = all(found[key].hex() == value for key, value in exchange.args.items())
             require(asked, "it is another transfer")
@@ -190,22 +198,37 @@ def _proved_balance(facts: Facts, exchange: Exchange) -> int:
     return proof.posting.balance
 
 
-def _proved_order(facts: Facts, result: dict[str, Any]) -> Order:
-    """Holds a result against its receipt, the final chain and the sender's statement."""
-    receipt = parse(Receipt, result["receipt"])
-    receipt.check()
-    facts.require_on_chain(result["height"], receipt.header.hash)
-    order = receipt.transfer.order
+def proved_order(facts: Facts, result: dict[str, Any]) -> Order:
+    """Holds a result against its proof, the final chain and the sender's statement."""
+    if is_logged := "proof" in result:
+        proof, header = parse(LogProof, result["proof"]), parse(Header, result["header"])
+        logged, order = proof.entry, facts.orders[proof.entry.transfer]
+        proof.check(header, order.sender)
+        facts.require_on_chain(header.height, header.hash)
+        require(logged.reference == order.reference, "it is logged under another reference")
+        height, position, outcome = logged.height, logged.position, logged.outcome
+    else:
+        receipt = parse(Receipt, result["receipt"])
+        receipt.check()
+        facts.require_on_chain(result["height"], receipt.header.hash)
+        order = receipt.transfer.order
+        height, position, outcome = receipt.header.height, receipt.position, receipt.outcome
     entry = facts.by_id.get(order.id)
-    listed = entry and (entry.height, entry.position, entry.outcome)
-    proved = (receipt.header.height, receipt.position, receipt.outcome)
-    require(listed == proved, "the sender's final statement does not have it so")
-    reason = receipt.outcome.reason
+    is_listed = entry and (entry.height, entry.position, entry.outcome) == (
+        height,
+        position,
+        outcome,
+    )
+    require(
+        bool(is_listed and result["height"] == height),
+        "the sender's final statement does not have it so",
+    )
+    reason = outcome.reason
     words = ("settled", None) if reason is None else ("rejected", reason.name.lower())
     require((result["outcome"], result.get("reason")) == words, f"its receipt says {words}")
-    if isinstance(order.action, Pay):
-        named = {"id": order.id, "sender": order.sender, "reference": order.reference}
-        fields = {name: value.hex() for name, value in named.items()}
+    named = {"id": order.id, "sender": order.sender, "reference": order.reference}
+    fields = {name: value.hex() for name, value in named.items()}
+    if isinstance(order.action, Pay) and not is_logged:
         fields |= {"receiver": order.action.receiver.hex(), "amount": str(order.action.amount)}
-        require(fields.items() <= result.items(), f"its receipt says {fields}")
+    require(fields.items() <= result.items(), f"its receipt says {fields}")
     return order

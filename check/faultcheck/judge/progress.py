@@ -30,7 +30,9 @@ def payments_end(facts: Facts, tally: Tally) -> None:
     for send in facts.sends:
         if send.transfer in facts.genuine:
             held = (send.order.sender, send.order.reference)
-            answered[held] = answered.get(held, False) or send.acknowledged
+            answered[held] = (
+                answered.get(held, False) or send.acknowledged or send.error == "too_old"
+            )
     for (sender, reference), acknowledged in answered.items():
         with tally.case(f"reference {reference.hex()} of {sender.hex()}"):
             require(acknowledged, "it was never acknowledged")

@@ -15,6 +15,7 @@ from . import (
     progress,
     version_3,
     version_4,
+    version_5,
 )
 from .facts import Facts
 from .tally import Tally
@@ -79,6 +80,10 @@ RULES: list[Rule] = [
     disks.unstored_votes_cost_nothing,
     progress.takes_over_in_time,
     inclusion.accepted_is_included,
+    version_5.starts_at_its_height,
+    version_5.late_repeats_are_answered,
+    version_5.right_log_entries,
+    version_5.floors_hold,
 ]
 TIMED: set[Rule] = {
     progress.resumes_in_time,

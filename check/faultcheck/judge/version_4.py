@@ -24,11 +24,13 @@ class SentRecords:
 
     def __init__(self, facts: Facts) -> None:
         self._steps: dict[bytes, list[tuple[int, Sent]]] = {}
-        start = facts.first_of_version(4)
+        start, end = facts.first_of_version(4), facts.first_of_version(5)
         for account, entries in facts.ledger.items():
             sent = Sent(0, ZERO, 0)
             steps = self._steps[account] = [(0, sent)]
             for entry in entries:
+                if end is not None and entry.height >= end:
+                    break
                 if start is None or entry.height < start:
                     sent = Sent(sent.count + 1, entry.hash_after(sent.hash), 0)
                 elif entry.role is not Role.RECEIVER:
@@ -98,10 +100,7 @@ def long_orders_take_turns(facts: Facts, tally: Tally) -> None:
     for send in facts.sends:
         if send.error == "out_of_turn":
             with tally.case(send):
-                # The node's tip may be above any that was reported.
-                tips = range(
-                    facts.own_height(send.exchange), facts.known.at(send.exchange.done) + 3
-                )
+                tips = range(facts.own_height(send.exchange), facts.highest_tip(send.exchange) + 1)
                 hashes = {records.after(send.order.sender, tip).hash for tip in tips}
                 require(send.order.after is not None, "the order is not long")
                 require(hashes != {send.order.after}, "it was its turn")

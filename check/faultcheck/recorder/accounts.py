@@ -1,9 +1,11 @@
 """The recorder's own accounts. They are new, so the record holds every payment that they make."""
 
 import asyncio
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 
+from keyturn import Client, NodeError, Timeout, Wallet
 from keyturn.encoding import encode
 from keyturn.owners import Joint, digest_statement
 from keyturn.signer import JointSigner, Signer
@@ -49,9 +51,10 @@ class Board(JointSigner):
 
 
 class Opener:
-    def __init__(self, wallets: Path, network: tuple[object, ...]) -> None:
+    def __init__(self, wallets: Path, network: Path, urls: list[str]) -> None:
         self._wallets = wallets
-        self._network = network
+        self._directory = network
+        self._network = ("--network", network / "network.json", "--node", ",".join(urls))
 
     async def sole(self, name: str, suite: str) -> Signer:
         signer = await self._wallet(name, suite)
@@ -69,6 +72,17 @@ class Opener:
         while not (await tap.ask(random.choice(tap.nodes), "payer", account)).ok:
             await attempt(*self._opening(name, "test:992"), "--timeout", 10)
         return board
+
+    async def dated(self, tap: Tap) -> tuple[bytes, Signer]:
+        """It tries until the account is there, whatever fails."""
+        wallet = Wallet.create(folder := self._wallets / "dated", "hybrid", dated=True)
+        funder = Wallet.load_test(self._directory, 989)
+        with Client(tap.genesis, tap.urls, remember=False, timeout_s=10) as client:
+            while True:
+                with suppress(NodeError, Timeout):
+                    new = await asyncio.to_thread(client.new_reference, funder)
+                    await asyncio.to_thread(client.open, funder, folder, FUNDS, new)
+                    return wallet.account, Signer.load(*folder.glob("keys/*.key"))
 
     async def _wallet(self, name: str, suite: str) -> Signer:
         await keyturn("account", "new", self._wallets / name, "--suite", suite)

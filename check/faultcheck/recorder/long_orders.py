@@ -115,5 +115,7 @@ class LongOrders:
 
     def _long(self, order: Order, after: bytes) -> Transfer:
         last_valid = self._tap.height + LIFE_WINDOWS * self._tap.genesis.window_blocks
-        self._signed.append(self._payments.sign(replace(order, after=after, last_valid=last_valid)))
+        is_logged = self._tap.version >= 5
+        order = replace(order, after=None if is_logged else after, long=is_logged)
+        self._signed.append(self._payments.sign(replace(order, last_valid=last_valid)))
         return self._signed[-1]

@@ -18,7 +18,16 @@ from .tap import REQUEST_TIMEOUT_S, Tap
 GROUP_SIZE = 12
 BULK_SIZE = 8
 MAX_BACKOFF_S = 2.0
-FINAL_ERRORS = {"conflict", "expired", "forged", "malformed", "unknown_sender", "out_of_turn"}
+FINAL_ERRORS = {
+    "conflict",
+    "expired",
+    "forged",
+    "malformed",
+    "unknown_sender",
+    "out_of_turn",
+    "after_retired",
+    "too_old",
+}
 
 
 class Payments:
@@ -63,10 +72,14 @@ class Payments:
         self.senders.append(board.keys.account_id)
         self.begin(self._forge(self._order(board.keys.account_id)))
 
+    def strong_senders(self) -> list[bytes]:
+        """Those that no freeze stops."""
+        return [a for a in self.senders if self.signers[a].keys.suite.strength > 0]
+
     async def give(self, receiver: bytes) -> None:
-        """Pays a little from an account that no freeze stops."""
-        strong = [a for a in self.senders if self.signers[a].keys.suite.strength > 0]
-        order = replace(self._order(self._random.choice(strong)), action=Pay(receiver, 1))
+        order = replace(
+            self._order(self._random.choice(self.strong_senders())), action=Pay(receiver, 1)
+        )
         await self.pay(order)
 
     async def pay(self, order: Order) -> None:

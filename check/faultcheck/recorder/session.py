@@ -15,13 +15,14 @@ from keyturn.genesis import Genesis
 from keyturn.signer import Signer
 
 from ..program import Stuck, say, until
-from ..record import ACCOUNTS, EXCHANGES, FINISHED, GENESIS, REJOIN_LIMIT_S, WALLETS
+from ..record import EXCHANGES, FINISHED, GENESIS, REJOIN_LIMIT_S, WALLETS, write_accounts
 from . import closing
 from .accounts import Board, Opener
 from .forgery import audit_forgeries
 from .long_orders import LongOrders
 from .payments import Payments
 from .reads import keep_reading
+from .repeats import Repeats
 from .tap import Tap
 
 SUITES = ["classical"] * 8 + ["hybrid", "hybrid", "lattice"]
@@ -45,9 +46,7 @@ async def record(
         raise Stuck(f"give a URL for each of the {len(validators)} validators, in order")
     retention = [_retention(network / f"node{node}") for node in range(len(validators))]
     shutil.copy(network / GENESIS, out / GENESIS)
-    opener = Opener(
-        out / WALLETS, ("--network", network / "network.json", "--node", ",".join(urls))
-    )
+    opener = Opener(out / WALLETS, network, urls)
     with (out / EXCHANGES).open("w", encoding="utf-8") as file:
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
             tap = Tap(Genesis.load(out / GENESIS), urls, session, file)
@@ -74,11 +73,22 @@ def _pay_by_long_orders(
     payments.begin(LongOrders(tap, payments, signer.keys.account_id, random).send())
 
 
-async def _add_joint_accounts(tap: Tap, payments: Payments, opener: Opener, random: Random) -> None:
-    while tap.version < 4:
-        if payments.is_over:
-            return
+async def _reaches(tap: Tap, payments: Payments, version: int) -> bool:
+    """Whether that version comes before the load ends."""
+    while tap.version < version and not payments.is_over:
         await asyncio.sleep(0.1)
+    return tap.version >= version
+
+
+async def _repeat_late(tap: Tap, payments: Payments, opener: Opener, random: Random) -> None:
+    if await _reaches(tap, payments, 5):
+        dated, payments.signers[dated] = await opener.dated(tap)
+        await Repeats(tap, payments, dated, random).send()
+
+
+async def _add_joint_accounts(tap: Tap, payments: Payments, opener: Opener, random: Random) -> None:
+    if not await _reaches(tap, payments, 4):
+        return
     for number, suites in enumerate(BOARDS):
         payments.add(await opener.joint(tap, f"board{number}", suites, random))
     _pay_by_long_orders(
@@ -119,6 +129,7 @@ async def _record(
             group.create_task(keep_reading(tap, node, payments, Random(random.random())))
             for node in tap.nodes
         ]
+        payments.begin(_repeat_late(tap, payments, opener, Random(random.random())))
         say("recording")
         await step(meanwhile(tap))
         say("closing")
@@ -139,6 +150,5 @@ async def _record(
         for task in watchers:
             task.cancel()
     await step(closing.read_chain(tap))
-    owners = [signer.keys.to_json() for signer in payments.signers.values()]
-    (out / ACCOUNTS).write_text(json.dumps(owners))
+    write_accounts(out, {account: signer.keys for account, signer in payments.signers.items()})
     return failures

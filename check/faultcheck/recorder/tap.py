@@ -30,6 +30,7 @@ PATHS = {
     "transfer": "/v1/transfers/{id}",
     "account": "/v1/accounts/{account}",
     "reference": "/v1/accounts/{account}/references/{reference}",
+    "entry": "/v1/accounts/{account}/references/{reference}/entry",
     "statement": "/v1/accounts/{account}/statement",
     "payer": "/v1/accounts/{account}",
     "metrics": "/metrics",
@@ -65,6 +66,8 @@ class Tap:
         """The highest block in which a node has acknowledged a payment."""
         self.first_receipts: list[dict[str, Any]] = []
         self.has_joint_accounts = False
+        self.late_stories = 0
+        """How many have begun with a reference that the chain no longer holds."""
         self._session = session
         self._file = file
 
