@@ -46,4 +46,5 @@ Each handover with a candidate adds one notice for each member, which is about 0
 - Keys or links that fail in the last blocks, before a decline can commit, still halt the chain until they are back.
 - Faulty validators can accept and then not vote, as they could report and not vote.
 - Rotations wait while a proposal locks in and fails at every epoch, since they are part of its candidate. A replacement of keys goes before such a proposal, unless that adds validators.
-- Versions 1 to 4 no longer check a new seat's links. A blocked link there halts the chain until it works, and risks nothing else.
+- Versions 1 to 4 no longer check a new seat's links. A blocked link there halts the chain until it works. Nor do they ask whether a needed seat's home made its keys.
+  A node whose home did not is still held back, so the chain then waits for `keyturn resume`.

@@ -13,3 +13,5 @@ validators that it has links to are a quorum there. Its log names those that it 
 Newcomers of one proposal cannot try the links between themselves, and [go by each other's reports](bug-absent-newcomer-counted.md).
 
 **Tests.** `a_needed_new_seat_that_reaches_only_one_validator_postpones_the_change_until_it_reaches_more`, `only_a_guest_with_the_keys_of_a_new_seat_is_told_the_addresses_and_dials_them`.
+
+**Replaced.** [Accepted handovers](accepted-handovers.md) took the place of a new seat's checks before its report.

@@ -29,3 +29,5 @@ The same tester saw that no alert named a node which kept its report back becaus
 | The owner of a stolen key had stopped beside the thief, and so never reported for its new keys | It does (`a_node_that_has_stopped_beside_a_thief_reports_ready_for_its_new_keys`) |
 | A robbed owner that had never heard a quorum reported, and so did a copied home after a second `key replace`. Both were held back | The report now foresees all of rules R11 and R12 (`a_needed_new_seat_reports_ready_only_if_it_will_vote`). The copy also no longer signs the first block of the new seat. Such an owner needs a new home |
 | A new seat that can reach only one validator reports ready | [It tries its links first](bug-new-seat-without-links.md) |
+
+**Replaced.** [Accepted handovers](accepted-handovers.md) took the place of a new seat's checks before its report.

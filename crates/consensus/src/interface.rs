@@ -166,6 +166,4 @@ pub enum NextSeat {
     Kept,
     /// All its keys are new.
     New,
-    /// The same, and the committee has no quorum until they sign.
-    NewAndNeeded,
 }

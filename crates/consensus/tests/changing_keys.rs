@@ -229,24 +229,6 @@ fn known_limit_an_earlier_releases_empty_record_serves_no_seat_that_it_only_repl
 }
 
 #[test]
-fn a_needed_new_seat_reports_ready_only_if_it_will_vote() {
-    for (made, has_heard_a_quorum) in [(OTHER_KEY, true), (OTHER_KEY + 1, true), (ME, false)] {
-        let fingerprints = |id| vec![key(id).public().fingerprint()];
-        let blocks = if has_heard_a_quorum { 4 } else { 0 };
-        let mut process = Process::start(Process::before_handover(blocks), |start| {
-            start.unused.fresh_keys = fingerprints(made);
-            start.signer = Arc::new(Keyring(vec![key(made), key(OTHER_KEY)]));
-        });
-        process.pass(blocks, true);
-        process.hear(ME, true, false, Vec::new());
-        let reports = process.core.can_pledge(NextSeat::NewAndNeeded, &fingerprints(OTHER_KEY));
-        process.hand_over_to_key(OTHER_KEY);
-        process.stall([(0, false), (1, false)]);
-        assert_eq!([reports, process.core.is_voting()], [made == OTHER_KEY; 2], "key {made}");
-    }
-}
-
-#[test]
 fn a_process_that_was_once_held_back_does_not_say_so_again_after_a_pause() {
     let mut process = Process::start(OPEN, |start| start.record_lost = true);
     process.pass(2, false);

@@ -68,16 +68,6 @@ impl Governance {
             || (self.height + u64::from(validator.0)).0.is_multiple_of(self.report_spread())
     }
 
-    /// Whether those that are ready for the pending proposal are no quorum without `validator`.
-    pub fn needs(&self, validator: ValidatorId) -> bool {
-        self.agenda.undecided().is_some_and(|slot| {
-            let next = self.plan(Some(slot));
-            let others = next.keyed().filter(|it| it.id != validator);
-            let ready = others.filter(|it| self.is_ready(slot, it.id, &it.keys));
-            !next.is_quorum(next.weight_of(ready.map(|it| it.id)))
-        })
-    }
-
     /// The number of blocks over which the validators spread their reports.
     pub(crate) fn report_spread(&self) -> u64 {
         self.committee.members.len().div_ceil(REPORTS_A_BLOCK) as u64

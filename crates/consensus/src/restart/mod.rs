@@ -311,20 +311,16 @@ impl Restart {
         PastVotes { were_lacking: past.were_lacking || self.found.last_lacked.is_some(), ..past }
     }
 
-    /// Whether rule R11 or R12 would hold it back in the next committee, with the keys that have these
-    /// fingerprints. From protocol version 5 a new seat gets its id at the handover, so neither applies.
+    /// Whether rule R12 would hold it back in the next committee, with the keys that have these
+    /// fingerprints. From protocol version 5 a new seat gets its id at the handover, so it does not apply.
     pub fn would_be_lost(
         &self,
         (seat, keys): (NextSeat, &[Hash]),
         open: &OpenHeight,
         own: &OwnVotes,
-        is_voting: bool,
     ) -> bool {
         let gets_id = seat != NextSeat::Kept && open.committee().version.has(Rule::Seats);
-        let is_needed = seat == NextSeat::NewAndNeeded && !is_voting;
-        matches!(&self.regime, Regime::Vacant(vacancy) if !gets_id
-            && (vacancy.are_strange(keys, open, own)
-                || (is_needed && vacancy.is_lost_in_new_seat(&self.found.survey, own, keys))))
+        matches!(&self.regime, Regime::Vacant(vacancy) if !gets_id && vacancy.are_strange(keys, open, own))
     }
 
     pub fn inquiry(&self) -> Inquiry {

@@ -193,18 +193,16 @@ fn a_node_whose_signer_makes_its_first_keys_while_it_runs_votes_at_their_activat
 }
 
 #[test]
-fn a_copied_home_that_the_next_committee_needs_postpones_the_change() {
+fn a_copied_home_that_the_next_committee_needs_takes_the_seat_by_its_acceptance() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(3));
+    let net = sandbox.network(&of_version_5(3, 20));
     sandbox.ok("key replace --home net/node2 --out request.json");
     copy(&sandbox, "net/node2/keys/ed25519.1.key", "spare/keys/ed25519.1.key");
     fs::remove_file(sandbox.path("net/node2/keys/ed25519.1.key")).unwrap();
     let _spare = start_spare(&sandbox, &net);
-    pass(&sandbox, 0..3, "--replace-keys request.json");
-    let log = || fs::read_to_string(sandbox.path("spare.log")).unwrap();
-    until("it says why", || log().contains("does not report ready"));
-    postponed(&sandbox, &net, 2);
-    wait_blocks(&net, 0, 2 * net.genesis().unwrap().epoch_blocks);
+    let id = pass(&sandbox, 0..3, "--replace-keys request.json");
+    activation(&sandbox, &net, &id);
+    wait_blocks(&net, 0, 5);
 }
 
 #[test]

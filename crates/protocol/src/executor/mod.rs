@@ -368,11 +368,7 @@ impl Executor {
         self.warned = unknown;
         let report = |id| self.reporter.report(governance, id, keyring, *newest_version);
         if let Some((id, control)) = validator.zip(validator.and_then(report)) {
-            let seat = match governance.seats_anew(id) {
-                true if governance.needs(id) => NextSeat::NewAndNeeded,
-                true => NextSeat::New,
-                false => NextSeat::Kept,
-            };
+            let seat = if governance.seats_anew(id) { NextSeat::New } else { NextSeat::Kept };
             out(Output::Done(Done::Offer(control, seat)));
         }
         if let Some(summons) =

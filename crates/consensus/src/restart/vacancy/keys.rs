@@ -73,12 +73,6 @@ impl Vacancy {
         }
     }
 
-    /// Whether its record would be lost when a committee seats the keys with these fingerprints.
-    pub fn is_lost_in_new_seat(&self, survey: &Survey, own: &OwnVotes, keys: &[Hash]) -> bool {
-        let keeps_mark = self.began_lost || survey.fresh_from.is_none();
-        (own.is_lost() && keeps_mark) || self.came_from_elsewhere(keys)
-    }
-
     /// Rule R12. Every vote takes all of the member's keys.
     fn came_from_elsewhere(&self, keys: &[Hash]) -> bool {
         let fresh = &self.unused.fresh_keys;
