@@ -1,6 +1,7 @@
 //! Real nodes accept or decline the next committee, from protocol version 5 on.
 
 use std::fs;
+use std::path::PathBuf;
 
 use keyturn::localnet::{Init, Localnet};
 use keyturn_crypto::ProtocolVersion;
@@ -9,7 +10,7 @@ use serde_json::json;
 
 use crate::history::{new_home, start_home, status};
 use crate::operators::{activation, api, get, homes, pass};
-use crate::support::{Sandbox, quick, until, wait_blocks};
+use crate::support::{Sandbox, quick, reason, until, wait_blocks};
 
 pub fn of_version_5(validators: usize, epoch_blocks: u64) -> Init {
     Init {
@@ -38,20 +39,49 @@ fn nominate_hybrid(sandbox: &Sandbox, net: &Localnet) -> (String, u64) {
     (id, first.unwrap())
 }
 
+/// Moves a node's lattice key away, and gives where it was and where it is.
+fn take_lattice_key(sandbox: &Sandbox, index: usize) -> [PathBuf; 2] {
+    let key = sandbox.path(&format!("net/node{index}/keys/ml-dsa-65.0.key"));
+    let aside = sandbox.path(&format!("{index}.key"));
+    fs::rename(&key, &aside).unwrap();
+    [key, aside]
+}
+
+#[test]
+fn a_key_that_is_lost_after_its_acceptance_ends_a_halt_when_it_is_put_back() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&of_version_5(4, 60));
+    let (id, _) = nominate_hybrid(&sandbox, &net);
+    until("all have accepted", || {
+        get(&net, 0, "/v1/schedule")["candidate"]["silent"].as_array().is_none_or(Vec::is_empty)
+    });
+    net.kill(&[3]).unwrap();
+    let [key, aside] = take_lattice_key(&sandbox, 3);
+    activation(&sandbox, &net, &id);
+    net.kill(&[2]).unwrap();
+    net.start(&[3]).unwrap();
+    until("it lacks its key", || reason(&net, 3).is_some_and(|why| why.contains("missing key")));
+    until("the chain halts", || get(&net, 0, "/v1/status")["halted"] == true);
+
+    fs::rename(aside, key).unwrap();
+    wait_blocks(&net, 0, 5);
+}
+
 #[test]
 fn key_files_that_go_after_the_cut_off_postpone_the_switch_until_they_are_put_back() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&of_version_5(4, 160));
     let (id, first) = nominate_hybrid(&sandbox, &net);
-    let places = [2, 3].map(|index| {
-        [format!("net/node{index}/keys/ml-dsa-65.0.key"), format!("{index}.key")]
-            .map(|it| sandbox.path(&it))
-    });
-    places.iter().for_each(|[key, aside]| fs::rename(key, aside).unwrap());
+    let places = [2, 3].map(|index| take_lattice_key(&sandbox, index));
     until("both decline", || {
         get(&net, 0, "/v1/schedule")["candidate"]["declined"] == json!([2, 3])
     });
     postponed_because(&net, "declined");
+    let show =
+        sandbox.command("keyturn").args(["schedule", "show", "--node", api(&net, 0)]).output();
+    assert!(
+        String::from_utf8(show.unwrap().stdout).unwrap().contains("because validators declined")
+    );
     wait_blocks(&net, 0, 5);
     assert_eq!(get(&net, 0, "/v1/status")["suite"], "ed25519");
 
