@@ -30,7 +30,7 @@ Nobody had a common time, so each height took up to seven rounds, and a standby 
 
 - If there is no common time and no quorum's clocks agree, every height takes seven rounds and the time stands still. Version 4 took any clock then, at no cost in rounds. Payments go on in both.
 - A faulty leader of round 6 or later can keep the parent's time, and so date one block's payments before a halt.
-- A quorum's wrong clocks move the time at once, where the step used to slow them. That is why the set-back exists.
+- Wrong clocks of a third of the weight can move the time at once, where the step used to slow them. The docs first said that it takes a quorum, but right voters follow the common time: a tester moved it with two of four. That is why the set-back exists.
 
 ## Earlier versions
 
