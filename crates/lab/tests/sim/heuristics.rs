@@ -104,8 +104,18 @@ fn a_batch_that_trails_its_proposal_a_little_is_not_pulled() {
 fn a_lane_that_keeps_reaching_only_some_causes_few_pulls() {
     let mut network = steady(1, 7);
     network.impose(Rule::lose(0, 3..7).of_kinds([Kind::Batch]));
+    let sent = tap(&mut network);
     pay_each_block(&mut network, 0, 1, 30);
-    assert!(network.counts().pulled_batches < 25, "{:?}", network.counts());
+    let named = |sent: &Message| match sent {
+        Message::Consensus(Consensus::Want(keyturn_protocol::Want::Batches(hashes))) => {
+            hashes.len()
+        }
+        _ => 0,
+    };
+    let by_hash: usize = sent.borrow().iter().map(named).sum();
+    assert!(by_hash < 25, "{by_hash} were pulled by their hashes");
+    // Four nodes would pull 120 if every leader named that lane's batch.
+    assert!(network.counts().pulled_batches < 60, "{:?}", network.counts());
 }
 
 #[test]

@@ -198,7 +198,7 @@ impl Blocks {
             Some(_) => Want::Batches(missing.iter().map(|named| named.hash).collect()),
         };
         cx.fx.send(to(source?), Consensus::Want(want));
-        cx.fx.event(Event::Pulled(missing.len()));
+        cx.fx.event(Event::Pulled(count));
         self.pulled_lanes.extend(missing.iter().map(|named| named.lane));
         None
     }
