@@ -46,7 +46,8 @@ fn a_full_disk_stops_the_node_with_the_cause_and_loses_no_acknowledged_transfer(
     // The home was copied out only since the small disk goes with the script.
     relabel_records(net.home(0).dir());
     start_until_voting(&net);
-    for receipt in receipts {
+    for mut receipt in receipts {
+        assert_eq!(receipt.as_object_mut().unwrap().remove("earlier"), Some(false.into()));
         let found = sandbox.ok(&format!("receipt get {}", receipt["id"].as_str().unwrap()));
         assert_eq!(found, receipt);
     }
