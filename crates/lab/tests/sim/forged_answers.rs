@@ -9,7 +9,7 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use keyturn_chain::{Height, Statement, ValidatorId, Vote};
 use keyturn_crypto::{Domain, Hash, Scheme, SecretKey, Signable, Signer, Suite, signed_bytes};
 use keyturn_lab::sim::{Kind, Rule, Schemes, Setup, Simulation};
-use keyturn_protocol::{Answer, Consensus, Inquiry, Message, Report, Standing};
+use keyturn_protocol::{Consensus, Inquiry, Message, Report, Standing};
 use keyturn_storage::ChainReader;
 use sha2::{Digest, Sha512};
 
@@ -73,8 +73,7 @@ impl Forger {
             record_lost: true,
             shown: vec![vote],
         };
-        let signatures = keys.sign(&network.genesis().hash(), &report);
-        let answer = Consensus::Answer(Box::new(Answer { report, signatures }));
+        let answer = Consensus::Answer(Box::new(report.sign(&network.genesis().hash(), &keys)));
         network.transmit(self.machine, victim, &Message::Consensus(answer));
     }
 }
