@@ -2,12 +2,16 @@
 
 import pytest
 
+# That file alone takes longer than all others, so this many workers share it.
+LIAR_GROUPS = 5
+
 
 @pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(config, items):
-    for item in items:
-        is_of_the_run = item.path.is_relative_to(config.rootpath / "check")
-        is_of_the_run &= item.path.stem != "test_version_5_run"
-        # This file alone takes longer than all others.
-        group = item.originalname if item.path.stem == "test_one_liar" else item.path.stem
-        item.add_marker(pytest.mark.xdist_group("check" if is_of_the_run else group))
+def pytest_collection_modifyitems(items):
+    for place, item in enumerate(items):
+        group = item.path.stem
+        if group == "test_one_liar":
+            group += str(place % LIAR_GROUPS)
+        elif "real_run" in item.fixturenames:
+            group = "check"
+        item.add_marker(pytest.mark.xdist_group(group))

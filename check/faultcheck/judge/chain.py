@@ -136,6 +136,11 @@ def activates_as_locked(facts: Facts, tally: Tally) -> None:
                 was, became = ((str(each.suite), each.version) for each in (old, new))
                 if old.version >= 5 and was == became != locked:
                     # Its next committee did not accept in time, so the present one went on.
+                    cut_off, end = (
+                        facts.known.reached(height - n) for n in (facts.genesis.epoch_blocks, 0)
+                    )
+                    is_calm = any(a <= cut_off and end <= b for a, b in facts.timeline.calm())
+                    require(not is_calm, "its handover failed with no fault")
                     continue
                 is_right = locked == became and (was != became or not _is_migration(pending))
                 require(is_right, f"it locked {locked}, but {was} became {became}")

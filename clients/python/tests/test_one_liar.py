@@ -34,6 +34,15 @@ USES = []
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
+    yield from raised_to(4, tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def network_of_version_5(tmp_path_factory):
+    yield from raised_to(5, tmp_path_factory)
+
+
+def raised_to(version, tmp_path_factory):
     """The account of its wallet `old` has paid both before and under protocol version 4."""
     network = LocalNetwork(
         tmp_path_factory.mktemp("network"), "--validators=1", version=3, window_blocks=3000
@@ -43,6 +52,8 @@ def network(tmp_path_factory):
         client.pay(old, old.account, 1, "EARLY")
         network.enact("--protocol-version=4")
         client.pay(old, old.account, 1, "LATE")
+        if version > 4:
+            network.enact(f"--protocol-version={version}")
         network.localnet("migrate", "--suite=hybrid")
         yield network
 
@@ -322,6 +333,16 @@ def test_one_node_that_refuses_or_drips_does_not_outlast_one_that_falters(networ
         return product(routes, (FURTHER_FAULTS[at % len(FURTHER_FAULTS)] for at in places))
 
     spoil_each(network, tmp_path, work, cases_of, is_harsh=True)
+
+
+@pytest.mark.parametrize(
+    "work",
+    [python_pay_and_pay_many, python_receipts_and_times, python_draft_for_a_signer_with_no_network],
+)
+def test_one_liar_costs_only_time_under_version_5(network_of_version_5, tmp_path, work):
+    spoil_each(
+        network_of_version_5, tmp_path, work, lambda routes: product(routes, FAULTS), is_harsh=False
+    )
 
 
 @pytest.mark.parametrize(
