@@ -18,6 +18,8 @@ mod foresight;
 mod forgery;
 mod full_disk;
 mod golden;
+#[cfg(feature = "protocol-2")]
+mod guarded;
 mod halted;
 mod history;
 mod hostile;
