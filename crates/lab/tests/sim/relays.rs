@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Height, Round};
-use keyturn_lab::sim::timed::{Moment, Name, Thread};
+use keyturn_lab::sim::timed::{Moment, Name, Scenario, Thread};
 use keyturn_lab::sim::{Group, Kind, Rule, Setup, Simulation};
 use keyturn_protocol::{Attendance, Consensus, Feed, Item, Message};
 
@@ -243,7 +243,7 @@ fn a_stalled_node_repeats_its_requests_to_relays_since_one_may_have_been_lost() 
 fn relays_are_near_and_send_at_once_what_is_needed_but_gather_spare_votes() {
     // One run has eight blocks, whose median moves by some milliseconds with any change of timing.
     let decided = [1, 2, 3, 4].map(|seed| {
-        let prediction = scenario(Name::Calm, 64, 3).predict(seed);
+        let prediction = Scenario { seed, ..scenario(Name::Calm, 64, 3) }.predict(1);
         let era = &prediction.eras[0];
         assert!(era.sent_by_kind["other"].0 < 36.0, "{prediction}");
         // The heaviest votes are verified first, so that a quorum takes fewer.
