@@ -2,7 +2,7 @@
 
 ## The problem
 
-Up to version 4, a disk judged for itself whether its keys had signed elsewhere. Twelve rules grew around that, one for each bug, and two kinds of failure stayed:
+Up to version 4, a disk judged for itself whether its keys had signed elsewhere. Twelve rules grew around that, one for each bug, and three kinds of failure stayed:
 
 - **A fork.** Two of four validators moved to new machines. In a halt their old machines were started. Their records were intact, so they resumed, and a block with a receipt was replaced. Nothing on an old machine's disk can show that it was left.
 - **Halts.** The rules that guess where a key has been held back nodes whose records were whole: one whose key file was put back at an activation, and one that its operator had resumed four blocks before.
@@ -43,8 +43,13 @@ Run without seats, the same search finds a validator that prepares two blocks. W
 
 The first guess at the search's size was wrong. With a vote at any set of heights and any number of `resume`s, most scenarios had not ended after 40 s. Now `resume` counts as a fault, and the adversary picks the few heights at which the validator votes.
 
+## A test that stopped testing
+
+Nodes now refuse an answer that is signed whole, as releases before 0.3 signed it. Four stories forged their answers that way, so they went on passing without reaching the rules that they test. Two planted bugs that went uncaught showed it.
+
 ## What is left
 
 - A clone or snapshot of a volume that starts in a stall looks like a power cut.
-- A seat is vacant for a block or two after genesis and after the raise, and for as long as its validator is down then. The earlier rules and their limits hold meanwhile.
+- A seat is vacant for a block or two after genesis and after the raise, and for as long as its validator is down then. The earlier rules and their limits hold meanwhile. R3 takes a voter's height for its validator's, so a left machine of any validator can mislead a wiped node whose seat is vacant.
+- A left machine that lacks the block of the move still confirms reads at its old height.
 - The earlier rules that only spare a `resume` or a wait are still there: the second half of R7, the height that a signer passes on in R9, and the empty records of R12. They can go once new networks start at version 5.
