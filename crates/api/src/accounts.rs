@@ -8,7 +8,7 @@ use keyturn_crypto::{Hash, Suite};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Encoded, OutcomeKind};
+use crate::{DetailsRecord, Encoded, OutcomeKind};
 
 /// An account, as the block at `height` left it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -131,13 +131,27 @@ pub struct EntryRecord {
     /// The balance after this entry.
     #[schema(value_type = String)]
     pub balance: Amount,
+    #[serde(flatten)]
+    pub details: DetailsRecord,
 }
 
 impl From<&Entry> for EntryRecord {
     fn from(entry: &Entry) -> Self {
         let Entry { height, transfer, reference, role, counterparty, amount, balance, .. } = *entry;
         let (outcome, reason) = OutcomeKind::split(entry.outcome);
-        Self { height, transfer, reference, role, counterparty, amount, outcome, reason, balance }
+        let details = (&entry.details).into();
+        Self {
+            height,
+            transfer,
+            reference,
+            role,
+            counterparty,
+            amount,
+            outcome,
+            reason,
+            balance,
+            details,
+        }
     }
 }
 

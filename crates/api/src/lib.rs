@@ -6,6 +6,7 @@
 
 mod accounts;
 mod blocks;
+mod details;
 mod encoded;
 mod error;
 pub mod frames;
@@ -23,6 +24,7 @@ mod validators;
 
 pub use accounts::*;
 pub use blocks::*;
+pub use details::DetailsRecord;
 pub use encoded::Encoded;
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use joint::*;

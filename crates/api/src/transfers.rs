@@ -6,7 +6,7 @@ use keyturn_chain::{
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, Encoded, LogRecord};
+use crate::{ApiError, DetailsRecord, Encoded, LogRecord};
 
 /// Signed transfers, each as the hex of its encoding. Give exactly one of the two fields.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -101,6 +101,8 @@ pub struct TransferSummary {
     pub outcome: OutcomeKind,
     /// Why it was rejected, such as `insufficient_funds`.
     pub reason: Option<Reason>,
+    #[serde(flatten)]
+    pub details: DetailsRecord,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -146,7 +148,8 @@ impl TransferSummary {
         };
         let (outcome, reason) = OutcomeKind::split(outcome);
         let (id, sender, reference) = (order.id(), order.sender, order.reference);
-        Self { id, sender, reference, action, receiver, amount, outcome, reason }
+        let details = (&order.details).into();
+        Self { id, sender, reference, action, receiver, amount, outcome, reason, details }
     }
 }
 

@@ -16,7 +16,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let reference: ReferenceText = reference.parse()?;
     let action = Action::Pay { receiver: receiver.parse()?, amount: amount.parse()? };
-    let payment = Payment { reference: reference.reference(), action };
+    let payment = Payment::new(reference.reference(), action);
     let next = wallet.next_payment(&light).await?;
     match next.send(payment, &light.former(&reference), None).await? {
         Paid::Now(record) => println!("{:?} in block {}", record.outcome, record.height),

@@ -60,8 +60,8 @@ pub enum Error {
     )]
     Expired { last_valid: Height },
     #[error(
-        "it is void, since the account has sent another order, or an earlier payment of its file \
-         did not settle. Draft the same references anew"
+        "it is void, since the account has sent another order, an earlier payment of its file did \
+         not settle, or protocol version 5 has come. Draft the same references anew"
     )]
     Voided,
     #[error(
@@ -74,6 +74,16 @@ pub enum Error {
          references anew, which leaves that one out"
     )]
     Repeats,
+    #[error(
+        "it has had no outcome, and is by now too old to get one: its creation time is at or below \
+         the account's floor. A new payment needs a later one"
+    )]
+    TooOld,
+    /// The network's version or the sender's kind does not take such a payment, so it was not signed.
+    #[error("{0}")]
+    Unfit(&'static str),
+    #[error("no node has the statement that would prove these payments to be unpaid")]
+    NoStatement,
     #[error("the nodes were too busy to take it, and it is no longer sent")]
     Withdrawn,
     #[error(
@@ -128,12 +138,12 @@ impl Error {
     /// Whether a payment that was refused with it is proved never to take effect as it was signed.
     /// After any other refusal it is in doubt, and safe to repeat under the same reference.
     pub fn is_proved_end(&self) -> bool {
-        matches!(self, Self::Expired { .. } | Self::Voided)
+        matches!(self, Self::Expired { .. } | Self::Voided | Self::TooOld)
     }
 
     /// Whether no node that was asked has the old blocks.
     pub fn is_pruned(&self) -> bool {
-        self.api_code() == Some(ErrorCode::Pruned)
+        self.api_code() == Some(ErrorCode::Pruned) || *self == Self::NoStatement
     }
 
     /// Whether nodes lack what is wanted. Callers go on after that, so it wins a tie.
@@ -218,6 +228,7 @@ impl Error {
             Self::SinceAboveTip { .. } | Self::File(_) | Self::MissingKey(_) => 4,
             Self::Expired { .. } | Self::SignedBefore { .. } | Self::OtherCursor => 4,
             Self::Voided | Self::NotYet { .. } | Self::Repeats | Self::Withdrawn => 4,
+            Self::TooOld | Self::Unfit(_) | Self::NoStatement => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
             Self::Mixed { wrong, .. } => wrong.gravity(),
             Self::LoneDenial { cause, .. } => cause.gravity(),
@@ -230,12 +241,14 @@ impl Error {
     pub fn code(&self) -> String {
         match self {
             Self::BadUrl(_) | Self::NoNodes | Self::SinceAboveTip { .. } => "bad_input",
-            Self::BadAnchor(_) | Self::File(_) | Self::OtherCursor => "bad_input",
+            Self::BadAnchor(_) | Self::File(_) | Self::OtherCursor | Self::Unfit(_) => "bad_input",
             Self::ProofTooLong => "too_large",
             Self::MissingKey(_) => "missing_key",
             Self::Stale { .. } => "stalled",
             Self::Expired { .. } => "expired",
             Self::Voided => "voided",
+            Self::TooOld => "too_old",
+            Self::NoStatement => "pruned",
             Self::Unreachable { .. } | Self::LoneDenial { .. } => "unreachable",
             Self::Unauthorized { .. } => "unauthorized",
             Self::Repeats => "conflict",

@@ -3,7 +3,7 @@
 //! - [`Node`] is one node's HTTP API, typed and unverified.
 //! - [`Light`] asks any of several nodes, and believes only what it can verify.
 //! - [`Client`] submits transfers with failover, and answers with verified receipts.
-//! - [`Wallet`] keeps an account's keys, and what it has read of its statement.
+//! - [`Wallet`] keeps an account's keys, and the orders that it sent before protocol version 5.
 //!
 //! # Example
 //!
@@ -20,6 +20,7 @@ mod error;
 pub mod failover;
 mod http;
 mod light;
+mod log;
 mod pay;
 mod pool;
 mod reference;
@@ -33,8 +34,8 @@ pub use http::{Frames, Node};
 pub use light::{
     Commits, Cursor, Incoming, Light, Lookup, Notice, Options, Standing, Statement, Survey,
 };
-pub use pay::{Drawn, NextPayment, Paid, Payer, Payment, Payments};
+pub use pay::{Attempts, Drawn, NextPayment, Paid, Payer, Payment, Payments};
 pub use reference::ReferenceText;
-pub use sent::{Attempt, History, Point, ProvedState, Record, Search, Signed};
+pub use sent::{Attempt, EarlierOrders, History, Point, ProvedState, Record, Search, Signed};
 pub use submit::{Answer, Client, Pending, Statistics};
 pub use wallet::{AccountFile, RESTART, Wallet, require_unreplaced};

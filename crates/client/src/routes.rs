@@ -4,8 +4,8 @@ use keyturn_api::paths::{self, fill};
 use keyturn_api::{
     AccountRecord, AncestryQuery, AncestryRecord, BlockRecord, Commit, CommitQuery, ControlRecord,
     ControlSubmission, Encoded, HandoverDiffs, HandoverQuery, Handovers, Health, JointProgress,
-    NextCommittee, Progress, ScheduleReport, SentPage, SentQuery, StatementQuery, StatementRecord,
-    Status, Supply, TransferRecord, Validators,
+    LogRecord, NextCommittee, Progress, ScheduleReport, SentPage, SentQuery, StatementQuery,
+    StatementRecord, Status, Supply, TransferRecord, Validators,
 };
 use keyturn_chain::control::Control;
 use keyturn_chain::{
@@ -90,6 +90,11 @@ impl Node {
         reference: Reference,
     ) -> Result<TransferRecord> {
         self.get(&fill(&fill(paths::REFERENCE, sender), reference), &()).await
+    }
+
+    /// The log's entry for `sender`'s `reference`, from protocol version 5.
+    pub async fn log_entry(&self, sender: AccountId, reference: Reference) -> Result<LogRecord> {
+        self.get(&fill(&fill(paths::LOG_ENTRY, sender), reference), &()).await
     }
 
     pub async fn account(&self, id: AccountId) -> Result<AccountRecord> {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 use keyturn_api::ErrorCode;
-use keyturn_chain::{Account, AccountId, Action, Format, Height, Reference, Rekeying};
+use keyturn_chain::{Account, AccountId, AccountKind, Action, Format, Height, Reference, Rekeying};
 use keyturn_crypto::{Hash, KeyError, Keyring, Keys, Owner, Rule, SecretKey, Signer, Suite};
 use keyturn_files::{FileError, KeyDir, Purpose, files, holds_keys, parse_key_name};
 use serde::{Deserialize, Serialize};
@@ -29,9 +29,15 @@ pub struct AccountFile {
     pub id: AccountId,
     /// The account's first keys, which its id comes from.
     pub keys: Owner,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    dated: bool,
 }
 
 impl AccountFile {
+    pub fn kind(&self) -> AccountKind {
+        if self.dated { AccountKind::Dated } else { AccountKind::Lasting }
+    }
+
     /// Reads the file `path`, or the one in the wallet `path`.
     pub fn read(path: &Path) -> Result<Self> {
         let path = if path.is_dir() { &path.join(ACCOUNT_FILE) } else { path };
@@ -40,7 +46,7 @@ impl AccountFile {
             false => error,
         };
         let file: Self = files::read_json(path, "an account file").map_err(damaged)?;
-        if file.id != AccountId::of_owner(&file.keys) {
+        if file.id != AccountId::of_kind(file.kind(), &file.keys) {
             return Err(damaged(FileError::at(path)("the id is not that of the keys")).into());
         }
         // Before protocol version 3 the chain would open such an account, for anyone to empty.
@@ -72,8 +78,9 @@ impl AccountFile {
     }
 }
 
-/// A directory with `account.json`, the private keys in `keys/`, the record `signed/`, and the caches
-/// `sent/` and `last-payment`. Keys are under the passphrase that the environment gives, if any.
+/// A directory with `account.json` and the private keys in `keys/`, which are under the passphrase
+/// that the environment gives, if any. Before protocol version 5 it keeps the account's orders in
+/// `sent/`, and from then on the list of those in `earlier/`.
 #[derive(Debug, Clone)]
 pub struct Wallet {
     pub id: AccountId,
@@ -83,13 +90,19 @@ pub struct Wallet {
 impl Wallet {
     /// Makes a wallet with new keys.
     pub fn create(directory: &Path, suite: Suite) -> Result<Self> {
-        Self::create_with(directory, || Ok(new_keys(directory, suite)?.keys()))
+        Self::create_of_kind(directory, AccountKind::Lasting, suite)
+    }
+
+    /// As [`Self::create`], for an account of either kind.
+    pub fn create_of_kind(directory: &Path, kind: AccountKind, suite: Suite) -> Result<Self> {
+        Self::create_with(directory, kind, || Ok(new_keys(directory, suite)?.keys()))
     }
 
     /// Makes a wallet for the keys that `make` stores elsewhere, such as in a token, or for
     /// several holders, who keep their own.
     pub fn create_with<K: Into<Owner>, E: From<FileError>>(
         directory: &Path,
+        kind: AccountKind,
         make: impl FnOnce() -> Result<K, E>,
     ) -> Result<Self, E> {
         let path = directory.join(ACCOUNT_FILE);
@@ -102,8 +115,8 @@ impl Wallet {
             return Err(FileError::at(directory)(cause).into());
         }
         let keys = make()?.into();
-        let id = AccountId::of_owner(&keys);
-        let file = AccountFile { format: Format, id, keys };
+        let id = AccountId::of_kind(kind, &keys);
+        let file = AccountFile { format: Format, id, keys, dated: kind == AccountKind::Dated };
         files::create_json(&path, &file).map_err(FileError::at(&path))?;
         Ok(Self { id, directory: directory.to_owned() })
     }
@@ -226,8 +239,8 @@ impl Payer {
 /// Refuses an `owner` with a holder whom its own account, or that of `owner`, has since replaced. A copy
 /// of `account.json` does not show that, and the keys may have been replaced since they were stolen.
 pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
-    let check = async |first: Owner| {
-        let id = AccountId::of_owner(&first);
+    let check = async |(first, kind): (Owner, AccountKind)| {
+        let id = AccountId::of_kind(kind, &first);
         let keeps_all = |now: &Owner| first.holders().iter().all(|it| now.holders().contains(it));
         match patiently(light, id).await {
             Ok((account, _)) if keeps_all(&account.keys) => Ok(()),
@@ -242,7 +255,8 @@ pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
     };
     let joint = owner.sole().is_none().then(|| owner.clone());
     let holders = owner.holders().iter().cloned().map(Owner::from);
-    try_join_all(holders.chain(joint).map(check)).await.map(drop)
+    let kinds = [AccountKind::Lasting, AccountKind::Dated];
+    try_join_all(holders.chain(joint).cartesian_product(kinds).map(check)).await.map(drop)
 }
 
 /// The account `id`. One node of two is not believed on its absence, and the other gets time to

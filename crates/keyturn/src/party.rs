@@ -14,6 +14,9 @@ use keyturn_payments::Error;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::source::Roots;
 
+/// A directory with one of these is a wallet that has been used.
+const RECORDS: [&str; 3] = ["sent", "earlier", "paid-files"];
+
 /// An account, as a user names it.
 #[derive(Debug, Clone)]
 pub enum Party {
@@ -93,7 +96,7 @@ impl Party {
             Self::Path(wallet) if self.is_wallet() => Some(wallet),
             Self::Path(file)
                 if file.ends_with("account.json")
-                    && is_own_directory(&file.with_file_name("sent")) =>
+                    && RECORDS.iter().any(|name| is_own_directory(&file.with_file_name(name))) =>
             {
                 Some(directory_of(file))
             }

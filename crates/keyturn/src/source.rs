@@ -229,6 +229,7 @@ impl Source {
                 Notice::Committees { done, newest } => {
                     format!("{done} of {newest} changes of committee verified")
                 }
+                Notice::References { done, all } => format!("{done} of {all} references looked up"),
                 Notice::Statement { through, to } => {
                     format!("statement read through height {through} of {to}")
                 }

@@ -35,6 +35,9 @@ pub enum Error {
     /// The draft's last valid height is past.
     #[error("{0}")]
     Expired(String),
+    /// A dated account's payment has had no outcome, and can get none.
+    #[error("{0}")]
+    TooOld(String),
     /// Nothing proves yet whether the draft will take effect.
     #[error("{0}")]
     Undecided(String),
@@ -94,6 +97,7 @@ impl Error {
             Self::Unchecked(_) => "unchecked",
             Self::Voided(_) => "voided",
             Self::Expired(_) => "expired",
+            Self::TooOld(_) => "too_old",
             Self::Undecided(_) => "undecided",
             Self::Pruned(_) => "pruned",
             Self::MissingKey(_) => "missing_key",

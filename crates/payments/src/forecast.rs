@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use keyturn_chain::{Account, AccountId, Height, Reason, Reference};
-use keyturn_client::{Light, Paid, Search, Standing};
+use keyturn_client::{Attempts, Light, Paid, Search, Standing};
 
 use crate::{Error, Notice, Notify, PaidFiles, Payroll, Result, judge};
 
@@ -15,7 +15,7 @@ pub struct Forecast {
     /// Each row's outcome up to the height `through`, if it has one.
     pub earlier: Vec<Option<Paid>>,
     pub through: Height,
-    /// False if a row may also have had its outcome in a block that nodes have pruned.
+    /// False if nothing proves that the other rows have had no outcome.
     pub is_whole: bool,
     /// The sender as of `height`, which is `through` or before.
     pub account: Account,
@@ -55,13 +55,19 @@ impl Forecast {
         let (account, height) = light.account(sender).await.map_err(Error::of_sender)?;
         let earlier = match purpose {
             Purpose::Sign | Purpose::SignFile(_) => {
-                let found = payroll.earlier_attempts(light, sender, search).await;
-                found.map(|(earlier, through)| (earlier, through, true))
+                payroll.earlier_attempts(light, sender, search).await
             }
-            Purpose::SignNew => Ok((vec![None; payroll.rows.len()], height, true)),
+            Purpose::SignNew => {
+                light.require_fit(&account, &payroll.payments)?;
+                Ok(Attempts {
+                    paid: vec![None; payroll.rows.len()],
+                    through: height,
+                    is_whole: true,
+                })
+            }
             Purpose::Submit => payroll.known_attempts(light, sender, search).await,
         };
-        let (earlier, through, is_whole) = earlier.map_err(Error::of_search)?;
+        let Attempts { paid: earlier, through, is_whole } = earlier.map_err(Error::of_search)?;
         assert!(height <= through, "a long order must follow only orders that were searched");
         let open = || payroll.rows.iter().zip(&earlier).filter(|(_, paid)| paid.is_none());
         let receivers: HashSet<_> = open().map(|(row, _)| row.to).collect();
@@ -78,7 +84,7 @@ impl Forecast {
             _ => BTreeMap::new(),
         };
         let problem = |place: usize| match &earlier[place] {
-            Some(paid @ Paid::Conflict(_)) => judge(paid).1,
+            Some(paid @ (Paid::Conflict(_) | Paid::Refused(_))) => judge(paid).1,
             Some(paid) => judge(paid).1.map(|reason| format!("it was rejected before: {reason}")),
             None if duplicates.contains_key(&place) => Some(format!(
                 "it may be a duplicate, since an earlier run had its receiver and amount under the \
@@ -127,6 +133,8 @@ impl Forecast {
             let correct = "correct those rows, or leave them out";
             let (kind, remedy): (fn(String) -> Error, _) = match self.earlier[*place] {
                 Some(Paid::Conflict(_)) => (Error::Conflict, correct),
+                Some(Paid::Refused(keyturn_client::Error::TooOld)) => (Error::TooOld, correct),
+                Some(Paid::Refused(_)) => (Error::Pruned, "name a node that keeps all bodies"),
                 None if self.duplicates.contains_key(place) => (
                     Error::Duplicate,
                     "put back the earlier references, or give --allow-duplicates for new payments",

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::OnceLock;
 
-use keyturn_chain::{AccountId, Action, Amount, Reference};
+use keyturn_chain::{AccountId, Action, Amount, Details, Reference};
 use keyturn_client::{Payment, Payments, ReferenceText, Search};
 use parking_lot::Mutex;
 
@@ -62,6 +62,22 @@ impl Payroll {
     }
 
     pub fn push(&mut self, row: Row) {
+        self.push_with(row, Details::NONE);
+    }
+
+    /// As [`Self::push`], with a memo or a creation time.
+    pub fn push_with(&mut self, row: Row, details: Details) {
+        self.total += u128::from(row.amount.0);
+        let action = Action::Pay { receiver: row.to, amount: row.amount };
+        self.push_order(row, action, details);
+    }
+
+    /// Adds the order that withdraws the payment `row`.
+    pub(crate) fn push_cancel(&mut self, row: Row, created: Option<u64>) {
+        self.push_order(row, Action::Cancel, Details { created, ..Details::NONE });
+    }
+
+    fn push_order(&mut self, row: Row, action: Action, details: Details) {
         let place = self.rows.len() as u32;
         let mut former = row.reference.former();
         for &padded in &row.padded {
@@ -70,9 +86,7 @@ impl Payroll {
             }
         }
         self.former.extend(former.into_iter().map(|former| (former, place)));
-        let action = Action::Pay { receiver: row.to, amount: row.amount };
-        self.payments.push(Payment { reference: row.reference.reference(), action });
-        self.total += u128::from(row.amount.0);
+        self.payments.push(Payment { reference: row.reference.reference(), action, details });
         self.rows.push(row);
     }
 }

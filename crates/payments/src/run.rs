@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use futures_util::{StreamExt, stream};
-use keyturn_chain::{AccountId, Height, Outcome, Reference, Transfer, TransferId};
+use keyturn_chain::{AccountId, Height, Outcome, Reason, Reference, Transfer, TransferId};
 use keyturn_client::{Client, Light, Paid, Payer, Record, Search, Signed};
 use serde_json::{Value, json};
 
@@ -79,7 +79,9 @@ impl Run {
         self.paid.clone_from(&forecast.earlier);
         self.unpaid_through = forecast.is_whole.then_some(forecast.through);
         let Some(cause) = forecast.obstacle(payroll) else { return Ok(self.paid.contains(&None)) };
-        if !forecast.is_whole && self.paid.contains(&None) {
+        // A signer has all the orders that the log lacks, and nodes have shown what the log has.
+        let has_asked_for_all = light.has_log() && self.signed.is_empty();
+        if !forecast.is_whole && !has_asked_for_all && self.paid.contains(&None) {
             let doubt = "these payments may have been made in blocks that the nodes have pruned; \
                          name a node that keeps all bodies, or has an archive";
             return Err(Error::Pruned(format!("{doubt}. Only if they were not: {cause}")));
@@ -102,8 +104,16 @@ impl Run {
     ) -> Result<()> {
         assert!(self.stop.is_none(), "a run that is stopped sends nothing");
         self.files.iter().for_each(|files| files.keep(light, &self.payroll, notify));
+        if let Some(dir) = self.search.signed.as_ref().filter(|_| light.has_log()) {
+            // It only keeps a later run that is stopped from calling these rows unsent.
+            let open = self.payroll.payments.iter().zip(&self.paid).filter(|it| it.1.is_none());
+            let (signed, open) =
+                (Signed::new(dir, light.network()), Vec::from_iter(open.map(|it| it.0.reference)));
+            light.note_signing(signed, open, Height::GENESIS).await?;
+        }
         self.has_begun_sending = true;
-        let (client, mut done) = (Client::start_briefly(light.clone()), 0);
+        let (client, known) = (Client::start_briefly(light.clone()), self.paid.clone());
+        let mut done = if self.signed.is_empty() { known.iter().flatten().count() } else { 0 };
         let note = |place: usize, paid: &Paid| {
             (self.paid[place], done) = (Some(paid.clone()), done + 1);
             notify(Notice::Ended { done, rows: self.paid.len() });
@@ -112,7 +122,7 @@ impl Run {
         let paid = match sending {
             Sending::Sign(payer) => {
                 let columns = |used| self.payroll.new_columns(used);
-                client.pay_all_with_columns(&payer, payments, columns, note).await
+                client.pay_rest(&payer, payments, known, columns, note).await
             }
             Sending::Signed(transfers) => client.pay_signed(transfers, payments, note).await,
         };
@@ -199,6 +209,10 @@ impl Run {
                 let doubt = "an earlier run has signed it, so it may still commit";
                 ("unknown", Some(forecast.problem(place).unwrap_or(doubt).to_owned()))
             }
+            (None, Some((forecast, _))) if !forecast.is_whole => {
+                let doubt = "this run has not sent it, but nothing proves that it is unpaid";
+                ("unknown", Some(forecast.problem(place).unwrap_or(doubt).to_owned()))
+            }
             (None, Some((forecast, _))) => ("not_sent", forecast.problem(place).map(str::to_owned)),
             (None, None) => ("unknown", Some("run the same command again".to_owned())),
         };
@@ -242,6 +256,9 @@ pub fn judge(paid: &Paid) -> (&'static str, Option<String>) {
             Outcome::Settled => ("settled", None),
             Outcome::Rejected(reason) => ("rejected", Some(reason.to_string())),
         },
+        Paid::Conflict(Record { id, outcome: Outcome::Rejected(Reason::Cancelled), .. }) => {
+            ("conflict", Some(format!("the order {id} has cancelled this reference")))
+        }
         Paid::Conflict(other) => {
             ("conflict", Some(format!("the payment {} has this reference", other.id)))
         }

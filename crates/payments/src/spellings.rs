@@ -4,8 +4,8 @@
 
 use std::collections::HashSet;
 
-use keyturn_chain::{AccountId, Height, Reference};
-use keyturn_client::{Error, Light, Paid, Result, Search};
+use keyturn_chain::{AccountId, Reference};
+use keyturn_client::{Attempts, Error, Light, Result, Search};
 use rayon::prelude::*;
 
 use crate::{Payroll, Row};
@@ -25,23 +25,23 @@ pub fn used_by(rows: &[Row], used: &HashSet<Reference>) -> Vec<(Reference, usize
 }
 
 impl Payroll {
-    /// As [`Light::earlier_attempts`], also under those spellings, which its payments then keep.
+    /// As [`Light::attempts_before_signing`], also under those spellings, which its payments then keep.
     pub async fn earlier_attempts(
         &self,
         light: &Light,
         sender: AccountId,
         search: &Search,
-    ) -> Result<(Vec<Option<Paid>>, Height)> {
+    ) -> Result<Attempts> {
         let learnt = match self.learn_columns(light.early_references(sender, search)).await {
             Err(error) if !error.is_pruned() => return Err(error),
             learnt => learnt,
         };
-        let (earlier, through) = light.earlier_attempts(sender, self.payments(search)).await?;
+        let earlier = light.attempts_before_signing(sender, self.payments(search)).await?;
         // Pruned orders matter only if something is left to sign.
-        if earlier.contains(&None) {
+        if earlier.paid.contains(&None) {
             learnt?;
         }
-        Ok((earlier, through))
+        Ok(earlier)
     }
 
     /// As [`Light::known_attempts`], also under those spellings. Pruned orders are left to the signer.
@@ -50,7 +50,7 @@ impl Payroll {
         light: &Light,
         sender: AccountId,
         search: &Search,
-    ) -> Result<(Vec<Option<Paid>>, Height, bool)> {
+    ) -> Result<Attempts> {
         let mut learnt = self.learn_columns(light.early_references(sender, search)).await;
         if learnt.as_ref().is_err_and(Error::is_pruned) {
             learnt = self.learn_columns(light.early_references_since(sender, search)).await;

@@ -22,8 +22,8 @@ use std::time::Duration;
 use futures_util::TryFutureExt;
 use keyturn_api::ErrorCode;
 use keyturn_chain::{
-    Account, AccountId, Checkpoint, Genesis, Handover, Header, Height, Schedule, Support, Trust,
-    Verified,
+    AccountId, AccountProof, Checkpoint, Genesis, Handover, Header, Height, Schedule, Support,
+    Trust, Verified,
 };
 use keyturn_crypto::{Hash, ProtocolVersion};
 use keyturn_files::{CheckpointFile, files};
@@ -70,7 +70,7 @@ struct Shared {
     /// The certificate that was verified last and its block's hash, for the same reason.
     last_support: Mutex<Option<(Hash, Support)>>,
     /// The account that was proved last and its height, since a search often needs it next.
-    last_account: Mutex<Option<(Account, Height)>>,
+    last_account: Mutex<Option<(AccountProof, Header)>>,
     /// How long the last page of a statement took to arrive.
     page_time: Mutex<Duration>,
     /// The newest trusted height. It signals each newly trusted header, older ones too.
@@ -192,6 +192,13 @@ impl Light {
     /// The protocol version of the newest committee that it knows.
     pub fn version(&self) -> ProtocolVersion {
         self.0.trust.read().schedule().newest().version
+    }
+
+    /// That of the block at `height`, unless that is before the committees that it knows.
+    pub(crate) fn version_at(&self, height: Height) -> Option<ProtocolVersion> {
+        let trust = self.0.trust.read();
+        let mut committees = trust.schedule().committees().iter();
+        committees.rfind(|it| it.first_height <= height).map(|it| it.version)
     }
 
     /// Where this machine keeps what it knows of `sender`'s orders apart from any wallet.

@@ -90,13 +90,17 @@ impl Light {
             self.require_network().await?;
         }
         let (header, proof) = read?;
-        *self.0.last_account.lock() = Some((proof.account.clone(), header.height));
+        *self.0.last_account.lock() = Some((proof.clone(), header.clone()));
         Ok((proof, header))
     }
 
     /// What [`Self::account`] gave last, if that was of `id`.
     pub(crate) fn last_account(&self, id: AccountId) -> Option<(Account, Height)> {
-        self.0.last_account.lock().clone().filter(|(account, _)| account.posting.account == id)
+        self.last_account_proof(id).map(|(proof, header)| (proof.account, header.height))
+    }
+
+    pub(crate) fn last_account_proof(&self, id: AccountId) -> Option<(AccountProof, Header)> {
+        self.0.last_account.lock().clone().filter(|(proof, _)| proof.account.posting.account == id)
     }
 
     /// Whether some node says that the account exists. This has no proof.

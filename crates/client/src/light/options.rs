@@ -14,6 +14,8 @@ pub enum Notice {
     Committees { done: u32, newest: u32 },
     /// A statement is read through this height.
     Statement { through: Height, to: Height },
+    /// So many references have been looked up in the log.
+    References { done: usize, all: usize },
     /// An anchor or a cache cannot be kept.
     Warning(String),
 }

@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{ErrorCode, TransferRecord};
-use keyturn_chain::{AccountId, Height, Order, Outcome, Receipt, Reference, TransferId};
+use keyturn_chain::{
+    AccountId, Entry, Height, LogProof, Order, Outcome, Receipt, Reference, TransferId,
+};
 
 use super::Light;
-use crate::sent::{Extent, Record, Search, Wanted};
+use crate::log::Sender;
+use crate::sent::{Extent, Record, Search, Sent, Wanted};
 use crate::{Error, Node, Result};
 
 /// With no statement, nodes are asked about only the first few spellings of a reference.
@@ -17,6 +20,8 @@ const MAX_HOLDER_REQUESTS: usize = 16;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Lookup {
     Found(Box<Receipt>),
+    /// No node has the block of the transfer, and the log proves its outcome.
+    Logged(Box<LogProof>),
     /// The statement proves that no transfer had it, up to this height.
     Absent {
         through: Height,
@@ -49,7 +54,7 @@ impl Light {
         Ok(self.outcomes(sender, &[reference], &Search::since(since)).await?.0)
     }
 
-    /// As [`Self::lookup`], for any of `references`, and with every outcome that they have had, in
+    /// As [`Self::lookup`], for a reference and then its former spellings, with all their outcomes in
     /// order. That list is `None` if no node holds the statement, but one has such a transfer.
     pub async fn outcomes(
         &self,
@@ -67,24 +72,56 @@ impl Light {
         if may_skip && found.as_ref().is_err_and(Error::is_pruned) {
             found = self.search(sender, &wanted, part, through).await;
         }
-        let records: Vec<_> = match found {
-            Ok(found) => found.into_iter().map(|sent| sent.record).collect(),
-            Err(error) if error.is_pruned() => {
+        let (mut later, mut entry) = (Ok(Vec::new()), None);
+        if let Some(state) = self.sender(sender).await? {
+            let own = references.get(..1).unwrap_or_default();
+            self.log_entries(sender, own, |proof| entry = Some(proof)).await?;
+            later = self.later_outcomes(&state, &wanted, entry.as_ref(), search.since).await;
+        }
+        let (mut records, mut gap) = (Vec::new(), None);
+        for part in [found, later] {
+            match part {
+                Ok(found) => records.extend(found.into_iter().map(|sent| sent.record)),
+                Err(error) if error.is_pruned() => gap = Some(error),
+                Err(error) => return Err(error),
+            }
+        }
+        let settled = records.iter().rfind(|record| record.outcome == Outcome::Settled);
+        let lookup = match (settled.or(records.last()), &gap) {
+            (Some(record), _) => match (self.receipt_of(record).await, entry) {
+                (Err(error), Some(proof))
+                    if error.is_pruned() && proof.entry.transfer == record.id =>
+                {
+                    Lookup::Logged(proof.into())
+                }
+                (receipt, _) => Lookup::Found(receipt?.into()),
+            },
+            (None, None) => Lookup::Absent { through },
+            (None, Some(error)) => {
                 for &reference in references.iter().take(MAX_HOLDER_REQUESTS) {
                     if let Ok(receipt) = self.holder(sender, reference).await {
                         return Ok((Lookup::Found(receipt.into()), None));
                     }
                 }
-                return Err(error);
+                return Err(error.clone());
             }
-            Err(error) => return Err(error),
         };
-        let settled = records.iter().rfind(|record| record.outcome == Outcome::Settled);
-        let lookup = match settled.or(records.last()) {
-            Some(record) => Lookup::Found(self.receipt_of(record).await?.into()),
-            None => Lookup::Absent { through },
-        };
-        Ok((lookup, Some(records)))
+        Ok((lookup, gap.is_none().then_some(records)))
+    }
+
+    /// The outcomes under protocol version 5. A reference with an `entry` in the log has no other.
+    async fn later_outcomes(
+        &self,
+        sender: &Sender,
+        wanted: &Wanted,
+        entry: Option<&LogProof>,
+        since: Height,
+    ) -> Result<Vec<Sent>> {
+        let is_wanted = |entry: &Entry| wanted.places(entry.reference).next().is_some();
+        match entry {
+            Some(proof) => Ok(vec![Sent::logged(&proof.entry)]),
+            None => self.stated_orders(sender, since, &is_wanted).await,
+        }
     }
 
     /// The transfer that a node says is the newest under `reference`.

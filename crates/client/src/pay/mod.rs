@@ -1,6 +1,7 @@
 //! Paying exactly once, however long ago an earlier attempt was.
 
 mod flow;
+mod logged;
 mod next;
 mod signed;
 mod tally;
@@ -12,13 +13,15 @@ use std::ops::RangeInclusive;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Action, Height, Order, Receipt, Reference};
+use keyturn_chain::{AccountId, Action, Details, Height, Order, Receipt, Reference};
 use keyturn_crypto::{Rule, Signer};
 
 use self::flow::Flow;
+use self::logged::Proof;
 pub use self::next::{Drawn, NextPayment};
-use self::tally::{Columns, Tally, Unused};
+use self::tally::{Tally, Unused};
 use self::turn::Slot;
+use crate::sent::Sent;
 use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search, Signed};
 
 /// The most payments that wait for receipts at one time.
@@ -36,6 +39,8 @@ pub struct Payer {
 pub struct Payment {
     pub reference: Reference,
     pub action: Action,
+    /// Its memo, and from a dated account its creation time. Every attempt must have the same.
+    pub details: Details,
 }
 
 /// Payments of one sender whose references differ, and how to find earlier attempts at them.
@@ -62,6 +67,16 @@ pub enum Paid {
     Refused(Error),
 }
 
+/// What earlier attempts have made of some payments.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Attempts {
+    /// Each payment's result up to the height `through`, if it has one.
+    pub paid: Vec<Option<Paid>>,
+    pub through: Height,
+    /// Whether the payments with no result are proved to have had none.
+    pub is_whole: bool,
+}
+
 impl Light {
     /// What has become of each of `payments` since the account was opened, and the height up to which
     /// that is proved. A program that signs by itself takes [`Self::last_valid`] of that height.
@@ -70,9 +85,31 @@ impl Light {
         sender: AccountId,
         payments: Payments<'_>,
     ) -> Result<(Vec<Option<Paid>>, Height)> {
+        let Attempts { paid, through, is_whole } =
+            self.attempts(sender, payments, Proof::AtAnyCost).await?;
+        if is_whole { Ok((paid, through)) } else { Err(Error::NoStatement) }
+    }
+
+    /// As [`Self::earlier_attempts`], with only as much proof as makes the other payments safe to sign.
+    /// From protocol version 5 that needs no statement.
+    pub async fn attempts_before_signing(
+        &self,
+        sender: AccountId,
+        payments: Payments<'_>,
+    ) -> Result<Attempts> {
+        self.attempts(sender, payments, Proof::IfCheap).await
+    }
+
+    async fn attempts(
+        &self,
+        sender: AccountId,
+        payments: Payments<'_>,
+        proof: Proof,
+    ) -> Result<Attempts> {
         let mut tally = Tally::new(self, sender, payments);
-        let unused = tally.search_all(None, &mut |_, _| ()).await?;
-        Ok((std::mem::take(&mut tally.results), unused.through()))
+        let through = tally.search_all(None, &mut |_, _| ()).await?.through();
+        let is_whole = tally.look_up_logged(proof, &mut |_, _| ()).await?;
+        Ok(Attempts { paid: std::mem::take(&mut tally.results), through, is_whole })
     }
 
     /// The most payments that one signature can cover under the newest committee that it knows.
@@ -85,9 +122,10 @@ impl Client {
     /// Makes each of `payments`, whose references differ, take effect at most once, and returns
     /// what became of each. `on_result` sees each as it ends.
     ///
-    /// A reference is held only for a window of blocks, so all the account's orders are searched
-    /// first, whatever `since` is. If no node has them, nothing is signed. A payment that expires
-    /// with no outcome is signed again. From protocol version 3, one signature covers many payments.
+    /// From protocol version 5 the chain refuses a repeat, and proves its first outcome. It does not
+    /// know the account's orders from before that version, so those are searched first, whatever
+    /// `since` is. If nobody has them, nothing is signed. A payment that expires with no outcome is
+    /// signed again. From protocol version 3, one signature covers many payments.
     ///
     /// Dropping the future sends nothing more. Each payment that `on_result` has not seen is then in
     /// doubt, and the same call finishes it.
@@ -111,20 +149,25 @@ impl Client {
         payments: Payments<'_>,
         on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
-        self.pay_at(None, payer, payments, None, on_result).await
+        self.pay_at(None, payer, Tally::new(self.light(), payer.account, payments), on_result).await
     }
 
     /// As [`Self::pay_all`], for payments whose [columns](crate::ReferenceText::in_columns) are too
     /// many for [`Payments::former`]. Before a search, `columns` gets [`Light::early_references`], and
-    /// gives those that are spellings of a payment, each with that payment's place.
-    pub async fn pay_all_with_columns(
+    /// gives those that are spellings of a payment, each with that payment's place. The payments that
+    /// have a result in `known`, which is from [`Attempts::paid`], keep it and are not sent.
+    pub async fn pay_rest(
         &self,
         payer: &Payer,
         payments: Payments<'_>,
+        known: Vec<Option<Paid>>,
         columns: impl Fn(HashSet<Reference>) -> Vec<(Reference, u32)> + Sync,
         on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
-        self.pay_at(None, payer, payments, Some(&columns), on_result).await
+        assert_eq!(known.len(), payments.list.len(), "each payment has a place for its result");
+        let mut tally = Tally::new(self.light(), payer.account, payments).with_columns(&columns);
+        tally.results = known;
+        self.pay_at(None, payer, tally, on_result).await
     }
 
     /// As [`Self::pay_all`]. The first attempts are signed at the verified `height`, or at the tip.
@@ -132,8 +175,7 @@ impl Client {
         &self,
         height: Option<Height>,
         payer: &Payer,
-        payments: Payments<'_>,
-        columns: Option<Columns<'_>>,
+        mut tally: Tally<'_>,
         mut on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
         // The run that had this slot before may have paid these very orders, so the search must
@@ -142,33 +184,38 @@ impl Client {
         let floor = light.floor();
         light.recall_acknowledged();
         let height = height.filter(|_| light.floor() == floor);
-        let mut tally = Tally::new(light, payer.account, payments).with_columns(columns);
+
         let unused = tally.search_all(height, &mut on_result).await?;
-        self.sign_and_send(payer, payments, tally, unused, slot, on_result).await
+        self.sign_and_send(payer, tally, unused, slot, on_result).await
     }
 
     /// Signs and sends the payments that `tally` has open, until each has an outcome.
     async fn sign_and_send(
         &self,
         payer: &Payer,
-        payments: Payments<'_>,
         mut tally: Tally<'_>,
         mut unused: Unused,
         slot: Slot,
         mut on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
         let (light, window) = (self.light(), self.light().genesis().window_blocks);
-        if let Some(dir) = payments.search.and_then(|search| search.signed.as_ref()) {
+        let payments = tally.payments;
+        if let Some(dir) = payments.search.and_then(|search| search.signed.as_ref())
+            && tally.state.is_none()
+        {
             let open: Vec<_> = tally.open_references().collect();
-            light.require_none_dormant(&Signed::new(dir, light.network()), open.clone()).await?;
-            light.note_signing(dir, open, unused.through()).await?;
+            let signed = Signed::new(dir, light.network());
+            light.require_none_dormant(&signed, open.clone()).await?;
+            light.note_signing(signed, open, unused.through()).await?;
         }
         let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
         unsent.retain(|&place| tally.is_open(place));
         let (mut attempts, mut flow) = (FuturesUnordered::new(), Flow::new(self.copied()));
+        let mut may_be_too_old = false;
         loop {
             // New attempts need most of a window to live in, and so a newer proof of absence.
-            if !unsent.is_empty() && light.height().since(unused.through()) > window / 4 {
+            let is_old = light.height().since(unused.through()) > window / 4;
+            if std::mem::take(&mut may_be_too_old) || (is_old && !unsent.is_empty()) {
                 unused = tally.search_on(unused, light.height(), &mut on_result).await?;
             }
             while attempts.len() + Order::MAX_MEMBERS <= IN_FLIGHT
@@ -204,7 +251,10 @@ impl Client {
             flow.close(bytes, self.copied());
             match tally.paid(place, ending) {
                 Some(paid) => tally.note(place, paid, &mut on_result),
-                None => unsent.push_back(place),
+                None => {
+                    may_be_too_old = tally.is_dated() && tally.is_open(place);
+                    unsent.push_back(place);
+                }
             }
         }
         Ok(tally.finish().await)
@@ -214,13 +264,18 @@ impl Client {
 /// How one attempt at a payment ended.
 enum Ending {
     Committed(Box<Receipt>),
-    /// As [`Paid::Conflict`].
-    Conflict(Record),
-    /// Nodes say that it needs a new signature.
+    /// Another payment has its reference. If this attempt outlives that hold, it lasts `until` there.
+    Rival {
+        receipt: Box<Receipt>,
+        until: Option<Height>,
+    },
+    /// The log has this order under its reference.
+    Logged(Sent),
+    /// Nodes say that it needs a new signature, or is too old for any.
     Outdated,
     /// Nodes say that it must wait for another order, or that one has voided it. Those that prune
     /// cannot tell that from its having had an outcome.
-    OutOfTurn,
+    OutOfTurn(Error),
     Refused(Error),
 }
 
@@ -230,11 +285,27 @@ impl Tally<'_> {
     fn paid(&mut self, place: usize, ending: Ending) -> Option<Paid> {
         match ending {
             Ending::Committed(receipt) => {
-                self.recent.push(&receipt);
+                if !self.light.has_log_at(receipt.header.height)
+                    && !self.is_logged(receipt.header.height)
+                {
+                    self.recent.push(&receipt);
+                }
                 Some(self.own(place, Record::of(&receipt)))
             }
-            Ending::Conflict(rival) => Some(Paid::Conflict(rival)),
-            Ending::Outdated | Ending::OutOfTurn => None,
+            Ending::Rival { receipt, until } => {
+                let (used, created) =
+                    (receipt.header.height, receipt.transfer.order.details.created);
+                let is_for_good =
+                    self.is_logged(used) && created == self.payments.list[place].details.created;
+                Some(match until.filter(|_| !is_for_good) {
+                    Some(last_valid) => Paid::Refused(Error::Reused { used, last_valid }),
+                    None => Paid::Conflict(Record::of(&receipt)),
+                })
+            }
+            Ending::Logged(sent) => Some(self.judge(place, &sent, None)),
+            // A new signature would get the same answer for a whole window.
+            Ending::OutOfTurn(error) if self.is_dated() => Some(Paid::Refused(error)),
+            Ending::Outdated | Ending::OutOfTurn(_) => None,
             Ending::Refused(error) => Some(Paid::Refused(error)),
         }
     }
@@ -244,23 +315,32 @@ impl Tally<'_> {
 async fn conclude(mut pending: Pending, valid: RangeInclusive<Height>) -> Ending {
     match pending.answer().await {
         Answer::Committed(receipt) => Ending::Committed(receipt),
-        Answer::Conflict(receipt) if !valid.contains(&receipt.header.height) => {
-            Ending::Refused(Error::Reused { used: receipt.header.height, last_valid: *valid.end() })
+        Answer::Conflict(receipt) => {
+            let until = (!valid.contains(&receipt.header.height)).then_some(*valid.end());
+            Ending::Rival { receipt, until }
         }
-        Answer::Conflict(receipt) => Ending::Conflict(Record::of(&receipt)),
+        Answer::Logged(proof) => Ending::Logged(Sent::logged(&proof.entry)),
         Answer::Refused(error) => match error.api_code() {
             // A bulk is stale if it would outlive the hold on another member's reference. That member
             // has its answer by now, and is left out of the next.
             Some(ErrorCode::Expired | ErrorCode::Stale | ErrorCode::NeedsVersion3) => {
                 Ending::Outdated
             }
-            Some(ErrorCode::OutOfTurn | ErrorCode::Pruned) => Ending::OutOfTurn,
+            Some(ErrorCode::TooOld) => Ending::Outdated,
+            Some(ErrorCode::OutOfTurn | ErrorCode::AfterRetired | ErrorCode::Pruned) => {
+                Ending::OutOfTurn(error)
+            }
             _ => Ending::Refused(error),
         },
     }
 }
 
 impl Payment {
+    /// A payment with no memo, from a lasting account.
+    pub fn new(reference: Reference, action: Action) -> Self {
+        Self { reference, action, details: Details::NONE }
+    }
+
     /// Orders whose members are `payments`, in bulks of up to `bulk_size`. `last_valid` must come
     /// from [`Light::last_valid`] of a height up to which none of them had an outcome.
     pub fn orders<'a>(
@@ -279,7 +359,9 @@ impl Payment {
         alike.flat_map(|orders| orders.chunks(bulk_size)).map(join).collect()
     }
 
-    fn order(&self, sender: AccountId, last_valid: Height) -> Order {
-        Order::new(sender, self.reference, last_valid, self.action.clone())
+    /// The order that makes this payment alone.
+    pub fn order(&self, sender: AccountId, last_valid: Height) -> Order {
+        let Self { reference, action, details } = self.clone();
+        Order { details, ..Order::new(sender, reference, last_valid, action) }
     }
 }

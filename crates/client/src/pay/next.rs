@@ -10,11 +10,11 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_api::StatementQuery;
-use keyturn_chain::{AccountId, Action, Format, Header, Height, Reference, Role};
+use keyturn_chain::{AccountId, Action, Details, Format, Header, Height, Reference, Role};
 use keyturn_crypto::{Hash, Keys};
 use keyturn_files::files;
 
-use super::tally::{Tally, Unused};
+use super::tally::Tally;
 use super::turn::Slot;
 use crate::{Client, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet, checksummed};
 
@@ -62,6 +62,7 @@ impl Wallet {
     pub async fn next_payment(&self, light: &Light) -> Result<NextPayment> {
         let (keyring, wallet) = (self.keyring()?, Some(self.clone()));
         if let Some(last) = LastPayment::take(&self.last_payment_file())
+            && !light.has_log()
             && (last.network, last.account) == (light.network(), self.id)
             && let Ok(signer) = keyring.signer(&last.keys)
             && last.header.height >= light.end_of_early_orders()
@@ -87,6 +88,14 @@ impl NextPayment {
         self.height
     }
 
+    /// As [`Light::require_fit`]. Sending checks that too.
+    pub async fn require_fit(&self, payment: &Payment) -> Result<()> {
+        let payments = Payments { list: std::slice::from_ref(payment), former: &[], search: None };
+        let mut tally = Tally::new(&self.light, self.payer.account, payments);
+        tally.learn_state().await?;
+        tally.require_fit()
+    }
+
     /// Makes `payment` take effect at most once, as [`Client::pay`] does.
     /// `former` is from [`Light::former`].
     pub async fn send(
@@ -99,22 +108,32 @@ impl NextPayment {
         let (list, search) = (&[payment], self.search(since.unwrap_or_default()));
         let payments = Payments { list, former: &former, search: Some(&search) };
         let client = Client::start_briefly(self.light.clone());
-        let paid = client.pay_at(Some(self.height), &self.payer, payments, None, |_, _| ()).await?;
+        let tally = Tally::new(&self.light, self.payer.account, payments);
+        let paid = client.pay_at(Some(self.height), &self.payer, tally, |_, _| ()).await?;
         Ok(self.remember(&list[0], paid).await)
     }
 
     /// Makes a new payment. This needs none of the account's earlier orders, so an account whose
     /// orders no node has any more can still move its money.
     pub async fn send_new(self, reference: Drawn, action: Action) -> Result<Paid> {
-        let list = &[Payment { reference: reference.reference(), action }];
+        self.send_new_with(reference, action, Details::NONE).await
+    }
+
+    /// As [`Self::send_new`], with a memo or a creation time.
+    pub async fn send_new_with(
+        self,
+        reference: Drawn,
+        action: Action,
+        details: Details,
+    ) -> Result<Paid> {
+        let list = &[Payment { reference: reference.reference(), action, details }];
         let search = self.search(Height::GENESIS);
         let payments = Payments { list, former: &[], search: Some(&search) };
-        let tally = Tally::new(&self.light, self.payer.account, payments);
-        let unused = Unused::of_drawn(reference, self.height);
+        let mut tally = Tally::new(&self.light, self.payer.account, payments);
+        let unused = tally.skip_search(reference, self.height).await?;
         let client = Client::start_briefly(self.light.clone());
         let slot = Slot::take(&self.light);
-        let paid =
-            client.sign_and_send(&self.payer, payments, tally, unused, slot, |_, _| ()).await?;
+        let paid = client.sign_and_send(&self.payer, tally, unused, slot, |_, _| ()).await?;
         Ok(self.remember(&list[0], paid).await)
     }
 
@@ -127,6 +146,7 @@ impl NextPayment {
         let (Self { light, payer, wallet, .. }, paid) = (self, results.remove(0));
         let keeps_keys = matches!(payment.action, Action::Pay { .. } | Action::Open { .. });
         if let (Paid::Now(record), Some(wallet), true) = (&paid, wallet, keeps_keys)
+            && !light.has_log()
             && let Ok(header) = light.header(record.height).await
         {
             let (network, account, keys) = (light.network(), payer.account, payer.signer.keys());

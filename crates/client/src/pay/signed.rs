@@ -12,9 +12,10 @@ use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
 use super::flow::Flow;
+use super::logged::Proof;
 use super::tally::Tally;
 use super::turn::Turn;
-use super::{Ending, Paid, Payment, Payments, conclude};
+use super::{Attempts, Ending, Paid, Payment, Payments, conclude};
 use crate::{Client, Error, Light, Point, Record, Result, Search, Wallet};
 
 /// A node may call a long order out of turn since it has not seen the block before. It is sent
@@ -24,16 +25,16 @@ const TURNS: usize = 20;
 impl Light {
     /// As [`Self::earlier_attempts`], for payments that are signed already. If nodes have pruned, it
     /// searches only from [`Search::since`](crate::Search::since), or gives only what is known here.
-    /// So it does not show that a payment is safe to sign. It also says whether it has found every outcome.
+    /// So it does not show that a payment is safe to sign.
     pub async fn known_attempts(
         &self,
         sender: AccountId,
         payments: Payments<'_>,
-    ) -> Result<(Vec<Option<Paid>>, Height, bool)> {
+    ) -> Result<Attempts> {
         let (mut tally, to) =
             (Tally::new(self, sender, payments), self.end_of_search(Height::GENESIS).await?);
-        let is_whole = tally.search_signed(to, &mut |_, _| ()).await?;
-        Ok((std::mem::take(&mut tally.results), to, is_whole))
+        let is_whole = tally.search_signed(to, Proof::IfCheap, &mut |_, _| ()).await?;
+        Ok(Attempts { paid: std::mem::take(&mut tally.results), through: to, is_whole })
     }
 
     /// Whether the proved `account` has sent an order after `point`. Another hash alone does not show
@@ -96,7 +97,7 @@ impl Client {
         let is_rekey =
             |it: &Payment| matches!(it.action, Action::Rekey { .. } | Action::Claim { .. });
         let is_searched = (payments.search.is_none() && payments.list.iter().all(is_rekey))
-            || run.tally.search_signed(start, &mut run.on_result).await?;
+            || run.tally.search_signed(start, Proof::IfCheap, &mut run.on_result).await?;
         run.tally.unsearched_through = (!is_searched).then_some(start);
         let (mut short, mut places, mut row) = (Vec::new(), 0..0, Vec::new());
         for transfer in transfers {
@@ -162,7 +163,10 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             }
             _ => None,
         });
-        used.min().is_some_and(|used| order.after().is_some() || used + window < order.last_valid)
+        let forgettable = used.filter(|&used| !self.tally.is_logged(used));
+        forgettable
+            .min()
+            .is_some_and(|used| order.life.is_long() || used + window < order.last_valid)
     }
 
     /// Submits `transfer`. Each ending comes with its place among `places`, and its last valid height.
@@ -174,9 +178,9 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
         let (last_valid, window) =
             (transfer.order.last_valid, self.client.light().genesis().window_blocks);
         // A long order outlives the hold on its reference, so no rival's receipt settles its fate.
-        let first = match transfer.order.after() {
-            Some(_) => last_valid.next(),
-            None => last_valid.back(window),
+        let first = match transfer.order.life.is_long() {
+            true => last_valid.next(),
+            false => last_valid.back(window),
         };
         places.clone().for_each(|place| self.tally.note_sending(place, last_valid));
         let attempt = |(place, pending)| {
@@ -213,7 +217,8 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             return Ok(());
         }
         let tip = self.client.light().tip().await?.height;
-        let is_searched = self.tally.search_signed(tip, &mut self.on_result).await?;
+        let is_searched =
+            self.tally.search_signed(tip, Proof::AtAnyCost, &mut self.on_result).await?;
         for (place, last_valid) in outdated {
             match is_searched && last_valid <= tip {
                 true => self.refuse([place], &Error::Expired { last_valid }),
@@ -239,7 +244,7 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             let attempts = FuturesUnordered::from_iter(self.send(transfer.clone(), places.clone()));
             let (mut open, mut is_out_of_turn) = (Vec::new(), false);
             for (place, _, ending) in attempts.collect::<Vec<_>>().await {
-                is_out_of_turn |= matches!(ending, Ending::OutOfTurn);
+                is_out_of_turn |= matches!(ending, Ending::OutOfTurn(_));
                 open.extend((!self.note(place, ending)).then_some((place, *last_valid)));
             }
             if !is_out_of_turn {
@@ -247,9 +252,11 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             }
             let (account, height) = light.account(*sender).await?;
             let (sent, start) = (account.sent().hash, Point { height: drafted, hash: row[0] });
-            if !row.contains(&sent) && light.has_sent_after(&account, start).await? {
+            if light.has_log_at(height)
+                || (!row.contains(&sent) && light.has_sent_after(&account, start).await?)
+            {
                 // Someone else may have sent this very order.
-                if self.tally.search_signed(height, &mut self.on_result).await? {
+                if self.tally.search_signed(height, Proof::AtAnyCost, &mut self.on_result).await? {
                     self.refuse(places, &Error::Voided);
                     return Ok(());
                 }

@@ -1,8 +1,8 @@
 //! What the account's orders and the receipts say of each payment of a run.
 //!
-//! The chain forgets a reference after a window. So a payment is signed only at a height up to which
-//! a [`Tally`] has seen that none of the account's orders has its reference, and nothing that a
-//! caller passes can shorten that search (journal/one-search-before-signing.md).
+//! Before protocol version 5, the chain forgets a reference after a window. So a payment is signed only
+//! once a [`Tally`] has seen that none of the account's orders of those versions has its reference, and
+//! nothing that a caller passes can shorten that search (journal/one-search-before-signing.md).
 
 use std::collections::{HashMap, HashSet};
 use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
@@ -16,8 +16,10 @@ use keyturn_crypto::{Hash, Rule};
 use keyturn_files::FileError;
 use tokio::time::Instant;
 
+use super::logged::Proof;
 use super::{Drawn, Paid, Payments};
 use crate::light::off_thread;
+use crate::log::Sender;
 use crate::sent::{Extent, Recent, Sent, Unanswered, Wanted, afters};
 use crate::{Error, Light, Record, Result, Search};
 
@@ -26,10 +28,12 @@ pub(super) type Columns<'a> = &'a (dyn Fn(HashSet<Reference>) -> Vec<(Reference,
 
 /// What is known of each payment.
 pub(super) struct Tally<'a> {
-    light: &'a Light,
-    sender: AccountId,
-    payments: Payments<'a>,
-    wanted: Wanted,
+    pub light: &'a Light,
+    pub sender: AccountId,
+    /// The sender as last proved. `None` before protocol version 5.
+    pub state: Option<Sender>,
+    pub payments: Payments<'a>,
+    pub wanted: Wanted,
     /// `None` once release 0.1 can make no further order.
     columns: Option<Columns<'a>>,
     /// The directory of the account's record: a wallet's, or this machine's.
@@ -50,8 +54,8 @@ pub(super) struct Tally<'a> {
     unanswered: Vec<PathBuf>,
 }
 
-/// A verified height up to which no payment that a [`Tally`] has open had an outcome. Only a search
-/// makes one.
+/// A verified height up to which no payment that a [`Tally`] has open had an outcome that the chain
+/// can forget. Only a search makes one.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Unused {
     through: Height,
@@ -60,11 +64,6 @@ pub(super) struct Unused {
 }
 
 impl Unused {
-    /// A reference that has just been drawn needs no search.
-    pub fn of_drawn(_: Drawn, through: Height) -> Self {
-        Self { through, is_recorded: false }
-    }
-
     pub fn through(self) -> Height {
         self.through
     }
@@ -78,6 +77,7 @@ impl<'a> Tally<'a> {
         Self {
             light,
             sender,
+            state: None,
             payments,
             wanted: Wanted::new(own.chain(payments.former.iter().copied())),
             record: record.or_else(|| light.sent_dir(sender)),
@@ -93,8 +93,8 @@ impl<'a> Tally<'a> {
         }
     }
 
-    pub fn with_columns(mut self, columns: Option<Columns<'a>>) -> Self {
-        self.columns = columns;
+    pub fn with_columns(mut self, columns: Columns<'a>) -> Self {
+        self.columns = Some(columns);
         self
     }
 
@@ -137,7 +137,7 @@ impl<'a> Tally<'a> {
     /// Comes before `order` is sent, which had no outcome up to the height `after`. It fails if a
     /// full disk leaves no note of it. Whoever keeps a record read-only relies on nodes alone.
     pub async fn keep_unanswered(&mut self, order: &Order, after: Height) -> Result<()> {
-        if !self.light.version().has(Rule::SentRecords) {
+        if !self.light.version().has(Rule::SentRecords) || self.light.has_log() {
             return Ok(());
         }
         let (notes_before, mut full) = (self.unanswered.len(), Ok(()));
@@ -166,6 +166,13 @@ impl<'a> Tally<'a> {
         self.sent_until.insert(last_valid);
     }
 
+    /// A reference that has just been drawn needs no search.
+    pub async fn skip_search(&mut self, _: Drawn, through: Height) -> Result<Unused> {
+        self.learn_state().await?;
+        self.require_fit()?;
+        Ok(Unused { through, is_recorded: false })
+    }
+
     /// Searches all the account's orders through the verified `height`, or through the tip.
     pub async fn search_all(
         &mut self,
@@ -174,10 +181,15 @@ impl<'a> Tally<'a> {
     ) -> Result<Unused> {
         let (light, record) = (self.light, self.record.clone());
         let since = self.payments.search.map(|search| search.since).unwrap_or_default();
-        let through = match height.filter(|height| since <= height.next()) {
+        let mut through = match height.filter(|height| since <= height.next()) {
             Some(height) => height,
             None => light.end_of_search(since).await?,
         };
+        self.learn_state().await?;
+        self.require_fit()?;
+        if let Some(state) = &self.state {
+            (through, self.unsearched_through) = (state.height, Some(state.height));
+        }
         let mut unused = Unused { through, is_recorded: record.is_some() };
         let mut started = Instant::now();
         match self.search(Extent::Whole(record.as_deref()), through, on_result).await {
@@ -187,6 +199,7 @@ impl<'a> Tally<'a> {
             }
             searched => searched?,
         }
+        self.end_below_floor(on_result).await?;
         // A first reading of a long statement can outlast the window, and is then continued.
         let longest = light.block_time().mul_f64(light.genesis().window_blocks as f64 / 4.0);
         let mut last_took = Duration::MAX;
@@ -210,7 +223,13 @@ impl<'a> Tally<'a> {
             true => Extent::Whole(record.as_deref()),
             false => Extent::Since(unused.through.next(), None),
         };
-        self.search(extent, to, on_result).await?;
+        if !self.is_logged(unused.through) {
+            self.search(extent, to, on_result).await?;
+        }
+        if self.state.is_none() || self.is_dated() {
+            self.learn_state().await?;
+            self.end_below_floor(on_result).await?;
+        }
         Ok(Unused { through: to.max(unused.through), ..unused })
     }
 
@@ -218,6 +237,17 @@ impl<'a> Tally<'a> {
     /// less than [`Self::search_all`] if nodes have pruned and the caller says where their lives
     /// start. It says whether it has found every outcome that they have had in those.
     pub async fn search_signed(
+        &mut self,
+        to: Height,
+        proof: Proof,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<bool> {
+        self.learn_state().await?;
+        let has_earlier = self.search_signed_before_log(to, on_result).await?;
+        Ok(self.look_up_logged(proof, on_result).await? && has_earlier)
+    }
+
+    async fn search_signed_before_log(
         &mut self,
         to: Height,
         on_result: &mut impl FnMut(usize, &Paid),
@@ -237,11 +267,13 @@ impl<'a> Tally<'a> {
         searched.map(|()| true)
     }
 
-    /// Whether what is known with no node shows every payment to be settled.
+    /// Whether each payment is settled by what is known with no node, or has its outcome in the log.
     async fn are_known_settled(&mut self, on_result: &mut impl FnMut(usize, &Paid)) -> bool {
         let mut known = self.light.known_orders(self.sender, &self.wanted, self.record.as_deref());
         known.retain(|sent| sent.record.outcome == Outcome::Settled);
-        self.judge_all(known, on_result).await.is_ok() && !self.results.contains(&None)
+        self.judge_all(known, on_result).await.is_ok()
+            && self.ask_the_log(on_result).await.is_ok()
+            && !self.results.contains(&None)
     }
 
     async fn search(
@@ -258,7 +290,7 @@ impl<'a> Tally<'a> {
         self.judge_all(found, on_result).await
     }
 
-    async fn judge_all(
+    pub async fn judge_all(
         &mut self,
         mut found: Vec<Sent>,
         on_result: &mut impl FnMut(usize, &Paid),
@@ -273,9 +305,10 @@ impl<'a> Tally<'a> {
         for outcomes in found.chunk_by(|one, next| one.0 == next.0) {
             let (place, mut judged) = (outcomes[0].0, Vec::new());
             for (_, sent @ Sent { record, .. }) in outcomes {
+                let may_have_after = record.id.is_long() && !self.is_logged(record.height);
                 let known = afters.get(&record.height).filter(|_| record.id.is_long());
                 let mut paid = self.judge(place, sent, known.cloned().flatten());
-                if record.id.is_long() && matches!(paid, Paid::Conflict(_)) {
+                if may_have_after && matches!(paid, Paid::Conflict(_)) {
                     let is_own = |it: &Hash| {
                         !matches!(self.judge(place, sent, Some(Arc::new(*it))), Paid::Conflict(_))
                     };
@@ -284,7 +317,7 @@ impl<'a> Tally<'a> {
                     paid = self.judge(place, sent, kept_after.map(Arc::new));
                 }
                 // A record may lack a height, so only its own receipt shows a long order to differ.
-                if record.id.is_long() && matches!(paid, Paid::Conflict(_)) {
+                if may_have_after && matches!(paid, Paid::Conflict(_)) {
                     let after = self
                         .light
                         .receipt_of(record)
@@ -316,15 +349,15 @@ impl<'a> Tally<'a> {
     }
 
     /// Whether a transfer under one of this payment's references is the payment or another.
-    fn judge(
+    pub fn judge(
         &self,
         place: usize,
         &Sent { reference, record }: &Sent,
         after: Option<Arc<Hash>>,
     ) -> Paid {
         let own = self.payments.list[place].order(self.sender, record.id.last_valid());
-        match (Order { reference, life: after.map_or(Life::Window, Life::After), ..own }).id()
-            == record.id
+        let life = if record.id.is_long() { Life::Long } else { Life::Window };
+        match (Order { reference, life: after.map_or(life, Life::After), ..own }).id() == record.id
         {
             true => self.own(place, record),
             false => Paid::Conflict(record),

@@ -12,7 +12,7 @@ use keyturn_crypto::Hash;
 use keyturn_files::{DirectoryLock, files};
 
 use super::place::{read_if_present, set_aside};
-use super::run::{Item, Run, RunName};
+use super::run::{Growing, Item, Run, RunName};
 use super::{Point, Recent, Sent};
 use crate::checksummed;
 
@@ -49,7 +49,9 @@ impl Item for Sent {
     fn reference(&self) -> Reference {
         self.reference
     }
+}
 
+impl Growing for Sent {
     fn file_name(name: RunName) -> String {
         format!("{:016x}.run", name.id)
     }

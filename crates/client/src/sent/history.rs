@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{
-    Account, AccountId, AccountProof, Entry, Height, ProofFile, Reference, SentOrder, Standing,
-    Subject, Trust,
+    Account, AccountId, AccountProof, Entry, Header, Height, ProofFile, Reference, SentOrder,
+    Standing, Subject, Trust,
 };
 use keyturn_crypto::Hash;
 
@@ -30,6 +30,11 @@ pub struct ProvedState {
 impl ProvedState {
     /// In hex, this and the longest history fit in a file that a signer reads.
     const MAX_BYTES: usize = 256 << 20;
+
+    /// Whether it is of protocol version 5, so that the account's sent record is frozen.
+    pub fn has_log(&self) -> bool {
+        self.state.state.log.is_some()
+    }
 
     /// The account, and the height that it is proved at.
     pub fn verify(&self, trust: &mut Trust) -> Result<(&Account, Height)> {
@@ -89,12 +94,22 @@ impl Light {
         let Some(history) = self.history(&state.account, header.height).await? else {
             return Ok(None);
         };
+        Ok(self.with_block(state, header).await?.map(|proof| (history, proof)))
+    }
+
+    /// The present state of the account `id`, for a signer with no network. `None` if it is too long.
+    pub async fn proved_state(&self, id: AccountId) -> Result<Option<ProvedState>> {
+        let (state, header) = self.account_proof(id).await?;
+        self.with_block(state, header).await
+    }
+
+    async fn with_block(&self, state: AccountProof, header: Header) -> Result<Option<ProvedState>> {
         let block = match self.prove(Subject::Block(header.into())).await {
             Err(Error::ProofTooLong) => return Ok(None),
             block => block?,
         };
         let fits = borsh::object_length(&block).is_ok_and(|bytes| bytes <= ProvedState::MAX_BYTES);
-        Ok(fits.then_some((history, ProvedState { state, block })))
+        Ok(fits.then_some(ProvedState { state, block }))
     }
 
     /// The history of `account`, which is proved at `height`. `None` if it is too long, or no node has it.

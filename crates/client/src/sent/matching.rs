@@ -140,6 +140,9 @@ impl Light {
 impl Wallet {
     /// Adds to its record of the account's orders one that the program has signed and sent by itself.
     pub async fn note_receipt(&self, light: &Light, receipt: &Receipt) {
+        if light.has_log_at(receipt.header.height) {
+            return;
+        }
         let mut recent = Recent::default();
         recent.push(receipt);
         light.note_sent(self.id, &self.cache_dir(), &recent).await;

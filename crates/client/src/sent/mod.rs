@@ -1,9 +1,10 @@
-//! Searching what an account has sent for some references. The chain is the truth, and a record of
+//! Searching what an account sent before protocol version 5. The chain is the truth, and a record of
 //! the account's orders saves reading it again (journal/paying-once.md).
 
 mod adopting;
 pub(crate) mod afters;
 mod cache;
+mod earlier;
 mod heights;
 mod history;
 mod lacking;
@@ -22,17 +23,19 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{
-    AccountId, Entry, Height, Outcome, Receipt, Reference, Role, SentOrder, TransferId,
+    AccountId, Entry, Height, LogEntry, Outcome, Receipt, Reference, Role, SentOrder, TransferId,
 };
 use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
 use self::cache::Cache;
+pub use self::earlier::EarlierOrders;
 pub use self::history::{History, ProvedState};
 pub(crate) use self::recent::Recent;
 pub use self::signed::{Attempt, Signed};
 pub(crate) use self::unanswered::Unanswered;
 use crate::light::off_thread;
+use crate::log::Sender;
 use crate::{Error, Light, Notice, Result};
 
 /// Where the sent record of an account starts that had no entry before protocol version 4.
@@ -96,9 +99,13 @@ pub(crate) struct Sent {
 }
 
 impl Sent {
-    fn of(entry: &Entry) -> Option<Self> {
+    pub fn of(entry: &Entry) -> Option<Self> {
         let record = Record { id: entry.transfer, height: entry.height, outcome: entry.outcome };
         (entry.role != Role::Receiver).then_some(Self { reference: entry.reference, record })
+    }
+
+    pub fn logged(&LogEntry { key, height, transfer: id, outcome, .. }: &LogEntry) -> Self {
+        Self { reference: key.reference, record: Record { id, height, outcome } }
     }
 
     fn link(self) -> SentOrder {
@@ -122,6 +129,8 @@ pub struct Point {
 }
 
 impl Wanted {
+    const ALL: Self = Self { sorted: Vec::new(), expired_by: Some(Height(u64::MAX)) };
+
     pub fn new(references: impl Iterator<Item = (Reference, u32)>) -> Self {
         let mut sorted: Vec<_> = references.collect();
         sorted.sort_unstable();
@@ -140,8 +149,11 @@ impl Wanted {
     }
 
     fn has(&self, sent: &Sent) -> bool {
-        self.places(sent.reference).next().is_some()
-            || Some(sent.record.id.last_valid()) <= self.expired_by
+        self.takes(sent.reference, sent.record.id)
+    }
+
+    fn takes(&self, reference: Reference, id: TransferId) -> bool {
+        self.places(reference).next().is_some() || Some(id.last_valid()) <= self.expired_by
     }
 }
 
@@ -170,13 +182,16 @@ impl Light {
 
     /// From now on, takes no state as current that is older than the record which `search` uses.
     pub fn recall_record(&self, sender: AccountId, search: &Search) {
-        if let Some(top) = search.cache.clone().or_else(|| self.sent_dir(sender)) {
+        if let Some(top) = search.cache.clone().or_else(|| self.sent_dir(sender))
+            && !self.has_log()
+        {
             // The search itself reports a record that cannot be read.
             let _ = self.open_record(&top, sender);
         }
     }
 
     /// All that `sender` sent under the `wanted` references, at least up to the height `to`, in order.
+    /// It leaves out what came under protocol version 5.
     pub(crate) async fn search(
         &self,
         sender: AccountId,
@@ -184,7 +199,7 @@ impl Light {
         extent: Extent<'_>,
         to: Height,
     ) -> Result<Vec<Sent>> {
-        let mut found = self.scan_or_adopt(sender, wanted, extent, to).await?;
+        let mut found = self.unlogged(sender, wanted, extent, to).await?;
         found.sort_unstable_by_key(|sent| (sent.record.id, Reverse(sent.record.height)));
         found.dedup_by_key(|sent| sent.record.id);
         self.prove_heights(sender, &mut found).await;
@@ -223,8 +238,41 @@ impl Light {
         }
         let to = self.end_of_search(Height::GENESIS).await?;
         let wanted = Wanted { sorted: Vec::new(), expired_by: Some(self.end_of_early_orders()) };
-        let early = self.scan_or_adopt(sender, &wanted, extent, to).await?;
+        let early = self.unlogged(sender, &wanted, extent, to).await?;
         Ok(early.iter().map(|sent| sent.reference).collect())
+    }
+
+    async fn unlogged(
+        &self,
+        sender: AccountId,
+        wanted: &Wanted,
+        extent: Extent<'_>,
+        to: Height,
+    ) -> Result<Vec<Sent>> {
+        let Some(state) = self.sender(sender).await? else {
+            return self.scan_or_adopt(sender, wanted, extent, to).await;
+        };
+        match extent {
+            Extent::Whole(record) => self.earlier_orders(&state, wanted, record).await,
+            Extent::Since(since, _) if since >= state.log_since => Ok(Vec::new()),
+            Extent::Since(..) => self.scan_before_log(&state, wanted, extent).await,
+        }
+    }
+
+    /// The orders lead to the frozen record, or come from a statement that reaches the log's start.
+    async fn scan_before_log(
+        &self,
+        sender: &Sender,
+        wanted: &Wanted,
+        extent: Extent<'_>,
+    ) -> Result<Vec<Sent>> {
+        if sender.account.sent().count == 0 {
+            return Ok(Vec::new());
+        }
+        let end = sender.log_since.back(1);
+        let mut found = self.scan_or_adopt(sender.id(), wanted, extent, end).await?;
+        found.retain(|sent| sent.record.height <= end);
+        Ok(found)
     }
 
     async fn scan_or_adopt(
@@ -301,14 +349,14 @@ impl Light {
         }
     }
 
-    /// Records in the wallet's directory `dir` that `references` are about to be signed.
-    pub(crate) async fn note_signing(
+    /// Records in `signed` that `references` are about to be signed.
+    pub async fn note_signing(
         &self,
-        dir: &Path,
+        signed: Signed,
         references: Vec<Reference>,
         after: Height,
     ) -> Result<()> {
-        let signed = Signed::new(dir, self.network());
+        let dir = signed.dir.clone();
         if !off_thread(move || signed.add(references, after)).await? {
             let cost = "so the wallet keeps no record of these payments";
             self.notify(Notice::Warning(format!("{} is read-only, {cost}", dir.display())));

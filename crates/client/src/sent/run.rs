@@ -22,13 +22,16 @@ pub(super) trait Item: BorshSerialize + BorshDeserialize {
     const PER_PAGE: usize;
 
     fn reference(&self) -> Reference;
+}
 
+/// An item of a set that grows, and so lies in several runs of one directory.
+pub(super) trait Growing: Item {
     fn file_name(name: RunName) -> String;
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct RunName {
-    /// Random. Each page's checksum covers it, so no page can stand in for another.
+    /// Each page's checksum covers it, so no page can stand in for another.
     pub id: u64,
     pub count: u64,
 }
@@ -50,10 +53,9 @@ pub(super) struct Run<T> {
     items: PhantomData<T>,
 }
 
-impl<T: Item> Run<T> {
+impl<T: Growing> Run<T> {
     pub fn open(dir: &Path, name: RunName) -> io::Result<Self> {
-        let path = dir.join(T::file_name(name));
-        Ok(Self { name, file: File::open(&path)?, path, items: PhantomData })
+        Self::open_at(dir.join(T::file_name(name)), name)
     }
 
     /// Adds `new` to `runs`, which go from large to small, and returns those that it has replaced.
@@ -70,14 +72,6 @@ impl<T: Item> Run<T> {
         Ok(merged)
     }
 
-    pub fn items(&self) -> impl Iterator<Item = io::Result<T>> {
-        (0..self.pages()).map(|page| self.page(page)).flatten_ok()
-    }
-
-    fn pages(&self) -> u64 {
-        self.name.count.div_ceil(T::PER_PAGE as u64)
-    }
-
     /// Writes the sorted items `new`, and all those of `old`, as one run.
     fn write(dir: &Path, new: Vec<T>, old: &[Self]) -> io::Result<Self> {
         let count = old.iter().map(|run| run.name.count).sum::<u64>() + new.len() as u64;
@@ -89,8 +83,30 @@ impl<T: Item> Run<T> {
         }
         let key = |item: &io::Result<T>| item.as_ref().ok().map(|item| item.reference());
         let merged = sources.into_iter().kmerge_by(|one, other| key(one) < key(other));
-        let mut file = BufWriter::new(Replacement::new(&dir.join(T::file_name(name)))?);
-        for (page, items) in (0..).zip(&merged.chunks(T::PER_PAGE)) {
+        Self::write_at(dir.join(T::file_name(name)), name, merged)
+    }
+}
+
+impl<T: Item> Run<T> {
+    pub fn open_at(path: PathBuf, name: RunName) -> io::Result<Self> {
+        Ok(Self { name, file: File::open(&path)?, path, items: PhantomData })
+    }
+
+    pub fn items(&self) -> impl Iterator<Item = io::Result<T>> {
+        (0..self.pages()).map(|page| self.page(page)).flatten_ok()
+    }
+
+    fn pages(&self) -> u64 {
+        self.name.count.div_ceil(T::PER_PAGE as u64)
+    }
+
+    pub fn write_at(
+        path: PathBuf,
+        name: RunName,
+        sorted: impl Iterator<Item = io::Result<T>>,
+    ) -> io::Result<Self> {
+        let mut file = BufWriter::new(Replacement::new(&path)?);
+        for (page, items) in (0..).zip(&sorted.chunks(T::PER_PAGE)) {
             let mut content = encode(&items.collect::<io::Result<Vec<_>>>()?);
             assert!(content.len() <= PAGE_BYTES - size_of::<Hash>(), "a page's items fit in it");
             content.resize(PAGE_BYTES - size_of::<Hash>(), 0);
@@ -98,7 +114,7 @@ impl<T: Item> Run<T> {
             file.write_all(&content)?;
         }
         file.into_inner()?.publish()?;
-        Self::open(dir, name)
+        Self::open_at(path, name)
     }
 
     /// Adds each item under one of the sorted references to `found`.

@@ -16,7 +16,7 @@ use keyturn_files::DirectoryLock;
 use keyturn_files::{FileError, files};
 
 use super::Wanted;
-use super::run::{Item, Run, RunName};
+use super::run::{Growing, Item, Run, RunName};
 
 /// A signature. Another for its reference is safe only if it takes effect above the height `after`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,7 +31,9 @@ impl Item for Attempt {
     fn reference(&self) -> Reference {
         self.reference
     }
+}
 
+impl Growing for Attempt {
     /// The first number is the format's version.
     fn file_name(name: RunName) -> String {
         format!("1-{:016x}-{}.run", name.id, name.count)
@@ -41,7 +43,7 @@ impl Item for Attempt {
 /// The references that one wallet has signed for one network.
 #[derive(Debug, Clone)]
 pub struct Signed {
-    dir: PathBuf,
+    pub(super) dir: PathBuf,
 }
 
 impl Signed {

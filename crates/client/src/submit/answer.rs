@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::{Receipt, Transfer};
+use keyturn_chain::{LogProof, Receipt, Transfer};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -16,8 +16,12 @@ pub enum Answer {
     /// The verified receipt of this payment, settled or rejected. After a resend it is the first.
     Committed(Box<Receipt>),
     /// The verified receipt of another payment that holds the reference. This one can still take
-    /// effect if it is valid for longer than that hold, a window from the receipt's height.
+    /// effect if it is valid for longer than that hold, a window from the receipt's height. A lasting
+    /// reference that was used under protocol version 5 is held for good.
     Conflict(Box<Receipt>),
+    /// The verified entry of its reference in the log, from a node that lacks the receipt's block.
+    /// [`LogProof::fate_of`] tells this payment's outcome from a conflict.
+    Logged(Box<LogProof>),
     /// Nodes say that the ledger drops it, or they disagree about the chain. That proves nothing:
     /// only a statement shows that a transfer never happened.
     Refused(Error),

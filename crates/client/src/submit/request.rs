@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use itertools::Itertools;
-use keyturn_api::{ApiError, ErrorCode, JointProgress, JointReceipts, Receipts};
-use keyturn_chain::{Contents, Header, Receipt, Transfer};
+use keyturn_api::{ApiError, ErrorCode, JointProgress, JointReceipts, LogProofs, Receipts};
+use keyturn_chain::{Contents, Header, Height, Order, Receipt, Transfer};
 
 use super::Driver;
 use super::answer::{Answer, Submitted};
@@ -60,8 +60,9 @@ impl Request {
                     self.confirm(&receipts.header).await?;
                     self.deliver(self.check_each(*receipts)?)?;
                 }
-                JointProgress::Logged(_) => {
-                    return Err(self.node().lacks(ErrorCode::Pruned, "it lacks a receipt's block"));
+                JointProgress::Logged(proofs) => {
+                    self.confirm(&proofs.header).await?;
+                    self.deliver_logged(*proofs)?;
                 }
                 JointProgress::Failed(errors) => self.take_back(&errors)?,
             }
@@ -128,16 +129,44 @@ impl Request {
     /// Answers payments with verified receipts of one block.
     fn deliver(&self, receipts: Vec<(u32, Receipt)>) -> Result<()> {
         let Some(height) = receipts.first().map(|(_, it)| it.header.height) else { return Ok(()) };
-        let mut finished = Vec::new();
-        let delivered = receipts.into_iter().try_for_each(|(place, receipt)| {
-            let (ticket, submitted, member) = self.payment(place)?;
-            let (own, held) = (submitted.transfer.order.member(member), &receipt.transfer.order);
+        self.answer(height, receipts, |own, receipt| {
+            let held = &receipt.transfer.order;
             if (own.sender, own.reference) != (held.sender, held.reference) {
                 return Err(self.node().bad_answer("a receipt is of another reference"));
             }
             let answer =
                 if own.is_same_payment(held) { Answer::Committed } else { Answer::Conflict };
-            let is_last = submitted.finish(member, Some(answer(receipt.into())));
+            Ok(answer(receipt.into()))
+        })
+    }
+
+    /// Answers repeats with entries of the log, whose header is verified.
+    fn deliver_logged(&self, LogProofs { header, sender, inclusions }: LogProofs) -> Result<()> {
+        // The entries are old, so they do not show that the node keeps up with the newest block.
+        let oldest =
+            inclusions.iter().map(|(_, it)| it.entry.height).fold(header.height, Height::min);
+        self.answer(oldest, inclusions, |own, inclusion| {
+            let proof = inclusion.proof(&sender);
+            proof.check(&header).map_err(|rejection| self.node().bad_answer(rejection))?;
+            match proof.fate_of(own) {
+                Some(_) => Ok(Answer::Logged(proof.into())),
+                None => Err(self.node().bad_answer("an entry is of another reference")),
+            }
+        })
+    }
+
+    /// Gives each payment the answer that `check` makes of its result, which is from `height`.
+    fn answer<T>(
+        &self,
+        height: Height,
+        results: Vec<(u32, T)>,
+        check: impl Fn(&Order, T) -> Result<Answer>,
+    ) -> Result<()> {
+        let mut finished = Vec::new();
+        let delivered = results.into_iter().try_for_each(|(place, result)| {
+            let (ticket, submitted, member) = self.payment(place)?;
+            let answer = check(&submitted.transfer.order.member(member), result)?;
+            let is_last = submitted.finish(member, Some(answer));
             finished.extend(is_last.then_some(ticket));
             Ok(())
         });

@@ -4,7 +4,7 @@ use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use keyturn_chain::Order;
+use keyturn_chain::{AccountKind, Order};
 use keyturn_crypto::Suite;
 
 use super::block_on;
@@ -51,11 +51,14 @@ pub struct Args {
     /// The accounts' suite. Accounts of any but the classical one are opened first
     #[arg(long, default_value = "classical")]
     suite: Suite,
+    /// Pay between dated accounts, which are opened first. It needs protocol version 5
+    #[arg(long)]
+    dated: bool,
     /// Let each signature cover this many payments of one sender. It needs protocol version 3
     #[arg(long, value_name = "N", default_value = "1", conflicts_with_all = ["trace", "storm"])]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=Order::MAX_MEMBERS as i64))]
     bulk: u16,
-    /// Use only the first N test accounts [default: all, or 10,000 of another suite]
+    /// Use only the first N test accounts [default: all, or 10,000 if they are opened first]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     accounts: Option<u64>,
     /// Wait this long for receipts after the last row was due
@@ -115,7 +118,11 @@ impl Args {
             return Err(failure(BAD_INPUT, cause));
         }
         let funded = load.accounts.count;
-        let default = if self.suite == Suite::CLASSICAL { funded } else { DEFAULT_OPENED_ACCOUNTS };
+        let default = if self.suite == Suite::CLASSICAL && !self.dated {
+            funded
+        } else {
+            DEFAULT_OPENED_ACCOUNTS
+        };
         if self.accounts.is_some_and(|wanted| wanted > funded) {
             return Err(failure(BAD_INPUT, format_args!("the network has {funded} test accounts")));
         }
@@ -124,6 +131,7 @@ impl Args {
             entries: self.entries.clone(),
             busy_patience: self.give_up,
             suite: self.suite,
+            kind: if self.dated { AccountKind::Dated } else { AccountKind::Lasting },
             bulk: self.bulk.into(),
             keep_rows: self.history.is_some(),
             patience: self.timeout,

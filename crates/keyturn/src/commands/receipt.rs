@@ -3,10 +3,10 @@
 use std::fmt::Display;
 use std::path::PathBuf;
 
-use keyturn_api::{OutcomeKind, TransferSummary};
+use keyturn_api::{DetailsRecord, OutcomeKind, TransferSummary};
 use keyturn_chain::{
-    AccountId, Action, Amount, Checkpoint, Height, Order, Outcome, Receipt, Subject, Support,
-    TransferId,
+    AccountId, Action, Amount, Checkpoint, Details, Header, Height, LogEntry, LogProof, Order,
+    Outcome, Receipt, Subject, Support, Transfer, TransferId,
 };
 use keyturn_client::{Light, Lookup, Paid, Record, ReferenceText};
 use keyturn_payments::judge;
@@ -125,6 +125,7 @@ impl Get {
                 (Lookup::Found(receipt), all) => {
                     self.report(&light, receipt, all, out.as_ref()).await
                 }
+                (Lookup::Logged(proof), all) => self.report_logged(&light, &proof, all).await,
                 (Lookup::Absent { through }, _) => {
                     let time = format_time(light.time(through).await?);
                     let range = format!("from height {} through {through}, of {time}", self.since);
@@ -135,7 +136,6 @@ impl Get {
         })
     }
 
-    /// A reference can be used again once its hold has lapsed, so one receipt may not be all.
     async fn report(
         &self,
         light: &Light,
@@ -147,18 +147,69 @@ impl Get {
             (receipt.transfer.order.id(), receipt.header.height, receipt.outcome);
         let subject = Subject::Transfer(receipt);
         let ok = self.expected.judge(&subject, &self.source.roots)?;
-        let (mut fields, mut text) = describe_and_write(light, subject, out).await?;
+        let described = describe_and_write(light, subject, out).await?;
+        Ok(Self::report_all(light, described, Record { id, height, outcome }, all).await?.ok_if(ok))
+    }
+
+    /// The log proves an outcome, and the payment only to whoever names all of it.
+    async fn report_logged(
+        &self,
+        light: &Light,
+        proof: &LogProof,
+        all: Option<Vec<Record>>,
+    ) -> Result<Report> {
+        let LogEntry { key, height, transfer: id, outcome, .. } = proof.entry;
+        let (sender, reference) = (proof.sender_id(), key.reference);
+        let (record, said) = (Record { id, height, outcome }, outcome_in_block(outcome, height));
+        let lacking = |what: &str| {
+            let cause = format!("the transfer {id} was {said}, but no node has that block, {what}");
+            Err(failure("pruned", cause))
+        };
+        let Expected { to, amount, allow_rejected } = &self.expected;
+        let to = to.as_ref().map(|to| to.id(&self.source.roots)).transpose()?;
+        let pay = to.zip(*amount).map(|(receiver, amount)| Action::Pay { receiver, amount });
+        let named = pay.map(|pay| Order::new(sender, reference, height, pay));
+        let described = match named.filter(|order| proof.entry.is_of(order)) {
+            _ if self.out.is_some() => return lacking("which a receipt file needs"),
+            Some(order) => describe_order(order, &record),
+            None if to.is_some() || amount.is_some() => {
+                return lacking("and --to and --amount do not give its id");
+            }
+            None => {
+                let (outcome, reason) = OutcomeKind::split(outcome);
+                let fields = json!({
+                    "id": id, "sender": sender, "reference": reference, "outcome": outcome,
+                    "reason": reason, "height": height,
+                });
+                (
+                    fields,
+                    format!("{said}\nid         {id}\nfrom       {sender}\nreference  {reference}"),
+                )
+            }
+        };
+        let described = with_block(light, described, &record).await;
+        let ok = *allow_rejected || outcome == Outcome::Settled;
+        Ok(Self::report_all(light, described, record, all).await?.ok_if(ok))
+    }
+
+    /// Before protocol version 5, or in a dated account, a reference can have further outcomes.
+    async fn report_all(
+        light: &Light,
+        (mut fields, mut text): (Value, String),
+        shown: Record,
+        all: Option<Vec<Record>>,
+    ) -> Result<Report> {
         fields["complete"] = json!(all.is_some());
         if all.is_none() {
             text +=
                 "\nno node holds the whole statement, so this reference may have other outcomes";
         }
-        let all = all.unwrap_or_else(|| vec![Record { id, height, outcome }]);
+        let all = all.unwrap_or_else(|| vec![shown]);
         let mut outcomes = Vec::new();
         for record @ &Record { id, outcome, .. } in &all {
             let ((kind, reason), height) = (OutcomeKind::split(outcome), record.proved_height());
             let time = match height {
-                Some(height) => Some(light.time(height).await?),
+                Some(height) => light.time(height).await.ok(),
                 None => None,
             };
             outcomes.push(json!({"id": id, "height": height, "time": time, "outcome": kind, "reason": reason}));
@@ -166,15 +217,11 @@ impl Get {
         if all.len() > 1 {
             text += &format!("\nthis reference has had {} outcomes:", all.len());
             for record in all {
-                let outcome = match record.proved_height() {
-                    Some(height) => outcome_in_block(record.outcome, height),
-                    None => format!("{}, in a block that is pruned", judge(&Paid::Now(record)).0),
-                };
-                text += &format!("\n  {} {outcome}", record.id);
+                text += &format!("\n  {} {}", record.id, describe_outcome(&record));
             }
         }
         fields["outcomes"] = outcomes.into();
-        Ok(verified_report(light.checkpoint(), fields, text).ok_if(ok))
+        Ok(verified_report(light.checkpoint(), fields, text))
     }
 }
 
@@ -285,10 +332,40 @@ fn describe(subject: &Subject) -> (Value, String) {
         let text = format!("block {height}: {hash}\ntime       {}", format_time(time));
         return (json!({"height": height, "hash": hash, "time": time}), text);
     };
-    let order = &receipt.transfer.order;
-    let mut fields = json!(TransferSummary::new(&receipt.transfer, receipt.outcome));
-    (fields["height"], fields["hash"], fields["time"]) = (json!(height), json!(hash), json!(time));
-    let outcome = outcome_in_block(receipt.outcome, height);
+    let order = receipt.transfer.order.clone();
+    let record = Record { id: order.id(), height, outcome: receipt.outcome };
+    with_header(describe_order(order, &record), subject.header())
+}
+
+/// Reports the verified outcome of a payment whose block no node has. It is `order` but for its life.
+pub async fn report_without_receipt(light: &Light, order: Order, record: &Record) -> Report {
+    let (fields, text) = with_block(light, describe_order(order, record), record).await;
+    verified_report(light.checkpoint(), fields, text)
+}
+
+/// Adds the hash and the time of the block of `record`, if a node still proves its header.
+async fn with_block(light: &Light, described: (Value, String), record: &Record) -> (Value, String) {
+    if let Some(height) = record.proved_height()
+        && let Ok(header) = light.header(height).await
+    {
+        return with_header(described, &header);
+    }
+    described
+}
+
+fn with_header((mut fields, text): (Value, String), header: &Header) -> (Value, String) {
+    (fields["hash"], fields["time"]) = (json!(header.hash()), json!(header.time_ms));
+    (fields, format!("{text}\ntime       {}", format_time(header.time_ms)))
+}
+
+/// Each detail that is there, with its name. A memo is quoted, so it cannot pass for another line.
+pub fn describe_details(details: &Details) -> impl Iterator<Item = (&'static str, String)> {
+    let DetailsRecord { memo, created, .. } = details.into();
+    let created = created.map(|time| ("created", format_time(time)));
+    created.into_iter().chain(memo.map(|text| ("memo", format!("{text:?}"))))
+}
+
+fn describe_order(order: Order, record @ &Record { id, .. }: &Record) -> (Value, String) {
     let (_, other, amount) = order.effect();
     let action = match &order.action {
         Action::Pay { .. } | Action::Bulk { .. } => {
@@ -303,14 +380,23 @@ fn describe(subject: &Subject) -> (Value, String) {
             )
         }
     };
-    let (id, sender, reference) = (order.id(), order.sender, order.reference);
-    (
-        fields,
-        format!(
-            "{outcome}\nid         {id}\nfrom       {sender}\n{action}\nreference  {reference}\ntime       {}",
-            format_time(time)
-        ),
-    )
+    let (outcome, sender, reference) = (describe_outcome(record), order.sender, order.reference);
+    let mut text = format!(
+        "{outcome}\nid         {id}\nfrom       {sender}\n{action}\nreference  {reference}"
+    );
+    text.extend(
+        describe_details(&order.details).map(|(name, value)| format!("\n{name:<11}{value}")),
+    );
+    let mut fields = json!(TransferSummary::new(&Transfer::bare(order), record.outcome));
+    (fields["id"], fields["height"]) = (json!(id), json!(record.proved_height()));
+    (fields, text)
+}
+
+fn describe_outcome(record: &Record) -> String {
+    match record.proved_height() {
+        Some(height) => outcome_in_block(record.outcome, height),
+        None => format!("{}, in a block that is pruned", judge(&Paid::Now(*record)).0),
+    }
 }
 
 fn outcome_in_block(outcome: Outcome, height: Height) -> String {

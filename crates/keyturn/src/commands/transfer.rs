@@ -5,18 +5,19 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::FutureExt;
-use keyturn_chain::{Action, Amount, Height, Outcome};
+use keyturn_chain::{Action, Amount, Height, Order, Outcome, Reason};
+use keyturn_client::Error::TooOld;
 use keyturn_client::{Drawn, Light, Paid, Payment, Record, ReferenceText, Standing, Wallet};
 use keyturn_payments::{Error, judge};
 
 use super::interruptible;
-use super::receipt::report_receipt;
+use super::receipt::{report_receipt, report_without_receipt};
 use super::unfinished::Unfinished;
 use crate::destination::Destination;
 use crate::failure::{Result, code_of, failure};
 use crate::output::{Report, progress};
 use crate::party::Party;
-use crate::paying::warn_of_frozen;
+use crate::paying::{DetailOptions, warn_of_frozen};
 use crate::source::Source;
 
 /// A warning is not worth a longer wait than this.
@@ -45,6 +46,8 @@ pub struct Sending {
     /// one, so that each run is another payment]
     #[arg(long, value_name = "TEXT")]
     reference: Option<ReferenceText>,
+    #[command(flatten)]
+    details: DetailOptions,
     /// Has no effect: all the account's orders are searched
     #[arg(long, value_name = "HEIGHT", default_value = "0", requires = "reference", hide = true)]
     since: Height,
@@ -81,26 +84,28 @@ impl Sending {
             drawn_note.map(Unfinished::require_none).transpose()?;
             let check = check_receiver(&light, &action).map(Ok);
             let (next, ()) = tokio::try_join!(sender.next_payment(&source.roots, &light), check)?;
+            let payment = Payment { reference, action, details: self.details.details() };
+            next.require_fit(&payment).await?;
             let running = drawn_note.map(|it| it.begin(reference)).transpose()?;
             has_begun = true;
+
+            let order = payment.order(sender.id(&source.roots)?, Height::GENESIS);
             let paid = match named {
-                Some(text) => {
-                    next.send(Payment { reference, action }, &light.former(text), Some(self.since))
-                        .await
-                }
+                Some(text) => next.send(payment, &light.former(text), Some(self.since)).await,
                 None => {
                     progress(format_args!("sending with --reference {reference}"));
-                    next.send_new(drawn, action).await
+                    next.send_new_with(drawn, payment.action, payment.details).await
                 }
             };
             let paid = paid.map_err(Error::of_search)?;
-            let is_finished_by_name = named.is_some() && !matches!(paid, Paid::Refused(_));
-            let report = report_paid(&light, paid, out.as_ref()).await;
+            let is_finished = paid == Paid::Refused(TooOld)
+                || (named.is_some() && !matches!(paid, Paid::Refused(_)));
+            let report = report_paid(&light, order, paid, out.as_ref()).await;
             let end = move || {
                 unfinished.inspect(|it| it.end(reference));
                 drop(running);
             };
-            if report.is_err() && is_finished_by_name {
+            if report.is_err() && is_finished {
                 end();
                 return report;
             }
@@ -114,7 +119,7 @@ impl Sending {
             // The text also finds the payment under a former spelling, which its hash does not.
             let name = match named {
                 Some(text) if is_cut_short => shell_word(text.as_given()),
-                None if has_begun => reference.to_string(),
+                None if has_begun && code != TooOld.code() => reference.to_string(),
                 None if is_cut_short => {
                     return failure(&code, format_args!("{error:#}. This run sent nothing"));
                 }
@@ -150,13 +155,23 @@ async fn check_receiver(light: &Light, action: &Action) {
     }
 }
 
-/// Reports the receipt of a single order, and writes it to `out`.
-pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Destination>) -> Result<Report> {
+/// Reports the receipt of a single payment, which is `order` but for its life, and writes it to `out`.
+pub async fn report_paid(
+    light: &Light,
+    order: Order,
+    paid: Paid,
+    out: Option<&Destination>,
+) -> Result<Report> {
     let is_earlier = matches!(paid, Paid::Before(_));
     let record = match paid {
         Paid::Now(record) | Paid::Before(record) => record,
-        Paid::Conflict(Record { id, .. }) => {
-            let message = format!("another payment has this reference: {id}");
+        Paid::Conflict(Record { id, outcome, .. }) => {
+            let message = match outcome {
+                Outcome::Rejected(Reason::Cancelled) => {
+                    format!("this reference is cancelled: {id}")
+                }
+                _ => format!("another payment has this reference: {id}"),
+            };
             return Err(failure("conflict", message));
         }
         Paid::Refused(error) if error.api_code().is_none() => return Err(error.into()),
@@ -164,7 +179,14 @@ pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Destination>) -
             return Err(anyhow::Error::from(error).context("it has no outcome yet"));
         }
     };
-    let report = async { report_receipt(light, light.receipt_of(&record).await?, out).await };
+    let report = async {
+        match light.receipt_of(&record).await {
+            Err(error) if error.is_pruned() && light.has_log() && out.is_none() => {
+                Ok(report_without_receipt(light, order, &record).await)
+            }
+            receipt => report_receipt(light, receipt?, out).await,
+        }
+    };
     let outcome = judge(&Paid::Now(record)).0;
     let when = if is_earlier { " since before this run" } else { "" };
     let committed = || {
@@ -175,7 +197,7 @@ pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Destination>) -
     };
     let mut report = report.await.with_context(committed)?.with_field("earlier", is_earlier);
     if is_earlier {
-        report = report.headed("this payment was made before, and is not sent again");
+        report = report.headed("this payment was made before, and is not made again");
     }
     Ok(report.ok_if(record.outcome == Outcome::Settled))
 }

@@ -11,7 +11,7 @@ mod signing;
 use std::path::Path;
 use std::time::Duration;
 
-use keyturn_chain::{Checkpoint, Genesis, Height};
+use keyturn_chain::{AccountKind, Checkpoint, Genesis, Height};
 use keyturn_client::{Client, Light, Options};
 use keyturn_crypto::{Rule, Suite};
 
@@ -44,6 +44,8 @@ pub struct Load {
     pub accounts: TestAccounts,
     /// The accounts' suite. Accounts of any but the classical one are opened first.
     pub suite: Suite,
+    /// Dated accounts are opened first too, and need protocol version 5.
+    pub kind: AccountKind,
     /// How many payments one signature covers. Those share a sender, an entry node and a due time.
     /// More than one needs protocol version 3, and a plan of rates.
     pub bulk: usize,
@@ -85,6 +87,7 @@ impl Load {
             entries: None,
             accounts: TestAccounts::read(files::directory_of(network_file))?,
             suite: Suite::CLASSICAL,
+            kind: AccountKind::Lasting,
             bulk: 1,
             keep_rows: true,
             patience: Duration::from_secs(30),
@@ -114,11 +117,16 @@ impl Load {
             let cause = format!("bulks need protocol version 3, and this is {}", light.version());
             return Err(failure(BAD_INPUT, cause));
         }
-        if self.suite != Suite::CLASSICAL {
-            opening::open(&client, &self.accounts, self.suite, self.patience).await?;
+        if self.kind == AccountKind::Dated && is_reached && !light.has_log() {
+            let cause =
+                format!("dated accounts need protocol version 5, and this is {}", light.version());
+            return Err(failure(BAD_INPUT, cause));
         }
-        let mut signing =
-            Signing::new(self.accounts, self.suite, self.bulk, client.light().clone());
+        let sort = (self.suite, self.kind);
+        if sort != (Suite::CLASSICAL, AccountKind::Lasting) {
+            opening::open(&client, &self.accounts, sort, self.patience).await?;
+        }
+        let mut signing = Signing::new(self.accounts, sort, self.bulk, client.light().clone());
         if self.plan.peak_rate() >= FAST_RATE {
             signing = tokio::task::spawn_blocking(|| {
                 signing.derive_ahead();

@@ -1,9 +1,9 @@
-//! Opens test accounts of another suite, each funded by the classical one of its index.
+//! Opens test accounts of another suite or kind, each funded by the classical one of its index.
 
 use std::time::Duration;
 
 use anyhow::bail;
-use keyturn_chain::{AccountId, Action, Amount, Order, Outcome, Reason, Reference};
+use keyturn_chain::{AccountId, AccountKind, Action, Amount, Order, Outcome, Reason, Reference};
 use keyturn_client::{Answer, Client};
 use keyturn_crypto::Suite;
 use rayon::prelude::*;
@@ -18,7 +18,7 @@ const ACCOUNTS_AT_ONCE: u64 = 2000;
 pub(super) async fn open(
     client: &Client,
     accounts: &TestAccounts,
-    suite: Suite,
+    (suite, kind): (Suite, AccountKind),
     timeout: Duration,
 ) -> Result<()> {
     let (light, allocation) = (client.light(), client.light().genesis().accounts);
@@ -27,22 +27,28 @@ pub(super) async fn open(
         let (network, last_valid) = (light.network(), light.last_valid(light.height()));
         let sign = |index| {
             let (funder, keys) =
-                (accounts.signer(index), accounts.signer_of_suite(index, suite).keys());
+                (accounts.signer(index), accounts.signer_of_suite(index, suite).keys().into());
             let (sender, reference) = (AccountId::of(&funder.keys()), Reference(rand::random()));
-            Order::new(sender, reference, last_valid, Action::open(keys, amount))
+            Order::new(sender, reference, last_valid, Action::Open { keys, amount, kind })
                 .sign(&network, &funder)
         };
         let indexes = first..accounts.count.min(first + ACCOUNTS_AT_ONCE);
         let submit = |index| client.submit(sign(index), None);
         for mut pending in indexes.into_par_iter().map(submit).collect::<Vec<_>>() {
             let answer = async { Ok(pending.answer().await) };
-            match (Timeout { timeout }).wait_for("test accounts to open", answer).await? {
-                Answer::Committed(receipt) => match receipt.outcome {
-                    Outcome::Settled | Outcome::Rejected(Reason::AccountExists) => {}
-                    Outcome::Rejected(reason) => bail!("cannot open a test account: {reason}"),
-                },
+            let outcome = match (Timeout { timeout })
+                .wait_for("test accounts to open", answer)
+                .await?
+            {
+                Answer::Committed(receipt) => receipt.outcome,
+                Answer::Logged(proof) => proof.entry.outcome,
                 Answer::Conflict(_) => bail!("cannot open a test account: its reference is taken"),
                 Answer::Refused(error) => return Err(error.into()),
+            };
+            if let Outcome::Rejected(reason) = outcome
+                && reason != Reason::AccountExists
+            {
+                bail!("cannot open a test account: {reason}");
             }
         }
     }

@@ -156,12 +156,15 @@ impl Run {
         let (done_ms, id, (_, to, amount)) =
             (millis(self.start.elapsed()), order.id(), order.effect());
         let mut log = self.monitor.0.log.lock();
+        let ended = |verdict, height| {
+            (if verdict == Verdict::Settled { Fate::Settled } else { Fate::Rejected }, Some(height))
+        };
         let (outcome, height) = match answer {
-            Ok(Answer::Committed(receipt)) => {
-                let settled = receipt.outcome == Verdict::Settled;
-                (if settled { Fate::Settled } else { Fate::Rejected }, Some(receipt.header.height))
+            Ok(Answer::Committed(receipt)) => ended(receipt.outcome, receipt.header.height),
+            Ok(Answer::Logged(proof)) if proof.entry.is_of(order) => {
+                ended(proof.entry.outcome, proof.entry.height)
             }
-            Ok(Answer::Conflict(_)) => {
+            Ok(Answer::Conflict(_) | Answer::Logged(_)) => {
                 log.note_bad(format_args!("another payment holds the fresh reference of {id}"));
                 (Fate::Unanswered, None)
             }

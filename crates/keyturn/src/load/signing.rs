@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use keyturn_chain::{AccountId, Height, Order, Payment, Reference, Transfer};
+use keyturn_chain::{AccountId, AccountKind, Details, Height, Order, Payment, Reference, Transfer};
 use keyturn_client::Light;
 use keyturn_crypto::{Hash, Signer, Suite};
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use tokio::sync::mpsc;
 
 use super::plan::{Planned, Rows};
+use crate::period::now_ms;
 use crate::test_accounts::TestAccounts;
 
 /// Deriving a key costs as much as a signature, so the busiest accounts' keys are kept. A lattice
@@ -43,6 +44,7 @@ struct Holder {
 pub(super) struct Signing {
     accounts: TestAccounts,
     suite: Suite,
+    kind: AccountKind,
     bulk: u64,
     light: Light,
     cache: Vec<Mutex<Option<Arc<Holder>>>>,
@@ -51,14 +53,19 @@ pub(super) struct Signing {
 }
 
 impl Signing {
-    pub fn new(accounts: TestAccounts, suite: Suite, bulk: usize, light: Light) -> Self {
+    pub fn new(
+        accounts: TestAccounts,
+        (suite, kind): (Suite, AccountKind),
+        bulk: usize,
+        light: Light,
+    ) -> Self {
         let cached = match suite {
             Suite::CLASSICAL => CACHED_CLASSICAL_ACCOUNTS,
             _ => CACHED_OTHER_ACCOUNTS,
         };
         let cache = (0..accounts.count.min(cached)).map(|_| Mutex::default()).collect();
         let ids = (0..accounts.count.min(CACHED_IDS)).map(|_| OnceLock::new()).collect();
-        Self { accounts, suite, bulk: bulk as u64, light, cache, ids }
+        Self { accounts, suite, kind, bulk: bulk as u64, light, cache, ids }
     }
 
     /// Derives now what it would keep anyway. Otherwise that takes half of a fast run's time in its
@@ -105,9 +112,12 @@ impl Signing {
     }
 
     fn sign(&self, network: &Hash, rows: &[Planned], last_valid: Height) -> Signed {
+        // Each row is signed once, so its creation time can come from the clock.
+        let created = (self.kind == AccountKind::Dated).then(now_ms);
         // A reference never comes from the seed, so that runs with one seed do not collide.
-        let payment = |Planned { payment, .. }: &Planned| {
-            Payment::new(Reference(rand::random()), self.id(payment.to), payment.amount)
+        let payment = |Planned { payment, .. }: &Planned| Payment {
+            details: Details { created, ..Details::NONE },
+            ..Payment::new(Reference(rand::random()), self.id(payment.to), payment.amount)
         };
         let (sender, payments) = (self.holder(rows[0].payment.from), rows.iter().map(payment));
         let order = Order::bulk(sender.id, last_valid, &payments.collect::<Vec<_>>());
@@ -117,8 +127,12 @@ impl Signing {
 
     fn id(&self, index: u64) -> AccountId {
         // Not through the cache, where a rare receiver would displace a frequent sender.
-        let derive = || AccountId::of(&self.accounts.signer_of_suite(index, self.suite).keys());
+        let derive = || self.id_of(&self.accounts.signer_of_suite(index, self.suite));
         self.ids.get(index as usize).map_or_else(derive, |id| *id.get_or_init(derive))
+    }
+
+    fn id_of(&self, signer: &Signer) -> AccountId {
+        AccountId::of_kind(self.kind, &signer.keys().into())
     }
 
     fn holder(&self, index: u64) -> Arc<Holder> {
@@ -126,7 +140,7 @@ impl Signing {
         let cached = slot.lock().clone().filter(|holder| holder.index == index);
         cached.unwrap_or_else(|| {
             let signer = self.accounts.signer_of_suite(index, self.suite);
-            let holder = Arc::new(Holder { index, id: AccountId::of(&signer.keys()), signer });
+            let holder = Arc::new(Holder { index, id: self.id_of(&signer), signer });
             self.ids.get(index as usize).inspect(|id| _ = id.set(holder.id));
             slot.lock().insert(holder).clone()
         })

@@ -5,5 +5,5 @@ mod options;
 mod results;
 
 pub use notices::{notices, warn_of_frozen};
-pub use options::{Expected, FileOptions};
+pub use options::{DetailOptions, Expected, FileOptions};
 pub use results::{LISTED_ROWS, Results};

@@ -1,11 +1,35 @@
-//! The options of commands that take a list of payments.
+//! The options of commands that pay.
 
-use jiff::ZonedDateTime;
-use keyturn_chain::AccountId;
+use jiff::{Timestamp, ZonedDateTime};
+use keyturn_chain::{AccountId, Details, Memo};
 use keyturn_payments::PaidFiles;
 use keyturn_payments::csv::Reader;
 
 use crate::party::Party;
+
+/// What a single payment says of itself, from protocol version 5.
+#[derive(Debug, clap::Args)]
+pub struct DetailOptions {
+    /// Up to 140 bytes that everyone can read, such as an invoice number. A retry must repeat it
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, requires = "amount")]
+    #[arg(value_parser = |text: &str| Memo::new(text.as_bytes()))]
+    memo: Option<Memo>,
+    /// When a dated account's payment was created, such as 2027-01-06T17:00:00Z. A retry must
+    /// repeat it, or it is another payment
+    #[arg(long, value_name = "TIME", value_parser = millis, requires = "amount")]
+    created: Option<u64>,
+}
+
+fn millis(text: &str) -> Result<u64, &'static str> {
+    let time = text.parse::<Timestamp>().ok().and_then(|it| it.as_millisecond().try_into().ok());
+    time.ok_or("expected a time since 1970 with its zone, such as 2027-01-06T17:00:00Z")
+}
+
+impl DetailOptions {
+    pub fn details(&self) -> Details {
+        Details { created: self.created, memo: self.memo.clone().unwrap_or_default() }
+    }
+}
 
 /// Figures from outside the file. Only these show that a file was cut off at the end of a line.
 #[derive(Debug, clap::Args)]

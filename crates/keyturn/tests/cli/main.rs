@@ -59,4 +59,6 @@ mod verdicts;
 mod version_3;
 #[cfg(feature = "protocol-2")]
 mod version_4;
+#[cfg(feature = "protocol-2")]
+mod version_5;
 mod wallets;

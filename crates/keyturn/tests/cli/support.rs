@@ -34,6 +34,11 @@ pub fn quick(validators: usize) -> Init {
     }
 }
 
+#[cfg(feature = "protocol-2")]
+pub fn at_version(version: u16, init: Init) -> Init {
+    Init { protocol_version: Some(ProtocolVersion(version)), ..init }
+}
+
 /// `init` at the last protocol version that has dead ends, and no record of sent orders.
 pub fn before_version_4(init: Init) -> Init {
     Init { protocol_version: Some(ProtocolVersion::V3.min(ProtocolVersion::newest())), ..init }

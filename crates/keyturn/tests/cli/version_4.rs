@@ -15,8 +15,15 @@ use crate::support::{BINARY, DEADLINE, Sandbox, height, until, wait_blocks};
 const OLD_BUILD: &str = "KEYTURN_RELEASE_0_3";
 const BALANCE: i128 = 1_000_000_000;
 
-fn invoice(wallet: &str, number: u64) -> String {
+pub fn invoice(wallet: &str, number: u64) -> String {
     format!("transfer --from {wallet} --to shop --amount 1 --reference invoice-{number}")
+}
+
+pub fn run_old(sandbox: &Sandbox, words: &str) {
+    let mut command = sandbox.command(&env::var(OLD_BUILD).unwrap_or_else(|_| BINARY.to_owned()));
+    let output = command.env("KEYTURN_NETWORK", "net/network.json").args(words.split(' '));
+    let output = output.output().unwrap();
+    assert!(output.status.success(), "{words}: {output:?}");
 }
 
 #[test]
@@ -27,13 +34,7 @@ fn an_upgrade_with_kills_at_the_activation_loses_and_doubles_nothing() {
 /// Says whether the kills came in time. A busy machine can miss two blocks.
 fn checked_upgrade() -> bool {
     let sandbox = Sandbox::new();
-    let old_build = env::var(OLD_BUILD).unwrap_or_else(|_| BINARY.to_owned());
-    let old = |words: &str| {
-        let mut command = sandbox.command(&old_build);
-        let output = command.env("KEYTURN_NETWORK", "net/network.json").args(words.split(' '));
-        let output = output.output().unwrap();
-        assert!(output.status.success(), "{words}: {output:?}");
-    };
+    let old = |words: &str| run_old(&sandbox, words);
     old(
         "localnet up --dir net --protocol-version 3 --accounts 101 --block-ms 100 --window-blocks 100",
     );
@@ -46,22 +47,7 @@ fn checked_upgrade() -> bool {
     old(&invoice("bank", 1));
 
     let net = Localnet::open(&sandbox.path("net")).unwrap().with_binary(BINARY);
-    let plan = Plan::Rate { rate: 200.0, seconds: 3600.0, seed: 4 };
-    let mut load = Load::new(&net.network_file(), plan).unwrap();
-    (load.patience, load.keep_rows, load.accounts.count) = (DEADLINE, true, 100);
-    let (monitor, is_over) = (Monitor::default(), AtomicBool::new(false));
-    let (was_in_time, outcome, invoices) = thread::scope(|scope| {
-        let load = scope.spawn(|| block_on(load.run(&monitor)).unwrap());
-        let bank = scope.spawn(|| {
-            let numbers = (2..).take_while(|_| !is_over.load(Ordering::Relaxed));
-            let pay = |&n: &u64| until("it is paid", || sandbox.run(&invoice("bank", n)).0 == 0);
-            numbers.inspect(pay).last().unwrap() + 1
-        });
-        let upgrade = scope.spawn(|| upgrade(&sandbox, &net)).join();
-        monitor.stop();
-        is_over.store(true, Ordering::Relaxed);
-        (upgrade.unwrap(), load.join().unwrap(), bank.join().unwrap())
-    });
+    let (was_in_time, outcome, invoices) = upgrade_under_load(&sandbox, &net, 4);
 
     wait_blocks(&net, 0, 105);
     let since = height(&net, 0);
@@ -70,19 +56,42 @@ fn checked_upgrade() -> bool {
     }
     assert_eq!(sandbox.ok("account show shop")["balance"], (100_000 + invoices).to_string());
     assert_each_row_settled_once(&sandbox, &outcome);
-    let transfers = outcome.summary.offered + invoices + 2;
+    assert_audits_count(&sandbox, &net, outcome.summary.offered + invoices + 2);
+    eprintln!("{invoices} invoices, and {:?}", outcome.summary);
+    was_in_time
+}
+
+pub fn assert_audits_count(sandbox: &Sandbox, net: &Localnet, transfers: u64) {
     for index in net.all() {
-        let audit = format!("audit --genesis net/genesis.json --node {}", api(&net, index));
+        let audit = format!("audit --genesis net/genesis.json --node {}", api(net, index));
         assert_eq!(
             sandbox.ok(&format!("{audit} --depth transfers"))["transfers_checked"],
             transfers
         );
     }
-    eprintln!("{invoices} invoices, and {:?}", outcome.summary);
-    was_in_time
 }
 
-fn upgrade(sandbox: &Sandbox, net: &Localnet) -> bool {
+/// Returns whether the kills came in time, what the load saw, and how many invoices `bank` has paid.
+pub fn upgrade_under_load(sandbox: &Sandbox, net: &Localnet, version: u16) -> (bool, Outcome, u64) {
+    let plan = Plan::Rate { rate: 200.0, seconds: 3600.0, seed: 4 };
+    let mut load = Load::new(&net.network_file(), plan).unwrap();
+    (load.patience, load.keep_rows, load.accounts.count) = (DEADLINE, true, 100);
+    let (monitor, is_over) = (Monitor::default(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let load = scope.spawn(|| block_on(load.run(&monitor)).unwrap());
+        let bank = scope.spawn(|| {
+            let numbers = (2..).take_while(|_| !is_over.load(Ordering::Relaxed));
+            let pay = |&n: &u64| until("it is paid", || sandbox.run(&invoice("bank", n)).0 == 0);
+            numbers.inspect(pay).last().unwrap() + 1
+        });
+        let upgrade = scope.spawn(|| upgrade(sandbox, net, version)).join();
+        monitor.stop();
+        is_over.store(true, Ordering::Relaxed);
+        (upgrade.unwrap(), load.join().unwrap(), bank.join().unwrap())
+    })
+}
+
+fn upgrade(sandbox: &Sandbox, net: &Localnet, version: u16) -> bool {
     let come_back = |indexes: &[usize]| {
         net.start(indexes).unwrap();
         block_on(net.wait_until_voting(indexes)).unwrap();
@@ -92,7 +101,7 @@ fn upgrade(sandbox: &Sandbox, net: &Localnet) -> bool {
         net.stop(&[index]).unwrap();
         come_back(&[index]);
     }
-    pass(sandbox, 0..4, "--protocol-version 4");
+    pass(sandbox, 0..4, &format!("--protocol-version {version}"));
     let mut activation = None;
     until("the activation is two blocks away", || {
         let schedule = get(net, 0, "/v1/schedule");
@@ -101,20 +110,20 @@ fn upgrade(sandbox: &Sandbox, net: &Localnet) -> bool {
     });
     let activation = activation.unwrap();
     net.kill(&[2, 3]).unwrap();
-    let is_in_force = get(net, 0, "/v1/schedule")["version"] == 4;
+    let is_in_force = get(net, 0, "/v1/schedule")["version"] == version;
     assert!(!is_in_force || height(net, 0) + 1 >= activation, "it came early");
     let was_in_time = height(net, 0) < activation;
     eprintln!("half are killed at {}, for the activation at {activation}", height(net, 0));
     come_back(&[2]);
-    until("version 4 is in force", || height(net, 0) >= activation);
+    until("the version is in force", || height(net, 0) >= activation);
     net.kill(&[0, 1, 2]).unwrap();
     come_back(&net.all());
     wait_blocks(net, 3, 30);
-    assert_eq!(get(net, 3, "/v1/schedule")["version"], 4);
+    assert_eq!(get(net, 3, "/v1/schedule")["version"], version);
     was_in_time
 }
 
-fn assert_each_row_settled_once(sandbox: &Sandbox, outcome: &Outcome) {
+pub fn assert_each_row_settled_once(sandbox: &Sandbox, outcome: &Outcome) {
     let Outcome { summary, rows, warning, .. } = outcome;
     let counts = (summary.settled, summary.bad_receipts);
     assert_eq!(counts, (summary.offered, 0), "{summary:?}, {warning:?}");

@@ -4,10 +4,11 @@
 use std::collections::HashMap;
 use std::fmt::Display;
 
-use keyturn_chain::{Height, Order, Reference, Trust};
-use keyturn_client::{History, Light, Search, Signed, Wallet, require_unreplaced};
+use keyturn_chain::{Account, Genesis, Height, Order, Reference, Trust};
+use keyturn_client::{History, Light, ProvedState, Search, Signed, Wallet, require_unreplaced};
+use keyturn_crypto::{ProtocolVersion, Rule};
 
-use super::document::Document;
+use super::document::{Document, Form};
 use crate::{Error, Payroll, Result, spellings};
 
 /// Why a draft may be signed. Only the checks of this module make one.
@@ -18,7 +19,7 @@ pub struct Cleared(Ground);
 enum Ground {
     /// The chain proves that it is live for this many seconds more, and unpaid.
     Chain(u64),
-    /// Its own history proves that it is unpaid.
+    /// It repeats no payment that the chain would make again.
     History,
     NoPayments,
 }
@@ -26,11 +27,11 @@ enum Ground {
 pub struct Check<'a> {
     pub document: &'a Document,
     pub payroll: &'a Payroll,
-    pub window: u64,
+    pub genesis: &'a Genesis,
     /// What the signer's wallet has signed for the sender. A test account has no wallet.
     pub signed: Option<&'a Signed>,
-    /// The signer's wallet, if it is the sender's own.
-    pub own: Option<&'a Wallet>,
+    /// The signer's wallet, which may be that of one of the sender's holders.
+    pub wallet: Option<&'a Wallet>,
 }
 
 impl Cleared {
@@ -46,38 +47,50 @@ impl Cleared {
 impl Check<'_> {
     /// Has the chain prove that the draft is live and unpaid.
     pub async fn online(&self, light: &Light) -> Result<Cleared> {
-        let search = &self.own.map_or_else(Search::default, |it| it.search(Height::GENESIS));
+        let own = self.wallet.filter(|wallet| wallet.id == self.document.sender);
+        let search = &own.map_or_else(Search::default, |it| it.search(Height::GENESIS));
         let (document, payroll) = (self.document, self.payroll);
-        document.require_safe_life(self.window)?;
+        document.require_safe_life(self.genesis.window_blocks)?;
         light.recall_record(document.sender, search);
-        let height = self.require_live(light).await?;
+        let (account, height) = self.require_live(light).await?;
+        let (frozen, mut is_unpaid) = (light.has_log_at(height).then(|| account.sent().hash), true);
         if let Some(keys) = document.new_keys() {
             require_unreplaced(light, keys).await?;
         }
-        if !payroll.rows.is_empty() && !document.is_fresh(payroll) {
+        if document.is_fresh(payroll, frozen) {
+            // Under version 5 a draft stays live once it is paid.
+            is_unpaid = frozen.is_none();
+        } else if self.pays() {
             match payroll.earlier_attempts(light, document.sender, search).await {
-                Ok((earlier, _)) => self.refuse_used(earlier.iter().position(Option::is_some))?,
+                Ok(earlier) => {
+                    self.refuse_used(earlier.paid.iter().position(Option::is_some))?;
+                    is_unpaid = earlier.is_whole;
+                }
                 Err(error) if error.is_pruned() && document.has_own_history() => {
                     self.search_history()?;
                 }
                 Err(error) => return Err(Error::of_search(error)),
             }
         }
-        if let Some(signed) = self.signed_alone() {
+        if let Some(signed) = self.signed_alone().filter(|_| frozen.is_none()) {
             light.require_none_dormant(signed, self.references().into_keys()).await?;
         }
         let blocks = document.last_valid.since(height);
-        Ok(Cleared(Ground::Chain(light.block_time().mul_f64(blocks as f64).as_secs())))
+        let seconds = light.block_time().mul_f64(blocks as f64).as_secs();
+        Ok(Cleared(if is_unpaid { Ground::Chain(seconds) } else { Ground::History }))
     }
 
     /// Has the draft itself prove that it is unpaid.
     pub fn offline(&self, trust: &mut Trust) -> Result<Cleared> {
-        let Self { document, payroll, window, .. } = *self;
+        let (Self { document, payroll, .. }, window) = (self, self.genesis.window_blocks);
         document.require_safe_life(window)?;
-        if payroll.rows.is_empty() {
+        if !self.pays() {
             return Ok(Cleared(Ground::NoPayments));
         }
-        let earliest = if document.has_own_history() || document.is_fresh(payroll) {
+        if document.format == Form::Version5 {
+            return self.search_before_log(trust).map(|()| Cleared(Ground::History));
+        }
+        let earliest = if document.has_own_history() || document.is_fresh(payroll, None) {
             document.last_valid.back(Order::LONG_WINDOWS * window)
         } else {
             self.end_of_history(trust)?
@@ -86,6 +99,61 @@ impl Check<'_> {
         // The history shows what has taken effect. A short signature may still be waiting to.
         self.refuse_signed_above(earliest)?;
         Ok(Cleared(Ground::History))
+    }
+
+    fn pays(&self) -> bool {
+        !self.payroll.rows.is_empty() && !self.document.cancel
+    }
+
+    /// Fails unless the references were unused before version 5. The chain refuses any other repeat.
+    fn search_before_log(&self, trust: &mut Trust) -> Result<()> {
+        let Self { document, payroll, genesis, .. } = self;
+        if genesis.version.has(Rule::LastingReferences) {
+            return Ok(());
+        }
+        let Some(proof) = document.proof.as_ref().filter(|proof| proof.0.has_log()) else {
+            let cause =
+                "it does not prove the sender's state under version 5. Name nodes that check it";
+            return Err(Error::Unchecked(cause.into()));
+        };
+        let frozen = self.proved_sender(&proof.0, trust)?.0.sent();
+        if frozen.count == 0 || document.is_fresh(payroll, Some(frozen.hash)) {
+            return Ok(());
+        }
+        let list = self.wallet.map(|wallet| wallet.earlier_orders(frozen.hash)).transpose()?;
+        let Some(list) = list.flatten() else {
+            let cause = "this wallet lacks the list of the account's references from before version 5. \
+                         Name nodes that check the draft, or copy earlier/ from a wallet of the \
+                         account that has drafted or paid since";
+            return Err(Error::Unchecked(cause.into()));
+        };
+        let places = self.references();
+        self.refuse_used(list.used(places.keys().copied())?.iter().map(|it| places[it]).min())?;
+        match genesis.version < ProtocolVersion::V3 {
+            true => self.refuse_columns(list.all()?.into_iter()),
+            false => Ok(()),
+        }
+    }
+
+    fn proved_sender<'p>(
+        &self,
+        proof: &'p ProvedState,
+        trust: &mut Trust,
+    ) -> Result<(&'p Account, Height)> {
+        let (account, height) = proof.verify(trust).map_err(|error| {
+            let remedy = match self.document.format {
+                Form::Early => "Give the drafter's --checkpoint, or draft it with --valid-hours",
+                Form::Version5 => "Give the drafter's --checkpoint",
+            };
+            self.to_draft_anew(
+                Error::Unchecked,
+                format_args!("its history is not proved: {error}. {remedy}"),
+            )
+        })?;
+        if account.posting.account != self.document.sender {
+            return Err(Error::bad_input("the file was changed: its history is not the sender's"));
+        }
+        Ok((account, height))
     }
 
     /// The proved height of a short draft's history. A payment that is made after it holds its
@@ -99,17 +167,11 @@ impl Check<'_> {
                          check it, or draft it anew through nodes that keep all bodies";
             return Err(self.to_draft_anew(Error::Unchecked, cause));
         };
-        let (account, height) = proof.0.verify(trust).map_err(|error| {
-            let remedy = "Give the drafter's --checkpoint, or draft it with --valid-hours";
-            self.to_draft_anew(
-                Error::Unchecked,
-                format_args!("its history is not proved: {error}. {remedy}"),
-            )
-        })?;
-        if (account.posting.account, account.sent().hash) != (document.sender, history.0.hash()) {
+        let (account, height) = self.proved_sender(&proof.0, trust)?;
+        if account.sent().hash != history.0.hash() {
             return Err(Error::bad_input("the file was changed: its history is not the sender's"));
         }
-        if document.last_valid > height + self.window {
+        if document.last_valid > height + self.genesis.window_blocks {
             let cause = format!("its history ends at height {height}, which is too early for it");
             return Err(self.to_draft_anew(Error::Unchecked, cause));
         }
@@ -124,14 +186,22 @@ impl Check<'_> {
         signed.add(references, Height::GENESIS).map(drop).map_err(Error::bad_input)
     }
 
-    /// Returns a proved height at which the draft can take effect.
-    async fn require_live(&self, light: &Light) -> Result<Height> {
+    /// Returns the sender, proved at a height at which the draft can take effect.
+    async fn require_live(&self, light: &Light) -> Result<(Account, Height)> {
         let document @ &Document { after, last_valid, .. } = self.document;
         let (mut account, mut height) = light.account(document.sender).await?;
         if height < document.unpaid_through {
             // The drafter's node may be a moment ahead of these.
             tokio::time::sleep(2 * light.block_time()).await;
             (account, height) = light.account(document.sender).await?;
+        }
+        if light.has_log() && after.is_some() {
+            let cause = "it is void or paid, since it is from before protocol version 5";
+            return Err(self.to_draft_anew(Error::Voided, cause));
+        } else if !light.has_log() && document.format == Form::Version5 {
+            // It would wake with that version, after payments that this check cannot see.
+            let cause = "it needs protocol version 5, which is not in force";
+            return Err(Error::Refused(cause.into()));
         }
         // A hash that is still to come could follow another draft of the same payments.
         if let Some(start) = document.start().filter(|it| it.hash != account.sent().hash) {
@@ -154,12 +224,12 @@ impl Check<'_> {
             let cause = format!("it was valid through height {last_valid}, and may have been paid");
             return Err(self.to_draft_anew(Error::Expired, cause));
         }
-        let windows = if after.is_some() { Order::LONG_WINDOWS } else { 1 };
-        if last_valid > height + windows * self.window {
+        let windows = if document.is_long() { Order::LONG_WINDOWS } else { 1 };
+        if last_valid > height + windows * self.genesis.window_blocks {
             let cause = "it is dated so far ahead that it would lie dormant, and wake later";
             return Err(Error::bad_input(cause));
         }
-        Ok(height)
+        Ok((account, height))
     }
 
     /// The history must be known to be whole. [`Document::read`] sees to that for a long draft.
@@ -167,8 +237,12 @@ impl Check<'_> {
         let places = self.references();
         let used = self.document.history.iter().flat_map(|it| History::references(&it.0));
         self.refuse_used(used.filter_map(|reference| places.get(&reference).copied()).min())?;
-        let early = self.document.history.iter().flat_map(|it| it.0.early_references()).collect();
-        self.refuse_used(spellings::used_by(&self.payroll.rows, &early).first().map(|it| it.1))
+        self.refuse_columns(self.document.history.iter().flat_map(|it| it.0.early_references()))
+    }
+
+    fn refuse_columns(&self, early: impl Iterator<Item = Reference>) -> Result<()> {
+        let used = spellings::used_by(&self.payroll.rows, &early.collect());
+        self.refuse_used(used.first().map(|it| it.1))
     }
 
     fn refuse_used(&self, place: Option<usize>) -> Result<()> {

@@ -7,9 +7,10 @@ use std::path::Path;
 use keyturn_api::Encoded;
 use keyturn_chain::control::GrantPath;
 use keyturn_chain::{
-    AccountId, Action, Amount, Format, Height, Order, Reference, Rekeying, Transfer,
+    AccountId, Action, Amount, Details, Height, Life, Memo, Order, Reference, Rejection, Rekeying,
+    Transfer,
 };
-use keyturn_client::{History, Payment, Point, ProvedState, ReferenceText};
+use keyturn_client::{History, Light, Payment, Point, ProvedState, ReferenceText};
 use keyturn_crypto::{Hash, Keyring, Owner, Signatures};
 use keyturn_files::files;
 use rayon::prelude::*;
@@ -19,10 +20,36 @@ use super::check::Cleared;
 use super::holders::{Approvals, Signing, signed};
 use crate::{Error, Expected, Payroll, Result, Row};
 
+/// The file's `format`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u16", into = "u16")]
+pub enum Form {
+    /// Its orders are short, or follow its `after`.
+    Early = 1,
+    /// Its orders are long in the way of protocol version 5, so they count only where the chain
+    /// refuses a repeat.
+    Version5 = 2,
+}
+
+impl From<Form> for u16 {
+    fn from(form: Form) -> Self {
+        form as Self
+    }
+}
+
+impl TryFrom<u16> for Form {
+    type Error = Rejection;
+
+    fn try_from(number: u16) -> Result<Self, Rejection> {
+        let form = [Self::Early, Self::Version5].into_iter().find(|&it| it as u16 == number);
+        form.ok_or(Rejection::UnknownFormat(number))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "kind", rename = "keyturn-payments")]
 pub struct Document {
-    pub format: Format,
+    pub format: Form,
     /// The genesis hash.
     pub network: Hash,
     pub sender: AccountId,
@@ -32,11 +59,14 @@ pub struct Document {
     /// By the drafter's word, none of the payments had an outcome up to this height.
     pub unpaid_through: Height,
     pub last_valid: Height,
-    /// Makes the orders long: the hash of the sender's sent record when this was drafted.
+    /// Makes the orders long under version 4: the hash of the sender's sent record at the drafting.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after: Option<Hash>,
     /// The most payments under one signature.
     pub bulk_size: usize,
+    /// Whether it withdraws its payments, and makes none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cancel: bool,
     pub payments: Vec<Line>,
     /// A change of the sender's keys, in place of payments.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -55,7 +85,7 @@ pub struct Document {
     /// All that the account had sent before `after` or `proof`, for a signer with no network.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<Encoded<History>>,
-    /// The state that `history` leads to, if the orders are short.
+    /// The sender's state at the drafting, unless it has an `after`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Encoded<ProvedState>>,
 }
@@ -75,13 +105,17 @@ pub struct Claim {
     pub grant: Encoded<GrantPath>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Line {
     /// Its line in the file of payments.
     pub line: u64,
     pub to: AccountId,
     pub amount: Amount,
     pub reference: String,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub memo: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub created_ms: Option<u64>,
 }
 
 fn is_genesis(height: &Height) -> bool {
@@ -89,12 +123,39 @@ fn is_genesis(height: &Height) -> bool {
 }
 
 impl Line {
-    pub fn of(Row { line, reference, to, amount, .. }: &Row) -> Self {
-        Self { line: *line, to: *to, amount: *amount, reference: reference.as_given().to_owned() }
+    /// It fails for a memo that is no text, since its signers could not read that.
+    pub fn of(row: &Row, details: &Details) -> Result<Self> {
+        let (&Row { line, to, amount, .. }, reference) = (row, row.reference.as_given().to_owned());
+        let memo = str::from_utf8(details.memo.as_bytes());
+        let memo = memo.map_err(|_| Error::bad_input("a draft's memo must be text"))?.to_owned();
+        Ok(Self { line, to, amount, reference, memo, created_ms: details.created })
     }
 }
 
 impl Document {
+    /// One that orders nothing yet, and is short.
+    pub(super) fn empty(light: &Light, sender: AccountId, keys: Owner, height: Height) -> Self {
+        Self {
+            format: Form::Early,
+            network: light.network(),
+            sender,
+            since: Height::GENESIS,
+            unpaid_through: height,
+            last_valid: light.last_valid(height),
+            after: None,
+            bulk_size: light.bulk_size(),
+            cancel: false,
+            payments: Vec::new(),
+            rekey: None,
+            claim: None,
+            approvals: Approvals::default(),
+            keys,
+            signatures: Vec::new(),
+            history: None,
+            proof: None,
+        }
+    }
+
     /// The document, and its payments.
     pub fn read(path: &Path) -> Result<(Self, Payroll)> {
         let document: Self = files::read_json(path, "a file from `payment draft`")?;
@@ -115,14 +176,28 @@ impl Document {
         {
             return Err(bad("the file was changed: its history does not lead to its `after`"));
         }
+        let has_details = |line: &Line| line.created_ms.is_some() || !line.memo.is_empty();
+        let is_mixed = match document.format {
+            Form::Early => document.cancel || document.payments.iter().any(has_details),
+            Form::Version5 => document.after.is_some(),
+        };
+        if is_mixed || (document.cancel && document.new_keys().is_some()) {
+            return Err(bad("the file was changed: it has fields that do not go together"));
+        }
         let (mut payroll, mut seen) = (Payroll::default(), HashSet::new());
-        for &Line { line, to, amount, ref reference } in &document.payments {
+        for &Line { line, to, amount, ref reference, ref memo, created_ms: created } in
+            &document.payments
+        {
             let text: ReferenceText = reference.parse().map_err(bad)?;
             let row = Row { line, padded: text.padded(), reference: text, to, amount };
             if !seen.insert(row.reference.reference()) {
                 return Err(bad(&format!("two payments have the reference {reference:?}")));
             }
-            payroll.push(row);
+            let memo = Memo::new(memo.as_bytes()).map_err(|error| bad(&error.to_string()))?;
+            match document.cancel {
+                true => payroll.push_cancel(row, created),
+                false => payroll.push_with(row, Details { created, memo }),
+            }
         }
         Ok((document, payroll))
     }
@@ -132,22 +207,30 @@ impl Document {
         let change = self.change_of_keys()?;
         let payments = payroll.payments.iter().chain(&change);
         let orders = Payment::orders(payments, self.sender, self.last_valid, self.bulk_size);
-        Ok(match self.after {
-            Some(sent) => Order::in_a_row(sent, orders).collect(),
-            None => orders,
+        Ok(match (self.format, self.after) {
+            (Form::Version5, _) => {
+                orders.into_iter().map(|it| Order { life: Life::Long, ..it }).collect()
+            }
+            (Form::Early, Some(sent)) => Order::in_a_row(sent, orders).collect(),
+            (Form::Early, None) => orders,
         })
+    }
+
+    /// Whether its orders may live for more than a window.
+    pub fn is_long(&self) -> bool {
+        self.format == Form::Version5 || self.after.is_some()
     }
 
     pub fn change_of_keys(&self) -> Result<Option<Payment>> {
         if let Some(Claim { reference, grant }) = &self.claim {
             let action = Action::Claim { keys: self.keys.clone(), grant: grant.0.clone() };
-            return Ok(Some(Payment { reference: *reference, action }));
+            return Ok(Some(Payment::new(*reference, action)));
         }
         let Some(Rekey { reference, keys, proofs }) = &self.rekey else { return Ok(None) };
         let statements = &[Rekeying { account: self.sender, reference: *reference, keys }];
         let proof = Signing { owner: keys, network: self.network, statements }.join(proofs)?;
         let action = Action::Rekey { keys: keys.clone(), proof: proof[0].clone() };
-        Ok(Some(Payment { reference: *reference, action }))
+        Ok(Some(Payment::new(*reference, action)))
     }
 
     /// What its first order follows, if that is long.
@@ -160,9 +243,11 @@ impl Document {
         self.after.is_some() && self.history.is_some()
     }
 
-    /// Whether it is one payment, under a reference that the account cannot have used.
-    pub fn is_fresh(&self, payroll: &Payroll) -> bool {
-        matches!((&payroll.payments[..], self.after), ([only], Some(after)) if History::is_fresh(only.reference, after))
+    /// Whether it is one payment, under a reference that the account cannot have used before its
+    /// `after`, or else before version 5 left it the hash `frozen`.
+    pub fn is_fresh(&self, payroll: &Payroll, frozen: Option<Hash>) -> bool {
+        let [only] = &payroll.payments[..] else { return false };
+        self.after.or(frozen).is_some_and(|hash| History::is_fresh(only.reference, hash))
     }
 
     /// A change of keys moves all the money, whatever figures are expected.
@@ -254,12 +339,12 @@ impl Document {
 
     /// Fails if its orders could outlive the hold on their references, which lasts for `window`.
     pub(super) fn require_safe_life(&self, window: u64) -> Result<()> {
-        if self.after.is_none() && self.keys.sole().is_none() {
+        if !self.is_long() && self.keys.sole().is_none() {
             // Its drafter could date it so that it wakes after the payment was made another way.
             let cause = "a draft of a joint account must be long, and this one has no `after`";
             return Err(Error::bad_input(cause));
         }
-        if self.after.is_none() && self.last_valid > self.unpaid_through + window {
+        if !self.is_long() && self.last_valid > self.unpaid_through + window {
             let cause =
                 "they would be valid for longer than a reference is held, and could be paid twice";
             return Err(Error::bad_input(cause));

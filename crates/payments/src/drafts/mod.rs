@@ -2,13 +2,15 @@
 //!
 //! A [`Request`] makes a [`Document`]. Each signer runs a [`Check`] and signs it, and anyone submits it.
 
+mod cancel;
 mod check;
 mod document;
 mod holders;
 mod request;
 mod submit;
 
+pub use cancel::Withdrawal;
 pub use check::{Check, Cleared};
-pub use document::{Claim, Document, Line, Rekey};
+pub use document::{Claim, Document, Form, Line, Rekey};
 pub use holders::Approvals;
 pub use request::{Drafted, NewKeys, Request};

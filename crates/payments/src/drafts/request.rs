@@ -2,11 +2,11 @@
 
 use keyturn_api::Encoded;
 use keyturn_chain::control::{GrantPath, Grants, Holder};
-use keyturn_chain::{Account, AccountId, Format, Height, Order, Reference};
+use keyturn_chain::{Account, AccountId, Order, Reference};
 use keyturn_client::{History, Light, Search};
 use keyturn_crypto::{Owner, Rule};
 
-use super::document::{Claim, Document, Line, Rekey};
+use super::document::{Claim, Document, Form, Line, Rekey};
 use super::holders::Approvals;
 use crate::{
     Error, Forecast, Notify, PaidFiles, Payroll, Purpose, Result, is_frozen, may_be_frozen,
@@ -56,8 +56,9 @@ impl Request<'_> {
             return Err(obstacle);
         }
         let (earlier, account) = (forecast.ended(), &forecast.account);
-        let open = payroll.rows.iter().zip(&forecast.earlier).filter(|(_, paid)| paid.is_none());
-        let mut payments: Vec<_> = open.map(|(row, _)| Line::of(row)).collect();
+        let open = (0..payroll.rows.len()).filter(|&place| forecast.earlier[place].is_none());
+        let line = |place: usize| Line::of(&payroll.rows[place], &payroll.payments[place].details);
+        let mut payments = open.map(line).collect::<Result<Vec<_>>>()?;
         let (mut keys, mut rekey, mut claim) = (account.keys.clone(), None, None);
         if let Some(new) = self.new_keys(light, account).await? {
             let reference = Reference(rand::random());
@@ -67,16 +68,22 @@ impl Request<'_> {
             }
         }
         let long_blocks = self.long_blocks(light, &keys, is_named)?;
-        let after = long_blocks.map(|_| account.sent().hash);
+        let (sent, is_logged) = (account.sent().hash, light.has_log_at(forecast.height.next()));
+        let after = (long_blocks.is_some() && !is_logged).then_some(sent);
         let (unpaid_through, last_valid) = match long_blocks {
             Some(blocks) => (forecast.height, forecast.height + blocks),
             None => (forecast.through, light.last_valid(forecast.through)),
         };
         let (mut history, mut proof, mut needs_nodes) = (None, None, false);
-        match (after, &mut payments[..]) {
+        if let ([only], false, Some(_)) = (&mut payments[..], is_named, long_blocks) {
+            only.reference = History::fresh_reference(sent).to_string();
+        }
+        match (after, &payments[..]) {
             (_, []) => {}
-            (Some(after), [only]) if !is_named => {
-                only.reference = History::fresh_reference(after).to_string();
+            (Some(_), [_]) if !is_named => {}
+            _ if is_logged => {
+                proof = light.proved_state(sender).await?;
+                needs_nodes = proof.is_none();
             }
             _ => {
                 (history, proof) = match after {
@@ -87,22 +94,15 @@ impl Request<'_> {
             }
         }
         let document = Document {
-            format: Format,
-            network: light.network(),
-            sender,
-            since: Height::GENESIS,
-            unpaid_through,
+            format: if is_logged { Form::Version5 } else { Form::Early },
             last_valid,
             after,
-            bulk_size: light.bulk_size(),
             payments,
             rekey,
             claim,
-            approvals: Approvals::default(),
-            keys,
-            signatures: Vec::new(),
             history: history.map(Encoded),
             proof: proof.map(Encoded),
+            ..Document::empty(light, sender, keys, unpaid_through)
         };
         self.files.inspect(|files| files.keep(light, payroll, notify));
         Ok(Drafted { document, earlier, needs_nodes })
@@ -154,12 +154,16 @@ impl Request<'_> {
         };
         require(light, Rule::LongOrders, "--valid-hours")?;
         let blocks = (f64::from(hours) * 3600.0 / light.block_time().as_secs_f64()) as u64;
-        // One window is left, so that a node that lags a little accepts them too.
-        Ok(Some(blocks.min((Order::LONG_WINDOWS - 1) * light.genesis().window_blocks)))
+        Ok(Some(blocks.min(longest_life(light))))
     }
 }
 
-fn require(light: &Light, rule: Rule, what: &str) -> Result<()> {
+/// In blocks. One window is left, so that a node that lags a little accepts the orders too.
+pub(super) fn longest_life(light: &Light) -> u64 {
+    (Order::LONG_WINDOWS - 1) * light.genesis().window_blocks
+}
+
+pub(super) fn require(light: &Light, rule: Rule, what: &str) -> Result<()> {
     let cause = format!("{what} needs protocol version {}, which is not in force", rule.since());
     if light.version().has(rule) { Ok(()) } else { Err(Error::Refused(cause)) }
 }

@@ -129,12 +129,11 @@ impl PaidFiles {
         suspects: Vec<Suspect>,
         search: &Search,
     ) -> Result<BTreeMap<usize, Reference>> {
-        let list = Vec::from_iter(suspects.iter().map(|Suspect { item, .. }| Payment {
-            reference: item.reference,
-            action: Action::Pay { receiver: item.to, amount: item.amount },
+        let list = Vec::from_iter(suspects.iter().map(|Suspect { item, .. }| {
+            Payment::new(item.reference, Action::Pay { receiver: item.to, amount: item.amount })
         }));
         let payments = Payments { list: &list, former: &[], search: Some(search) };
-        let (outcomes, _) = light.earlier_attempts(self.sender, payments).await?;
+        let outcomes = light.attempts_before_signing(self.sender, payments).await?.paid;
         let may_be_paid = |(suspect, paid): &(Suspect, Option<Paid>)| match paid {
             Some(Paid::Before(record)) => record.outcome == Outcome::Settled,
             Some(_) => false,

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use keyturn_chain::{AccountId, Transfer};
+use keyturn_chain::{AccountId, AccountKind, Transfer};
 use keyturn_client::{AccountFile, Wallet};
 use keyturn_crypto::{Joint, Owner};
 use serde_json::json;
@@ -25,7 +25,7 @@ impl Holders {
         self.threshold.is_some()
     }
 
-    pub fn create(self, directory: &Path) -> Result<Report> {
+    pub fn create(self, directory: &Path, kind: AccountKind) -> Result<Report> {
         let keys = |path: &PathBuf| {
             let nested =
                 || format!("{} has several holders itself, and cannot be one", path.display());
@@ -48,7 +48,7 @@ impl Holders {
                 "warning: post-quantum keys allow a threshold of at most 7, so it will have to fall",
             );
         }
-        let wallet = Wallet::create_with(directory, || anyhow::Ok(owner.clone()))?;
+        let wallet = Wallet::create_with(directory, kind, || anyhow::Ok(owner.clone()))?;
         let (id, file, suite) = (wallet.id, wallet.account_file(), owner.suite());
         let text = format!(
             "account {id}, held by {}\nEach holder signs with its own wallet's first keys\nA funded \

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use keyturn_chain::control::Holder;
-use keyturn_chain::{AccountId, Action, Amount, Entry, Order, Outcome, Reference, Rekeying};
+use keyturn_chain::{AccountId, Action, Amount, Entry, Height, Outcome, Reference, Rekeying};
 use keyturn_client::{
     AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, RESTART, Record, Wallet,
 };
@@ -89,13 +89,8 @@ impl Rekey {
             let (reference, keys) = (Reference(rand::random()), new.keys().into());
             let rekeying = Rekeying { account, reference, keys: &keys };
             let proof = signed(|| new.sign(&light.network(), &rekeying))?;
-            send(
-                &light,
-                &wallet,
-                &old,
-                Payment { reference, action: Action::Rekey { keys, proof } },
-            )
-            .await
+            send(&light, &wallet, &old, Payment::new(reference, Action::Rekey { keys, proof }))
+                .await
         })
     }
 }
@@ -146,10 +141,10 @@ impl Claim {
         let (grant, path) = grants::find(&list, Holder::Account(wallet.id))?;
         let signer =
             grants::signer_of(&store(&self.wallet)?.keyring().code(BAD_INPUT)?, grant.new)?;
-        let claim = Payment {
-            reference: Reference(rand::random()),
-            action: Action::Claim { keys: signer.keys().into(), grant: path },
-        };
+        let claim = Payment::new(
+            Reference(rand::random()),
+            Action::Claim { keys: signer.keys().into(), grant: path },
+        );
         self.source.run("a receipt", async |light| {
             if light.account(wallet.id).await?.0.keys == signer.keys() {
                 return Ok(unchanged(wallet.id));
@@ -191,8 +186,8 @@ async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) 
     let payments = Payments { list: std::slice::from_ref(&change), former: &[], search: None };
     let send = async {
         loop {
-            let (Payment { reference, action }, height) = (change.clone(), light.height());
-            let order = Order::new(wallet.id, reference, light.last_valid(height), action);
+            let height = light.height();
+            let order = change.order(wallet.id, light.last_valid(height));
             let transfer = signed(|| order.sign(&light.network(), signer))?;
             match client
                 .pay_signed_from(Some(wallet), vec![transfer], payments, |_, _| ())
@@ -200,7 +195,7 @@ async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) 
                 .remove(0)
             {
                 Paid::Refused(Error::Expired { .. }) if light.tip().await?.height > height => {}
-                paid => return report_change_of_keys(light, wallet.id, &change.action, paid).await,
+                paid => return report_change_of_keys(light, wallet.id, &change, paid).await,
             }
         }
     };
@@ -213,10 +208,11 @@ async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) 
 pub async fn report_change_of_keys(
     light: &Light,
     sender: AccountId,
-    change: &Action,
+    change: &Payment,
     paid: Paid,
 ) -> Result<Report> {
-    if let (Action::Rekey { keys, .. }, Paid::Now(record) | Paid::Before(record)) = (change, &paid)
+    if let (Action::Rekey { keys, .. }, Paid::Now(record) | Paid::Before(record)) =
+        (&change.action, &paid)
         && record.outcome == Outcome::Settled
         && keys_after(light, sender, record).await? != *keys
         && (matches!(paid, Paid::Now(_)) || !has_outlasted_its_block(light, sender, record).await)
@@ -225,7 +221,7 @@ pub async fn report_change_of_keys(
                      every copy of the wallet: only the one that made that rekey reaches the money";
         return Err(failure("missing_key", cause));
     }
-    report_paid(light, paid, None).await
+    report_paid(light, change.order(sender, Height::GENESIS), paid, None).await
 }
 
 /// The account's keys as of the block of `rekey`, or of a later one.

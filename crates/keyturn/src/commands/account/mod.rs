@@ -10,7 +10,7 @@ mod stream;
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use keyturn_chain::{Action, Amount};
+use keyturn_chain::{AccountKind, Action, Amount};
 use keyturn_client::{AccountFile, Wallet};
 use keyturn_crypto::Suite;
 use keyturn_payments::{is_classical, is_frozen};
@@ -34,6 +34,10 @@ pub enum Command {
         /// The suite of its keys: classical, hybrid, lattice, or schemes joined by +
         #[arg(long, default_value = "hybrid")]
         suite: Suite,
+        /// Make a dated account, whose references the chain does not keep. Its payments need
+        /// --created, and it needs protocol version 5
+        #[arg(long)]
+        dated: bool,
         #[command(flatten)]
         token: Token,
         #[command(flatten)]
@@ -80,14 +84,17 @@ pub struct Open {
 
 impl Command {
     pub fn run(self) -> Result<Report> {
+        let kind = |dated| if dated { AccountKind::Dated } else { AccountKind::Lasting };
         match self {
-            Self::New { wallet, holders, .. } if holders.are_given() => holders.create(&wallet),
-            Self::New { wallet, suite, token, .. } => {
+            Self::New { wallet, holders, dated, .. } if holders.are_given() => {
+                holders.create(&wallet, kind(dated))
+            }
+            Self::New { wallet, suite, token, dated, .. } => {
                 let wallet = match token.settings()? {
-                    Some(token) => Wallet::create_with(&wallet, || {
+                    Some(token) => Wallet::create_with(&wallet, kind(dated), || {
                         token.generate(&wallet, suite).code(BAD_INPUT)
                     })?,
-                    None => Wallet::create(&wallet, suite)?,
+                    None => Wallet::create_of_kind(&wallet, kind(dated), suite)?,
                 };
                 let (id, file) = (wallet.id, wallet.account_file());
                 let file = file.to_string_lossy();
@@ -113,7 +120,8 @@ impl Command {
 
 impl Open {
     fn run(self) -> Result<Report> {
-        let keys = AccountFile::read(&self.account)?.keys;
+        let file = AccountFile::read(&self.account)?;
+        let (id, kind, keys) = (file.id, file.kind(), file.keys);
         let replaced = AccountFile::read_for_new_use(&self.account).err();
         // Sole keys that were replaced on this network have their account already.
         if keys.sole().is_none() || replaced.is_some() {
@@ -123,14 +131,13 @@ impl Open {
                     None => keyturn_client::require_unreplaced(&light, &keys).await,
                 };
                 // An account that exists gets nothing new by an opening, which may be a repeat.
-                let id = keyturn_chain::AccountId::of_owner(&keys);
                 if checked.is_err() && light.account(id).await.is_ok() {
                     return Ok(());
                 }
                 Ok(checked?)
             })?;
         }
-        self.sending.run(&self.source, &self.from, Action::open(keys, self.amount))
+        self.sending.run(&self.source, &self.from, Action::Open { keys, amount: self.amount, kind })
     }
 }
 
@@ -141,16 +148,18 @@ fn show(account: &Party, source: &Source) -> Result<Report> {
         let (height, time) = (header.height, header.time_ms);
         let (balance, entries) = (account.posting.balance, account.posting.entries);
         let suite = account.keys.suite().expect("the ledger gives every account keys");
+        let kind = account.standing.kind();
+        let dated = if kind == AccountKind::Dated { ", dated" } else { "" };
         let frozen = is_frozen(&light, &account).await?;
         let (holders, threshold) = (joint::names(&account.keys), account.keys.threshold());
         let joint = joint::describe(&account.keys).map(|it| format!("\nholders  {it}")).unwrap_or_default();
-        let fields = json!({"id": id, "balance": balance, "height": height, "time": time, "suite": suite, "entries": entries, "frozen": frozen, "frozen_proved": !is_classical(&account), "threshold": threshold, "holders": holders});
+        let fields = json!({"id": id, "kind": kind, "balance": balance, "height": height, "time": time, "suite": suite, "entries": entries, "frozen": frozen, "frozen_proved": !is_classical(&account), "threshold": threshold, "holders": holders});
         let state = match (frozen, is_classical(&account)) {
             (true, _) => "\nfrozen   yes, by the nodes' word, with no proof: it receives, but cannot pay or rekey",
             (false, true) => "\nfrozen   no, by the nodes' word, with no proof",
             (false, false) => "",
         };
-        let text = format!("account  {id}\nbalance  {balance}\nkeys     {suite}{joint}{state}\nentries  {entries}\nproved at height {height}, of {}", format_time(time));
+        let text = format!("account  {id}{dated}\nbalance  {balance}\nkeys     {suite}{joint}{state}\nentries  {entries}\nproved at height {height}, of {}", format_time(time));
         Ok(verified_report(light.checkpoint(), fields, text))
     })
 }

@@ -10,6 +10,7 @@ use keyturn_client::Light;
 use keyturn_payments::csv::table;
 use serde_json::{Value, json};
 
+use crate::commands::receipt::describe_details;
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::output::{List, Report};
@@ -57,6 +58,8 @@ const COLUMNS: &[&str] = &[
     "reason",
     "balance",
     "time",
+    "memo",
+    "created",
 ];
 
 /// The heights to list.
@@ -192,6 +195,8 @@ fn write_line(to: &mut dyn Write, entry: &Entry, time: u64) -> io::Result<()> {
         to,
         "{height:>10}  {time}  {reference}  {counterparty:.16}  {change:>+14}  {balance:>16}"
     )?;
+    describe_details(&entry.details)
+        .try_for_each(|(name, value)| write!(to, "  {name} {value}"))?;
     match entry.outcome {
         Outcome::Settled => writeln!(to),
         Outcome::Rejected(reason) => writeln!(to, "  rejected: {reason}"),

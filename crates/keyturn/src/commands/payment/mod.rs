@@ -1,6 +1,7 @@
 //! `keyturn payment`: paying with keys that are never on a machine with a network, or that several
 //! holders keep.
 
+mod cancel;
 mod sign;
 mod summary;
 
@@ -20,7 +21,7 @@ use crate::failure::{BAD_INPUT, Result, failure};
 use crate::operator::grants;
 use crate::output::{Report, progress};
 use crate::party::Party;
-use crate::paying::{FileOptions, Results, notices};
+use crate::paying::{DetailOptions, FileOptions, Results, notices};
 use crate::source::{Source, verified_report};
 
 #[derive(Debug, clap::Subcommand)]
@@ -33,12 +34,14 @@ pub enum Command {
     Sign(sign::Sign),
     /// Send a signed file, and wait for the verified receipts. It is safe to run again
     Submit(Submit),
+    /// Write a draft that withdraws another. It needs protocol version 5
+    Cancel(cancel::Cancel),
 }
 
 #[derive(Debug, clap::Args)]
 pub struct Draft {
     /// CSV with the columns to,amount,reference
-    #[arg(required_unless_present_any = ["to", "new_keys"], conflicts_with_all = ["to", "amount", "reference"])]
+    #[arg(required_unless_present_any = ["to", "new_keys"], conflicts_with_all = ["to", "amount", "reference", "memo", "created"])]
     file: Option<PathBuf>,
     /// The sender: an account id, an account file, a wallet, or test:N
     #[arg(long, value_name = "ACCOUNT")]
@@ -52,14 +55,16 @@ pub struct Draft {
     /// Its reference [default: a new one, so that each draft is another payment]
     #[arg(long, value_name = "TEXT", requires = "to")]
     reference: Option<ReferenceText>,
+    #[command(flatten)]
+    details: DetailOptions,
     /// In place of payments, give the account the keys or the holders of this account.json
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["file", "to"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["file", "to", "memo", "created"])]
     new_keys: Option<PathBuf>,
     /// The list of grants, from which a frozen account claims the new keys
     #[arg(long, value_name = "FILE", requires = "new_keys")]
     grant_keys: Option<PathBuf>,
-    /// Stay valid this long, or for 512 windows if that is less. Any other order of the account
-    /// then voids the draft [default: 24 for several holders, else one window]
+    /// Stay valid this long, or for 512 windows if that is less. Before protocol version 5, any other
+    /// order of the account then voids the draft [default: 24 for several holders, else one window]
     #[arg(long, value_name = "HOURS", value_parser = clap::value_parser!(u32).range(1..))]
     valid_hours: Option<u32>,
     /// Has no effect: all the account's orders are searched
@@ -92,6 +97,7 @@ impl Command {
             Self::Show(show) => show.run(),
             Self::Sign(sign) => sign.run(),
             Self::Submit(submit) => submit.run(),
+            Self::Cancel(cancel) => cancel.run(),
         }
     }
 }
@@ -109,13 +115,14 @@ impl Draft {
             }
             let reference = self.reference.clone();
             let reference = reference.unwrap_or_else(|| Reference(rand::random()).into());
-            payroll.push(Row {
+            let row = Row {
                 line: 1,
                 reference,
                 to: to.id(&self.source.roots)?,
                 amount,
                 padded: Vec::new(),
-            });
+            };
+            payroll.push_with(row, self.details.details());
         }
         self.options.expected.figures().check(&payroll)?;
         self.source.run("the nodes", async |light| self.write(&light, &payroll, &out).await)
@@ -148,7 +155,7 @@ impl Draft {
         let seconds = light.block_time().mul_f64(last_valid.since(light.height()) as f64).as_secs();
         let fields = json!({
             "rows": rows, "total": total.to_string(), "earlier": earlier,
-            "last_valid": last_valid, "seconds_left": seconds, "long": after.is_some(),
+            "last_valid": last_valid, "seconds_left": seconds, "long": document.is_long(),
         });
         let out = self.out.display();
         let mut text = match self.new_keys {
@@ -186,8 +193,13 @@ impl Submit {
         if let Some(change) = document.change_of_keys()? {
             return self.source.run("a receipt", async |light| {
                 let paid = document.change_keys(&light, transfers).await?;
-                report_change_of_keys(&light, document.sender, &change.action, paid).await
+                report_change_of_keys(&light, document.sender, &change, paid).await
             });
+        }
+        if document.cancel && self.results.is_some() {
+            return Err(failure(BAD_INPUT, "the file withdraws payments, so it has no --results"));
+        } else if document.cancel {
+            return cancel::submit(&self.source, &document, &payroll, transfers);
         }
         let search = document.search(&transfers, genesis.window_blocks);
         let run = Run::new(payroll, document.sender, search).of_signed(&transfers);

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use keyturn_chain::AccountId;
+use keyturn_chain::{AccountId, AccountKind};
 use keyturn_client::{AccountFile, Wallet};
 use keyturn_crypto::Keyring;
 use keyturn_files::KeyFile;
@@ -48,8 +48,9 @@ impl Sign {
         document.require_network(genesis.hash())?;
         let is_sole = document.keys.sole().is_some() && document.new_keys().is_none();
         // An account that was given another wallet's keys has an id of its own.
-        if is_sole && ![sender, AccountId::of_owner(&document.keys)].contains(&self.from.id(roots)?)
-        {
+        let [lasting, dated] = [AccountKind::Lasting, AccountKind::Dated]
+            .map(|it| AccountId::of_kind(it, &document.keys));
+        if is_sole && ![sender, lasting, dated].contains(&self.from.id(roots)?) {
             let cause = format!("the payments are from another account, {sender}");
             return Err(failure(BAD_INPUT, cause));
         }
@@ -67,16 +68,16 @@ impl Sign {
             _ => None,
         };
         let signed = wallet.as_ref().map(|it| it.signed_for(document.network, sender));
-        let (payroll, window, signed) = (&payroll, genesis.window_blocks, signed.as_ref());
-        let own = wallet.as_ref().filter(|wallet| wallet.id == sender);
-        let check = Check { document: &document, payroll, window, signed, own };
+        let (payroll, genesis, signed, wallet) =
+            (&payroll, &genesis, signed.as_ref(), wallet.as_ref());
+        let check = Check { document: &document, payroll, genesis, signed, wallet };
         let cleared = if self.offline || !self.source.has_nodes() {
             check.offline(&mut roots.trust()?)?
         } else {
             self.source.run("the account", async |light| Ok(check.online(&light).await?))?
         };
         document.sign(payroll, &keyring, cleared)?;
-        Check { document: &document, payroll, window, signed, own }.record()?;
+        Check { document: &document, payroll, genesis, signed, wallet }.record()?;
         out.write_json(&document)?;
         Summary { document: &document, payroll, cleared: Some(cleared) }
             .report("signed", LISTED_ROWS)

@@ -9,6 +9,7 @@ use keyturn_payments::{Payroll, Row};
 use serde_json::json;
 
 use crate::commands::account::joint;
+use crate::commands::receipt::describe_details;
 use crate::failure::Result;
 use crate::output::Report;
 use crate::source::Roots;
@@ -46,8 +47,13 @@ impl Summary<'_> {
         let Document { sender, last_valid, keys, .. } = document;
         let (rows, total) = (payroll.rows.len(), payroll.total);
         let mut text = format!("from {sender}\n");
-        for Row { to, amount, reference, .. } in payroll.rows.iter().take(most_rows) {
-            writeln!(text, "  to {to}  {amount:>16}  {}", reference.as_str())?;
+        for (row, payment) in payroll.rows.iter().zip(&payroll.payments).take(most_rows) {
+            let Row { to, amount, reference, .. } = row;
+            write!(text, "  to {to}  {amount:>16}  {}", reference.as_str())?;
+            text.extend(
+                describe_details(&payment.details).map(|(name, it)| format!("  {name} {it}")),
+            );
+            text.push('\n');
         }
         if rows > most_rows {
             writeln!(text, "  and {} more, which `keyturn payment show` lists", rows - most_rows)?;
@@ -57,11 +63,14 @@ impl Summary<'_> {
                 let new = joint::describe(new).unwrap_or_else(|| joint::names(new)[0].to_string());
                 write!(text, "{verb} a change of keys: the account and all its money go to {new}")?;
             }
+            None if document.cancel => {
+                write!(text, "{verb} the withdrawal of these {rows} payments, and moves no money")?
+            }
             None => write!(text, "{verb} {rows} payments, {total} in all")?,
         }
         write!(text, "\nvalid through height {last_valid}, {}", self.life())?;
         text.extend(document.after.map(|_| VOIDING));
-        if rows > 0 {
+        if rows > 0 && !document.cancel {
             text += match is_proved {
                 true if cleared.and_then(Cleared::seconds_left).is_none() => {
                     "\nit is proved that this file repeats no payment. Only nodes can tell whether \
@@ -91,6 +100,7 @@ impl Summary<'_> {
         let action = match (&document.rekey, &document.claim) {
             (Some(_), _) => "rekey",
             (_, Some(_)) => "claim",
+            _ if document.cancel => "cancel",
             _ => "pay",
         };
         let mut fields = json!({

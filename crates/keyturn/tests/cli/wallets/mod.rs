@@ -1,6 +1,8 @@
 //! A bank's mishaps: retries on pruning nodes, wrong paths, rotated files, interrupts and damage.
 
 mod damage;
+#[cfg(feature = "protocol-2")]
+mod dated;
 mod duplicates;
 mod files_of_payments;
 #[cfg(feature = "protocol-2")]
@@ -11,7 +13,11 @@ mod joint;
 mod kept_record;
 #[cfg(feature = "protocol-2")]
 mod killed;
+#[cfg(feature = "protocol-2")]
+mod lasting;
 mod many_receivers;
+#[cfg(feature = "protocol-2")]
+mod open_drafts;
 mod outputs;
 mod pipes;
 mod resaved;

@@ -80,7 +80,7 @@ fn no_call_of_the_library_pays_a_reference_twice() {
     let (sandbox, net) = with_bank(&short_window(1));
     let wallet = Wallet::open(&sandbox.path("bank")).unwrap();
     let action = Action::Pay { receiver: wallet.id, amount: Amount(1) };
-    let rent = [Payment { reference: Reference([7; 16]), action }];
+    let rent = [Payment::new(Reference([7; 16]), action)];
     let light = || sandbox.light(&net);
     let pay = |since| {
         let pay = async {

@@ -21,7 +21,7 @@ fn without_history(net: &Localnet) -> Relay {
 }
 
 /// Returns once the node has dropped every body that there is now. That takes snapshots, and so work.
-fn prune(sandbox: &Sandbox, net: &Localnet) {
+pub fn prune(sandbox: &Sandbox, net: &Localnet) {
     let tip = height(net, 0);
     until("it prunes", || {
         sandbox.ok("load --rate 20000 --seconds 1 --bulk 256 --timeout 150");

@@ -41,6 +41,7 @@ pub fn sign_unchecked(sandbox: &Sandbox, wallet: &str) {
             .unwrap()
             .reference(),
         action: Action::Pay { receiver: field(line, "to"), amount: field(line, "amount") },
+        details: Default::default(),
     };
     let payments: Vec<_> = draft["payments"].as_array().unwrap().iter().map(payment).collect();
     let orders =

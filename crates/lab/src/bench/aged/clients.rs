@@ -118,7 +118,7 @@ async fn pay(
     payer: &Payer,
     actions: impl IntoIterator<Item = Action>,
 ) -> Result<()> {
-    let payment = |action| Payment { reference: Reference(rand::random()), action };
+    let payment = |action| Payment::new(Reference(rand::random()), action);
     let payments: Vec<_> = actions.into_iter().map(payment).collect();
     for paid in client.pay(payer, &payments, None, |_| ()).await? {
         let is_settled = matches!(&paid, Paid::Now(record) if record.outcome == Outcome::Settled);

@@ -80,7 +80,7 @@ impl Task<'_> {
         let reference = reference.parse::<ReferenceText>().map_err(anyhow::Error::msg)?.reference();
         let action = Action::Pay { receiver: wallet.id, amount: Amount(1) };
         let next = wallet.next_payment(&light).await?;
-        match next.send(Payment { reference, action }, &[], Some(Height::GENESIS)).await? {
+        match next.send(Payment::new(reference, action), &[], Some(Height::GENESIS)).await? {
             Paid::Now(_) => Ok(()),
             other => bail!("the payment was not made: {other:?}"),
         }

@@ -1,0 +1,155 @@
+//! What the chain itself remembers of an account's orders, from protocol version 5.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keyturn_api::ErrorCode;
+use keyturn_chain::control::BlockSettings;
+use keyturn_chain::{Account, AccountId, Entry, EpochCount, Floor, Height, LogProof, Reference};
+use keyturn_crypto::Rule;
+use tokio::time::sleep;
+
+use crate::sent::Sent;
+use crate::{Light, Node, Notice, Result};
+
+/// How many entries of the log one node is asked for in a row, and how many of those at once.
+const ENTRIES_IN_A_ROW: usize = 128;
+const ENTRIES_AT_ONCE: usize = 32;
+
+/// An account as a block of protocol version 5 left it.
+#[derive(Debug, Clone)]
+pub(crate) struct Sender {
+    pub account: Account,
+    pub height: Height,
+    /// The first height of protocol version 5.
+    pub log_since: Height,
+}
+
+impl Sender {
+    pub fn id(&self) -> AccountId {
+        self.account.posting.account
+    }
+
+    /// No later block takes a payment that was created at or before this. `None` unless it is dated.
+    pub fn floor(&self) -> Option<u64> {
+        self.account.standing.floor().map(|floor| floor.at(self.height.next()))
+    }
+
+    /// Whether it is lasting, and has sent nothing under protocol version 5.
+    pub fn has_been_silent(&self) -> bool {
+        self.floor().is_none() && self.account.profile().logged == EpochCount::default()
+    }
+}
+
+impl Light {
+    /// Whether the chain refuses every repeat from its next block on, as far as it has verified.
+    pub fn has_log(&self) -> bool {
+        self.version().has(Rule::LastingReferences)
+    }
+
+    /// Whether a committee that it knows shows the block at `height` to be of protocol version 5.
+    pub fn has_log_at(&self, height: Height) -> bool {
+        self.version_at(height).is_some_and(|version| version.has(Rule::LastingReferences))
+    }
+
+    /// The present state of the account `id`. `None` unless it [has the log](Self::has_log).
+    pub(crate) async fn sender(&self, id: AccountId) -> Result<Option<Sender>> {
+        if !self.has_log() {
+            return Ok(None);
+        }
+        let mut at_hand = self.last_account_proof(id);
+        at_hand.take_if(|(_, header)| !self.is_recent(header) || header.height < self.floor());
+        loop {
+            let (proof, header) = match at_hand.take() {
+                Some(proved) => proved,
+                None => self.account_proof(id).await?,
+            };
+            if let Some(log) = proof.state.log {
+                let (account, height) = (proof.account, header.height);
+                return Ok(Some(Sender { account, height, log_since: log.since }));
+            }
+            // The next block is the first of version 5.
+            sleep(self.block_time()).await;
+        }
+    }
+
+    /// The verified entries of those of `references` that a node shows. Nothing proves that the log
+    /// lacks the others.
+    pub async fn log_entries(
+        &self,
+        sender: AccountId,
+        references: &[Reference],
+        mut on_entry: impl FnMut(LogProof),
+    ) -> Result<()> {
+        let mut done = 0;
+        for some in references.chunks(ENTRIES_IN_A_ROW) {
+            let read = async |node: Node| {
+                let each = stream::iter(some.to_vec()).map(|it| self.entry_from(&node, sender, it));
+                each.buffer_unordered(ENTRIES_AT_ONCE).try_collect::<Vec<_>>().await
+            };
+            self.read_known(read).await?.into_iter().flatten().for_each(&mut on_entry);
+            done += some.len();
+            self.notify(Notice::References { done, all: references.len() });
+        }
+        Ok(())
+    }
+
+    async fn entry_from(
+        &self,
+        node: &Node,
+        sender: AccountId,
+        reference: Reference,
+    ) -> Result<Option<LogProof>> {
+        let record = match node.log_entry(sender, reference).await {
+            Err(error) if error.api_code() == Some(ErrorCode::NotFound) => return Ok(None),
+            record => record?,
+        };
+        let (proof, header) = (record.proof.0, record.header.0);
+        proof.check(&header).map_err(|rejection| node.bad_answer(rejection))?;
+        if (proof.sender_id(), proof.entry.key.reference) != (sender, reference) {
+            return Err(node.bad_answer("its proof is of another reference"));
+        }
+        self.confirm(node, &header, Duration::ZERO).await?;
+        Ok(Some(proof))
+    }
+
+    /// The wanted orders in `sender`'s statement under protocol version 5, from the height `from` on.
+    pub(crate) async fn stated_orders(
+        &self,
+        sender: &Sender,
+        from: Height,
+        is_wanted: &(dyn Fn(&Entry) -> bool + Sync),
+    ) -> Result<Vec<Sent>> {
+        let (mut found, mut from, mut known) = (Vec::new(), from.max(sender.log_since), None);
+        while from <= sender.height && !sender.has_been_silent() {
+            let page = self.statement_page_after(known, sender.id(), from, sender.height).await?;
+            found.extend(page.entries.iter().filter(|it| is_wanted(it)).filter_map(Sent::of));
+            (from, known) = (page.through.next(), Some(page.closing_hash));
+        }
+        Ok(found)
+    }
+
+    /// No block below this height, which is at most one above `tip`, holds a payment of `created`.
+    pub(crate) async fn first_height_for(&self, created: u64, tip: Height) -> Result<Height> {
+        let (schedule, genesis) = (self.schedule(), self.genesis());
+        let earliest = |block_ms| {
+            created.saturating_sub(Floor::most_ahead_ms(genesis.window_blocks, block_ms))
+        };
+        let known =
+            schedule.committees().iter().map(|it| genesis.block_settings(it).block_ms).max();
+        let mut time = earliest(*BlockSettings::BLOCK_MS.end());
+        // The committees before a checkpoint are not known, and may have had the slowest blocks.
+        let first = schedule.first();
+        if first.number == 0 || self.time(first.first_height.min(tip)).await? < time {
+            time = earliest(known.expect("a schedule has a committee"));
+        }
+        let set_backs = schedule.newest().lineage().cloned().unwrap_or_default().time_set_backs;
+        for height in set_backs.into_keys() {
+            // A search by time skips the blocks whose time had run ahead.
+            if self.time(height.back(1)).await? >= time {
+                return Ok(Height::GENESIS);
+            }
+        }
+        self.first_height_at(time, tip).await
+    }
+}

@@ -1,0 +1,119 @@
+//! From protocol version 5, the chain refuses a repeat, and a wallet needs nothing but its keys.
+
+use keyturn::commands::block_on;
+use keyturn::localnet::Init;
+use keyturn_api::{ErrorCode, LogRecord};
+use keyturn_chain::{Action, Amount, Outcome, Reason};
+use keyturn_client::{Client, Paid, Payment, ReferenceText, Wallet};
+use serde_json::Value;
+
+use super::sent_record::prune;
+use super::{balance, shell, with_bank};
+use crate::operators::api;
+use crate::paying::{short_window, write_payments};
+use crate::relay::{Fault, HISTORY, Relay};
+use crate::support::{at_version, quick, wait_blocks};
+
+const RENT: &str = "transfer --from bank --to test:1 --reference rent --amount";
+const GET: &str = "receipt get --from bank --reference";
+
+#[test]
+fn a_node_that_has_pruned_everything_proves_each_first_outcome_to_a_wallet_of_bare_keys() {
+    let (sandbox, net) =
+        with_bank(&at_version(5, Init { body_blocks: Some(1), ..short_window(1) }));
+    let rent = sandbox.ok(&format!("{RENT} 990"));
+    assert_eq!(rent["earlier"], false);
+    assert_eq!(shell(&sandbox, "ls bank"), "account.json\nkeys\n");
+    let dear = "transfer --from bank --to test:1 --reference dear --amount 5000";
+    assert_eq!(sandbox.run(dear).1["reason"], "insufficient_funds");
+    write_payments(&sandbox, 7);
+    sandbox.ok("pay day.csv --from bank");
+    wait_blocks(&net, 0, 45);
+    prune(&sandbox, &net);
+    shell(&sandbox, "mv bank used; mkdir bank; cp -a used/{account.json,keys} bank");
+    sandbox.forget_anchors();
+
+    let again = sandbox.ok(&format!("{RENT} 990"));
+    let found = sandbox.ok(&format!("{GET} rent --to test:1 --amount 990"));
+    for field in ["id", "height", "outcome", "amount", "receiver"] {
+        assert_eq!((&again[field], &found[field]), (&rent[field], &rent[field]), "{field}");
+    }
+    assert_eq!((&again["earlier"], &found["complete"]), (&true.into(), &true.into()));
+    sandbox.fails("conflict", &format!("{RENT} 1"));
+    sandbox.fails("pruned", &format!("{GET} rent --to test:1 --amount 991"));
+    sandbox.fails("pruned", &format!("{GET} never"));
+    let (status, rejected) = sandbox.run(dear);
+    assert_eq!((status, &rejected["earlier"]), (1, &true.into()), "{rejected}");
+
+    // The balance covers only the two new rows.
+    write_payments(&sandbox, 9);
+    let day = sandbox.ok("pay day.csv --from bank");
+    assert_eq!((&day["earlier"], &day["paid_now"]), (&7.into(), &"2".into()));
+
+    let repeat = async {
+        let (client, wallet) =
+            (Client::start(sandbox.light(&net)), Wallet::open(&sandbox.path("bank"))?);
+        let receiver = rent["receiver"].as_str().unwrap().parse()?;
+        let payments = [("rent", 990), ("dear", 1), ("new", 1)].map(|(text, amount)| {
+            let reference = text.parse::<ReferenceText>().unwrap().reference();
+            Payment::new(reference, Action::Pay { receiver, amount: Amount(amount) })
+        });
+        Ok(client.pay(&wallet.payer(client.light()).await?, &payments, None, |_| ()).await?)
+    };
+    let paid = block_on(repeat).unwrap();
+    assert!(matches!(paid[..], [Paid::Before(_), Paid::Conflict(_), Paid::Now(_)]), "{paid:?}");
+    assert_eq!(balance(&sandbox), 0);
+}
+
+#[test]
+fn a_node_can_hide_an_entry_of_the_log_at_no_cost_to_the_payer_and_can_change_none() {
+    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
+    write_payments(&sandbox, 3);
+    sandbox.ok("pay day.csv --from bank");
+    let pruned = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
+    let hider = Relay::new(&pruned.url, "/entry", Fault::Refuse(ErrorCode::NotFound));
+    assert_eq!(sandbox.ok(&format!("pay day.csv --from bank --node {}", hider.url))["earlier"], 3);
+    let reject = Fault::Edit(std::sync::Arc::new(|answer| {
+        let mut record: LogRecord = serde_json::from_slice(&answer).unwrap();
+        record.proof.0.entry.outcome = Outcome::Rejected(Reason::InsufficientFunds);
+        serde_json::to_vec(&record).unwrap()
+    }));
+    let liar = Relay::new(&pruned.url, "/entry", reject);
+    sandbox.fails("bad_answer", &format!("pay day.csv --from bank --node {}", liar.url));
+    assert_eq!(balance(&sandbox), 997);
+}
+
+#[test]
+fn a_memo_is_part_of_its_payment_and_stays_text_wherever_it_shows() {
+    let (sandbox, _net) = with_bank(&at_version(5, quick(1)));
+    let pay = "transfer --from test:0 --to bank --amount 5 --reference bill --memo";
+    let paid = sandbox.ok(&format!("{pay} =1+1 --receipt proof"));
+    sandbox.fails("conflict", &format!("{pay} other"));
+    sandbox.fails("usage", &format!("{pay} {}", "é".repeat(71)));
+    sandbox.ok("account follow bank --from 0 --cursor cursor --out lines --once");
+    let followed: Value = serde_json::from_str(&shell(&sandbox, "tail -n 1 lines")).unwrap();
+    let stated = sandbox.ok("account statement bank")["entries"][1].clone();
+    for report in [paid, sandbox.ok("receipt verify proof"), followed, stated] {
+        assert_eq!(report["memo"], "=1+1", "{report}");
+    }
+    sandbox.ok("account statement bank --csv statement.csv");
+    assert!(shell(&sandbox, "cat statement.csv").contains(",'=1+1,"));
+    let forged = r"keyturn transfer --from bank --to test:1 --amount 1 --memo $'x\namount 9'";
+    assert_eq!(shell(&sandbox, forged).matches("\namount").count(), 1);
+}
+
+#[test]
+fn nothing_of_version_5_is_signed_before_it_is_in_force() {
+    let (sandbox, net) = with_bank(&at_version(4, quick(1)));
+    let relay = Relay::new(api(&net, 0), "/v1/transfers", Fault::Swallow);
+    sandbox.ok("account new till --dated");
+    for command in [
+        "transfer --from bank --to test:1 --amount 1 --memo text",
+        "payment draft --from bank --to test:1 --amount 1 --memo text --out draft",
+        "account open till --from bank --amount 1",
+    ] {
+        let refusal = sandbox.fails("bad_input", &format!("{command} --node {}", relay.url));
+        assert!(refusal.ends_with("version 5, which is not in force"), "{refusal}");
+    }
+    assert!(relay.requests("/v1/transfers").is_empty());
+}

@@ -1,0 +1,77 @@
+//! Withdraws a draft, by orders that use up its references.
+
+use keyturn_chain::{Amount, Outcome, Reason, Transfer};
+use keyturn_client::{Client, Light, Paid, Record};
+
+use super::document::{Document, Form, Line};
+use super::request::longest_life;
+use crate::{Error, Payroll, Result};
+
+/// What became of the attempt to withdraw one payment.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Withdrawal {
+    /// It is proved that the payment has had no outcome, and never will.
+    Done,
+    /// This order had used the reference first.
+    TooLate(Record),
+    Unknown(keyturn_client::Error),
+}
+
+impl From<Paid> for Withdrawal {
+    fn from(paid: Paid) -> Self {
+        match paid {
+            Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => {
+                let is_cancelled = record.outcome == Outcome::Rejected(Reason::Cancelled);
+                if is_cancelled { Self::Done } else { Self::TooLate(record) }
+            }
+            Paid::Refused(keyturn_client::Error::TooOld) => Self::Done,
+            Paid::Refused(error) => Self::Unknown(error),
+        }
+    }
+}
+
+impl Document {
+    /// An unsigned draft that withdraws this one, and lasts as long as any order can.
+    pub async fn cancellation(&self, light: &Light) -> Result<Self> {
+        if self.format == Form::Early {
+            // The chain would also cancel a reference that was paid before version 5.
+            let cause = "only a draft of protocol version 5 can be withdrawn. An earlier one expires \
+                         within a window, or is voided by that version or by any other order";
+            return Err(Error::Refused(cause.into()));
+        }
+        let (account, height) = light.account(self.sender).await.map_err(Error::of_sender)?;
+
+        let change = self.rekey.as_ref().map(|it| it.reference);
+        let change = change.or(self.claim.as_ref().map(|it| it.reference)).map(|reference| Line {
+            line: 1,
+            to: self.sender,
+            amount: Amount(0),
+            reference: reference.to_string(),
+            memo: String::new(),
+            created_ms: None,
+        });
+        let empty = Self::empty(light, self.sender, account.keys, height);
+        Ok(Self {
+            format: Form::Version5,
+            cancel: true,
+            last_valid: height + longest_life(light),
+            payments: self.payments.iter().cloned().chain(change).collect(),
+            ..empty
+        })
+    }
+
+    /// Sends the `transfers` of a cancellation, and returns what became of each of its rows.
+    pub async fn withdraw(
+        &self,
+        light: &Light,
+        payroll: &Payroll,
+        transfers: Vec<Transfer>,
+        mut on_result: impl FnMut(),
+    ) -> Result<Vec<Withdrawal>> {
+        let search = self.search(&transfers, light.genesis().window_blocks);
+        let client = Client::start_briefly(light.clone());
+        let paid =
+            client.pay_signed(transfers, payroll.payments(&search), |_, _| on_result()).await;
+        Ok(paid.map_err(Error::of_search)?.into_iter().map(Withdrawal::from).collect())
+    }
+}
