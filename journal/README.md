@@ -52,6 +52,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | Clients | Decision |
 |---|---|
 | [paying-once](paying-once.md) | The chain proves what a wallet has paid. Under protocol version 4, the [sent record](version-4.md) replaces reading the whole statement |
+| [paying-without-state](paying-without-state.md) | From protocol version 5 a client signs at once, and keeps only a list of the references from before that version |
 | [one-search-before-signing](one-search-before-signing.md) | A reference is signed only after a search of all the account's orders |
 | [payment-files](payment-files.md) | `pay` accepts only what it understands, and compares each file with the earlier ones |
 | [reporting-payments](reporting-payments.md) | A report says only what is proved |

@@ -9,7 +9,7 @@ error after it may have signed names the reference. Requiring a reference was re
 
 A program that signs orders by itself can still repeat a reference after the window. The chain cannot tell that from a deliberate reuse unless it holds every reference for good, which takes a new protocol
 version and state that grows without end. `Light::earlier_attempts` gives such a program the height to sign at, and `Client::pay_signed` searches before it sends. `Client::submit` does not, since it is how
-load and resends go out. `known_limit_the_chain_refuses_a_reference_that_a_program_signs_again_after_the_window` shows it.
+load and resends go out. `known_limit_before_version_5_the_chain_refuses_a_reference_that_is_signed_again_late` shows it.
 
 Tests: `a_wallet_whose_orders_are_gone_repeats_none_and_can_still_move_its_money`, `a_transfer_with_no_reference_names_the_one_to_retry_with_whatever_stops_it`.
 

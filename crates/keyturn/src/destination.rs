@@ -34,6 +34,7 @@ const OWN_NAMES: &[&str] = &[
     "archive.id",
     "config.toml",
     "data",
+    "earlier",
     "genesis.checkpoint",
     "genesis.json",
     "keys",
@@ -312,7 +313,7 @@ fn is_kept_by(directory: &Path, name: &str) -> bool {
     let is = |purpose: Purpose, others: &[&str]| {
         purpose.is_of(directory) && ["keys", "token.json"].iter().chain(others).any(|it| has(it))
     };
-    let is_wallet_or_home = is(Purpose::Wallet, &["sent", "signed"])
+    let is_wallet_or_home = is(Purpose::Wallet, &["earlier", "sent", "signed"])
         || is(Purpose::Home, &["genesis.json", "signer.json"]);
     // A joint account's wallet may hold nothing else beside its record.
     let is_record = name.starts_with("sent") && name.contains(".sqlite");

@@ -5,7 +5,9 @@ use std::collections::HashMap;
 use std::fmt::Display;
 
 use keyturn_chain::{Account, Genesis, Height, Order, Reference, Trust};
-use keyturn_client::{History, Light, ProvedState, Search, Signed, Wallet, require_unreplaced};
+use keyturn_client::{
+    History, Light, Paid, ProvedState, Search, Signed, Wallet, require_unreplaced,
+};
 use keyturn_crypto::{ProtocolVersion, Rule};
 
 use super::document::{Document, Form};
@@ -63,6 +65,9 @@ impl Check<'_> {
         } else if self.pays() {
             match payroll.earlier_attempts(light, document.sender, search).await {
                 Ok(earlier) => {
+                    if let Some(Paid::Refused(cause)) = earlier.paid.iter().flatten().next() {
+                        return Err(cause.clone().into());
+                    }
                     self.refuse_used(earlier.paid.iter().position(Option::is_some))?;
                     is_unpaid = earlier.is_whole;
                 }
@@ -249,7 +254,12 @@ impl Check<'_> {
         let Some(place) = place else { return Ok(()) };
         let reference = self.payroll.rows[place].reference.as_str();
         let cause = format!("the account has used the reference {reference:?} already");
-        Err(Error::Conflict(format!("{cause}, so it would be paid twice")))
+        Err(Error::Conflict(match self.document.format {
+            Form::Early => format!("{cause}, so it would be paid twice"),
+            Form::Version5 => {
+                format!("{cause}. Draft the same references anew, which leaves out what is paid")
+            }
+        }))
     }
 
     /// Fails if a sole owner has given a signature for one of the references that wakes above `height`.

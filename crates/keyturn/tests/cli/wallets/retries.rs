@@ -8,6 +8,7 @@ use keyturn_api::{ErrorCode, paths};
 use keyturn_chain::{Action, Amount, Height, Order, Reference};
 use keyturn_client::{Client, Paid, Payment, Wallet};
 use keyturn_crypto::Hash;
+use keyturn_crypto::ProtocolVersion;
 
 use super::{balance, edit_draft, shell, with_bank};
 use crate::operators::api;
@@ -100,9 +101,20 @@ fn no_call_of_the_library_pays_a_reference_twice() {
 }
 
 #[test]
+#[cfg(feature = "protocol-2")]
+fn the_chain_refuses_a_reference_that_a_program_signs_again_after_the_window() {
+    sign_again_after_the_window(&crate::support::at_version(5, short_window(1)));
+}
+
+#[test]
 #[should_panic(expected = "the chain takes it again")]
-fn known_limit_the_chain_refuses_a_reference_that_a_program_signs_again_after_the_window() {
-    let (sandbox, net) = with_bank(&short_window(1));
+fn known_limit_before_version_5_the_chain_refuses_a_reference_that_is_signed_again_late() {
+    let protocol_version = Some(ProtocolVersion::V4.min(ProtocolVersion::newest()));
+    sign_again_after_the_window(&Init { protocol_version, ..short_window(1) });
+}
+
+fn sign_again_after_the_window(init: &Init) {
+    let (sandbox, net) = with_bank(init);
     let wallet = Wallet::open(&sandbox.path("bank")).unwrap();
     let sign_and_submit = async || {
         let client = Client::start(sandbox.light(&net));
