@@ -70,6 +70,13 @@ Settlement built each member's order twice more than it had to. About a tenth is
 the body by the ordinary rules and compares the outcomes and postings, and leaves out only the hashing of entries and trees. That nearly doubles its time, to half of an execution's. The rule for a busy node's snapshots, in
 `executor/snapshots.rs`, still assumes a third.
 
+## How it is checked
+
+A model that forgets nothing predicts every block of random traffic, through snapshots, increments and redos. The simulator's judge keeps its own log, holds each floor between the promised bounds, and must find a
+reason for every dropped member of a bulk, so a ledger that drops too much fails too. Fourteen planted bugs were built into one binary behind a switch. The seeds caught thirteen by seed 20, and a floor that falls at seed 105.
+
+The first try set the tight limits at the end of a run's agenda, where clients hardly pay any more: 200 seeds met them 12 times. Set right after the raise, 1,000 seeds met them 430 times.
+
 ## What comes next, and where it goes
 
 | Feature | Addition |
