@@ -219,6 +219,27 @@ fn a_thief_cannot_decline_or_cancel_away_the_replacement_whose_acceptance_takes_
 }
 
 #[test]
+fn a_replacement_whose_quorum_needs_the_stolen_keys_waits_for_one_more_approval() {
+    let mut chain = chain(10);
+    let (victim, signer) = (ValidatorId(3), chain.new_signer());
+    chain.nodes[3].keyring.0 = signer.secrets().to_vec();
+    let change = Change::Keys(Replacement::sign(&chain.genesis.hash(), victim, &signer));
+    let proposal = chain.terms(change);
+    let (at, id) = (proposal.activation.0, chain.propose(0, proposal).unwrap());
+    chain.all(0..7, Request::Approve(id));
+    chain.run_until(at - 2);
+    assert!(chain.governance.candidate().is_some());
+    let by_the_thief = chain.author(3).sign(Request::Cancel(id));
+    chain.block(&[by_the_thief]);
+    chain.run_until(at);
+    assert_eq!(chain.ending(id), None);
+
+    chain.all(7..8, Request::Approve(id));
+    chain.run_until(at + chain.genesis.epoch_blocks);
+    assert_eq!(chain.ending(id), Some(Ending::Activated));
+}
+
+#[test]
 fn rotated_keys_wait_until_a_quorum_accepts_them() {
     let mut chain = chain(10);
     let (before, keys) = (chain.governance.committee().clone(), chain.register(0..4, ED25519));
