@@ -47,4 +47,7 @@ Each handover with a candidate adds one notice for each member, which is about 0
 - Faulty validators can accept and then not vote, as they could report and not vote.
 - Rotations wait while a proposal locks in and fails at every epoch, since they are part of its candidate. A replacement of keys goes before such a proposal, unless that adds validators.
 - Versions 1 to 4 no longer check a new seat's links. A blocked link there halts the chain until it works. Nor do they ask whether a needed seat's home made its keys.
-  A node whose home did not is still held back, so the chain then waits for `keyturn resume`.
+  A node whose home did not is still held back, so the chain then waits for `keyturn resume`. Release 0.3 postponed the change in both cases.
+  Expected to fail: `known_limit_before_version_5_a_needed_newcomer_with_one_link_does_not_halt_the_chain`, `known_limit_before_version_5_a_needed_new_seat_reports_ready_only_if_it_will_vote`.
+- Approvals are counted again, so a thief can withdraw the robbed validator's own approval of its replacement. Before version 5 that had no effect once a quorum had approved.
+  We kept it, since an owner who was tricked into approving needs the same right, and the others are a quorum without stolen keys.

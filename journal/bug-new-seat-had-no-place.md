@@ -11,6 +11,6 @@ If it holds others too, it is still an ordinary guest until it has the chain.
 
 **Cost.** One signature and one verification for each of its links.
 
-**Open.** Earlier releases give no such place, and a validator that takes no calls does not dial a new seat. Either must list the new node in `peers`, as the new node's log now says.
+**Open.** A node with an empty disk and other keys gets no such place, and a validator that takes no calls does not dial a replacement. The member must then list the new node in `peers`, as the new node's log now says.
 
-**Tests.** `only_the_keys_of_a_new_seat_earn_a_guest_a_place_of_its_own`, `known_limit_a_new_seat_has_a_place_where_as_in_earlier_releases_no_proposal_is_known`.
+**Tests.** `only_the_keys_of_a_new_seat_earn_a_place_of_its_own`, `known_limit_a_new_seat_with_an_empty_disk_and_other_keys_has_a_place`.

@@ -228,6 +228,39 @@ fn known_limit_an_earlier_releases_empty_record_serves_no_seat_that_it_only_repl
     assert_eq!(in_its_first_seat(true), Standing::HeldBack, "it resumes by itself");
 }
 
+/// A process whose home has `made` one key, and which has met a rival, passes the handover that seats
+/// `OTHER_KEY`. Returns whether it would have reported ready, and whether it votes in a stall.
+fn in_a_needed_new_seat(made: u32, has_heard_a_quorum: bool) -> (bool, bool) {
+    let fingerprints = |id| vec![key(id).public().fingerprint()];
+    let blocks = if has_heard_a_quorum { 4 } else { 0 };
+    let mut process = Process::start(Process::before_handover(blocks), |start| {
+        start.unused.fresh_keys = fingerprints(made);
+        start.signer = Arc::new(Keyring(vec![key(made), key(OTHER_KEY)]));
+    });
+    process.pass(blocks, true);
+    process.hear(ME, true, false, Vec::new());
+    let reports = process.core.can_pledge(NextSeat::New, &fingerprints(OTHER_KEY));
+    process.hand_over_to_key(OTHER_KEY);
+    process.stall([(0, false), (1, false)]);
+    (reports, process.core.is_voting())
+}
+
+#[test]
+fn a_new_seat_with_no_id_resumes_a_stall_only_in_the_home_that_made_its_keys() {
+    assert_eq!(in_a_needed_new_seat(OTHER_KEY, true), (true, true));
+    for (made, has_heard_a_quorum) in [(OTHER_KEY + 1, true), (ME, false)] {
+        let (_, votes) = in_a_needed_new_seat(made, has_heard_a_quorum);
+        assert!(!votes, "key {made}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it reports ready, and is then held back")]
+fn known_limit_before_version_5_a_needed_new_seat_reports_ready_only_if_it_will_vote() {
+    let (reports, votes) = in_a_needed_new_seat(OTHER_KEY + 1, true);
+    assert!(votes || !reports, "it reports ready, and is then held back");
+}
+
 #[test]
 fn a_process_that_was_once_held_back_does_not_say_so_again_after_a_pause() {
     let mut process = Process::start(OPEN, |start| start.record_lost = true);

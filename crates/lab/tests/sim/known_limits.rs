@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use keyturn_chain::control::view::Stage;
 use keyturn_chain::{Height, Round};
-use keyturn_crypto::{Scheme, Suite};
+use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use keyturn_lab::sim::{Effect, Kind, Rule, Run, Seed, Setup, Simulation, Trace};
 use keyturn_protocol::Standing;
 
 use crate::lost_records::with_a_keyless_last_holder;
-use crate::{ALL, seconds, steady};
+use crate::{ALL, running_with, seconds, steady};
 
 /// Whether `height` commits before the judge would end the run for a halt.
 fn reaches(network: &mut Simulation, height: Height) -> bool {
@@ -144,6 +144,25 @@ fn known_limit_before_version_5_keys_that_are_lost_after_the_lock_in_do_not_halt
     network.withhold_keys(0..4, Scheme::ML_DSA_65);
     network.run_until(ACTIVATION.back(1));
     assert!(reaches(&mut network, ACTIVATION), "the switch has no fallback");
+}
+
+#[test]
+#[should_panic(expected = "the chain waits for the newcomer's links")]
+fn known_limit_before_version_5_a_needed_newcomer_with_one_link_does_not_halt_the_chain() {
+    let setup = Setup { version: ProtocolVersion::V4, weights: vec![10; 4], ..Setup::new(4) };
+    let mut network = running_with(1, setup);
+    let newcomer = network.add_validators(&[10], ACTIVATION);
+    network.set_min_ready(0.67);
+    let firewall = network.impose(Rule::new(newcomer, 1..4, Effect::Sever).both_ways());
+    network.start(newcomer);
+    network.kill(3);
+    network.run_until(ACTIVATION.back(1));
+    let goes_on = reaches(&mut network, ACTIVATION + 5);
+
+    network.lift(firewall);
+    network.run_until(ACTIVATION + 10);
+    network.audit();
+    assert!(goes_on, "the chain waits for the newcomer's links");
 }
 
 #[test]

@@ -95,20 +95,29 @@ fn guests_that_leave_their_answers_unread_cost_a_validator_no_link() {
     assert!((2..=MAX_GUESTS_A_HOST).contains(&mesh.routes.len()), "{}", mesh.routes.len());
 }
 
+#[derive(Clone, Copy)]
+enum NewHome {
+    KnowsItsSeat,
+    /// It has an empty disk, and only its seat's keys.
+    Empty,
+    EmptyWithOtherKeys,
+}
+
 /// Whether a new seat gets a link to a validator whose places for guests are taken, and which knows
-/// of a proposal for the keys of `known`. With an empty disk, the new seat knows of none itself.
-fn is_new_seat_let_in(known: Option<u32>, has_empty_disk: bool) -> bool {
+/// of a proposal for the keys of `known`.
+fn is_new_seat_let_in(known: u32, home: NewHome) -> bool {
     let mut nodes = vec![TestNode::dialing(Some(0), &[])];
     let host = [nodes[0].address];
     let seat = |keys_of| (ValidatorId(4), signer(keys_of, Suite::CLASSICAL).keys());
-    nodes[0].mesh.credentials.new_seats = known.map(seat).into_iter().collect();
+    nodes[0].mesh.credentials.new_seats = [seat(known)].into();
     nodes.extend((0..MAX_GUESTS_A_HOST).map(|_| TestNode::dialing(None, &host)));
     run_until(&mut nodes, |nodes| nodes[0].peers.len() == MAX_GUESTS_A_HOST);
     let mut new = TestNode::dialing(Some(4), &host);
     let own = &mut new.mesh.credentials;
-    match has_empty_disk {
-        true => own.keyring.0.retain(|key| seat(4).1.iter().any(|it| it == key.public())),
-        false => own.new_seats = [seat(4)].into(),
+    match home {
+        NewHome::Empty => own.keyring.0.retain(|key| seat(4).1.iter().any(|it| it == key.public())),
+        NewHome::KnowsItsSeat => own.new_seats = [seat(4)].into(),
+        NewHome::EmptyWithOtherKeys => {}
     }
     nodes.push(new);
     let is_in = |nodes: &[TestNode]| nodes[0].peers.len() > MAX_GUESTS_A_HOST;
@@ -119,14 +128,14 @@ fn is_new_seat_let_in(known: Option<u32>, has_empty_disk: bool) -> bool {
 
 #[test]
 fn only_the_keys_of_a_new_seat_earn_a_place_of_its_own() {
-    for has_empty_disk in [false, true] {
-        assert!(is_new_seat_let_in(Some(4), has_empty_disk));
-        assert!(!is_new_seat_let_in(Some(5), has_empty_disk));
+    for home in [NewHome::KnowsItsSeat, NewHome::Empty] {
+        assert!(is_new_seat_let_in(4, home));
+        assert!(!is_new_seat_let_in(5, home));
     }
 }
 
 #[test]
 #[should_panic(expected = "the new seat is refused")]
-fn known_limit_a_new_seat_has_a_place_where_as_in_earlier_releases_no_proposal_is_known() {
-    assert!(is_new_seat_let_in(None, false), "the new seat is refused");
+fn known_limit_a_new_seat_with_an_empty_disk_and_other_keys_has_a_place() {
+    assert!(is_new_seat_let_in(4, NewHome::EmptyWithOtherKeys), "the new seat is refused");
 }
