@@ -23,7 +23,7 @@ use crate::log::Sender;
 use crate::sent::{Extent, Recent, Sent, Unanswered, Wanted, afters};
 use crate::{Error, Light, Record, Result, Search};
 
-/// As in [`Client::pay_all_with_columns`](crate::Client::pay_all_with_columns).
+/// As in [`Client::pay_rest`](crate::Client::pay_rest).
 pub(super) type Columns<'a> = &'a (dyn Fn(HashSet<Reference>) -> Vec<(Reference, u32)> + Sync);
 
 /// What is known of each payment.
