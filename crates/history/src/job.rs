@@ -127,6 +127,14 @@ impl Lack {
         self.cause(false).is_none() && !self.certificates
     }
 
+    /// A count that falls whenever the archive gains something. A body that is lacking counts twice,
+    /// since it may come without its signatures.
+    pub fn pieces(&self) -> u64 {
+        let count = |set: &RangeSet<u64>| set.iter().map(|run| run.end - run.start).sum::<u64>();
+        let Missing { bodies, signatures } = &self.heights;
+        2 * count(bodies) + count(signatures) + u64::from(self.certificates)
+    }
+
     /// What `disk` has of it.
     pub(crate) fn supplied_by(&self, disk: &Disk) -> Missing {
         let Missing { bodies, signatures } = &self.heights;

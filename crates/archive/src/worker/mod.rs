@@ -113,16 +113,22 @@ impl<D: ChainReader + Lineage> Worker<D> {
 
     /// Ends with a pass that wrote nothing. One that wrote proves too little: a directory that is
     /// unmounted and mounted again meanwhile gives back what went into its mount point.
+    ///
+    /// Peers may bring what the epoch lacks between two passes. So a pass that writes again blames the
+    /// store only if it leaves no less lacking.
     fn read_back(&self, epoch: u64, indexes: bool) -> io::Result<Checked> {
-        let first = self.check_epoch(Job::Release(epoch), epoch, indexes)?;
-        if !first.has_written {
-            return Ok(first);
+        let pass = || self.check_epoch(Job::Release(epoch), epoch, indexes);
+        let mut last = pass()?;
+        let (has_written, mut has_met_damage) = (last.has_written, last.has_met_damage);
+        while last.has_written {
+            let earlier = std::mem::replace(&mut last, pass()?);
+            if last.has_written && last.lack.pieces() >= earlier.lack.pieces() {
+                let cause = format!("epoch {epoch} does not stay as it was written");
+                return Err(io::Error::other(cause));
+            }
+            has_met_damage |= last.has_met_damage;
         }
-        let second = self.check_epoch(Job::Release(epoch), epoch, indexes)?;
-        if second.has_written {
-            return Err(io::Error::other(format!("epoch {epoch} does not stay as it was written")));
-        }
-        Ok(Checked { has_written: true, has_met_damage: first.has_met_damage, ..second })
+        Ok(Checked { has_written, has_met_damage, ..last })
     }
 
     /// Reads all of an epoch that has ended, checks it against the node's headers, and adds what

@@ -7,6 +7,16 @@ use super::*;
 const FOR_EVER: Duration = Duration::MAX;
 
 impl World {
+    /// One pruning node, whose disk and archive both lack the first twelve epochs.
+    fn with_skipped_epochs() -> Self {
+        let mut world = Self::new(1, &[(0, 0)]);
+        world.store.0.lock().set_mode(Mode::Away);
+        world.run_for(14);
+        world.nodes[0].disk.remove_bodies(Height(1)..Height(120));
+        world.heal(true);
+        world
+    }
+
     fn is_listed(&self, epoch: u64) -> bool {
         let start = format!("manifests/{:012}", (epoch + 1) * EPOCH_BLOCKS - 1);
         self.store.0.lock().archive.keys().any(|name| name.starts_with(&start))
@@ -136,11 +146,7 @@ fn a_node_that_has_lost_its_roots_reads_its_past_side_by_side_and_beside_its_upl
 
 #[test]
 fn epochs_that_no_peer_can_complete_neither_fill_the_disk_nor_hold_up_the_others() {
-    let mut world = World::new(1, &[(0, 0)]);
-    world.store.0.lock().set_mode(Mode::Away);
-    world.run_for(14);
-    world.nodes[0].disk.remove_bodies(Height(1)..Height(120));
-    world.heal(true);
+    let mut world = World::with_skipped_epochs();
     for _ in 0..12 * EPOCH_TIME.as_secs() {
         world.step();
         let node = &mut world.nodes[0];
@@ -194,13 +200,71 @@ fn a_seed_gives_the_same_run_each_time() {
 
 #[test]
 fn skipped_epochs_that_peers_bring_all_at_once_are_indexed_before_they_are_pruned() {
-    let mut world = World::new(1, &[(0, 0)]);
-    world.store.0.lock().set_mode(Mode::Away);
-    world.run_for(14);
-    world.nodes[0].disk.remove_bodies(Height(1)..Height(120));
-    world.heal(true);
+    let mut world = World::with_skipped_epochs();
     world.run_for(5);
     (1..120).for_each(|_| world.answer_from_peers(true));
     world.run_with_peers(6);
     world.assert_whole();
+}
+
+#[test]
+fn bodies_that_peers_bring_while_their_epoch_is_read_back_are_no_failure_of_the_store() {
+    let mut world = World::with_skipped_epochs();
+    world.run_for(5);
+    let bring = |node: &mut Node, epoch: u64| {
+        let (held, start) = (node.disk.stock().bodies, epoch * EPOCH_BLOCKS);
+        let next = (start.max(1)..start + EPOCH_BLOCKS).find(|it| !held.contains(it));
+        next.map(|it| node.disk.put_body(Height(it), &NETWORK.block(0, Height(it)).body).unwrap())
+    };
+    // With that many unfinished epochs on the disk, the oldest is read back for pruning.
+    (0..4).for_each(|epoch| bring(&mut world.nodes[0], epoch).unwrap());
+    let (mut readable, mut brought) = (world.store.0.lock().readable_bodies().len(), 0);
+    for _ in 0..3 * EPOCH_TIME.as_secs() {
+        world.step();
+        let before = std::mem::replace(&mut readable, world.store.0.lock().readable_bodies().len());
+        let node = &mut world.nodes[0];
+        if readable > before && node.jobs.iter().any(|it| it.job == Job::Release(0)) {
+            brought += bring(node, 0).iter().count();
+        }
+        assert_eq!(node.reconciler.failure(), None);
+    }
+    assert!(brought > 2, "only {brought} bodies came during a reading back");
+    world.run_with_peers(EPOCHS);
+    world.assert_whole();
+}
+
+#[test]
+fn an_index_that_a_merge_cannot_read_for_now_is_no_gap() {
+    let mut world = World::new(1, &[(0, 0)]);
+    world.run_for(3);
+    world.set(0, "pages", Condition::Unreadable);
+    world.store.0.lock().refused = Some(format!("parts/{:012}", 9));
+    for _ in 0..EPOCHS * EPOCH_TIME.as_secs() {
+        world.step();
+        assert_eq!(world.nodes[0].reconciler.lacks().count(), 0);
+    }
+    let is_merged = |world: &World| world.nodes[0].root(Span::epoch(0).parent().unwrap()).is_some();
+    assert!(!is_merged(&world) && world.health(0).archived >= Height(169));
+    world.store.0.lock().refused = None;
+    world.heal(true);
+    world.run_for(3);
+    assert!(is_merged(&world));
+    world.assert_whole();
+}
+
+#[test]
+fn an_epoch_that_the_store_loses_after_each_write_is_not_pruned() {
+    let mut world = World::new(1, &[(0, 0)]);
+    let (mut seen_at, mut is_blamed) = (None, false);
+    for _ in 0..4 * EPOCH_TIME.as_secs() {
+        world.step();
+        let is_part =
+            |name: &str| name.starts_with("parts/000000000009") && name.ends_with("bodies");
+        let archive = &mut world.store.0.lock().archive;
+        // It stays for one step, in which its writer reads it back.
+        seen_at = archive.keys().any(|name| is_part(name)).then(|| seen_at.unwrap_or(world.now));
+        archive.retain(|name, _| !is_part(name) || seen_at == Some(world.now));
+        is_blamed |= world.health(0).trouble.is_some_and(|it| it.contains("does not stay"));
+    }
+    assert!(is_blamed && world.nodes[0].look().due.contains(&0));
 }
