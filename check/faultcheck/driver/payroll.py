@@ -17,12 +17,12 @@ async def payroll(f: Faults) -> None:
     network = ("--network", f.net.directory / "network.json")
     payer = (await keyturn("account", "new", wallet))["id"]
     funding = ("--from", "test:998", "--amount", FUNDS)
-    opened = await keyturn("account", "open", wallet / "account.json", *funding, *network)
+    await keyturn("account", "open", wallet / "account.json", *funding, *network)
     receiver = (await keyturn("account", "show", "test:999", *network))["id"]
     amounts = range(1, ROWS + 1)
     rows = "".join(f"{receiver},{amount},row-{amount}\n" for amount in amounts)
     (wallet / "rows.csv").write_text("to,amount,reference\n" + rows)
-    pay = ("pay", wallet / "rows.csv", "--from", wallet, "--since", opened["height"], *network)
+    pay = ("pay", wallet / "rows.csv", "--from", wallet, *network)
     with suppress(TimeoutError):
         await asyncio.wait_for(attempt(*pay), f.random.uniform(0.05, 0.4))
     gone = f.pick(f.spare)

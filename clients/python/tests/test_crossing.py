@@ -54,5 +54,7 @@ def test_a_draft_of_version_4_is_void(network, client):
     for use in (client.check_draft, client.submit_draft):
         with pytest.raises(Voided, match="before protocol version 5"):
             use(network.chained)
+    with pytest.raises(Invalid, match="can be withdrawn"):
+        client.draft_cancel(network.chained)
     paid = client.pay(network.busy, network.busy.account, 1, "CHAINED")
     assert client.submit_draft(network.chained) == [paid]

@@ -72,9 +72,8 @@ def test_the_command_line_follows_from_now_and_pays_from_its_cache(network, clie
     bank, payer = (network.fund(tmp_path / name) for name in ("bank", "payer"))
     pay = ("transfer", "--from", payer.directory, "--to", bank.directory, "--amount=5")
     # The repeat brings its cache up to its newest entry.
-    since = f"--since={client.tip().height}"
     for _ in range(2):
-        network.run(*pay, "--reference=OLD", since)
+        network.run(*pay, "--reference=OLD")
     prune(network, client)
 
     cursor, out = tmp_path / "cursor", tmp_path / "out"
@@ -86,7 +85,7 @@ def test_the_command_line_follows_from_now_and_pays_from_its_cache(network, clie
 
     rows = (f"{bank.account.hex()},{amount},{name}\n" for amount, name in ((5, "OLD"), (6, "NEW")))
     (tmp_path / "day.csv").write_text("to,amount,reference\n" + "".join(rows))
-    paid = network.run("pay", tmp_path / "day.csv", "--from", payer.directory, since)
+    paid = network.run("pay", tmp_path / "day.csv", "--from", payer.directory)
     assert (paid["settled"], paid["earlier"]) == (2, 1)
     # A cursor that exists goes on from where it is.
     assert network.run(*follow, "--from=now")["count"] == 1

@@ -141,3 +141,20 @@ def test_a_draft_of_version_4_keeps_its_outcome(network, client):
         assert all(
             it.settled and it.earlier for it in client.submit_draft(Draft.load(GOLDEN / name))
         )
+
+
+def test_either_client_reads_the_list_that_the_other_has_made(network, client, bank, tmp_path):
+    def by_command_line(wallet, payment):
+        paying = ("--from", wallet.directory, "--to", SHOP.hex(), "--amount", payment.amount)
+        return network.run("transfer", *paying, "--reference", payment.reference)["height"]
+
+    other = Wallet.load(shutil.copytree(bank.directory, tmp_path / "other"))
+    heights = [it.height for it in client.pay_many(bank, PAID)]
+    (ours,) = bank.directory.glob("earlier/*.run")
+    written = ours.stat().st_mtime_ns
+    for wallet in (bank, other):
+        assert [by_command_line(wallet, it) for it in PAID] == heights
+    assert ours.stat().st_mtime_ns == written
+    shutil.rmtree(other.directory / "sent", ignore_errors=True)
+    with network.client(transport=Gone()) as blind:
+        assert [it.height for it in blind.pay_many(other, PAID)] == heights

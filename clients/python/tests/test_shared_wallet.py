@@ -25,7 +25,7 @@ def test_neither_client_repeats_what_the_other_has_paid(network, client, bank, s
 
     def by_command_line(name):
         paying = ("--from", bank.directory, "--to", shop.hex(), "--amount=1", "--reference", name)
-        return network.run("transfer", *paying, "--since", client.tip().height)["height"]
+        return network.run("transfer", *paying)["height"]
 
     pay, retry = (by_python, by_command_line)[:: 1 if first == "python" else -1]
     height = pay("INV-1")

@@ -206,6 +206,16 @@ def test_a_retry_with_another_created_is_no_final_conflict(network, client, date
         retrying.pay(dated, shop, 1, "A", created=now + timedelta(milliseconds=1))
 
 
+def test_a_list_that_is_retried_with_another_created_does_not_outwait_the_hold(client, dated, shop):
+    def dated_now():
+        return [it._replace(created=datetime.now(UTC)) for it in rows(shop, 2)]
+
+    wait_for(client, client.pay_many(dated, dated_now())[0].height + 5)
+    with pytest.raises(NodeError, match=r"conflict|stale"):
+        client.pay_many(dated, [*dated_now(), Payment(shop, 0, "NEW", created=datetime.now(UTC))])
+    assert client.account(dated.account).balance == 498
+
+
 def test_several_drafts_are_open_at_once_and_share_a_row(client, bank, shop, tmp_path):
     holders = [Wallet.create(tmp_path / name, "classical") for name in ("ann", "bob")]
     board = Wallet.create_joint(tmp_path / "board", 2, [it.keys for it in holders])

@@ -87,6 +87,8 @@ def draft_move(queries: Queries, sender: bytes, payment: Pay, hours: float | Non
 def draft_cancel(queries: Queries, draft: Draft) -> Draft:
     """It lasts as long as an order can, and so outlasts the draft that it withdraws."""
     require(draft.network == queries.trust.genesis.hash, "the draft is for another network")
+    # The log lacks what an earlier draft has paid, so a cancellation of that would succeed.
+    require(draft.long, "only a draft of protocol version 5 can be withdrawn")
     lines, change = draft.payments, draft.rekey or draft.claim
     if change is not None:
         lines = (Line(draft.sender, 0, change.reference.hex(), 1),)

@@ -119,7 +119,9 @@ class _Run:
                 return
             except NodeError as error:
                 account = self._queries.account(account.id, deadline)
-                if error.code not in _OUTDATED and account.keys == held:
+                # A member's reference is held with another `created`. Outwaiting that pays twice.
+                is_redated = account.dated and error.code == "stale"
+                if is_redated or (error.code not in _OUTDATED and account.keys == held):
                     raise
                 results, unpaid = self._search.ask_nodes(account, self.sort(account, unpaid))
                 self._tally.take(results)
