@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::{Height, Transfer};
+use keyturn_chain::{Floor, Height, Order, Transfer};
 
 use crate::gate::Gated;
 use crate::lookup::Used;
@@ -95,16 +95,28 @@ impl State {
     pub fn admit_many<'a>(&self, transfers: impl IntoIterator<Item = &'a Transfer>) -> Admitting {
         let transfers = Vec::from_iter(transfers);
         let mut gated = self.gate(&transfers);
-        let is_forgotten_later = |used: &Height| self.log().is_none_or(|log| *used < log.since);
         for (transfer, gated) in transfers.iter().zip(&mut gated) {
-            let oldest = gated.repeats().map(|place| place.height).min().filter(is_forgotten_later);
-            if let Some(outcome) = oldest.filter(|_| gated.sender.is_ok())
-                && outcome + self.window_blocks < transfer.order.last_valid
-            {
+            if let Some(outcome) = self.outlived_hold(&transfer.order, gated) {
                 gated.sender = Err(Admissibility::Refused(Refusal::OutlivesHold { outcome }));
             }
         }
         let (query, used) = (self.open_query(transfers, None), Used::default());
         Admitting { verifier: self.verifier.clone(), gated, cores: 1, query, used }
+    }
+
+    /// The height of the oldest outcome whose hold alone drops a member of `bulk`, and ends before the
+    /// bulk expires.
+    fn outlived_hold(&self, bulk: &Order, gated: &Gated) -> Option<Height> {
+        let sender = gated.sender.as_ref().ok()?.number;
+        let outlived = gated.repeats().filter(|&(index, Place { height, .. })| {
+            let released = height.next() + self.window_blocks;
+            let is_above = |floor: &Floor| {
+                bulk.member(index).details.created.is_some_and(|it| it > floor.at(released))
+            };
+            released <= bulk.last_valid
+                && (self.log().is_none_or(|log| height < log.since)
+                    || self.accounts.record(sender).standing.floor().is_some_and(is_above))
+        });
+        outlived.map(|(_, place)| place.height).min()
     }
 }

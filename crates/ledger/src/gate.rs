@@ -45,10 +45,10 @@ impl Gated {
         found.ok().map(|at| self.members[at].1)
     }
 
-    /// The transfers that have used its members' references.
-    pub fn repeats(&self) -> impl Iterator<Item = Place> {
-        self.members.iter().filter_map(|(_, why)| match why {
-            Admissibility::Repeat(place) => Some(*place),
+    /// The index of each member whose reference is used, with the transfer that has used it.
+    pub fn repeats(&self) -> impl Iterator<Item = (usize, Place)> {
+        self.members.iter().filter_map(|(index, why)| match why {
+            Admissibility::Repeat(place) => Some((*index as usize, *place)),
             _ => None,
         })
     }

@@ -1,12 +1,13 @@
 //! Dated accounts.
 
 use keyturn_chain::Outcome::Settled;
-use keyturn_chain::{AccountKind, Action, Details, Order, Rekeying, Transfer};
+use keyturn_chain::{AccountKind, Action, Details, Order, Payment, Rekeying, Transfer};
 use keyturn_ledger::Admissibility::{Fit, Refused};
 use keyturn_ledger::Refusal;
 
 use crate::bank::{
-    BALANCE, Bank, WINDOW, created, dated_id, funded, id, open_dated, pay, reference, signer,
+    BALANCE, Bank, WINDOW, created, dated_id, funded, id, open_dated, pay, payment, reference,
+    signer,
 };
 
 const BANK: u32 = 7;
@@ -46,6 +47,27 @@ fn a_dated_payment_is_made_once_at_any_later_height_and_leaves_nothing_that_grow
     assert_eq!((outcomes, bank.log.len()), (vec![Settled], 1));
     assert_eq!(bank.admit(&attempt(&bank)), [Refused(Refusal::TooOld { floor: time })]);
     assert_eq!(bank.admit(&signed(&bank, 2, created(time + 1), pay(1, 1))), [Fit]);
+}
+
+#[test]
+fn a_node_publishes_no_retry_with_a_later_time_which_anyone_could_then_have_paid() {
+    let mut bank = with_dated_account();
+    let time = bank.state.time_ms();
+    bank.commit(&[signed(&bank, 1, created(time), pay(1, 1))]);
+    let outcome = bank.state.height();
+    let [faithful, redated] = [time, time + 1].map(|of_retry| {
+        let members = [(1, of_retry), (2, time)]
+            .map(|(number, time)| Payment { details: created(time), ..payment(number, 1, 1) });
+        let bulk = Order::bulk(dated_id(BANK), outcome.next() + WINDOW, &members);
+        bank.sign(bulk.unwrap(), &signer(BANK))
+    });
+    let verdicts = [&faithful, &redated].map(|bulk| bank.admit(bulk)[1]);
+
+    let published = [redated];
+    assert_eq!(bank.commit(&published), [Settled]);
+    bank.idle_until_open(outcome.next() + WINDOW);
+    assert_eq!(bank.commit(&published), [Settled], "the chain takes it for another payment");
+    assert_eq!(verdicts, [Fit, Refused(Refusal::OutlivesHold { outcome })]);
 }
 
 #[test]
