@@ -17,6 +17,14 @@ One function reads an account's orders from a mark up to its proved sent record.
 
 Nodes come before old records, though a record is quicker. A record is sorted by reference, so its hash cannot be computed again, and it rests on its checksums. What nodes give is proved whole.
 
+One `pay` from an account with 50,000 orders, sent in bulks, took these times. One validator of a debug build made a block every 100 ms on a busy machine, and each row is four calls in a row.
+
+| Client and version | Seconds |
+|---|---|
+| Release 0.3 with its record, version 4 | 0.20 to 0.22 |
+| With no record, version 4 | 1.16 to 1.36 |
+| Version 5 | 1.36 to make the list, and then 0.11 to 0.12 |
+
 A random reference needs no list. Demanding one would lock an account for good once its history is lost, and no earlier order can have that reference.
 
 ## The list's file

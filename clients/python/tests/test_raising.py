@@ -87,6 +87,14 @@ def test_a_damaged_list_is_named_and_never_reads_as_unpaid(client, bank, harm):
     assert client.pay(bank, *PAID[1]).earlier
 
 
+def test_with_no_directory_the_machine_keeps_the_list(network, client, bank):
+    keys_alone = Wallet(bank.signer(bank.keys))
+    paid = client.pay_many(keys_alone, PAID)
+    with network.client(transport=Gone()) as later:
+        assert later.pay_many(keys_alone, PAID) == later.pay_many(bank, PAID) == paid
+    assert (bank.directory / "earlier").exists()
+
+
 def test_without_the_list_only_a_new_reference_is_signed(network, bank):
     with network.client(transport=(gone := Gone())) as blind:
         for use in (
@@ -113,7 +121,7 @@ def test_the_record_of_release_0_3_stands_in_for_pruned_blocks(network, client, 
             blind.pay(older, SHOP, 1, "MIGRATED")
         assert blind.pay(bank, SHOP, 1, "MIGRATED").settled
     (pruned,) = client.look_up(bank.account, "before")
-    with network.client(transport=Gone(below=pruned.height + 1)) as half_blind:
+    with network.client(transport=Gone(below=pruned.height + 1), remember=False) as half_blind:
         assert all(it.earlier for it in half_blind.pay_many(older, PAID))
     shutil.rmtree(bank.directory / "sent")
     with network.client(transport=Gone(receipts=True)) as blind:

@@ -74,9 +74,10 @@ class AnchorFile:
             for lower in (it for it in self._acknowledged() if it < height):
                 (self._receipts / str(lower)).unlink(missing_ok=True)
 
-    def record_of(self, sender: bytes) -> Path:
-        """Where release 0.3's command line kept the orders that it sent with no wallet."""
-        return self.path.with_suffix(".sent") / sender.hex()
+    @property
+    def sent_directory(self) -> Path:
+        """For senders with no wallet: their lists of earlier references, and release 0.3's records."""
+        return self.path.with_suffix(".sent")
 
     @contextmanager
     def slot(self, count: int) -> Iterator[int]:

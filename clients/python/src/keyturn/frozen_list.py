@@ -4,8 +4,8 @@ The log lacks those. The list is written once, under the hash of the frozen reco
 checked against, and never changes.
 """
 
-import logging
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from struct import Struct
 
@@ -19,8 +19,6 @@ _ITEM, _PAGE_ITEMS = Struct("<16s32sQB"), 71
 _OUTCOMES: dict[int, Outcome | None] = {**dict(enumerate(OUTCOMES.values())), 255: None}
 _CODES = {outcome: code for code, outcome in _OUTCOMES.items()}
 
-_log = logging.getLogger("keyturn")
-
 
 def read(wallet: Path | None, frozen: Sent) -> Run[Use] | None:
     for file in (wallet / "earlier").glob(f"{frozen.hash.hex()}-*.run") if wallet else ():
@@ -31,15 +29,12 @@ def read(wallet: Path | None, frozen: Sent) -> Run[Use] | None:
 
 def write(wallet: Path, frozen: Sent, uses: Iterable[Use]) -> bool:
     """Says whether it could."""
-    packed = sorted(_ITEM.pack(*use[:3], _CODES[use.outcome]) for use in uses)
-    try:
+    with suppress(OSError):
         make_directory(wallet / "earlier")
+        packed = sorted(_ITEM.pack(*use[:3], _CODES[use.outcome]) for use in uses)
         _run(wallet / "earlier", frozen, len(packed)).write(packed)
-    except OSError as error:
-        cost = "each run reads the account's orders from before version 5 again"
-        _log.warning("cannot write in %s, so %s: %s", wallet, cost, error.strerror)
-        return False
-    return True
+        return True
+    return False
 
 
 def _run(directory: Path, frozen: Sent, count: int) -> Run[Use]:

@@ -27,7 +27,7 @@ Sorted = tuple[dict[bytes, Result], list[Intent]]
 class Search:
     """Serves one call. For a `new` reference, only orders since it was drawn are searched.
 
-    `lists` keeps, by the hash of a frozen record, the earlier uses that no wallet could store.
+    `lists` keeps, by the hash of a frozen record, the earlier uses that no directory could take.
     """
 
     def __init__(
@@ -112,10 +112,15 @@ class Search:
         frozen = account.sent
         if account.log_since is None or frozen.count == 0 or not self._is_whole:
             return self._read(account)
-        if listed := frozen_list.read(self._wallet, frozen):
-            return listed
-        uses = self._lists.get(frozen.hash) or self._read(account)
-        if not (self._wallet and frozen_list.write(self._wallet, frozen, uses.items())):
+        places = [it for it in (self._wallet, self._queries.trust.sent_directory) if it]
+        stored = [frozen_list.read(place, frozen) for place in places]
+        uses = (
+            next(filter(None, stored), None) or self._lists.get(frozen.hash) or self._read(account)
+        )
+        for place, listed in zip(places, stored, strict=True):
+            if listed or frozen_list.write(place, frozen, uses.items()):
+                return uses
+        if isinstance(uses, Uses):
             self._lists[frozen.hash] = uses
         return uses
 
@@ -135,7 +140,7 @@ class Search:
 
     def _from_old_records(self, account: Account) -> Uses | None:
         trust = self._queries.trust
-        of_machine = trust.record_on_machine(account.id)
+        of_machine = trust.sent_directory and trust.sent_directory / account.id.hex()
         records = old_records.records_in(self._wallet, of_machine, trust.genesis.hash, account.id)
         receipts = [receipt for record in records for receipt in record.receipts]
         for record in records:

@@ -83,8 +83,9 @@ class Trust:
         if self._file is not None:
             self._file.acknowledge(height)
 
-    def record_on_machine(self, sender: bytes) -> Path | None:
-        return self._file.record_of(sender) if self._file else None
+    @property
+    def sent_directory(self) -> Path | None:
+        return self._file.sent_directory if self._file else None
 
     def slot(self, count: int) -> AbstractContextManager[int]:
         return self._file.slot(count) if self._file else nullcontext(secrets.randbelow(count))
