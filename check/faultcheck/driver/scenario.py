@@ -26,8 +26,8 @@ CHANGES: list[list[Episode]] = [
 ]
 
 
-# A run of version 5 starts at version 4, and has the treasury's drafts before it raises that.
-BEFORE_VERSION_5 = (changes.to_version_3, changes.to_version_4, treasury)
+# A run of version 5 starts at version 4.
+BEFORE_VERSION_5 = (changes.to_version_3, changes.to_version_4)
 
 
 async def play(f: Faults, forger: Forger, rounds: int, version: int) -> None:

@@ -72,7 +72,6 @@ async def power_cut_with_signers(f: Faults) -> None:
 
 async def _die_unanswered(f: Faults, signers_die: bool) -> None:
     async with _with_signers(f, f.net.nodes) as signers:
-        await await_rejoin(f.tap)
         await f.blocks(BLOCKS)
         for _, relay in signers:
             relay.set()
@@ -115,16 +114,20 @@ async def _with_signers(f: Faults, nodes: list[int]) -> AsyncIterator[list[tuple
             await keyturn("signer", "init", "--dir", directory, "--address", f"{host}:{relay.port}")
             process = vault.running(directory, f"{trap.SIGNER_HOST}:{relay.port}")
             signers.append((await stack.enter_async_context(process), relay))
-        async with f.down("stop", nodes):
-            for node, (signer, _) in zip(nodes, signers, strict=True):
-                await signer.take(f.net.home(node))
-                await f.net.hosts.flush(node)
+        waves = [nodes[first : first + f.spare] for first in range(0, len(nodes), f.spare)]
+        # From version 5 a new signer claims its seat, which takes the other validators' blocks.
+        for entering in waves if f.tap.version >= 5 else [nodes]:
+            async with f.down("stop", entering):
+                for node in entering:
+                    await signers[nodes.index(node)][0].take(f.net.home(node))
+                    await f.net.hosts.flush(node)
+            await await_rejoin(f.tap)
         try:
             yield signers
         finally:
             # A node that leaves its signer may lack a standby's votes, so the chain must move.
-            for first in range(0, len(nodes), f.spare):
-                async with f.down("stop", leaving := nodes[first : first + f.spare]):
+            for leaving in waves:
+                async with f.down("stop", leaving):
                     for node in leaving:
                         vault.use_files(f.net.home(node))
                         await f.net.hosts.flush(node)

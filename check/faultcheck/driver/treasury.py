@@ -1,4 +1,4 @@
-"""Episodes for what the command line does with protocol version 4."""
+"""Episodes for what the command line does from protocol version 4."""
 
 import asyncio
 import shutil
@@ -37,7 +37,7 @@ async def restored_wallet(f: Faults) -> AsyncIterator[None]:
 
 async def treasury(f: Faults) -> None:
     """Two of three holders pay a file across a power cut and a crash, and replace the third."""
-    folder, network, began = f.net.directory / "treasury", f.net.options, now()
+    folder, network, began = f.net.directory / f"treasury{f.tap.height}", f.net.options, now()
     folder.mkdir()
     ann, bob, cy, dee, board, new = (folder / n for n in ("ann", "bob", "cy", "dee", "old", "new"))
     for holder, suite in ((ann, "hybrid"), (bob, "lattice"), (cy, "hybrid"), (dee, "lattice")):
@@ -61,6 +61,8 @@ async def treasury(f: Faults) -> None:
     async def submit(name: str) -> dict[str, Any]:
         return await attempt("payment", "submit", folder / name, *network)
 
+    # Version 4 voids a draft that another has overtaken, and version 5 pays it.
+    pays_rival = f.tap.version >= 5
     single = ("--to", receiver, "--amount", 1, "--reference")
     await draft("rows", folder / "rows.csv")
     await draft("rival", *single, "RIVAL-1")
@@ -74,7 +76,7 @@ async def treasury(f: Faults) -> None:
         await asyncio.wait_for(submit("rows"), f.random.uniform(0.05, 0.6))
     async with f.down(f.outage, f.pick(f.spare)):
         steps["file"] = await submit("rows")
-        steps["voided draft"] = await submit("rival")
+        steps["second draft" if pays_rival else "voided draft"] = await submit("rival")
         await draft("keys", "--new-keys", new)
         await sign("keys", ann, bob, ann)
         steps["new holders"] = await submit("keys")
@@ -85,7 +87,7 @@ async def treasury(f: Faults) -> None:
         steps["last payment"] = await submit("last")
     await await_rejoin(f.tap)
     steps["file again"] = await submit("rows")
-    rest = FUNDS - ROWS * (ROWS + 1) // 2 - 1
+    rest = FUNDS - ROWS * (ROWS + 1) // 2 - 1 - pays_rival
     f.tap.report(0, "treasury", {"payer": payer, "rest": rest}, began, steps)
     await _prove_balance(f, payer)
 
