@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use keyturn_api::Status;
-use keyturn_chain::Checkpoint;
+use keyturn_chain::{Checkpoint, Height};
 use keyturn_client::Node;
 use keyturn_node::Home;
 
@@ -21,7 +21,7 @@ pub struct Args {
     #[arg(long, value_name = "H")]
     home: PathBuf,
     /// The chain's last block, as all operators have confirmed it. The node resumes there or not at all
-    #[arg(long, value_name = "HEIGHT:HASH")]
+    #[arg(long, value_name = "HEIGHT:HASH", value_parser = parse_block)]
     at: Option<Checkpoint>,
     /// Where that node's API is reached from here [default: the address in its config.toml]
     #[arg(long, value_name = "URL")]
@@ -125,6 +125,14 @@ async fn resume(
     Ok(status)
 }
 
+/// Unlike a checkpoint, it may be the genesis: a chain can halt before its first block.
+fn parse_block(text: &str) -> std::result::Result<Checkpoint, &'static str> {
+    match text.strip_prefix("0:").map(str::parse) {
+        Some(Ok(hash)) => Ok(Checkpoint { height: Height::GENESIS, hash }),
+        _ => text.parse(),
+    }
+}
+
 fn last_block(status: &Status) -> Checkpoint {
     Checkpoint { height: status.height, hash: status.hash }
 }
@@ -148,5 +156,5 @@ fn ask_for_last_block(shown: Checkpoint) -> Result<Checkpoint> {
     }
     progress("Enter the highest block that the other operators have confirmed, as HEIGHT:HASH:");
     let line = io::stdin().lines().next().transpose()?.unwrap_or_default();
-    line.trim().parse().map_err(|cause| failure(BAD_INPUT, cause))
+    parse_block(line.trim()).map_err(|cause| failure(BAD_INPUT, cause))
 }
