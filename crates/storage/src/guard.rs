@@ -3,7 +3,7 @@
 use std::io;
 
 use keyturn_chain::{Height, Statement, Vote};
-use keyturn_consensus::{Refusal, SeatIds, Warrant, keeps_from, verdict};
+use keyturn_verdict::{Refusal, SeatIds, Warrant, keeps_from, verdict};
 
 use crate::{Log, Record, Recovered};
 

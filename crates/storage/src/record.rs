@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Certificate, Height, Statement, Vote};
-use keyturn_consensus::{SeatIds, Warrant};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Block};
+use keyturn_verdict::{SeatIds, Warrant};
 
 /// One entry of the signing record.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

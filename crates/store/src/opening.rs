@@ -4,9 +4,9 @@ use std::io;
 use std::path::Path;
 
 use keyturn_chain::ValidatorId;
-use keyturn_consensus::SeatIds;
 use keyturn_crypto::Hash;
 use keyturn_storage::Recovered;
+use keyturn_verdict::SeatIds;
 
 use crate::{Coverage, Label};
 

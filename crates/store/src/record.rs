@@ -25,9 +25,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
 use keyturn_chain::Height;
-use keyturn_consensus::{SeatIds, Warrant};
 use keyturn_crypto::Hash;
 use keyturn_storage::{Log, Record, Recovered};
+use keyturn_verdict::{SeatIds, Warrant};
 
 use crate::durable;
 use crate::frame::{Framing, Head, Kind, Preamble};

@@ -57,11 +57,11 @@ impl SeatIds {
         self.earlier.clear();
     }
 
-    pub(crate) fn has_earlier(&self) -> bool {
+    pub fn has_earlier(&self) -> bool {
         !self.earlier.is_empty()
     }
 
-    pub(crate) fn title(&self, id: SeatId) -> Title {
+    pub fn title(&self, id: SeatId) -> Title {
         match id {
             _ if id == self.current => Title::Current,
             _ if self.earlier.contains(&id) => Title::Earlier,

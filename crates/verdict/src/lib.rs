@@ -1,24 +1,16 @@
-//! The last check before a vote is signed, and all that a validator remembers for it.
+//! The last check before a vote is signed, and the ids that a signing record stores for it.
 //!
 //! A guard runs in the node's process or in a signer. It knows no chain, so the node tells it whom the
 //! chain names, in a [`Warrant`]. The guard holds that against its own ids, and the statement against its
 //! own votes.
 
 mod ids;
-mod own_votes;
-mod requests;
-mod signer;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::control::Word;
 use keyturn_chain::{Height, SeatId, Statement};
 
-pub use self::ids::SeatIds;
-pub(crate) use self::ids::Title;
-pub(crate) use self::own_votes::OwnVotes;
-pub(crate) use self::requests::Signatory;
-pub use self::requests::{AnswerRequest, NoticeRequest, VoteRequest};
-pub use self::signer::{Seat, Signer};
+pub use self::ids::{SeatIds, Title};
 
 /// A node's ground for signing at one height. Each id is the one that the state before that height names.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

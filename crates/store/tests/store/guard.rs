@@ -4,10 +4,10 @@ use std::fs;
 use std::path::Path;
 
 use keyturn_chain::{Ballot, Height, Round, SeatId, Statement, ValidatorId, Vote};
-use keyturn_consensus::{Refusal, SeatIds, Warrant};
 use keyturn_crypto::{Hash, Signatures};
 use keyturn_storage::{Denied, Guard};
 use keyturn_store::{Keeper, SigningRecord};
+use keyturn_verdict::{Refusal, SeatIds, Warrant};
 use tempfile::{TempDir, tempdir};
 
 use crate::record::KEEPER;
