@@ -260,15 +260,16 @@ fn those_who_gave_a_change_its_turn_and_then_asked_to_cancel_are_among_its_appro
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(4));
     let at = (height(&net, 0) / 10 + 30) * 10;
-    let id = pass(&sandbox, 1..3, &format!("--reweigh 0=2 --at {at}"));
+    let id = pass(&sandbox, 1..3, &format!("--reweigh 0=2 --min-ready 0.75 --at {at}"));
     let seated = height(&net, 0);
-    sandbox.ok(&format!("schedule cancel --home net/node1 --home net/node2 --proposal {id}"));
+    // It then reports no readiness, which the other three make up for.
+    sandbox.ok(&format!("schedule cancel --home net/node1 --proposal {id}"));
     let last = activation(&sandbox, &net, &id) + 1;
     wait_blocks(&net, 0, 3);
     let audit = format!("{AUDIT} --node {} --depth transfers", net.node(0).unwrap().url());
     let change = sandbox.ok(&audit)["changes"][0].take();
     assert_eq!([&change["approved_weight"], &change["total_weight"]], [3, 4]);
-    assert_eq!(change["cancellers"].as_array().unwrap().len(), 2);
+    assert_eq!(change["cancellers"].as_array().unwrap().len(), 1);
 
     for (name, range) in
         [("1", format!("--to {seated}")), ("2", format!("--from {} --to {last}", seated + 1))]
@@ -284,7 +285,7 @@ fn an_approval_that_was_withdrawn_before_the_change_got_its_turn_is_reported() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(4));
     let at = (height(&net, 0) / 10 + 30) * 10;
-    let id = pass(&sandbox, 1..2, &format!("--reweigh 0=2 --at {at}"));
+    let id = pass(&sandbox, 1..2, &format!("--reweigh 0=2 --min-ready 0.75 --at {at}"));
     sandbox.ok(&format!("schedule cancel --home net/node1 --proposal {id}"));
     wait_blocks(&net, 0, 3);
     let withdrawn = height(&net, 0);
