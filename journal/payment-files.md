@@ -27,11 +27,12 @@ It also refused UTF-16, an accent in a name, and a value date of today.
 |---|---|
 | The statement, on every run | It sees all machines. But it has no borders between files, lacks open drafts, is pruned, and has 5 billion entries in 20 days at 3,000 payments a second |
 | Copies alone | They miss what earlier releases paid. Release 0.3 accepted `R-100` because it refused the saved form `(R100)`, and that refusal is gone |
-| Copies, and a bounded part of the statement where they are lacking | Chosen |
+| Copies, and the statement only on an account's first run | Built first. It missed all that another machine paid later |
+| Copies, and a bounded part of the statement since the last run | Chosen. Each paid file is read back once |
 
 With a debug build on a loaded machine, and one run each, a file of 200,000 rows was paid in 8 to 10 s. Its twin under other references was refused in 2.4 s from the copies, and in 2.9 s from the statement.
 
-A copy is written before anything is signed, and also for a draft, so that an open order holds back its respelled twin. A file that has its own recent copy is not compared again, so the same command always finishes it.
+A copy is written before anything is signed, and also for a draft, so that an open order holds back its respelled twin. A file that has its own recent copy is compared only with the statement, so the same command finishes it unless its rows were paid in another way.
 
 ## What failed, and what it costs
 
@@ -39,9 +40,17 @@ A copy is written before anything is signed, and also for a draft, so that an op
 - **The first comparison with the statement asked that it hold the whole file.** That missed a file which an earlier release had only begun, so 20 or more payments that all stand in the file count too.
   With a bound of two, three single transfers stopped a file of 5,000 rows.
 - **It then refused a file that release 0.1 had begun** under padded references, since it took those for references that the file lacks. All spellings that the search has found now count as the file's own.
-- **The statement does not tell a `transfer` from a file.** For 20 days, a transfer from before an account's first file stops a file that has only that receiver and amount.
-- **A file whose references have all changed is paid again** after 20 days, or if another machine paid it after this one's first file. Release 0.3 refused `00123` outright, and so was safer in that one case.
-  After 20 days nothing tells it from the next month's file. `known_limit_a_file_that_another_machine_has_paid_is_found_though_all_references_changed` shows the other case.
-  Reading the statement since the newest copy would end that, at the price of reading every file back once.
+- **The statement does not tell a `transfer` from a file.** For 20 days, a transfer stops a file that has only that receiver and amount.
+- **Reading the statement only once paid a file twice.** A run of 40,000 rows was killed, and a second machine paid all of its respelled twin. The first machine then finished the original, since a file with its own copy was compared with nothing.
+- **A whole match is too narrow for `00123`,** which release 0.3 refused outright. A file is opened in a spreadsheet in order to edit it, and one added row had all the others paid again.
+  So equal numbers now count in any file and at any age. A match of most rows would cover other changes too, but it would stop nearly every weekly payroll, and so teach users to give `--allow-duplicates` always.
+  Other changes of all references stay open: `known_limit_an_edited_file_is_found_though_all_references_changed`. After 20 days, nothing tells them from the next month's file.
+- **Renaming a copy to give it a new time** failed runs that were reading it. It now gets a second name.
+- **A unit after a split amount was taken to have at most three letters,** so `54,50 Euro` was paid as 54. A row `ID,53,50` under `to,amount,reference` is still paid as 53, since it is just what a row with the reference 50 looks like.
+
+## Two machines at once
+
+A run knows its own order by its last valid height, which it draws from a sixteenth of the window: 76 heights by default. Runs on one machine lock their draw, and those on two can draw the same.
+An order has no other free field, and a memo would make it another payment. `paid_now` stays because scripts read it. `known_limit_of_two_machines_that_pay_one_file_at_once_only_one_has_paid_now` shows the case.
 
 The tests are in `crates/payments/src/csv/tests.rs` and the command line's `wallets/duplicates.rs`. The fuzz target `tables` runs the whole reader.

@@ -160,11 +160,19 @@ fn rival_of_amount<'r>(row: &'r table::Row, columns: &[Column]) -> Option<&'r st
         table::is_piece_of_number(cell).then_some((columns[place], cell))
     };
     let (has_commas, before) = (row.has_commas(), at.checked_sub(1));
+    // Nothing tells `52,50 euros` from an amount of 52 with the note `50 chairs`.
+    if let Some((_, cell)) = row.cells().nth(at + 1)
+        && has_commas
+        && columns[at + 1] == Column::Text
+        && table::unit_of_number(cell).is_some()
+    {
+        return Some(cell);
+    }
     // A split further left would have pushed the id or the day out of its place.
     let may_be_pushed =
         before.is_some_and(|it| matches!(columns[it], Column::Text | Column::Reference));
     match (before.and_then(number), number(at + 1)) {
-        (_, Some((Column::Text, cell))) if has_commas || may_be_pushed => Some(cell),
+        (_, Some((Column::Text, cell))) if may_be_pushed => Some(cell),
         // No row leaves out its reference, so that would stand in a later column.
         (_, Some((Column::Reference, cell)))
             if has_commas

@@ -87,6 +87,7 @@ fn a_number_beside_the_amount_needs_the_expected_total() {
         "reference,to,amount,note\nA,@,5,50 €\n",
         "to,amount,reference,note\n@,5,200,1001\n",
         "to,name,amount,reference\n@,52,5,A\n",
+        "reference,to,amount,note\nA,@,5,75 Euro\n",
         "to;reference;amount;note\n@;A 1;5;7000\n",
     ] {
         assert_refused(text, "--expect-total");
@@ -96,7 +97,7 @@ fn a_number_beside_the_amount_needs_the_expected_total() {
     for text in [
         "to,amount,reference\n@,5,200\n",
         "to,amount,reference,note\n@,5,1001,rent\n",
-        "reference,to,amount,note\nA,@,5,3 chairs\n",
+        "reference,to,amount,note\nA,@,5,2027-01 rent\n",
         "reference;to;amount;note\nA;@;5;50\n",
         "to;name;amount;reference;note\n@;Smith, Jan;5;A;\n",
     ] {

@@ -1,15 +1,22 @@
 //! The rule by which a row may repeat one of an earlier file.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::OnceLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use keyturn_chain::{AccountId, Amount, Reference};
+use keyturn_client::ReferenceText;
 
 use crate::Payroll;
 
 /// Fewer payments in a row are taken for single transfers. A run sends hundreds of rows at once.
 const MIN_BEGUN_ROWS: usize = 20;
+/// Zeros are put before a number up to this width, which is that of a reference in hex.
+const MAX_DIGITS: usize = 32;
+
+/// A receiver and an amount.
+type Terms = (AccountId, u64);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Item {
@@ -27,12 +34,34 @@ pub enum Earlier {
 }
 
 /// The file that is about to be paid.
-pub struct Current {
+pub struct Current<'a> {
     pub items: Vec<Item>,
     /// The places of the rows that have no outcome.
     open: Vec<usize>,
     /// Its references, and the former ones of rows that have an outcome.
     references: HashSet<Reference>,
+    numbered: HashMap<Terms, Numbered<'a>>,
+}
+
+/// Open rows of one receiver and amount whose references are numbers.
+#[derive(Default)]
+struct Numbered<'a> {
+    /// Each one's place, and its digits without leading zeros.
+    rows: Vec<(usize, &'a str)>,
+    /// The place for each way to write those numbers. Most rows never need these hashes.
+    places: OnceLock<HashMap<Reference, usize>>,
+}
+
+impl Numbered<'_> {
+    fn place_of(&self, reference: &Reference) -> Option<usize> {
+        let spellings = |&(place, digits): &(usize, &str)| {
+            let texts = (digits.len()..=MAX_DIGITS).map(|width| format!("{digits:0>width$}"));
+            let texts = texts.filter_map(|text| text.parse::<ReferenceText>().ok());
+            texts.map(|text| (text.reference(), place)).collect_vec()
+        };
+        let places = self.places.get_or_init(|| self.rows.iter().flat_map(spellings).collect());
+        places.get(reference).copied()
+    }
 }
 
 impl Item {
@@ -42,7 +71,7 @@ impl Item {
             .collect()
     }
 
-    fn terms(&self) -> (AccountId, u64) {
+    fn terms(&self) -> Terms {
         (self.to, self.amount.0)
     }
 }
@@ -54,22 +83,42 @@ impl Earlier {
     }
 }
 
-impl Current {
-    pub fn new(payroll: &Payroll, is_open: impl Fn(usize) -> bool) -> Self {
+impl<'a> Current<'a> {
+    pub fn new(payroll: &'a Payroll, is_open: impl Fn(usize) -> bool) -> Self {
         let items = Item::all_of(payroll);
         let former =
             payroll.all_former().iter().filter(|it| !is_open(it.1 as usize)).map(|it| it.0);
         let references = items.iter().map(|it| it.reference).chain(former).collect();
-        Self { open: (0..items.len()).filter(|&place| is_open(place)).collect(), items, references }
+        let open = (0..items.len()).filter(|&place| is_open(place)).collect_vec();
+        let mut numbered = HashMap::<_, Numbered>::new();
+        for &place in &open {
+            let text = payroll.rows[place].reference.as_str();
+            if text.bytes().all(|it| it.is_ascii_digit()) {
+                let rows = &mut numbered.entry(items[place].terms()).or_default().rows;
+                rows.push((place, text.trim_start_matches('0')));
+            }
+        }
+        Self { items, open, references, numbered }
+    }
+
+    pub fn has_numbers(&self) -> bool {
+        !self.numbered.is_empty()
+    }
+
+    pub fn shares(&self, item: &Item) -> bool {
+        self.references.contains(&item.reference)
     }
 
     /// Each row of `earlier` whose reference this file lacks, after the place of an open row that
-    /// has its receiver and amount under a new reference. There are none unless the files share a
-    /// reference, or `earlier` is recent and they match wholly.
+    /// has its receiver and amount under a new reference. The two references must be one number,
+    /// unless the files share a reference, or `earlier` is recent and they match wholly.
     pub fn repeats_of(&self, earlier: &Earlier, is_recent: bool) -> Vec<(usize, Item)> {
-        let is_shared = |item: &Item| self.references.contains(&item.reference);
-        if !(earlier.items().iter().any(is_shared) || (is_recent && self.matches_wholly(earlier))) {
-            return Vec::new();
+        let lost = earlier.items().iter().filter(|item| !self.shares(item));
+        let is_related = earlier.items().iter().any(|item| self.shares(item))
+            || (is_recent && self.matches_wholly(earlier));
+        if !is_related {
+            let place = |it: &Item| self.numbered.get(&it.terms())?.place_of(&it.reference);
+            return lost.filter_map(|item| Some((place(item)?, *item))).collect();
         }
         let old: HashSet<_> = earlier.items().iter().map(|it| it.reference).collect();
         let new = self.open.iter().copied().filter(|&at| !old.contains(&self.items[at].reference));
@@ -77,7 +126,6 @@ impl Current {
         // If there are more lost rows than new ones, any of them may be the one that is repeated.
         let mut new: HashMap<_, _> =
             new.iter().map(|(terms, at)| (terms, at.iter().cycle())).collect();
-        let lost = earlier.items().iter().filter(|item| !is_shared(item));
         lost.filter_map(|item| Some((*new.get_mut(&item.terms())?.next()?, *item))).collect()
     }
 

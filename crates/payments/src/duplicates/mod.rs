@@ -5,7 +5,7 @@ mod compare;
 mod copies;
 mod statement;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -46,7 +46,7 @@ impl PaidFiles {
 
     /// Keeps a copy of `payroll`. It comes before any of its rows is signed.
     pub(crate) fn keep(&self, light: &Light, payroll: &Payroll, notify: Notify<'_>) {
-        if let Err(error) = self.copies(light).add(now(), &copy_of(payroll)) {
+        if let Err(error) = self.copies(light).add(now(), None, &copy_of(payroll)) {
             notify(Notice::NoCopy(error.to_string()));
         }
     }
@@ -82,43 +82,57 @@ impl PaidFiles {
         let (copies, now) = (self.copies(light), now());
         let (stored, own) = (copies.list()?, Hash::raw(&copy_of(payroll)));
         let is_recent = |seconds: u64| now < seconds.saturating_add(RECENT.as_secs());
-        // This file has passed before, and the same command must finish it.
-        if stored.iter().any(|copy| copy.hash == own && is_recent(copy.seconds)) {
-            return Ok(Vec::new());
-        }
+        let has_passed = stored.iter().any(|copy| copy.hash == own && is_recent(copy.seconds));
         let current = Current::new(payroll, |place| outcomes[place].is_none());
         let mut suspects = Vec::new();
         let mut compare = |seconds: u64, earlier: &Earlier| {
+            // Of two files with copies, the later has been compared with the earlier. So the same
+            // command finishes a file, unless its rows have since been paid in another way.
+            if has_passed && matches!(earlier, Earlier::File(_)) {
+                return;
+            }
             let is_recent = is_recent(seconds);
             let repeats = current.repeats_of(earlier, is_recent).into_iter();
             suspects.extend(repeats.map(|(place, item)| Suspect { place, item, is_recent }));
         };
+
+        // Only the statement shows what other machines have paid.
+        let [mut last, mut near] = [(); 2].map(|()| Excerpt::new(light, self.sender, tip));
+        let oldest = tip.back(RECENT.div_duration_f64(light.block_time()) as u64);
+        let first = stored.iter().filter_map(|copy| copy.read_through).fold(oldest, Height::max);
+        last.read_after(first).await?;
+        let mut unseen: HashSet<_> = last.references().collect();
+
         let mut uncopied = heights_of(&current.items, outcomes);
-        // An old file matters only if it shares a reference, which then has an outcome.
-        let has_outcomes = outcomes.iter().any(Option::is_some);
-        for copy in stored.iter().filter(|copy| has_outcomes || is_recent(copy.seconds)) {
+        // An old file matters only if it shares a number, or a reference, which then has an outcome.
+        let needs_old = current.has_numbers() || outcomes.iter().any(Option::is_some);
+        for copy in stored.iter().filter(|copy| needs_old || is_recent(copy.seconds)) {
             for (seconds, earlier) in copy.read()? {
                 compare(seconds, &earlier);
-                earlier.items().iter().for_each(|item| _ = uncopied.remove(&item.reference));
+                for item in earlier.items() {
+                    uncopied.remove(&item.reference);
+                    if is_recent(seconds) {
+                        unseen.remove(&item.reference);
+                    }
+                }
             }
         }
 
-        let [mut last, mut near] = [(); 2].map(|()| Excerpt::new(light, self.sender, tip));
-        if stored.is_empty() {
-            last.read_last(RECENT.div_duration_f64(light.block_time()) as u64).await?;
-        }
+        uncopied.retain(|reference, _| !unseen.contains(reference));
         near.read_around(&uncopied.into_values().sorted().dedup().collect_vec()).await?;
         if !(last.is_whole && near.is_whole) {
             notify(Notice::PartlyCompared);
         }
-        let last = last.stretches();
+        let is_unseen = |item: &Item| unseen.contains(&item.reference);
+        last.retain(|item| is_unseen(item) || current.shares(item));
+        let read_through = last.is_whole.then_some(tip);
+        let mut last = last.stretches();
+        last.retain(|(_, stretch)| stretch.items().iter().any(is_unseen));
         for (age, earlier) in last.iter().chain(&near.stretches()) {
             compare(now.saturating_sub(*age), earlier);
         }
-        if !last.is_empty() {
-            // Without this copy, the next run only reads the statement again.
-            let _ = copies.add(now, &encode(&last));
-        }
+        // Without this copy, the next run only reads the statement again.
+        let _ = copies.add(now, read_through, &encode(&last));
         Ok(suspects)
     }
 

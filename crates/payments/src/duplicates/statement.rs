@@ -1,6 +1,6 @@
 //! What the statement shows of files that have left no copy here.
 
-use keyturn_chain::{AccountId, Height, Outcome, Role};
+use keyturn_chain::{AccountId, Height, Outcome, Reference, Role};
 use keyturn_client::Light;
 
 use super::compare::{Earlier, Item};
@@ -28,9 +28,9 @@ impl<'a> Excerpt<'a> {
         Self { light, sender, tip, paid: Vec::new(), entries: 0, is_whole: true }
     }
 
-    /// Reads the last `blocks`. The newest come first, since it may not get all.
-    pub async fn read_last(&mut self, blocks: u64) -> Result<()> {
-        let (first, mut to, mut span) = (self.tip.back(blocks), self.tip, FIRST_SPAN_BLOCKS);
+    /// Reads the blocks after `first`. The newest come first, since it may not get all.
+    pub async fn read_after(&mut self, first: Height) -> Result<()> {
+        let (mut to, mut span) = (self.tip, FIRST_SPAN_BLOCKS);
         while to > first && self.is_whole {
             let before = to.back(span).max(first);
             self.read(before.next(), to).await?;
@@ -68,6 +68,14 @@ impl<'a> Excerpt<'a> {
         }
         self.is_whole &= from > to;
         Ok(())
+    }
+
+    pub fn references(&self) -> impl Iterator<Item = Reference> {
+        self.paid.iter().map(|it| it.1.reference)
+    }
+
+    pub fn retain(&mut self, keeps: impl Fn(&Item) -> bool) {
+        self.paid.retain(|it| keeps(&it.1));
     }
 
     /// Its stretches of payments, each with its age in seconds at the usual pace of blocks.

@@ -114,14 +114,62 @@ fn a_damaged_copy_is_not_taken_for_none() {
     assert!(sandbox.fails("bad_input", PAY).contains("is damaged"));
 }
 
+/// Pays the file with a copy of the wallet's keys, on a machine that has no other state.
+fn pay_elsewhere(sandbox: &Sandbox) {
+    let fresh = "rm -rf copy other; mkdir copy; cp -a bank/keys bank/account.json copy";
+    shell(sandbox, &format!("{fresh}; XDG_STATE_HOME=$PWD/other keyturn pay day.csv --from copy"));
+}
+
 #[test]
-#[should_panic(expected = "it goes on")]
-fn known_limit_a_file_that_another_machine_has_paid_is_found_though_all_references_changed() {
+fn a_file_that_another_machine_has_paid_is_found_though_all_references_changed() {
     let (sandbox, _net) = with_bank(&quick(1));
     write_rows(&sandbox, &["OTHER,9"]);
     sandbox.ok(PAY);
-    write_rows(&sandbox, &["00123,1"]);
-    shell(&sandbox, "cp -a bank copy; XDG_STATE_HOME=$PWD/other keyturn pay day.csv --from copy");
-    write_rows(&sandbox, &["123,1"]);
+    write_rows(&sandbox, &["OKT-27,1"]);
+    pay_elsewhere(&sandbox);
+    write_rows(&sandbox, &["Okt 27,1"]);
+    assert_stops(&sandbox, PAY);
+    assert_stops(&sandbox, PAY);
+    assert_eq!(balance(&sandbox), 990);
+}
+
+#[test]
+fn a_drafted_file_stops_once_another_machine_has_paid_its_saved_form() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    write_rows(&sandbox, &["A,1", "OKT-27,2", "B,3"]);
+    sandbox.ok("payment draft day.csv --from bank --out draft");
+    write_rows(&sandbox, &["A,1", "Okt 27,2"]);
+    pay_elsewhere(&sandbox);
+    write_rows(&sandbox, &["A,1", "OKT-27,2", "B,3"]);
+    assert_stops(&sandbox, PAY);
+}
+
+#[test]
+fn a_number_is_paid_once_with_any_leading_zeros_in_any_file_at_any_date() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    write_rows(&sandbox, &["00123,1", "124,2"]);
+    sandbox.ok(PAY);
+    write_rows(&sandbox, &["0000000077,4", "0000000078,5"]);
+    pay_elsewhere(&sandbox);
+    for days in [0, 400] {
+        if days > 0 {
+            pass_days(&sandbox, days);
+        }
+        for saved in ["123,1", "0124,2", "77,4"] {
+            write_rows(&sandbox, &[saved, "200,3"]);
+            assert_stops(&sandbox, PAY);
+        }
+    }
+    write_rows(&sandbox, &["1230,1", "123,2"]);
+    assert_eq!(sandbox.ok(PAY)["paid_now"], "3");
+}
+
+#[test]
+#[should_panic(expected = "it goes on")]
+fn known_limit_an_edited_file_is_found_though_all_references_changed() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    write_rows(&sandbox, &["OKT-27,1"]);
+    sandbox.ok(PAY);
+    write_rows(&sandbox, &["Okt 27,1", "Nov 27,2"]);
     assert_stops(&sandbox, PAY);
 }

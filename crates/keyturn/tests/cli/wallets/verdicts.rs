@@ -93,7 +93,13 @@ fn run_behind(sandbox: &Sandbox, net: &Localnet, command: &str, meanwhile: &str)
     other.env("KEYTURN_NETWORK", "net/network.json").env("XDG_STATE_HOME", sandbox.path("other"));
     other.args(["-euc", meanwhile]);
     let (other, first) = (Mutex::new(other), OnceLock::new());
+    let reads = std::sync::atomic::AtomicUsize::new(0);
     let lag = Fault::Edit(Arc::new(move |answer| {
+        // A run asks for its balance, whether it is frozen, and for its keys. Its statement is binary.
+        let is_account = serde_json::from_slice::<Value>(&answer).is_ok();
+        if !is_account || reads.fetch_add(1, std::sync::atomic::Ordering::Relaxed) >= 3 {
+            return answer.to_vec();
+        }
         let pay_meanwhile = || other.lock().output().map(|_| answer.to_vec()).unwrap();
         first.get_or_init(pay_meanwhile).clone()
     }));
@@ -102,8 +108,7 @@ fn run_behind(sandbox: &Sandbox, net: &Localnet, command: &str, meanwhile: &str)
     let receiver = sandbox.ok("account show test:1")["id"].as_str().unwrap().to_owned();
     let old_receiver = Relay::new(api(net, 0), receiver.leak(), crate::current_state::frozen());
     sandbox.ok(&format!("account show test:1 --node {}", old_receiver.url));
-    // A run asks for its balance, whether it is frozen, and for its keys.
-    let relay = Relay::new(&old_receiver.url, bank.leak(), Fault::Times(3, lag.into()));
+    let relay = Relay::new(&old_receiver.url, bank.leak(), lag);
     sandbox.ok(&format!("{command} --node {}", relay.url))
 }
 
@@ -112,8 +117,6 @@ fn a_payment_that_another_run_makes_after_the_search_is_not_claimed_by_this_one(
     let (sandbox, net) = with_bank(&quick(1));
     write_payments(&sandbox, 1);
     shell(&sandbox, "cp -a bank copy");
-    // With a copy of its file, the run reads no statement, which the lagging relay cannot serve.
-    sandbox.ok("payment draft day.csv --from bank --out draft");
     let meanwhile = "keyturn transfer --from test:0 --to test:2 --amount 1
                      keyturn payment draft day.csv --from copy --out draft
                      keyturn payment sign draft --from copy --out draft
@@ -260,6 +263,25 @@ fn of_two_machines_that_submit_one_draft_neither_claims_the_payment() {
         assert!(report["settled"] == 1 && report["paid_now"] != "1", "{report}");
     }
     assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+#[should_panic(expected = "both runs claim the payment")]
+fn known_limit_of_two_machines_that_pay_one_file_at_once_only_one_has_paid_now() {
+    // With this window, runs that begin in the same block have one last valid height to choose from.
+    let init =
+        keyturn::localnet::Init { block_ms: Some(1000), window_blocks: Some(15), ..quick(1) };
+    let (sandbox, _net) = with_bank(&init);
+    let pay = "keyturn pay day.csv --json 2>/dev/null --from";
+    let both = format!("{pay} bank & XDG_STATE_HOME=$PWD/other {pay} copy; wait");
+    shell(&sandbox, "cp -a bank copy");
+    for rows in 1..=20 {
+        write_payments(&sandbox, rows);
+        let said = shell(&sandbox, &both);
+        let reports = serde_json::Deserializer::from_str(&said).into_iter::<Value>();
+        let claims = reports.flatten().filter(|report| report["paid_now"] == "1").count();
+        assert!(claims < 2, "both runs claim the payment");
+    }
 }
 
 #[test]

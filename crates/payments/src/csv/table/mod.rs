@@ -109,9 +109,14 @@ impl<'a> Table<'a> {
 
 /// Whether `cell` can be what a comma has cut off a number, as `200.00` and `50 EUR` can.
 pub(crate) fn is_piece_of_number(cell: &str) -> bool {
+    unit_of_number(cell).is_some_and(|unit| unit.chars().count() <= 3)
+}
+
+/// What follows the number with which `cell` begins, if that has no digit.
+pub(crate) fn unit_of_number(cell: &str) -> Option<&str> {
     let is_digit = |letter: char| letter.is_ascii_digit();
     let unit = cell.trim_start_matches(|letter| is_digit(letter) || letter == '.').trim_start();
-    cell.starts_with(is_digit) && unit.chars().count() <= 3 && !unit.contains(is_digit)
+    (cell.starts_with(is_digit) && !unit.contains(is_digit)).then_some(unit)
 }
 
 fn require_lines_of_text(text: &str) -> Result<()> {
