@@ -37,7 +37,7 @@ A copy is written before anything is signed, and also for a draft, so that an op
 ## What failed, and what it costs
 
 - **It was meant to leave less code, and did not.** The guesses were about 400 lines. The stricter reader takes about as many, and the comparison adds about 430.
-- **The first comparison with the statement asked that it hold the whole file.** That missed a file which an earlier release had only begun, so 20 or more payments that all stand in the file count too.
+- **The first comparison with the statement asked that it hold the whole file.** That missed a file which an earlier release had only begun, so 20 payments in a row that all stand in the file count too. They first had to be a whole stretch, and one other payment nearby then hid them.
   With a bound of two, three single transfers stopped a file of 5,000 rows.
 - **It then refused a file that release 0.1 had begun** under padded references, since it took those for references that the file lacks. All spellings that the search has found now count as the file's own.
 - **The statement does not tell a `transfer` from a file.** For 20 days, a transfer stops a file that has only that receiver and amount.

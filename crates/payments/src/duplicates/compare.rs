@@ -133,10 +133,15 @@ impl<'a> Current<'a> {
         let own = &self.items;
         match earlier {
             Earlier::File(items) => items.len() == own.len() && covers(items, own),
-            // A run that was cut short has left only a part of its file in the statement.
-            Earlier::Stretch(items) => {
-                covers(items, own) || (items.len() >= MIN_BEGUN_ROWS && covers(own, items))
-            }
+            Earlier::Stretch(items) => covers(items, own) || self.is_begun_in(items),
+        }
+    }
+
+    /// A run that was cut short has left only a part of its file, among the account's other payments.
+    fn is_begun_in(&self, stretch: &[Item]) -> bool {
+        self.items.len().min(stretch.len()) >= MIN_BEGUN_ROWS && {
+            let own: HashSet<_> = self.items.iter().map(Item::terms).collect();
+            stretch.split(|it| !own.contains(&it.terms())).any(|run| run.len() >= MIN_BEGUN_ROWS)
         }
     }
 }
@@ -189,7 +194,8 @@ mod tests {
         let rows = |first: char, count| (first..).take(count).map(|it| format!("{it}1")).join(" ");
         let current = Current::new(&payroll(&rows('a', 22)), |_| true);
         for (paid, repeats) in [(26, 26), (20, 20), (3, 0)] {
-            let stretch = Earlier::Stretch(Item::all_of(&payroll(&rows('A', paid))));
+            let among_others = format!("17 {} 28", rows('A', paid));
+            let stretch = Earlier::Stretch(Item::all_of(&payroll(&among_others)));
             assert_eq!(current.repeats_of(&stretch, true).len(), repeats, "{paid}");
         }
     }

@@ -150,6 +150,8 @@ impl PaidFiles {
         let outcomes = light.attempts_before_signing(self.sender, payments).await?.paid;
         let may_be_paid = |(suspect, paid): &(Suspect, Option<Paid>)| match paid {
             Some(Paid::Before(record)) => record.outcome == Outcome::Settled,
+            // Items have no memo, so a payment with one looks like another.
+            Some(Paid::Conflict(other)) => other.outcome == Outcome::Settled,
             Some(_) => false,
             None => suspect.is_recent,
         };

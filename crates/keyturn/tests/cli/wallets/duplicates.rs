@@ -165,6 +165,15 @@ fn a_number_is_paid_once_with_any_leading_zeros_in_any_file_at_any_date() {
 }
 
 #[test]
+fn a_payment_with_a_memo_counts_as_a_duplicate_too() {
+    let protocol_version = Some(keyturn_crypto::ProtocolVersion::V5);
+    let (sandbox, _net) = with_bank(&keyturn::localnet::Init { protocol_version, ..quick(1) });
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference 007 --memo rent");
+    write_rows(&sandbox, &["7,1"]);
+    assert_stops(&sandbox, PAY);
+}
+
+#[test]
 #[should_panic(expected = "it goes on")]
 fn known_limit_an_edited_file_is_found_though_all_references_changed() {
     let (sandbox, _net) = with_bank(&quick(1));
