@@ -181,7 +181,8 @@ mod tests {
             ("X2 Y1 Z1", &[], &[]),
             ("X2 Y1", &[], &[]),
         ] {
-            let current = Current::new(&payroll(rows), |_| true);
+            let file = payroll(rows);
+            let current = Current::new(&file, |_| true);
             let found = [true, false].map(|is_recent| {
                 current.repeats_of(&earlier, is_recent).iter().map(|it| it.0).sorted().collect_vec()
             });
@@ -192,7 +193,8 @@ mod tests {
     #[test]
     fn the_statement_may_hold_more_than_the_file_or_only_its_start() {
         let rows = |first: char, count| (first..).take(count).map(|it| format!("{it}1")).join(" ");
-        let current = Current::new(&payroll(&rows('a', 22)), |_| true);
+        let file = payroll(&rows('a', 22));
+        let current = Current::new(&file, |_| true);
         for (paid, repeats) in [(26, 26), (20, 20), (3, 0)] {
             let among_others = format!("17 {} 28", rows('A', paid));
             let stretch = Earlier::Stretch(Item::all_of(&payroll(&among_others)));

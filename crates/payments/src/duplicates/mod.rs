@@ -147,15 +147,15 @@ impl PaidFiles {
             Payment::new(item.reference, Action::Pay { receiver: item.to, amount: item.amount })
         }));
         let payments = Payments { list: &list, former: &[], search: Some(search) };
-        let outcomes = light.attempts_before_signing(self.sender, payments).await?.paid;
+        let attempts = light.attempts_before_signing(self.sender, payments).await?;
         let may_be_paid = |(suspect, paid): &(Suspect, Option<Paid>)| match paid {
             Some(Paid::Before(record)) => record.outcome == Outcome::Settled,
             // Items have no memo, so a payment with one looks like another.
             Some(Paid::Conflict(other)) => other.outcome == Outcome::Settled,
             Some(_) => false,
-            None => suspect.is_recent,
+            None => suspect.is_recent || !attempts.is_whole,
         };
-        let confirmed = suspects.into_iter().zip(outcomes).filter(may_be_paid);
+        let confirmed = suspects.into_iter().zip(attempts.paid).filter(may_be_paid);
         Ok(confirmed.map(|(it, _)| (it.place, it.item.reference)).collect())
     }
 

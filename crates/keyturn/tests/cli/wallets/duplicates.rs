@@ -1,7 +1,13 @@
 //! Files whose rows an earlier run has paid under other references.
 
+use keyturn::localnet::Init;
+use keyturn_api::ErrorCode;
+use keyturn_crypto::ProtocolVersion;
+
 use super::files_of_payments::write;
 use super::{balance, shell, with_bank};
+use crate::operators::api;
+use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick};
 
 const PAY: &str = "pay day.csv --from bank";
@@ -164,10 +170,26 @@ fn a_number_is_paid_once_with_any_leading_zeros_in_any_file_at_any_date() {
     assert_eq!(sandbox.ok(PAY)["paid_now"], "3");
 }
 
+fn version_5() -> Init {
+    Init { protocol_version: Some(ProtocolVersion::V5), ..quick(1) }
+}
+
+#[test]
+fn an_old_row_counts_as_paid_unless_it_is_proved_unpaid() {
+    let (sandbox, net) = with_bank(&version_5());
+    write_rows(&sandbox, &["007,1"]);
+    sandbox.ok(PAY);
+    pass_days(&sandbox, 30);
+    write_rows(&sandbox, &["7,1"]);
+    let pruned = Relay::new(api(&net, 0), "/statement|/sent", Fault::Refuse(ErrorCode::Pruned));
+    let liar = Relay::new(&pruned.url, "/entry", Fault::Refuse(ErrorCode::NotFound));
+    let (_, report) = sandbox.run(&format!("{PAY} --node {}", liar.url));
+    assert_eq!(balance(&sandbox), 999, "{report}");
+}
+
 #[test]
 fn a_payment_with_a_memo_counts_as_a_duplicate_too() {
-    let protocol_version = Some(keyturn_crypto::ProtocolVersion::V5);
-    let (sandbox, _net) = with_bank(&keyturn::localnet::Init { protocol_version, ..quick(1) });
+    let (sandbox, _net) = with_bank(&version_5());
     sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference 007 --memo rent");
     write_rows(&sandbox, &["7,1"]);
     assert_stops(&sandbox, PAY);
