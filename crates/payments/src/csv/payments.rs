@@ -164,7 +164,7 @@ fn rival_of_amount<'r>(row: &'r table::Row, columns: &[Column]) -> Option<&'r st
     if let Some((_, cell)) = row.cells().nth(at + 1)
         && has_commas
         && columns[at + 1] == Column::Text
-        && table::unit_of_number(cell).is_some()
+        && table::unit_of_number(cell).is_some_and(|unit| !unit.contains('"'))
     {
         return Some(cell);
     }
