@@ -38,8 +38,9 @@ and most of it is the salvage of damaged local headers.
 
 - **It is not less code.** The judgement of rivals, the replacing of parts and the uploader went, but the catalog of histories, the reader of the old layout and serving peers came. The source grew by about 860 lines, before the log of references.
 - The simulator found two bugs of the new code. A body that a peer brought between the reading back of an epoch with holes and its pruning was pruned unarchived (seeds 57, 332 and 928). And a restart counted each gap as damage, also of blocks that the archive had never had.
-- A reading back could be the job that completed a fetched epoch, and it built no index. The epoch was then pruned, and look-ups in it failed until the scrub came by. The default seeds never reached it: it was found by asking why one test was slow, and a test of real nodes then failed by it on a loaded machine. The simulator's judge and a story now check it.
-- A reading back blamed the store if its second pass wrote too. But peers bring bodies between the passes, so a new pruning node called its healthy archive failing in each of four joins. The simulator asks for health only once its faults have ended, and missed it. The passes now go on while each leaves less lacking.
+- A reading back could be the job that completed a fetched epoch, and it built no index. The epoch was then pruned, and look-ups in it failed until the scrub came by. The default seeds never reached it: it was found by asking why one test was slow, and on a loaded machine it then showed in 5 of 10 joins of a real node. The simulator's judge and a story now check it.
+- A reading back blamed the store if its second pass wrote too. But peers bring bodies between the passes, so a new pruning node called its healthy archive failing in 4 of 10 joins. The simulator asks for health only once its faults have ended, and missed it. The passes now go on while each leaves less lacking.
+- An epoch that was lost with its index made the merge above it fail for good. The status then named a missing page instead of the gap, and called the store failing.
 - The first version pruned older epochs while the store refused writes. That is safe, but the manual promises otherwise, and the test against MinIO caught it.
 - The first check for an older copy failed if the newest epoch could not be looked at, which brought back the very stop that this design was to end.
 - An export asked its node only for bodies up to the height that the node had at first, though the headers went further.

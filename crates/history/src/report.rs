@@ -5,7 +5,7 @@ use keyturn_storage::{Stock, within, without};
 use rangemap::RangeSet;
 
 use crate::reconciler::Contact;
-use crate::{Lack, Reconciler, Root, Span, Survey, Suspicion};
+use crate::{Job, Lack, Reconciler, Root, Span, Survey, Suspicion};
 
 /// The archive's part of the status and the metrics.
 #[derive(Debug, Default)]
@@ -67,8 +67,12 @@ impl Reconciler {
         }
     }
 
+    /// A merge fails for as long as an epoch is lost with its index. That shows as the epoch's gap.
     pub fn failure(&self) -> Option<&str> {
-        self.retries.cause()
+        let has_holes = |span: Span| {
+            self.lacks.range(span.epochs()).any(|(_, (lack, _))| lack.bodies.is_some())
+        };
+        self.retries.cause(|job| !matches!(job, Job::Merge(span) if has_holes(span)))
     }
 
     fn cold_epochs(&self) -> RangeSet<u64> {

@@ -65,9 +65,10 @@ impl Retries {
         self.failures.get(&job).map(|failure| failure.first_at)
     }
 
-    /// Why the archive is away, or else why the last job failed that has yet to succeed.
-    pub fn cause(&self) -> Option<&str> {
-        let last = || self.failures.values().max_by_key(|failure| failure.last_at);
+    /// Why the archive is away, or else why the last job failed that `counts` and has yet to succeed.
+    pub fn cause(&self, counts: impl Fn(Job) -> bool) -> Option<&str> {
+        let counted = self.failures.iter().filter(|(job, _)| counts(**job)).map(|it| it.1);
+        let last = || counted.max_by_key(|failure| failure.last_at);
         self.failures.get(&Job::Survey).or_else(last).map(|failure| &*failure.cause)
     }
 

@@ -268,3 +268,17 @@ fn an_epoch_that_the_store_loses_after_each_write_is_not_pruned() {
     }
     assert!(is_blamed && world.nodes[0].look().due.contains(&0));
 }
+
+#[test]
+fn an_epoch_that_is_lost_with_its_index_is_a_gap_and_no_failure_of_the_store() {
+    let mut world = World::new(1, &[(0, 0)]);
+    world.run_for(5);
+    world.store.0.lock().archive.retain(|name, _| !name.starts_with("parts/000000000019"));
+    world.run_for(EPOCHS);
+    let health = world.health(0);
+    assert_eq!((health.gaps, health.is_failing), (1, false), "{health:?}");
+    assert!(health.trouble.unwrap().contains("heights 10 to 19"));
+    world.run_with_peers(4);
+    assert!(world.nodes[0].root(Span::epoch(0).parent().unwrap()).is_some());
+    world.assert_whole();
+}
