@@ -31,6 +31,8 @@ pub struct Mandates {
     parameters: (AccountRules, BlockSettings, LastingLimits),
     /// From this height on, a member that is not keyed has no keys at all.
     window_ends: Option<Height>,
+    /// The first height of the last committee that took over by its acceptance.
+    pub accepted_from: Option<Height>,
 }
 
 impl Mandates {
@@ -40,6 +42,7 @@ impl Mandates {
             epoch_blocks: genesis.epoch_blocks,
             parameters: (AccountRules::FIRST, genesis.first_block_settings(), LastingLimits::FIRST),
             window_ends: None,
+            accepted_from: None,
             proposals: BTreeMap::new(),
             cancellations: BTreeSet::new(),
             reports: Vec::new(),
@@ -120,11 +123,14 @@ impl Mandates {
             ready,
         });
         match self.candidacy.take().filter(|it| it.succeeds(old, backing.as_ref())) {
-            Some(accepted) => require!(
-                *new == accepted.committee,
-                Activation,
-                "the committee that has accepted does not take over at {first}"
-            ),
+            Some(accepted) => {
+                self.accepted_from = Some(first);
+                require!(
+                    *new == accepted.committee,
+                    Activation,
+                    "the committee that has accepted does not take over at {first}"
+                )
+            }
             None => {
                 self.locked = None;
                 let is_plain = needs_no_acceptance(old, new)

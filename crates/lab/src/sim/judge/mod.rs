@@ -214,10 +214,12 @@ impl Judge {
         self.state.apply(execution);
         let (old, new) = (self.committee_at(header.height).clone(), self.state.committee().clone());
         self.mandates.enter(header, body, &old, &new, self.state.governance())?;
-        self.seats.enter((header.height, body), &old, &new, self.state.governance())?;
+        self.seats.enter(header.height, body, &old)?;
         if self.first_schedule.epochs().is_last(header.height) {
-            self.seats.end_epoch();
+            let has_accepted = self.mandates.accepted_from == Some(header.height.next());
+            self.seats.end_epoch(&old, has_accepted.then_some(&new));
         }
+        self.seats.agree_with(self.state.governance())?;
         if old != new {
             self.committees.push(new);
         }

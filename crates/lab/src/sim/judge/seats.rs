@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use keyturn_chain::control::{Notice, Request, Word};
 use keyturn_chain::{Body, Committee, Height, Member, SeatId, ValidatorId, Vote};
-use keyturn_crypto::{Hash, ProtocolVersion};
+use keyturn_crypto::ProtocolVersion;
 use keyturn_governance::Governance;
 
 use super::{Verdict, require};
@@ -16,8 +16,8 @@ const CLAIM_LIFE: u64 = 20;
 pub struct SeatBook {
     /// Each id that a seat has had, with its first height.
     terms: BTreeMap<ValidatorId, Vec<(SeatId, Height)>>,
-    /// Each validator's standing acceptance in this epoch: the committee's hash, and its id.
-    accepted: BTreeMap<ValidatorId, (Hash, Option<SeatId>)>,
+    /// The id in each validator's standing acceptance of this epoch.
+    accepted: BTreeMap<ValidatorId, Option<SeatId>>,
     /// How many claims have moved a seat from one id to another.
     pub moves: u64,
 }
@@ -36,34 +36,24 @@ impl SeatBook {
         self.terms.get(&validator)?.iter().rfind(|(_, since)| *since <= height).map(|(id, _)| *id)
     }
 
-    /// `old` signs this block and `new` the next one.
-    pub fn enter(
-        &mut self,
-        (height, body): (Height, &Body),
-        old: &Committee,
-        new: &Committee,
-        governance: &Governance,
-    ) -> Verdict {
+    pub fn enter(&mut self, height: Height, body: &Body, committee: &Committee) -> Verdict {
         for (control, _) in &body.controls {
             if let Request::Notice(notice) = control.request {
-                let has_seats = old.version >= ProtocolVersion::V5;
+                let has_seats = committee.version >= ProtocolVersion::V5;
                 require!(has_seats, Replay, "block {height} has a notice before version 5")?;
                 self.note(height, control.validator, notice)?;
             }
         }
-        if old != new {
-            self.hand_over(old, new);
-        }
-        new.members.iter().try_for_each(|Member { id, .. }| {
+        Ok(())
+    }
+
+    pub fn agree_with(&self, governance: &Governance) -> Verdict {
+        let height = governance.height();
+        governance.committee().members.iter().try_for_each(|Member { id, .. }| {
             let right = self.terms.get(id).and_then(|terms| terms.last().copied());
             let its = governance.occupant(*id).map(|it| (it.id, it.since));
             require!(its == right, Restarts, "block {height} seats {its:?} for {id}, not {right:?}")
         })
-    }
-
-    /// An acceptance holds for one epoch.
-    pub fn end_epoch(&mut self) {
-        self.accepted.clear();
     }
 
     fn note(&mut self, height: Height, validator: ValidatorId, notice: Notice) -> Verdict {
@@ -79,21 +69,21 @@ impl SeatBook {
                 self.moves += u64::from(previous.is_some());
                 self.terms.entry(validator).or_default().push((new, height.next()));
             }
-            Word::Accept { candidate, seat } => {
-                _ = self.accepted.insert(validator, (candidate, seat))
-            }
+            Word::Accept { seat, .. } => _ = self.accepted.insert(validator, seat),
             Word::Decline { .. } => _ = self.accepted.remove(&validator),
         }
         Ok(())
     }
 
-    fn hand_over(&mut self, old: &Committee, new: &Committee) {
+    /// `accepted` is the candidate, if it takes over. One that fails can equal the committee that does.
+    pub fn end_epoch(&mut self, old: &Committee, accepted: Option<&Committee>) {
+        let ids = std::mem::take(&mut self.accepted);
+        let Some(new) = accepted else { return };
         for member in &new.members {
             let before = old.member(member.id).filter(|it| it.keys.suite() == Some(old.suite));
             let mut old_keys = before.iter().flat_map(|it| it.keys.iter());
             let could_claim = old_keys.any(|key| member.keys.iter().any(|kept| kept == key));
-            if let Some(&(candidate, Some(id))) = self.accepted.get(&member.id)
-                && candidate == new.hash()
+            if let Some(&Some(id)) = ids.get(&member.id)
                 && !could_claim
                 && self.id_at(member.id, new.first_height) != Some(id)
             {
