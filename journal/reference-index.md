@@ -79,3 +79,8 @@ Now one fetcher serves all four, and the node follows the chain meanwhile, since
 - A repeat costs two reads, and counts as waste only by its processor time. Look-ups wait until a batch's signatures are checked, but a faulty lane can still send expired or signed repeats up to its allowance.
 - The memory for filters is no setting yet, and nothing reads the log back to find damage early. The timed simulator charges nothing for a look-up.
 - A merge that a restart interrupts begins again.
+
+## A commit that waited for good
+
+We assumed that a commit needs nothing from peers, so the replica told the executor of no peer's height while one was under way. A commit can now wait for a damaged part of the log, and the executor then knew nobody to ask.
+In seed 0 a node so stayed at one height for good. The replica now passes the heights on once a commit has stalled.

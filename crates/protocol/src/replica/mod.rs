@@ -497,8 +497,12 @@ impl Replica {
         self.ticks.act(rounds, cx);
         rounds.act(cx);
         cx.health.act(&cx.peers, &mut cx.fx);
-        // The executor drops a commit that a superseded committee has forged.
-        if !rounds.blocks.is_committing() || cx.core.is_superseded() {
+        // The executor drops a commit that a superseded committee has forged. One that takes long may
+        // wait for a part of the log of references, which the executor needs peers for.
+        if !rounds.blocks.is_committing()
+            || cx.core.is_superseded()
+            || cx.fx.reached(cx.peers.opened + stall_after(cx.pacemaker.block))
+        {
             let takes_part = lane.is_some() && has_caught_up;
             let patience = if takes_part { cx.pacemaker.commit_wait() } else { Duration::ZERO };
             cx.peers.tell_executor(open, patience, &mut cx.fx);
