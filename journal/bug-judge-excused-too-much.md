@@ -42,3 +42,8 @@ Another reader, who wrote none of them, held 563b5d04, 335c5223 and 8d3958d1 aga
 | Rivals' clocks (8d3958d1) | Stronger. An equivocating leader split the honest votes in 15 of 30 first rounds, and in none with random clocks |
 
 **Tests.** `the_judge_lets_time_be_only_as_far_ahead_as_a_clock_that_it_has_excused` and `an_equivocating_leader_splits_the_honest_votes_of_a_first_round`. Each fails with the earlier rule put back.
+
+**Thirty rounds were too few.** The second story asked for 10 splits in 30 rounds, and later got 8. The guess was that [signing on the log's thread](one-guard.md) had weakened the liar.
+It had not: of 600 seeds, 223 split before that change (30d09124) and 220 after it. In groups of 30 the earlier code gave 4 to 15, and 5 of its 20 groups failed.
+The liar's own dice allow at most 45%: it lies in four rounds of five, a quarter of its rivals have a wild clock, and a quarter are spoiled.
+The story now asks for the same third of 1,200 rounds. A liar that splits only 30% passed the old story four times in ten, and passes this one less than once in a hundred.

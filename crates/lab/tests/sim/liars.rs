@@ -234,8 +234,9 @@ fn an_equivocating_leader_splits_the_honest_votes_of_a_first_round() {
             |it: &Statement| it.round == Round(0) && matches!(it.ballot, Ballot::Prepare(_));
         Vec::from_iter(signed.filter(is_prepare)).windows(2).any(|pair| pair[0] != pair[1])
     };
-    let split = (0..30).filter(is_split).count();
-    assert!(split >= 10, "only {split} of 30 rounds were split");
+    // The liar splits about 37%, and a small sample cannot tell that from a third.
+    let split = (0..1200).filter(is_split).count();
+    assert!(split >= 400, "only {split} of 1200 rounds were split");
 }
 
 #[test]
