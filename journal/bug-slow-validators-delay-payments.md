@@ -12,10 +12,27 @@
 
 ## A late validator's own payments miss a block
 
-**How it shows.** Ten of 33 simulated validators send everything up to 250 ms late. Of 200 payments that enter there, 104 miss the next block. None misses two, and other validators' payments lose nothing.
+**How it shows.** Ten of 33 simulated validators send everything up to 250 ms late. Of 200 payments that enter there, 104 miss the next block. Other validators' payments lose nothing.
 
 **Cause.** Their batches reach the leader after it has cut the block. In release 0.2 their peers complained of them, and others then carried their payments. [Those complaints are gone](looser-limits.md#late-validators-their-own-payments-may-lose-a-block), since liars could abuse them.
 
 **Open.** No other fix was tried, and none is shown to be impossible. A node could cut earlier once its own batches keep missing their blocks.
 
 **Expected to fail:** `known_limit_the_payments_of_a_late_validator_miss_no_block`.
+
+## Some missed two blocks or more
+
+**Found by** the story of the ten late validators, in which 1 of 200 payments began to lose two blocks.
+
+**A wrong guess** was that [signing on the log's thread](one-guard.md) had slowed the node. But the story had held only by its seed. Before that change (30d09124), 2 of 35 other seeds
+lost such a payment. After it, 8 of 60 did. Samples so small do not tell those rates apart, but the four runs that I traced all failed in code that is older.
+
+**Cause.** A leader names a relayed batch only once its lane has vouched for it. In each trace the leader had held the batch for over half a second, and the word came 8 to 62 ms after its proposal.
+
+- A lane whose cut had missed a block told the next leader only at the commit, or at its next cut. After a late block the next one is due much sooner than usual.
+- A skipped round benches its leader, which shifts the next height's leaders. Lanes foretold those from the old bench, and so told the wrong ones.
+
+**Fix.** At its cut a lane also vouches to the leader of the next height, and it works that leader out anew after each skipped round.
+That is one more small message a block from a lane that has batches, and none in a network without relays. Vouching to everyone after a skip was not built, since it would cost a message for each pair just when a leader has failed.
+
+**Test.** `the_next_leader_knows_a_lanes_batches_before_the_block_that_they_miss_commits`. At 30d09124 it loses 4 of 10 payments, with a skip and without. The first story keeps its seed and its limits.

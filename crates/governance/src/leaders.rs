@@ -59,6 +59,24 @@ impl Leaders {
     }
 }
 
+/// Foretells who leads the height after the open one, unless the committee changes.
+#[derive(Debug, Clone)]
+pub struct Succession {
+    pub(crate) bench: Bench,
+    pub(crate) open: Height,
+}
+
+impl Succession {
+    /// The leaders that follow a block which was first proposed in `round`.
+    pub fn after(&self, committee: &Committee, round: Round) -> Leaders {
+        let mut bench = self.bench.clone();
+        if bench.is_changed_by(self.open, round) {
+            bench.record(committee, self.open, round);
+        }
+        Leaders::new(committee, &bench, self.open.next())
+    }
+}
+
 /// The keyed validators, grouped by operator in order of name.
 fn seats(committee: &Committee, bench: &Bench) -> Vec<Seat> {
     let mut operators: BTreeMap<&str, Vec<&Member>> = BTreeMap::new();

@@ -30,7 +30,7 @@ use keyturn_chain::control::{BlockSettings, Change, Control, Dropped, Refusal, R
 use keyturn_chain::{Committee, Epochs, Genesis, Height, LastingLimits, Round, ValidatorId};
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, PublicKey, Rule, Scheme};
 pub use late_keys::ErasedClaim;
-pub use leaders::Leaders;
+pub use leaders::{Leaders, Succession};
 pub use quotas::{Overbooked, Quotas};
 pub use readiness::Reporter;
 pub use seats::Seats;
@@ -158,12 +158,12 @@ impl Governance {
 
     /// The leaders of the next height.
     pub fn leaders(&self) -> Leaders {
-        self.leaders_at(self.height.next())
+        Leaders::new(&self.committee, &self.bench, self.height.next())
     }
 
-    /// Who would lead at `height` with the present committee and bench.
-    pub fn leaders_at(&self, height: Height) -> Leaders {
-        Leaders::new(&self.committee, &self.bench, height)
+    /// Who may follow them.
+    pub fn succession(&self) -> Succession {
+        Succession { bench: Bench::clone(&self.bench), open: self.height.next() }
     }
 
     /// The sequence number of `validator`'s next control message.

@@ -109,11 +109,6 @@ impl State {
         self.governance.leaders()
     }
 
-    /// Those of the height after it, unless the open one changes the bench or the committee.
-    pub fn likely_next_leaders(&self) -> Leaders {
-        self.governance.leaders_at(self.height() + 2)
-    }
-
     pub fn account(&self, id: &AccountId) -> Option<Account> {
         Some(self.accounts.record(self.accounts.number(id)?).expand())
     }

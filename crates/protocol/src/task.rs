@@ -9,7 +9,7 @@ use keyturn_chain::{
 };
 use keyturn_consensus::NextSeat;
 use keyturn_crypto::Hash;
-use keyturn_governance::{Leaders, Summons};
+use keyturn_governance::{Leaders, Succession, Summons};
 use keyturn_ledger::{Batch, Bundle};
 
 use crate::{BatchRef, Block, Peer};
@@ -133,8 +133,7 @@ pub struct Tip {
     /// Who may sign for this node's validator at the open height, unless the seat is vacant.
     pub occupant: Option<Occupant>,
     pub leaders: Leaders,
-    /// Those of the height after, unless the open one changes the bench or the committee.
-    pub next_leaders: Leaders,
+    pub succession: Succession,
     /// The accounts that have got new keys since the last tip.
     pub rekeyed: BTreeSet<AccountId>,
 }

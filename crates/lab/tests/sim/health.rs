@@ -53,6 +53,33 @@ fn validators_whose_messages_come_late_cost_no_timeout_and_delay_only_their_own_
     assert_eq!(slow, 0, "of 200, these lost more than one block");
 }
 
+/// How many of ten payments that miss a block miss the next too, if nothing that their lanes say after
+/// the commit comes in time.
+fn missed_twice(leader_fails: bool) -> usize {
+    let mut network = in_one_room(1, Tuning::default());
+    let (open, leaders) = (network.height().next(), [0, 1].map(|it| network.leader(Round(it))));
+    let lanes: Group = (0..VALIDATORS).filter(|it| !leaders.contains(it)).take(10).collect();
+    network.impose(Rule::lose(lanes, leaders));
+    if leader_fails {
+        network.impose(Rule::lose(leaders[0], ALL));
+    }
+    let payments = Vec::from_iter(lanes.into_iter().map(|at| network.pay_once_at(at)));
+    network.wait_for(|network| network.height() >= open);
+    assert_eq!(network.header_at(open).round, Round(leader_fails.into()));
+    assert!(payments.iter().all(|&it| network.outcome_of(it).is_none()));
+
+    let is_word =
+        |it: &Message| matches!(it, Message::Consensus(Consensus::Vouch(_) | Consensus::Batch(_)));
+    network.impose(Rule::lose(lanes, ALL).only(is_word));
+    network.run_until(open.next());
+    payments.iter().filter(|&&it| network.outcome_of(it).is_none()).count()
+}
+
+#[test]
+fn the_next_leader_knows_a_lanes_batches_before_the_block_that_they_miss_commits() {
+    assert_eq!([false, true].map(missed_twice), [0, 0]);
+}
+
 #[test]
 #[should_panic(expected = "these missed their block")]
 fn known_limit_the_payments_of_a_late_validator_miss_no_block() {

@@ -320,19 +320,11 @@ impl Executor {
         if let Some(Applied { state, height, hash, schedule, .. }) = &*self.ledger().read() {
             let (height, hash, schedule) = (*height, *hash, schedule.clone());
             self.executions.pre_verifier.key_changes.skip_to(height);
-            let (leaders, next_leaders) = (state.leaders(), state.likely_next_leaders());
+            let (leaders, succession) = (state.leaders(), state.governance().succession());
             let earliest_ms = state.committee().earliest_time_ms(height.next(), state.time_ms());
             let occupant = self.settings.validator.and_then(|id| state.governance().occupant(id));
-            let tip = Tip {
-                height,
-                hash,
-                earliest_ms,
-                schedule,
-                occupant,
-                leaders,
-                next_leaders,
-                rekeyed,
-            };
+            let tip =
+                Tip { height, hash, earliest_ms, schedule, occupant, leaders, succession, rekeyed };
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");
             let max_block_bytes = state.governance().block_settings().max_block_bytes;

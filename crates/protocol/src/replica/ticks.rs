@@ -38,6 +38,8 @@ pub struct Ticks {
     urgent: BTreeSet<Hash>,
     /// The leaders that know all of this lane's waiting batches.
     vouched: BTreeSet<ValidatorId>,
+    /// The leader of the height after the open one, once it knows them too.
+    vouched_ahead: Option<ValidatorId>,
     /// Whether the last block left out batches of this lane, and the next leader has not been told.
     has_leftovers: bool,
     /// Whether the last block committed before this lane's cut for it was due.
@@ -59,7 +61,7 @@ impl Ticks {
         self.is_overtaken = self.cut.next() == open.back(1);
         self.cut = self.cut.max(open.back(1));
         self.urgent.retain(|hash| cx.batch_store.get(hash).is_some());
-        self.vouched.clear();
+        (self.vouched, self.vouched_ahead) = Default::default();
         if let Some(lane) = cx.lane() {
             self.renew_controls(lane, expired, cx);
             if cx.outflow.is_narrowed() {
@@ -148,6 +150,9 @@ impl Ticks {
         if std::mem::take(&mut self.has_leftovers) || self.cut >= open || cx.is_backlogged() {
             self.vouch(lane, rounds, cx);
         }
+        if self.cut == open {
+            self.vouch_ahead(lane, rounds, cx);
+        }
     }
 
     /// The same ticks come in each block time, however late the open block is.
@@ -218,7 +223,7 @@ impl Ticks {
 
     fn send(&mut self, lane: ValidatorId, bundle: Bundle, cx: &mut Context) -> Hash {
         let batch = Arc::new(Batch::new(lane, self.cut, bundle));
-        self.vouched.clear();
+        (self.vouched, self.vouched_ahead) = Default::default();
         cx.outflow.note_sent(batch.bytes() as usize * cx.columns.length());
         cx.take_batch(lane, batch.clone());
         let is_spared = |peer| !batch.transfers.is_empty() && cx.is_swamped(peer);
@@ -239,13 +244,9 @@ impl Ticks {
             if !self.vouched.insert(leader) || leader == lane {
                 continue;
             }
-            let waiting = Vec::from_iter(cx.batch_store.waiting_in(lane));
+            self.name_batches(lane, leader, cx);
             let is_direct = cx.subscribers.is_direct(leader, Phase::cut(self.cut));
-            if !is_direct && !waiting.is_empty() {
-                let own = waiting.iter().map(|batch| short(batch.hash()));
-                cx.fx.send(to(leader), Consensus::Vouch(own.collect()));
-            }
-            for batch in &waiting {
+            for batch in cx.batch_store.waiting_in(lane) {
                 // A leader that hears this lane directly now may not have when an old batch went.
                 let is_needed = match cx.batch_store.is_on_last_try(batch) {
                     true => !is_direct || cx.outflow.is_idle(leader),
@@ -255,6 +256,25 @@ impl Ticks {
                     cx.fx.send(to(leader), Consensus::Batch(Arc::clone(batch)));
                 }
             }
+        }
+    }
+
+    /// A cut may miss its block. If that block is late, the next follows too soon for word that leaves
+    /// only at the commit (journal/bug-slow-validators-delay-payments.md).
+    fn vouch_ahead(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
+        let leader = rounds.likely_leader(self.cut.next(), Round(0));
+        if self.vouched_ahead.replace(leader) != Some(leader)
+            && leader != lane
+            && !self.vouched.contains(&leader)
+        {
+            self.name_batches(lane, leader, cx);
+        }
+    }
+
+    fn name_batches(&self, lane: ValidatorId, leader: ValidatorId, cx: &mut Context) {
+        let own = Vec::from_iter(cx.batch_store.waiting_in(lane).map(|batch| short(batch.hash())));
+        if !own.is_empty() && !cx.subscribers.is_direct(leader, Phase::cut(self.cut)) {
+            cx.fx.send(to(leader), Consensus::Vouch(own));
         }
     }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 use keyturn_chain::{Ballot, Certificate, Height, Round, Statement, ValidatorId, Verified, Vote};
 use keyturn_consensus::{Action, Certified, Input as CoreInput, Proposal, VoteRequest, VoteSet};
 use keyturn_crypto::Hash;
+use keyturn_governance::Leaders;
 
 use super::Context;
 use super::blocks::Blocks;
@@ -44,6 +45,8 @@ enum Outlook {
 #[derive(Debug)]
 pub struct Rounds {
     pub tip: Arc<Tip>,
+    /// Those of the next height, if this one changes no committee and skips no further round.
+    next_leaders: Leaders,
     pub vote_set: VoteSet,
     pub vote_batcher: VoteBatcher,
     /// When the last vote was counted.
@@ -68,8 +71,10 @@ pub struct Rounds {
 
 impl Rounds {
     pub fn new(tip: Arc<Tip>, cx: &Context) -> Self {
+        let vote_set = VoteSet::new(tip.height.next(), tip.schedule.clone());
         Self {
-            vote_set: VoteSet::new(tip.height.next(), tip.schedule.clone()),
+            next_leaders: tip.succession.after(&vote_set.committee, Round(0)),
+            vote_set,
             tip,
             vote_batcher: VoteBatcher::default(),
             heard_at: cx.fx.now,
@@ -92,11 +97,7 @@ impl Rounds {
 
     /// The leader of a round of this height, or most likely of the next.
     pub fn likely_leader(&self, height: Height, round: Round) -> ValidatorId {
-        if height > self.vote_set.height {
-            self.tip.next_leaders.of(round)
-        } else {
-            self.leader(round)
-        }
+        if height > self.vote_set.height { self.next_leaders.of(round) } else { self.leader(round) }
     }
 
     pub fn calendar<'a>(&'a self, cx: &'a Context) -> Calendar<'a> {
@@ -217,6 +218,10 @@ impl Rounds {
                     (self.round, self.entered, self.expects_commit) = (round, cx.fx.now, prepared);
                     let wait = if prepared { cx.pacemaker.commit_wait() } else { Duration::ZERO };
                     self.starts = cx.pacemaker.due.max(cx.fx.now + wait);
+                    if self.vote_set.certificates.skips_between(None, round) {
+                        let committee = &self.vote_set.committee;
+                        self.next_leaders = self.tip.succession.after(committee, round);
+                    }
                 }
             }
         }
