@@ -7,8 +7,8 @@ use futures_util::future::try_join_all;
 use keyturn::failure::Result;
 use keyturn::load::{Load, Monitor, Outcome, Plan, Row, Summary};
 use keyturn::localnet::Localnet;
-use keyturn_chain::Order;
-use keyturn_crypto::Suite;
+use keyturn_chain::{AccountKind, Order};
+use keyturn_crypto::{ProtocolVersion, Rule, Suite};
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -35,12 +35,21 @@ pub struct Traffic {
     #[arg(long, value_name = "N", default_value = "1")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=Order::MAX_MEMBERS as i64))]
     pub bulk: u16,
+    /// Pay between dated accounts, which are opened first. It needs protocol version 5
+    #[arg(long)]
+    pub dated: bool,
 }
 
 impl Traffic {
+    /// The protocol version that a network must start with, unless its default will do.
+    pub fn version(self) -> Option<ProtocolVersion> {
+        self.dated.then(|| Rule::LastingReferences.since())
+    }
+
     pub fn load(self, localnet: &Localnet, plan: Plan) -> Result<Load> {
         Ok(Load {
             suite: self.suite,
+            kind: if self.dated { AccountKind::Dated } else { AccountKind::Lasting },
             bulk: self.bulk.into(),
             ..Load::new(&localnet.network_file(), plan)?
         })

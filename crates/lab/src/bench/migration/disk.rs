@@ -58,7 +58,7 @@ mod tests {
     #[test]
     fn an_endless_run_fits_only_if_it_prunes() {
         let dir = std::env::temp_dir();
-        let traffic = Traffic { suite: Suite::CLASSICAL, bulk: 1 };
+        let traffic = Traffic { suite: Suite::CLASSICAL, bulk: 1, dated: false };
         let run = |is_pruned| DiskNeed {
             validators: 1,
             accounts: 2,

@@ -174,7 +174,11 @@ impl Args {
             window_blocks: kept,
             body_blocks: kept,
             accounts: Some(self.accounts),
-            protocol_version: self.version_3_at.is_some().then_some(ProtocolVersion(1)),
+            protocol_version: self
+                .version_3_at
+                .is_some()
+                .then_some(ProtocolVersion(1))
+                .or(self.traffic.version()),
             hosts: testbed.hosts(scratch)?,
             ..Init::default()
         };
