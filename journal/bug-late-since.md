@@ -7,6 +7,6 @@ Each took the caller's word for where the first attempt could be. The caller of 
 
 Whatever signs now [searches from genesis](one-search-before-signing.md), in every version. With no wallet, the machine keeps the record beside its anchor.
 
-Tests: `a_late_since_skips_no_pruned_block_for_a_copy_of_the_wallet_or_a_draft`, `no_call_of_the_library_pays_a_reference_twice`.
+Tests: `a_copy_of_the_wallet_or_a_draft_skips_no_pruned_block`, `no_call_of_the_library_pays_a_reference_twice`.
 
 Cost: before version 4, a wallet with no record stops on pruning nodes, where `--since` let it go on. `Client::pay` with `None` makes one search.

@@ -48,9 +48,6 @@ pub struct Sending {
     reference: Option<ReferenceText>,
     #[command(flatten)]
     details: DetailOptions,
-    /// Has no effect: all the account's orders are searched
-    #[arg(long, value_name = "HEIGHT", default_value = "0", requires = "reference", hide = true)]
-    since: Height,
     /// Write the receipt to this file, for `receipt verify`
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
@@ -91,7 +88,7 @@ impl Sending {
 
             let order = payment.order(sender.id(&source.roots)?, Height::GENESIS);
             let paid = match named {
-                Some(text) => next.send(payment, &light.former(text), Some(self.since)).await,
+                Some(text) => next.send(payment, &light.former(text), None).await,
                 None => {
                     progress(format_args!("sending with --reference {reference}"));
                     next.send_new_with(drawn, payment.action, payment.details).await

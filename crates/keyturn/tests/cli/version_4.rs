@@ -50,9 +50,8 @@ fn checked_upgrade() -> bool {
     let (was_in_time, outcome, invoices) = upgrade_under_load(&sandbox, &net, 4);
 
     wait_blocks(&net, 0, 105);
-    let since = height(&net, 0);
     for number in 0..invoices {
-        sandbox.ok(&format!("{} --since {since}", invoice("backup", number)));
+        sandbox.ok(&invoice("backup", number));
     }
     assert_eq!(sandbox.ok("account show shop")["balance"], (100_000 + invoices).to_string());
     assert_each_row_settled_once(&sandbox, &outcome);

@@ -21,9 +21,6 @@ pub struct Args {
     /// The sender: a wallet, or test:N
     #[arg(long, value_name = "WALLET")]
     from: Party,
-    /// Has no effect: all the account's orders are searched
-    #[arg(long, value_name = "HEIGHT", default_value = "0", hide = true)]
-    since: Height,
     /// Write each row's outcome to this CSV file
     #[arg(long, value_name = "FILE")]
     results: Option<PathBuf>,
@@ -40,7 +37,7 @@ impl Args {
     pub fn run(self) -> Result<Report> {
         let (source, sender) = (&self.source, self.from.id(&self.source.roots)?);
         let (payroll, search) =
-            (self.options.reader(sender).read(&self.file)?, self.from.search(self.since)?);
+            (self.options.reader(sender).read(&self.file)?, self.from.search(Height::GENESIS)?);
         let files = self.options.paid_files(sender, &self.from);
         if self.dry_run {
             let purpose = Purpose::SignFile(&files);

@@ -67,9 +67,6 @@ pub struct Draft {
     /// order of the account then voids the draft [default: 24 for several holders, else one window]
     #[arg(long, value_name = "HOURS", value_parser = clap::value_parser!(u32).range(1..))]
     valid_hours: Option<u32>,
-    /// Has no effect: all the account's orders are searched
-    #[arg(long, value_name = "HEIGHT", default_value = "0", hide = true)]
-    since: Height,
     /// The file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -129,7 +126,8 @@ impl Draft {
     }
 
     async fn write(&self, light: &Light, payroll: &Payroll, out: &Destination) -> Result<Report> {
-        let (sender, search) = (self.from.id(&self.source.roots)?, self.from.search(self.since)?);
+        let (sender, search) =
+            (self.from.id(&self.source.roots)?, self.from.search(Height::GENESIS)?);
         let files = self.file.as_ref().map(|_| self.options.paid_files(sender, &self.from));
         let request = Request {
             sender,

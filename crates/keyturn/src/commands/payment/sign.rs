@@ -30,9 +30,6 @@ pub struct Sign {
     /// Ask no node, and sign only a draft that proves itself unpaid
     #[arg(long)]
     offline: bool,
-    /// Has no effect
-    #[arg(long, hide = true)]
-    again: bool,
     #[command(flatten)]
     expected: Expected,
     #[command(flatten)]

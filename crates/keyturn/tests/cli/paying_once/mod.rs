@@ -23,17 +23,9 @@ const UUID: &str = "f81d4fae-7dec-11d0-a765-00a0c91e6bf6";
 fn a_search_that_starts_above_the_tip_is_refused() {
     let sandbox = Sandbox::new();
     sandbox.network(&quick(1));
-    write_payments(&sandbox, 1);
-    for command in [
-        &format!("{PAY} --reference rent"),
-        "pay day.csv --from test:0",
-        "pay day.csv --from test:0 --dry-run",
-        "receipt get --from test:0 --reference rent",
-    ] {
-        let refusal = sandbox.fails("bad_input", &format!("{command} --since 20270106"));
-        assert!(refusal.contains("not a date"), "{refusal}");
-    }
-    assert_eq!(sandbox.ok("account show test:0")["entries"], 0);
+    let refusal =
+        sandbox.fails("bad_input", "receipt get --from test:0 --reference rent --since 20270106");
+    assert!(refusal.contains("not a date"), "{refusal}");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::fs;
 
 use super::{balance, shell, with_bank};
 use crate::paying::{short_window, write_payments};
-use crate::support::{height, wait_blocks};
+use crate::support::{wait_blocks};
 
 const PAY: &str = "transfer --from bank --to test:1 --amount 1 --reference";
 const FOLLOW: &str = "account follow bank --cursor client/cursor --out client/in --once";
@@ -37,7 +37,7 @@ fn each_use_mends_damage_or_names_the_file_and_nothing_is_paid_or_listed_twice()
     shell(&sandbox, &format!("keyturn {FOLLOW}; cp -a {KEPT} whole"));
     let lines = fs::read(sandbox.path("client/in")).unwrap();
     wait_blocks(&net, 0, 45);
-    let retry = format!("{PAY} last --since {}", height(&net, 0));
+    let retry = format!("{PAY} last");
 
     let files = shell(&sandbox, &format!("find {KEPT} -type f -size +0 ! -name in"));
     for kind in ["account.json", ".key", "manifest", "signed", "last-payment", "anchor", "cursor"] {

@@ -1,4 +1,4 @@
-//! A reference is signed only after all the account's orders were searched, whatever `--since` says.
+//! A reference is signed only after all the account's orders were searched.
 
 use std::fs;
 
@@ -45,19 +45,19 @@ fn a_record_that_starts_above_genesis_shows_no_reference_to_be_unused() {
         let since = begin_record_late(&sandbox);
         let pruned = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(since));
         for reference in ["rent", "new"] {
-            let late = format!("{PAY} {reference} --since {since} --node {}", pruned.url);
+            let late = format!("{PAY} {reference} --node {}", pruned.url);
             let advice = sandbox.fails("pruned", &late);
-            assert!(advice.contains("archive") && !advice.contains("--since"), "{advice}");
+            assert!(advice.contains("archive"), "{advice}");
         }
-        assert_eq!(sandbox.ok(&format!("{PAY} rent --since {since}"))["id"], rent["id"]);
-        let since = begin_record_late(&sandbox);
-        assert_eq!(sandbox.ok(&format!("pay day.csv --from bank --since {since}"))["earlier"], 3);
+        assert_eq!(sandbox.ok(&format!("{PAY} rent"))["id"], rent["id"]);
+        begin_record_late(&sandbox);
+        assert_eq!(sandbox.ok("pay day.csv --from bank")["earlier"], 3);
         assert_eq!(balance(&sandbox), 996);
     }
 }
 
 #[test]
-fn a_late_since_skips_no_pruned_block_for_a_copy_of_the_wallet_or_a_draft() {
+fn a_copy_of_the_wallet_or_a_draft_skips_no_pruned_block() {
     for init in before_and_from_version_4(short_window(1)) {
         let (sandbox, net) = with_bank(&init);
         shell(&sandbox, "cp -a bank copy");
@@ -66,7 +66,7 @@ fn a_late_since_skips_no_pruned_block_for_a_copy_of_the_wallet_or_a_draft() {
 
         let since = height(&net, 0);
         let pruned = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(since));
-        let rent = format!("--to test:1 --amount 1 --reference rent --since {since}");
+        let rent = "--to test:1 --amount 1 --reference rent";
         let draft = format!("payment draft --from copy/account.json {rent} --out draft");
         for command in [&format!("transfer --from copy {rent}"), &draft] {
             sandbox.fails("pruned", &format!("{command} --node {}", pruned.url));

@@ -81,7 +81,7 @@ fn a_copy_fetches_only_the_orders_that_it_lacks_and_no_node_can_hide_one() {
 }
 
 #[test]
-fn a_late_since_does_not_make_another_copy_of_a_wallet_pay_again() {
+fn another_copy_of_a_wallet_does_not_pay_again() {
     for init in before_and_from_version_4(short_window(1)) {
         let (sandbox, net) = with_bank(&init);
         shell(&sandbox, "cp -a bank bare; cp -a bank offline");
@@ -89,12 +89,11 @@ fn a_late_since_does_not_make_another_copy_of_a_wallet_pay_again() {
         shell(&sandbox, "cp -a bank old");
         let rent = sandbox.ok(&pay("bank", "rent"));
         wait_blocks(&net, 0, 45);
-        let since = format!("--since {}", height(&net, 0));
         for copy in ["bare", "old"] {
-            assert_eq!(sandbox.ok(&format!("{} {since}", pay(copy, "rent")))["id"], rent["id"]);
+            assert_eq!(sandbox.ok(&pay(copy, "rent"))["id"], rent["id"]);
         }
         let draft = "payment draft --from offline/account.json --to test:1 --amount 1";
-        let draft = sandbox.ok(&format!("{draft} --reference rent --out draft {since}"));
+        let draft = sandbox.ok(&format!("{draft} --reference rent --out draft"));
         assert_eq!(draft["earlier"], 1);
         assert_eq!(balance(&sandbox), 998);
     }
@@ -124,7 +123,7 @@ fn on_a_pruning_node_a_wallet_pays_by_every_command_and_its_backup_stops() {
     // The backup is on another machine, which has no record either.
     shell(&sandbox, "cp -a bank/keys backup");
     sandbox.forget_anchors();
-    let late = format!("{} --since {}", pay("backup", "rent"), height(&net, 0));
+    let late = pay("backup", "rent");
     let advice = sandbox.fails("pruned", &late);
     assert!(advice.contains("archive") && !advice.contains("forget"), "{advice}");
     sandbox.ok(&pay("bank", "power"));
@@ -142,10 +141,10 @@ fn a_wallet_from_before_a_payment_under_version_3_does_not_repeat_it_under_versi
     sandbox.ok("transfer --from test:0 --to bank --amount 3");
     sandbox.ok(&pay("bank", "tax"));
 
-    let (relay, since) = (without_history(&net), height(&net, 0));
+    let relay = without_history(&net);
     let watch = Relay::new(api(&net, 0), "statement", Fault::PrunedBelow(0));
     for wallet in ["old", "bare"] {
-        let retry = format!("{} --since {since}", pay(wallet, "rent"));
+        let retry = pay(wallet, "rent");
         let pruned = format!("{retry} --node {}", relay.url);
         sandbox.fails("pruned", &pruned);
         assert_eq!(sandbox.ok(&format!("{retry} --node {}", watch.url))["id"], rent["id"]);

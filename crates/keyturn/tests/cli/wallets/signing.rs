@@ -90,7 +90,7 @@ fn a_check_that_meets_an_error_signs_nothing() {
 #[test]
 fn an_offline_holder_signs_only_what_the_drafts_history_proves_unpaid() {
     let (sandbox, _net) = with_rent_drafted_again();
-    let offline = "payment sign draft --from cy --offline --again --out signed";
+    let offline = "payment sign draft --from cy --offline --out signed";
     sandbox.fails("conflict", offline);
     shell(&sandbox, "cp draft whole");
     edit_draft(&sandbox, |it| it["history"] = json!("00".repeat(8)));
@@ -128,7 +128,7 @@ fn a_sole_owner_signs_no_paid_row_with_nodes_or_without() {
     sandbox.fails("conflict", "payment sign draft --from copy --out signed");
     draft_rent_again(&sandbox, "");
     shell(&sandbox, "rm -r bank/sent bank/signed");
-    sandbox.fails("conflict", "payment sign draft --from bank --offline --again --out signed");
+    sandbox.fails("conflict", "payment sign draft --from bank --offline --out signed");
 }
 
 #[test]
