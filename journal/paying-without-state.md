@@ -27,6 +27,11 @@ A reference that has just been drawn needs no list, or an account whose history 
 **Not done.**
 
 - The record of versions 1 to 4 is still kept and searched as in release 0.3. `Light::scan_before_log` is the one way into it from version 5, and a search with no caches can replace what lies behind that.
+  That must wait until new networks start at version 5. On version 4 with nodes that prune and no archive, a wallet that stops keeping its record can never make its list.
+- Of 133 older tests of paying, 106 pass as they stand on version 5. The other 27 expect a file of that record, a refusal that the log makes needless, or a former spelling under version 5, and must name version 4 when the default changes.
+- The log is not asked for former spellings. An order of release 0.1 can only be there if it was under way at a raise straight from version 1 or 2. A reference that a file gave between quotes, and that a spreadsheet then unquoted,
+  is found if `pay` reads the statement, and is otherwise left to the check for duplicates.
+- With no `last-payment`, each `transfer` fetches the tip's certificate as well as its receipt's.
 - A file of payments has no column for `created` or a memo, so `pay` refuses a dated account. The results and the check for duplicates need those columns too.
 - A proof file has no subject for an entry of the log, so `--receipt` and `--out` still need a node with the block.
 - The log is asked for one reference at a time. A large file from a busy account wants a route that takes many.
