@@ -173,7 +173,8 @@ pub async fn report_paid(
         }
         Paid::Refused(error) if error.api_code().is_none() => return Err(error.into()),
         Paid::Refused(error) => {
-            return Err(anyhow::Error::from(error).context("it has no outcome yet"));
+            let doubt = "its outcome is unknown, so repeat it only as it stands";
+            return Err(anyhow::Error::from(error).context(doubt));
         }
     };
     let report = async {

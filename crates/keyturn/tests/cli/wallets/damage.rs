@@ -4,7 +4,7 @@ use std::fs;
 
 use super::{balance, shell, with_bank};
 use crate::paying::{short_window, write_payments};
-use crate::support::{wait_blocks};
+use crate::support::wait_blocks;
 
 const PAY: &str = "transfer --from bank --to test:1 --amount 1 --reference";
 const FOLLOW: &str = "account follow bank --cursor client/cursor --out client/in --once";

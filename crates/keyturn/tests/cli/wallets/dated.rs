@@ -38,7 +38,8 @@ fn a_repeat_below_the_floor_gets_its_first_outcome_and_only_a_statement_shows_to
     let (status, submitted) = sandbox.run("payment submit draft");
     assert_eq!((status, &submitted["unpaid"][0]["outcome"]), (1, &"refused".into()), "{submitted}");
     let pruned = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
-    sandbox.fails("pruned", &format!("{} --node {}", pay("rent", 1), pruned.url));
+    let doubt = sandbox.fails("pruned", &format!("{} --node {}", pay("rent", 1), pruned.url));
+    assert!(doubt.starts_with("its outcome is unknown"), "{doubt}");
 
     let now = format_time(sandbox.ok("account show bank")["time"].as_u64().unwrap());
     let next =
