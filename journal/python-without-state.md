@@ -61,4 +61,12 @@ The search under the floor starts where a block could first have held that `crea
 A run of version 5 starts at version 4, so that the recorder's accounts have frozen records and open drafts at the raise. Adding the raise to the existing run was rejected: late repeats need a short window,
 and that would have changed the old run's workload. The judge does not copy the floor's formula. It holds each proved floor between the two bounds that are promised.
 
+Two whole runs of version 5, with 4 and 7 validators, pruning and 2,000 further payments a second, found no lost, doubled or falsely answered payment. They left these findings:
+
+| Finding | State |
+|---|---|
+| Moving all validators into new signers at once holds all back | That is as designed, so the episode now moves a few at a time under version 5 |
+| A node that has just moved into a new signer shows `record_lost` until its claim applies, which breaks rule 26 in both runs. Under version 4 it does not | Open. Either the node's own record should still vouch, or the rule must excuse that move |
+| A wiped node with an archive fetched all certificates from peers, and went over 220 epochs that its archive had. It showed `archived` as 0 for 76 s, and the limit is 60 s | Open. Seen with seed 2 and four validators, in a debug build on a very busy machine |
+
 The first test of the migration paid on a stored network of version 4 before it raised the version. That network took no payment until its blocks' time had made up the days since it was recorded. The test now raises first.
