@@ -21,7 +21,7 @@ Keys play no part in them, which ends the halts. The old machine reads the new o
 |---|---|
 | Name the process in each vote | Certificates and every light client would change, and two processes could still sign before either is noticed |
 | A counter of starts in place of a list of ids | An old clone that is restarted often enough passes the counter on the chain, and takes that id for its own |
-| Drop earlier ids once the current one holds the seat | A handover can install the id of an acceptance that an earlier start sent. The list keeps 64 ids, and always that of the last vote, so a crash loop cannot push it out |
+| Drop earlier ids once the current one holds the seat | A handover can install the id of an acceptance that an earlier start sent. The list keeps 64 ids, and always that of the last vote. That alone was too little: on real nodes, a power cut between a claim and its first vote, and then 70 short starts, held an intact disk back. So ids that no notice has offered now go first, and the one that the last claim saw on the chain stays. A first version also synced the offer of a record's first id. That one sync at genesis made three stories of thin links miss their limits, one with 3 payments a second of 40, so those limits do not hold for every timing |
 | Make the seat vacant when keys are replaced and the member is silent | A plain rotation of an Ed25519 key replaces all keys, so the earlier rules and their fork would come back. The seat keeps its id, and the new process claims |
 | Install every acceptance's id | A forgotten copy could take the seat from a running validator without waiting for its silence |
 | Let a claim move the id of a standing acceptance | A thief of the old keys could claim in the last block, and so keep the owner of the new keys out |

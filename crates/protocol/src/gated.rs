@@ -4,9 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use keyturn_chain::Vote;
-use keyturn_consensus::{
-    AnswerRequest, Input as CoreInput, NoticeRequest, VoteRequest, notice_verdict,
-};
+use keyturn_consensus::{AnswerRequest, Input as CoreInput, NoticeRequest, VoteRequest};
 use keyturn_ledger::Bundle;
 use keyturn_storage::{Denied, Guard, Log, Record};
 
@@ -103,7 +101,7 @@ impl Gated {
                     }
                 }
                 Waiting::Notice(request) => {
-                    if notice_verdict(guard.ids(), request.notice().notice.word).is_ok()
+                    if guard.allow_notice(log, request.notice().notice.word)?.is_ok()
                         && let Ok(control) = request.sign()
                     {
                         let bundle = Bundle { controls: vec![control], transfers: Vec::new() };

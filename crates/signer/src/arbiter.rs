@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Height, Statement, Vote};
-use keyturn_consensus::notice_verdict;
 use keyturn_crypto::{Hash, PublicKey, Signatures, Signer};
 use serde::{Deserialize, Serialize};
 
@@ -253,7 +252,7 @@ impl<L: GuardLog> Arbiter<L> {
             Subject::Vote(statement, warrant) => {
                 return self.guard.sign((statement, warrant), message, keys);
             }
-            Subject::Notice(word) => notice_verdict(self.guard.ids(), word)?,
+            Subject::Notice(word) => self.guard.allow_notice(word)?,
             Subject::Other => {}
         }
         Ok(keys.sign_encoded(message)?)

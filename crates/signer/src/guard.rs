@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::control::Word;
 use keyturn_chain::{Height, Statement, ValidatorId, Vote};
 use keyturn_consensus::{SeatIds, Warrant};
 use keyturn_crypto::registry::Claim;
@@ -201,6 +202,17 @@ impl<L: GuardLog> Guard<L> {
     pub fn require_working(&self) -> Result<()> {
         ensure!(!self.is_broken, "the guard could not be written; restart the signer");
         Ok(())
+    }
+
+    /// See [`keyturn_storage::Guard::allow_notice`].
+    pub fn allow_notice(&mut self, word: Word) -> Result<()> {
+        // A guard that cannot be written may still decline.
+        if !matches!(word, Word::Decline { .. }) {
+            self.require_working()?;
+        }
+        let allowed = self.held.allow_notice(&mut self.record, word);
+        self.is_broken |= allowed.is_err();
+        Ok(allowed??)
     }
 
     /// Signs `message`, which is the vote on `statement`, once that is on disk.

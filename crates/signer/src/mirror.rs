@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
-use keyturn_chain::{Height, decode, encode};
+use keyturn_chain::{Height, SeatId, decode, encode};
 use keyturn_consensus::{SeatIds, Warrant};
 use keyturn_crypto::Hash;
 use keyturn_storage::{Log, Record, Recovered};
@@ -123,6 +123,11 @@ impl Log for Mirrored {
     fn note_use(&mut self, warrant: Warrant) {
         self.held.ids.iter_mut().for_each(|ids| _ = ids.note_use(warrant));
         self.record.note_use(warrant);
+    }
+
+    fn note_offer(&mut self, named: Option<SeatId>) -> io::Result<()> {
+        self.held.ids.iter_mut().for_each(|ids| _ = ids.note_offer(named));
+        self.record.note_offer(named)
     }
 
     fn discard_below(&mut self, height: Height) -> io::Result<()> {

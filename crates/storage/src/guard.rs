@@ -2,8 +2,9 @@
 
 use std::io;
 
+use keyturn_chain::control::Word;
 use keyturn_chain::{Height, Statement, Vote};
-use keyturn_verdict::{Refusal, SeatIds, Warrant, keeps_from, verdict};
+use keyturn_verdict::{Refusal, SeatIds, Warrant, keeps_from, notice_verdict, verdict};
 
 use crate::{Log, Record, Recovered};
 
@@ -79,6 +80,24 @@ impl Guard {
             log.discard_below(keeps_from(newest))?;
         }
         Ok(outcomes)
+    }
+
+    /// Whether a notice may be signed. If it offers the current id, that is on disk first.
+    pub fn allow_notice(
+        &mut self,
+        log: &mut impl Log,
+        word: Word,
+    ) -> io::Result<Result<(), Refusal>> {
+        let verdict = notice_verdict(self.ids(), word);
+        let named = match word {
+            Word::Seat { previous, .. } => previous,
+            Word::Accept { seat: Some(_), .. } => None,
+            Word::Accept { seat: None, .. } | Word::Decline { .. } => return Ok(verdict),
+        };
+        if verdict.is_ok() && self.ids.as_mut().is_some_and(|ids| ids.note_offer(named)) {
+            log.note_offer(named)?;
+        }
+        Ok(verdict)
     }
 
     /// The record has proved to lack a vote, so it speaks for no earlier start.

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Certificate, Height, Statement, Vote};
+use keyturn_chain::{Certificate, Height, SeatId, Statement, Vote};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Block};
 use keyturn_verdict::{SeatIds, Warrant};
@@ -75,6 +75,9 @@ pub trait Log {
 
     /// Applies [`SeatIds::note_use`] to any ids that it stores. The next append makes that durable.
     fn note_use(&mut self, warrant: Warrant);
+
+    /// Applies [`SeatIds::note_offer`] to any ids that it stores, durably.
+    fn note_offer(&mut self, named: Option<SeatId>) -> io::Result<()>;
 
     /// Allows the records below `height` to go, now or later.
     fn discard_below(&mut self, height: Height) -> io::Result<()>;

@@ -24,7 +24,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
-use keyturn_chain::Height;
+use keyturn_chain::{Height, SeatId};
 use keyturn_crypto::Hash;
 use keyturn_storage::{Log, Record, Recovered};
 use keyturn_verdict::{SeatIds, Warrant};
@@ -53,12 +53,17 @@ struct RecordFrame<R> {
 struct IdNotes {
     last_use: Option<Warrant>,
     has_forgotten_earlier: bool,
+    has_offered: bool,
+    last_named: Option<SeatId>,
 }
 
 impl IdNotes {
     fn apply_to(self, mut ids: SeatIds) -> SeatIds {
         if let Some(warrant) = self.last_use {
             ids.note_use(warrant);
+        }
+        if self.has_offered {
+            ids.note_offer(self.last_named);
         }
         if self.has_forgotten_earlier {
             ids.forget_earlier();
@@ -334,6 +339,12 @@ impl Log for SigningRecord {
         if let Some(notes) = &mut self.id_notes {
             notes.last_use = Some(warrant);
         }
+    }
+
+    fn note_offer(&mut self, named: Option<SeatId>) -> io::Result<()> {
+        let Some(notes) = &mut self.id_notes else { return Ok(()) };
+        (notes.has_offered, notes.last_named) = (true, named.or(notes.last_named));
+        self.append_and_sync(&[])
     }
 
     fn discard_below(&mut self, height: Height) -> io::Result<()> {

@@ -9,10 +9,14 @@ use super::Warrant;
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SeatIds {
     current: SeatId,
-    /// Oldest first.
-    earlier: Vec<SeatId>,
+    /// Whether the guard may have signed a notice that asks the chain to name `current`.
+    is_offered: bool,
+    /// Oldest first, each with whether it was offered.
+    earlier: Vec<(SeatId, bool)>,
     /// The id of its last vote, which no number of starts pushes out.
     last_used: Option<SeatId>,
+    /// Likewise the id that the chain named at its last claim.
+    last_named: Option<SeatId>,
 }
 
 /// What an id is to a guard.
@@ -29,15 +33,20 @@ impl SeatIds {
     /// The ids of a new start, which must be on disk before the new one is used. `stored` is `None` if
     /// this start has found the record missing, damaged or copied.
     pub fn start(stored: Option<Self>, random: [u8; 16]) -> Self {
-        let mut ids = Self { current: SeatId(random), earlier: Vec::new(), last_used: None };
-        if let Some(Self { current, mut earlier, last_used }) = stored {
-            earlier.push(current);
-            if earlier.len() > Self::MAX_EARLIER {
-                earlier.remove((earlier.first() == last_used.as_ref()).into());
-            }
-            (ids.earlier, ids.last_used) = (earlier, last_used);
+        let (mut earlier, mut pinned) = (Vec::new(), [None; 2]);
+        if let Some(stored) = stored {
+            (earlier, pinned) = (stored.earlier, [stored.last_used, stored.last_named]);
+            earlier.push((stored.current, stored.is_offered));
         }
-        ids
+        if earlier.len() > Self::MAX_EARLIER {
+            // The chain can never name an id that was not offered, so the oldest of those goes first.
+            let worth = |&at: &usize| (pinned.contains(&Some(earlier[at].0)), earlier[at].1);
+            earlier.remove((0..earlier.len()).min_by_key(worth).expect("it is not empty"));
+        }
+        let [last_used, last_named] = pinned;
+        // A first id counts as offered at once, which spares its claim of a vacant seat a sync.
+        let is_offered = earlier.is_empty();
+        Self { current: SeatId(random), is_offered, earlier, last_used, last_named }
     }
 
     pub fn current(&self) -> SeatId {
@@ -52,6 +61,14 @@ impl SeatIds {
         }
     }
 
+    /// Notes that the current id is offered in place of `named`, and returns whether the ids should be
+    /// stored again.
+    pub fn note_offer(&mut self, named: Option<SeatId>) -> bool {
+        let before = (self.is_offered, self.last_named);
+        (self.is_offered, self.last_named) = (true, named.or(self.last_named));
+        before != (self.is_offered, self.last_named)
+    }
+
     /// The record has proved to lack a vote, so it speaks for no earlier start.
     pub fn forget_earlier(&mut self) {
         self.earlier.clear();
@@ -64,7 +81,7 @@ impl SeatIds {
     pub fn title(&self, id: SeatId) -> Title {
         match id {
             _ if id == self.current => Title::Current,
-            _ if self.earlier.contains(&id) => Title::Earlier,
+            _ if self.earlier.iter().any(|it| it.0 == id) => Title::Earlier,
             _ => Title::Strange,
         }
     }

@@ -168,6 +168,11 @@ impl Log for MemoryLog {
         self.held.ids.iter_mut().for_each(|ids| _ = ids.note_use(warrant));
     }
 
+    fn note_offer(&mut self, named: Option<SeatId>) -> io::Result<()> {
+        self.held.ids.iter_mut().for_each(|ids| _ = ids.note_offer(named));
+        Ok(())
+    }
+
     /// It discards at once, which is the least that a real record keeps.
     fn discard_below(&mut self, height: Height) -> io::Result<()> {
         self.discarded_below = self.discarded_below.max(height);

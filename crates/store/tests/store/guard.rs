@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use keyturn_chain::control::Word;
 use keyturn_chain::{Ballot, Height, Round, SeatId, Statement, ValidatorId, Vote};
 use keyturn_crypto::{Hash, Signatures};
 use keyturn_storage::{Denied, Guard};
@@ -32,6 +33,12 @@ impl Start {
         };
         let outcomes = self.0.sign(&mut self.1, Vec::new(), statements.iter().map(request));
         outcomes.unwrap().into_iter().map(Result::err).collect()
+    }
+
+    fn claim(mut self, previous: SeatId) -> SeatId {
+        let word = Word::Seat { previous: Some(previous), new: self.id() };
+        assert_eq!(self.0.allow_notice(&mut self.1, word).unwrap(), Ok(()));
+        self.id()
     }
 
     fn inherits(&self, id: SeatId) -> bool {
@@ -77,6 +84,21 @@ fn the_id_of_its_last_vote_outlasts_a_crash_loop() {
     let idle = Vec::from_iter((0..SeatIds::MAX_EARLIER + 2).map(|_| Start::of(data.path()).id()));
     let last = Start::of(data.path());
     assert!(last.inherits(voted) && last.inherits(idle[idle.len() - 1]) && !last.inherits(idle[0]));
+}
+
+#[test]
+fn an_id_that_was_claimed_and_has_yet_to_vote_outlasts_a_crash_loop() {
+    let (data, voted) = seated();
+    let claimed = Start::of(data.path()).claim(voted);
+    (0..SeatIds::MAX_EARLIER + 2).for_each(|_| drop(Start::of(data.path())));
+    assert!(Start::of(data.path()).inherits(claimed));
+
+    // These live long enough to see that the chain names it, and to claim.
+    let claim = |_| Start::of(data.path()).claim(claimed);
+    let later = Vec::from_iter((0..SeatIds::MAX_EARLIER + 2).map(claim));
+    let last = Start::of(data.path());
+    assert!([voted, claimed, later[later.len() - 1]].into_iter().all(|id| last.inherits(id)));
+    assert!(!last.inherits(later[0]));
 }
 
 #[test]

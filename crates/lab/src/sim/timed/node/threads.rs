@@ -4,7 +4,7 @@ use std::io;
 use std::mem::take;
 use std::time::Duration;
 
-use keyturn_chain::{Ballot, Height};
+use keyturn_chain::{Ballot, Height, SeatId};
 use keyturn_protocol::executor::{self, Committed, Now};
 use keyturn_protocol::wiring::{self, Mail};
 use keyturn_protocol::{Event, Input, Log, Record, Standing, Task};
@@ -72,6 +72,11 @@ impl Log for Counted<'_> {
 
     fn note_use(&mut self, warrant: keyturn_consensus::Warrant) {
         self.log.note_use(warrant);
+    }
+
+    fn note_offer(&mut self, named: Option<SeatId>) -> io::Result<()> {
+        self.syncs += 1;
+        self.log.note_offer(named)
     }
 
     fn discard_below(&mut self, height: Height) -> io::Result<()> {
