@@ -44,6 +44,7 @@ and most of it is the salvage of damaged local headers.
 - The first version pruned older epochs while the store refused writes. That is safe, but the manual promises otherwise, and the test against MinIO caught it.
 - The first check for an older copy failed if the newest epoch could not be looked at, which brought back the very stop that this design was to end.
 - An export asked its node only for bodies up to the height that the node had at first, though the headers went further.
+- The test that kills a node at each request still assumed one thread, which pruned an epoch before it began the next. The next upload now runs beside the reading back, and if it won, the proxy hung both and the node rightly pruned nothing. That failed 1 of 4 loaded runs, and a run with the reading back slowed by a second. The test now holds that upload, and goes on killing until the epoch is pruned.
 
 ## What is left
 

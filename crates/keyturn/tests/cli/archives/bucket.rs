@@ -198,14 +198,20 @@ fn a_node_that_is_killed_at_each_request_of_its_uploads_and_pruning_loses_nothin
                 && it.path.ends_with(kind)
         })
     };
-    // Each life gets one request further than the last, until one goes on to the next epoch.
-    while !has_hung("GET", ("parts", "bodies"), epoch + 1, false) {
+    let has_gone_on = || has_hung("GET", ("parts", "bodies"), epoch + 1, false);
+    let is_done = || has_gone_on() && !oldest.exists();
+    let next_upload = &*format!("GET /history/a/net/parts/{:012}", 10 * epoch + 19).leak();
+    assert!(oldest.exists());
+    // Each life gets one request further than the last. The next epoch's upload runs beside the
+    // reading back of this one, and is held at its bodies so that it cannot end every life too soon.
+    while !is_done() {
         net.kill(&[0]).unwrap();
-        server.gate.set(Mode::Repeating);
+        server.gate.set(Mode::Repeating { holds: has_gone_on().then_some(next_upload) });
         server.ok(&sandbox, "localnet start --dir net 0");
-        until("a request hangs", || server.gate.mode() == Mode::Hanging);
+        until("a new request hangs, or it prunes the payment", || {
+            server.gate.mode() == Mode::Hanging || is_done()
+        });
     }
-    until("it prunes the payment", || !oldest.exists());
     assert!(server.gate.has_hung(|it| it.method == "PUT" && it.path.ends_with("genesis.json")));
     let parts = ["bodies", "table", "pages", "root"].map(|kind| ("parts", kind));
     for object in parts.into_iter().chain([("manifests", "headers")]) {

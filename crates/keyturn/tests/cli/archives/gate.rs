@@ -19,7 +19,10 @@ pub enum Mode {
     /// It throttles the requests that start so.
     Throttling(&'static str),
     /// It passes the requests that it has hung at before. At a new one it starts `Hanging`.
-    Repeating,
+    Repeating {
+        /// The requests that start so get no answer, and hold up no other.
+        holds: Option<&'static str>,
+    },
     /// It passes a few bytes of each request, and no more.
     Hanging,
 }
@@ -106,10 +109,16 @@ fn pass(mut client: &TcpStream, store_port: u16, state: &Mutex<State>) -> io::Re
             ["GET /", "PUT /", "HEAD /"].iter().any(|it| bytes.starts_with(it.as_bytes()));
         let now = {
             let mut state = state.lock().unwrap();
-            if state.mode == Mode::Repeating && is_request {
-                state.note(bytes);
+            match state.mode {
+                Mode::Repeating { holds: Some(start) } if bytes.starts_with(start.as_bytes()) => {
+                    Mode::Hanging
+                }
+                Mode::Repeating { .. } if is_request => {
+                    state.note(bytes);
+                    state.mode
+                }
+                mode => mode,
             }
-            state.mode
         };
         match now {
             Mode::Away => break,
