@@ -21,14 +21,17 @@ All of these were decided on paper, and the winners then tested.
 
 A day that the blocks' time has passed but the true time has not can still gain payments, so a client now also needs its own clock to call a period closed.
 
-## A wrong guess
+## Wrong guesses
 
 The common time first kept version 4's condition that the clocks near it be most of those heard. A missing common time had cost nothing then. In seed 202, two of four clocks were right and two were wrong in opposite directions.
 Nobody had a common time, so each height took up to seven rounds, and a standby missed its 5 s. Safety needs only that those clocks weigh a third, so the other condition is gone.
 
+We also took seven rounds a height for an acceptable price where too few clocks agree. In seed 608 five needed voters had three different times, and each block took about eight seconds.
+A node that hears a quorum's clocks and finds no common time knows that the promise about dates is void, so it now proposes and takes the parent's time from round 0.
+
 ## What it costs
 
-- If there is no common time and no quorum's clocks agree, every height takes seven rounds and the time stands still. Version 4 took any clock then, at no cost in rounds. Payments go on in both.
+- If the clocks give no common time, the time stands still. A height can take seven rounds if the nodes also hear too few clocks, or different ones. Version 4 took any clock then, at no cost in rounds. Payments go on in both.
 - A faulty leader of round 6 or later can keep the parent's time, and so date one block's payments before a halt.
 - Wrong clocks of a third of the weight can move the time at once, where the step used to slow them. The docs first said that it takes a quorum, but right voters follow the common time: a tester moved it with two of four. That is why the set-back exists.
 

@@ -106,6 +106,11 @@ impl Clocks {
         self.common.map(|common| common.wall_ms(now))
     }
 
+    /// Whether a quorum's clocks are heard and give no common time, which takes many wrong ones.
+    pub fn are_in_disarray(&self) -> bool {
+        self.common.is_none() && !self.hears_few
+    }
+
     /// Whether this is a validator that has heard no quorum's clocks.
     pub fn hears_few(&self) -> bool {
         self.hears_few && self.me.is_some()

@@ -22,13 +22,14 @@ pub struct Calendar<'a> {
 }
 
 impl Calendar<'_> {
-    /// After the fast rounds every voter takes the earliest time, so no clock can halt the chain. That
-    /// time is old after a halt, so leaders that know a common time try it in every other turn.
+    /// Every voter takes the earliest time after the fast rounds, and at once if the clocks are in
+    /// disarray, so no clock can halt the chain. That time is old after a halt, so leaders that know a
+    /// common time still try it in every other turn.
     pub fn dating(&self, round: Round) -> Dating {
         let members = self.committee.members.len() as u32;
         let turn = round.0.checked_sub(Leaders::FAST_ROUNDS.0).map(|slow| slow / members);
         let is_in_doubt = |turn| turn % 2 == 1 || self.clocks.common_ms(self.now).is_none();
-        if self.is_proposers() && turn.is_some_and(is_in_doubt) {
+        if self.is_proposers() && (turn.is_some_and(is_in_doubt) || self.clocks.are_in_disarray()) {
             Dating::Earliest
         } else {
             Dating::Clock(self.clocks.correction_ms())
@@ -43,7 +44,8 @@ impl Calendar<'_> {
         }
         let (time_ms, now_ms) = (block.header.time_ms, self.clocks.corrected_ms(self.now));
         let is_far = ms(time_ms.abs_diff(now_ms)) > CLOCK_SLACK;
-        is_far && if time_ms > now_ms { time_ms > self.earliest_ms } else { is_fast }
+        let must_be_recent = is_fast && !self.clocks.are_in_disarray();
+        is_far && if time_ms > now_ms { time_ms > self.earliest_ms } else { must_be_recent }
     }
 
     /// Whether payments wait, since the block would date them too early. Before protocol version 5 the

@@ -85,6 +85,7 @@ fn clocks_that_all_differ_stop_neither_blocks_nor_payments() {
     let mut network = started(4, &[DAY_MS, 2 * DAY_MS, 3 * DAY_MS, -DAY_MS]);
     wait_for_a_payment(&mut network);
     assert_eq!(network.header_at(network.height()).time_ms, network.genesis().time_ms);
+    assert_eq!(network.header_at(network.height()).round, Round(0));
 }
 
 #[test]
