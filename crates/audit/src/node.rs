@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
-use keyturn_api::{ErrorCode, Health, Span, Status, paths};
+use keyturn_api::{ErrorCode, Health, STRANDED, Span, Status, paths};
 use keyturn_chain::{Body, Certificate, Committee, Genesis, Handover, HeaderRun, Height};
 use keyturn_client::{Error, Node};
 use keyturn_crypto::Hash;
@@ -233,9 +233,9 @@ async fn require_final_height(node: &Node, seen: &Cell<(Height, Instant)>) -> Re
     if seen.get().0 != status.height {
         seen.set((status.height, Instant::now()));
     }
-    // A follower sees too few validators to know of a halt.
+    // A follower sees too few validators to know of a halt. With no peers, it gets no more bodies.
     let is_at_rest = (status.validator.is_none() || status.standby)
-        && status.headers == status.height
+        && (status.headers == status.height || status.reason.as_deref() == Some(STRANDED))
         && seen.get().1.elapsed() >= REST;
     if (status.halted || is_at_rest) && status.height > Height::GENESIS {
         Ok(())

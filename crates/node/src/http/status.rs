@@ -2,11 +2,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use keyturn_api::STRANDED;
 use keyturn_api::{Earliest, Seat, Status};
 use keyturn_chain::Height;
 use keyturn_protocol::Standing;
 use keyturn_protocol::executor::Reached;
-use keyturn_protocol::wiring::admission::{STRANDED, lacks_references};
+use keyturn_protocol::wiring::admission::lacks_references;
 use keyturn_storage::{ChainReader, Proofs};
 
 use super::App;

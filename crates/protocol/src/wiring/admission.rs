@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyturn_api::{ApiError, ErrorCode, LogInclusion, LogProofs};
+use keyturn_api::{ApiError, ErrorCode, LogInclusion, LogProofs, STRANDED};
 use keyturn_chain::{AccountId, LogKey, Reference};
 use keyturn_ledger::{Admissibility, Bundle};
 use keyturn_mempool::admission::{
@@ -108,10 +108,6 @@ pub fn route(admission: &mut Admission, mut post: impl FnMut(Dispatch)) -> Looku
 pub fn set_status(admission: &mut Admission, status: &Status) {
     admission.set_condition(status.backlogged, unfitness(status));
 }
-
-/// What a node that is [`Status::stranded`] tells its clients and its operator.
-pub const STRANDED: &str = "the node has no link to a validator that votes, so it can neither pass \
-    on payments nor tell how far the chain has got; `peers` in its config.toml must name one";
 
 /// A node that is behind could give an old balance, or miss a repeat.
 pub fn require_caught_up(status: &Status) -> Result<(), ApiError> {
