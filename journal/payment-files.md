@@ -15,6 +15,7 @@ It also refused UTF-16, an accent in a name, and a value date of today.
 
 - **Every row has the header's cells.** That replaced a second pass over the file, which gathered eight statistics to guess which cell a short row lacked.
 - **A split amount** then hides only in a row that also leaves out a cell, and it leaves a number beside the amount. Only a total from outside the file settles that. A total row does not, since a spreadsheet may have summed the split cells.
+- **A split amount in a row with no reference** still passes, if the reference is the last column and follows the amount. That is the documented order, so the refusal would stop every file whose references are short numbers. `known_limit_a_split_amount_does_not_pass_for_a_missing_reference` shows it.
 - **Decoding** is one call of `encoding_rs`, which follows a byte order mark and turns other bytes into U+FFFD. A cell that is parsed refuses that character, so no code page is guessed.
 - **Dates** are read by `jiff` in every order of day, month and year, and the latest reading counts. They were in UTC, which refuses today's date in Sydney's morning and pays tomorrow's in New York's evening.
   `%y` reads 99 as 1999, which has come, so two digits are put in this century.

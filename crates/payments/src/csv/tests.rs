@@ -106,6 +106,12 @@ fn a_number_beside_the_amount_needs_the_expected_total() {
 }
 
 #[test]
+#[should_panic(expected = "it is paid short")]
+fn known_limit_a_split_amount_does_not_pass_for_a_missing_reference() {
+    assert_ne!(total(&reader(), "to,amount,reference\n@,53,50\n"), Ok(53), "it is paid short");
+}
+
+#[test]
 fn a_total_must_be_right_and_last() {
     let file = |end: &str| format!("reference,to,amount,name\nA,@,5,\nB,@,7,\n{end}\n");
     for end in ["Total,,12,", ",,12,", ",SUM:,12,", ",,12,Grand Total"] {
