@@ -106,6 +106,21 @@ def test_a_true_receipt_of_another_transfer_is_no_acknowledgement(network, clien
         with pytest.raises(NodeError, match="another transfer"):
             deceived.receipt(second.transfer.order.id)
 
+    entries = []
+
+    def swap_entries(request, answer):
+        """Every look-up in the log gets the answer of the first."""
+        if not request.url.path.endswith("/entry"):
+            return change(answer, "receipt", Receipt, lambda _: second if not entries else first)
+        entries.append(answer)
+        return entries[0]
+
+    with network.client(transport=Meddler(swap_entries)) as deceived:
+        assert deceived.submit(first.transfer).order == first.transfer.order
+        assert entries
+        with pytest.raises(NodeError, match="says nothing of this order"):
+            deceived.submit(second.transfer)
+
 
 def test_a_stale_balance_is_passed_over(network, bank, shop):
     stale = {}
