@@ -27,7 +27,8 @@ The common time first kept version 4's condition that the clocks near it be most
 Nobody had a common time, so each height took up to seven rounds, and a standby missed its 5 s. Safety needs only that those clocks weigh a third, so the other condition is gone.
 
 We also took seven rounds a height for an acceptable price where too few clocks agree. In seed 608 five needed voters had three different times, and each block took about eight seconds.
-A node that hears a quorum's clocks and finds no common time knows that the promise about dates is void, so it now proposes and takes the parent's time from round 0.
+A node that hears a quorum's clocks and finds under a third near their median knows that the promise about dates is void, so it now proposes and takes the parent's time from round 0.
+The first form of that rule asked only for the lack of a common time. A second reading showed that one heavy right clock beside a light wrong one has none either, although the promise holds there.
 
 ## What it costs
 

@@ -41,6 +41,8 @@ pub struct Clocks {
     common: Option<Reading>,
     /// Whether the clocks heard are no quorum.
     hears_few: bool,
+    /// Whether those near their median weigh under a third.
+    are_scattered: bool,
     /// The number of the committee that `common` is of, unless a clock has changed since.
     weighed_in: Option<u32>,
     /// What all peers were last told, when that was, and who is owed it now.
@@ -83,7 +85,12 @@ impl Clocks {
             let mut heard = self.peers.clone();
             heard.extend(me.map(|me| (me, self.own)));
             self.hears_few = !committee.is_quorum(committee.weight_of(heard.keys().copied()));
-            self.common = common_of(heard, committee);
+            let (has_others, agreed) =
+                (heard.len() > 1 || self.hears_few, agreed_among(heard, committee));
+            self.are_scattered = agreed.is_none();
+            // One machine's clock never overrules all others, whatever it weighs.
+            self.common =
+                agreed.filter(|&(_, count)| count > 1 || !has_others).map(|(clock, _)| clock);
         }
     }
 
@@ -106,9 +113,9 @@ impl Clocks {
         self.common.map(|common| common.wall_ms(now))
     }
 
-    /// Whether a quorum's clocks are heard and give no common time, which takes many wrong ones.
+    /// Whether a quorum's clocks are heard and too few agree, which takes a third of wrong ones.
     pub fn are_in_disarray(&self) -> bool {
-        self.common.is_none() && !self.hears_few
+        self.are_scattered && !self.hears_few
     }
 
     /// Whether this is a validator that has heard no quorum's clocks.
@@ -117,9 +124,12 @@ impl Clocks {
     }
 }
 
-/// The median by weight, if the clocks near it weigh a third of the committee. While a quorum is up,
-/// right clocks do. One machine's clock never overrules all others, whatever it weighs.
-fn common_of(heard: BTreeMap<ValidatorId, Reading>, committee: &Committee) -> Option<Reading> {
+/// The median by weight and the number of clocks near it, if those weigh a third of the committee.
+/// While a quorum is up, right clocks do.
+fn agreed_among(
+    heard: BTreeMap<ValidatorId, Reading>,
+    committee: &Committee,
+) -> Option<(Reading, usize)> {
     let mut clocks = Vec::from_iter(heard.into_iter().map(|(id, clock)| (clock, id)));
     clocks.sort_unstable();
     let all = committee.weight_of(clocks.iter().map(|(_, id)| *id));
@@ -129,8 +139,6 @@ fn common_of(heard: BTreeMap<ValidatorId, Reading>, committee: &Committee) -> Op
         2 * below >= all.0
     })?;
     let near = clocks.iter().filter(|(clock, _)| clock.is_within(CLOCK_SPREAD, median));
-    let is_alone = near.clone().count() == 1 && (clocks.len() > 1 || !committee.is_quorum(all));
-    let near = committee.weight_of(near.map(|(_, id)| *id));
-    let is_enough = !near.is_under_a_third_of(committee.total_weight());
-    (is_enough && !is_alone).then_some(median)
+    let weight = committee.weight_of(near.clone().map(|(_, id)| *id));
+    (!weight.is_under_a_third_of(committee.total_weight())).then(|| (median, near.count()))
 }

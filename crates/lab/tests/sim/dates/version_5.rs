@@ -89,6 +89,17 @@ fn clocks_that_all_differ_stop_neither_blocks_nor_payments() {
 }
 
 #[test]
+fn one_heavy_right_clock_takes_no_old_time_in_a_fast_round() {
+    let setup = Setup { weights: vec![4, 3, 3], version: ProtocolVersion::V5, ..Setup::new(3) };
+    let mut network = Simulation::found(Seed(1), setup);
+    network.set_wall_clocks(1, -DAY_MS / 2);
+    network.launch_late(DAY);
+    network.start(0..2);
+    network.run_until(Height(3));
+    assert!(network.header_at(Height(3)).round >= Round(6));
+}
+
+#[test]
 fn a_time_that_has_run_ahead_costs_no_round_and_a_proposal_sets_it_back() {
     let mut network = started(4, &[3650 * DAY_MS; 4]);
     network.set_wall_clocks(0..4, 0);
