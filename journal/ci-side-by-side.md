@@ -9,6 +9,7 @@
 |---|---|
 | Rust's tests under nextest with 24 threads, at a load of 40 to 110 | 9.4 minutes |
 | All of `.ci/run` with built dependencies, at a load of 70 to 250 | 18.5 minutes, of which Python took 15 |
+| All of `.ci/run` in a fresh clone, with the token and release 0.3 already built and little else running | 11.8 minutes: 6.5 for Rust's tests, beside 8.8 for Python's |
 | A cold build of all tests in the profile `dev` | 139 s, and 47 minutes of processor time |
 | The same in the profile `quick` | 119 s, and 31 minutes |
 
