@@ -54,3 +54,8 @@ The first guess for a dead address that cost 30 s was the HTTP client, but that 
 The HTTP client has a lesser form: a probe gives up after 2 s, before the second address is tried. `hyper-util` 0.1.23 can race the addresses of one family, but `reqwest` 0.13
 has no setting for it. So the crate `dial` races them for both, and the HTTP client's resolver returns the winner. That costs one more connection, only for names with several addresses.
 Links between nodes are unchanged: they already take the next address after each failure.
+
+## A resend at the end of a run
+
+Once a send counted from its start, `load` reported a row as `unanswered` if the run ended while its resend was on the way to a busy node. `only_a_bad_receipt_fails_a_run` so failed in one of five runs.
+`load` now waits up to half a second for such an answer. A receipt that comes in that time still does not count.

@@ -16,6 +16,8 @@ use super::{Fate, Monitor, Outcome, Row, Summary};
 
 /// Signed chunks that may wait for their time. The lead holds fewer.
 const MAX_CHUNKS: usize = 64;
+/// At the end of a run, a send that is on its way gets this long to be answered with "busy".
+const LAST_SEND: Duration = Duration::from_millis(500);
 
 pub(super) struct Run {
     monitor: Monitor,
@@ -137,6 +139,14 @@ impl Run {
                 () = sleep(self.busy_patience.unwrap_or(Duration::MAX)) => false,
                 _ = give_up.changed() => true,
             };
+            let deadline = Instant::now() + LAST_SEND;
+            while is_over && Instant::now() < deadline {
+                let open = rows.iter().zip(&is_open).filter(|(_, is_open)| **is_open);
+                if open.filter(|(row, _)| !row.pending.withdraw_if_busy()).count() == 0 {
+                    break;
+                }
+                sleep(LAST_SEND / 25).await;
+            }
             let mut is_open = is_open.into_iter();
             rows.retain(|row| {
                 if is_open.next() != Some(true) {
