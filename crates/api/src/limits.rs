@@ -8,6 +8,8 @@ pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 pub const MAX_TRANSFERS: usize = 1024;
 /// The most payments in one request in JSON, where each member of a bulk gets a whole receipt.
 pub const MAX_JSON_PAYMENTS: usize = 4096;
+/// The most references in one look-up in the log.
+pub const MAX_REFERENCES: usize = 1024;
 /// The most handovers in one answer.
 pub const MAX_HANDOVERS: usize = 16;
 /// The most entries on one page of a statement.

@@ -40,13 +40,64 @@ impl LogRecord {
     }
 }
 
+/// The references of one sender to look up.
+#[derive(
+    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
+)]
+#[serde(deny_unknown_fields)]
+pub struct LogQuery {
+    /// At most 1,024.
+    #[schema(value_type = Vec<String>)]
+    pub references: Vec<Reference>,
+}
+
+/// Those references of a [`LogQuery`] that the log has. Nothing proves that it lacks the others.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LogRecords {
+    /// In the order of the request.
+    pub entries: Vec<LoggedReference>,
+    /// The sender's `AccountProof`, which all entries share. It is null if there are none.
+    #[schema(value_type = Option<String>)]
+    pub sender: Option<Encoded<AccountProof>>,
+    /// The header that `sender` leads to. Its evidence completes the proofs.
+    #[schema(value_type = Option<String>)]
+    pub header: Option<Encoded<Header>>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LoggedReference {
+    #[schema(value_type = String)]
+    pub reference: Reference,
+    /// Of the transfer that used it.
+    #[schema(value_type = String)]
+    pub id: TransferId,
+    pub outcome: OutcomeKind,
+    pub reason: Option<Reason>,
+    pub height: Height,
+    /// With the answer's `sender` after it, this is a `LogProof`.
+    #[schema(value_type = String)]
+    pub inclusion: Encoded<LogInclusion>,
+}
+
+impl From<LogProofs> for LogRecords {
+    fn from(LogProofs { header, sender, inclusions }: LogProofs) -> Self {
+        let record = |(_, inclusion): (u32, LogInclusion)| {
+            let LogEntry { key, height, transfer: id, outcome, .. } = inclusion.entry;
+            let ((outcome, reason), inclusion) = (OutcomeKind::split(outcome), Encoded(inclusion));
+            LoggedReference { reference: key.reference, id, outcome, reason, height, inclusion }
+        };
+        let entries = inclusions.into_iter().map(record).collect();
+        Self { entries, sender: Some(Encoded(sender)), header: Some(Encoded(header)) }
+    }
+}
+
 /// The entries of some references of one sender, less what their proofs share.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LogProofs {
     /// The header that the proofs lead to.
     pub header: Header,
     pub sender: AccountProof,
-    /// Each with the index of its payment in the request.
+    /// Each with the index of its payment or reference in the request.
     pub inclusions: Vec<(u32, LogInclusion)>,
 }
 

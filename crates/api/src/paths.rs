@@ -24,6 +24,9 @@ pub const STANDINGS: &str = "/v1/accounts";
 pub const REFERENCE: &str = "/v1/accounts/{id}/references/{reference}";
 /// [`LogRecord`](crate::LogRecord) of a lasting reference. It needs no body.
 pub const LOG_ENTRY: &str = "/v1/accounts/{id}/references/{reference}/entry";
+/// `POST` a [`LogQuery`](crate::LogQuery) for [`LogRecords`](crate::LogRecords), or in binary for an
+/// optional [`LogProofs`](crate::LogProofs).
+pub const LOG_ENTRIES: &str = "/v1/accounts/{id}/references";
 /// [`StatementQuery`](crate::StatementQuery) gives a [`StatementRecord`](crate::StatementRecord).
 pub const STATEMENT: &str = "/v1/accounts/{id}/statement";
 /// [`SentQuery`](crate::SentQuery) gives a [`SentPage`](crate::SentPage), in either form.

@@ -136,6 +136,11 @@ impl LogProof {
     /// Checks that `header` commits to the entry. Evidence for that header completes the proof.
     pub fn check(&self, header: &Header) -> Result<(), Rejection> {
         self.sender.check(header)?;
+        self.check_entry()
+    }
+
+    /// The part of [`Self::check`] that remains once `sender` is checked.
+    pub fn check_entry(&self) -> Result<(), Rejection> {
         let is_senders = self.entry.key.sender == self.sender.position;
         let log = self.sender.state.log.filter(|_| is_senders).ok_or(Rejection::State)?;
         merkle::verify(merkle::leaf(&self.entry), self.index, log.size, &self.path, &log.root)

@@ -94,11 +94,23 @@ impl Node {
     }
 
     pub(crate) async fn post_for_frames<T>(&self, path: &str, body: Vec<u8>) -> Result<Frames<T>> {
+        Ok(self.frames(self.post_bytes(path, body).await?))
+    }
+
+    pub(crate) async fn post_binary<T: BorshDeserialize>(
+        &self,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<T> {
+        self.binary(self.post_bytes(path, body).await?).await
+    }
+
+    async fn post_bytes(&self, path: &str, body: Vec<u8>) -> Result<Response> {
         let body = bytes::Bytes::from(body);
         let fill = |request: RequestBuilder| {
             request.header(ACCEPT, BINARY).header(CONTENT_TYPE, BINARY).body(body.clone())
         };
-        Ok(self.frames(self.send(Method::POST, path, fill).await?))
+        self.send(Method::POST, path, fill).await
     }
 
     /// Leaves its connections to the requests that are using them, and opens new ones.

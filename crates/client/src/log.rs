@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keyturn_api::ErrorCode;
+use keyturn_api::LogProofs;
+use keyturn_api::limits::MAX_REFERENCES;
 use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{Account, AccountId, Entry, EpochCount, Floor, Height, LogProof, Reference};
 use keyturn_crypto::Rule;
@@ -12,9 +13,8 @@ use tokio::time::sleep;
 use crate::sent::Sent;
 use crate::{Light, Node, Notice, Result};
 
-/// How many entries of the log one node is asked for in a row, and how many of those at once.
-const ENTRIES_IN_A_ROW: usize = 128;
-const ENTRIES_AT_ONCE: usize = 32;
+/// How many look-ups in the log are under way at once.
+const REQUESTS_AT_ONCE: usize = 4;
 
 /// An account as a block of protocol version 5 left it.
 #[derive(Debug, Clone)]
@@ -73,44 +73,41 @@ impl Light {
         }
     }
 
-    /// The verified entries of those of `references` that a node shows. Nothing proves that the log
-    /// lacks the others.
+    /// The verified entries of those of `references` that a node shows, in their order. Nothing proves
+    /// that the log lacks the others. Each 1,024 take one request, and at most one certificate.
     pub async fn log_entries(
         &self,
         sender: AccountId,
         references: &[Reference],
         mut on_entry: impl FnMut(LogProof),
     ) -> Result<()> {
-        let mut done = 0;
-        for some in references.chunks(ENTRIES_IN_A_ROW) {
-            let read = async |node: Node| {
-                let each = stream::iter(some.to_vec()).map(|it| self.entry_from(&node, sender, it));
-                each.buffer_unordered(ENTRIES_AT_ONCE).try_collect::<Vec<_>>().await
-            };
-            self.read_known(read).await?.into_iter().flatten().for_each(&mut on_entry);
-            done += some.len();
+        let read = async |first: usize| {
+            let some = &references[first..references.len().min(first + MAX_REFERENCES)];
+            let read = async |node: Node| self.entries_from(&node, sender, some).await;
+            self.read_known(read).await.map(|proofs| (proofs, first + some.len()))
+        };
+        let firsts = (0..references.len()).step_by(MAX_REFERENCES);
+        let mut answers = stream::iter(firsts).map(read).buffered(REQUESTS_AT_ONCE);
+        while let Some((proofs, done)) = answers.try_next().await? {
+            proofs.into_iter().for_each(&mut on_entry);
             self.notify(Notice::References { done, all: references.len() });
         }
         Ok(())
     }
 
-    async fn entry_from(
+    async fn entries_from(
         &self,
         node: &Node,
         sender: AccountId,
-        reference: Reference,
-    ) -> Result<Option<LogProof>> {
-        let record = match node.log_entry(sender, reference).await {
-            Err(error) if error.api_code() == Some(ErrorCode::NotFound) => return Ok(None),
-            record => record?,
+        references: &[Reference],
+    ) -> Result<Vec<LogProof>> {
+        let Some(answer) = node.log_entries(sender, references).await? else {
+            return Ok(Vec::new());
         };
-        let (proof, header) = (record.proof.0, record.header.0);
-        proof.check(&header).map_err(|rejection| node.bad_answer(rejection))?;
-        if (proof.sender_id(), proof.entry.key.reference) != (sender, reference) {
-            return Err(node.bad_answer("its proof is of another reference"));
-        }
+        let header = answer.header.clone();
+        let proofs = checked(answer, sender, references).map_err(|it| node.bad_answer(it))?;
         self.confirm(node, &header, Duration::ZERO).await?;
-        Ok(Some(proof))
+        Ok(proofs)
     }
 
     /// The wanted orders in `sender`'s statement under protocol version 5, from the height `from` on.
@@ -152,4 +149,26 @@ impl Light {
         }
         self.first_height_at(time, tip).await
     }
+}
+
+/// The proofs in `answer`, if its header commits to each, and each is of a reference that was asked for.
+fn checked(
+    answer: LogProofs,
+    sender: AccountId,
+    references: &[Reference],
+) -> Result<Vec<LogProof>, String> {
+    answer.sender.check(&answer.header).map_err(|rejection| rejection.to_string())?;
+    if !answer.inclusions.is_sorted_by(|(earlier, _), (later, _)| earlier < later) {
+        return Err("its proofs are out of order".to_owned());
+    }
+    let proofs = answer.inclusions.into_iter().map(|(at, inclusion)| {
+        let proof = inclusion.proof(&answer.sender);
+        proof.check_entry().map_err(|rejection| rejection.to_string())?;
+        let named = (proof.sender_id(), Some(&proof.entry.key.reference));
+        if named != (sender, references.get(at as usize)) {
+            return Err("its proof is of another reference".to_owned());
+        }
+        Ok(proof)
+    });
+    proofs.collect()
 }

@@ -4,7 +4,7 @@ use keyturn_api::paths::{self, fill};
 use keyturn_api::{
     AccountRecord, AncestryQuery, AncestryRecord, BlockRecord, Commit, CommitQuery, ControlRecord,
     ControlSubmission, Encoded, HandoverDiffs, HandoverQuery, Handovers, Health, JointProgress,
-    LogRecord, NextCommittee, Progress, ScheduleReport, SentPage, SentQuery, StatementQuery,
+    LogProofs, NextCommittee, Progress, ScheduleReport, SentPage, SentQuery, StatementQuery,
     StatementRecord, Status, Supply, TransferRecord, Validators,
 };
 use keyturn_chain::control::Control;
@@ -92,9 +92,14 @@ impl Node {
         self.get(&fill(&fill(paths::REFERENCE, sender), reference), &()).await
     }
 
-    /// The log's entry for `sender`'s `reference`, from protocol version 5.
-    pub async fn log_entry(&self, sender: AccountId, reference: Reference) -> Result<LogRecord> {
-        self.get(&fill(&fill(paths::LOG_ENTRY, sender), reference), &()).await
+    /// The log's entries for up to 1,024 of `sender`'s references, from protocol version 5. `None`
+    /// means that it has none of them.
+    pub async fn log_entries(
+        &self,
+        sender: AccountId,
+        references: &[Reference],
+    ) -> Result<Option<LogProofs>> {
+        self.post_binary(&fill(paths::LOG_ENTRIES, sender), encode(references)).await
     }
 
     pub async fn account(&self, id: AccountId) -> Result<AccountRecord> {

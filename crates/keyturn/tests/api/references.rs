@@ -3,17 +3,20 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::str::FromStr;
 
 use keyturn::localnet::Init;
 use keyturn::operator::Terms;
+use keyturn_api::limits::MAX_REFERENCES;
 use keyturn_api::paths::{self, fill};
-use keyturn_api::{LogRecord, Progress};
+use keyturn_api::{LogRecord, LogRecords, Progress};
 use keyturn_archive::Location;
 use keyturn_chain::control::Change;
 use keyturn_chain::{
-    AccountId, AccountKind, Action, Amount, Details, Fate, Height, Life, Order, Outcome, Payment,
-    Reference, Transfer,
+    AccountId, AccountKind, Action, Amount, Details, Fate, Height, Life, LogProof, Order, Outcome,
+    Payment, Reference, Transfer, decode,
 };
+use keyturn_client::Light;
 use keyturn_crypto::ProtocolVersion;
 use serde_json::{Value, json};
 
@@ -127,6 +130,37 @@ async fn a_repeat_after_the_window_gets_the_first_outcome_and_a_rejection_stays_
     let record = entry(&net, 0, &payment).await.ok();
     assert_eq!(fate(&net, 0, &record, &payment).await, Fate::Own(Outcome::Settled));
     assert_eq!(net.balance(0, 1).await, BALANCE + 5);
+}
+
+#[tokio::test]
+async fn one_request_proves_many_references_under_one_header() {
+    let net = Net::up(&version(ProtocolVersion::V5, 1)).await;
+    let (sender, reference) = (net.accounts.id(0), |number: u128| Reference(number.to_be_bytes()));
+    let asked = Vec::from_iter((0..2500).map(reference));
+    let used = Vec::from_iter(asked.iter().copied().skip(3).step_by(10));
+    let payment = |&it: &Reference| Payment::new(it, net.accounts.id(1), Amount(1));
+    let bulk = Order::bulk(sender, Height(0), &Vec::from_iter(used.iter().map(payment))).unwrap();
+    send(&net, 0, &net.sign(0, long(&bulk, 0))).await.ok();
+    let ask = async |account, references: &[Reference]| {
+        net.post(0, &fill(paths::LOG_ENTRIES, account), json!({ "references": references })).await
+    };
+
+    let answer = ask(sender, &asked[..MAX_REFERENCES]).await.ok();
+    let LogRecords { entries, header, .. } = serde_json::from_value(answer.clone()).unwrap();
+    assert_eq!(Vec::from_iter(entries.iter().map(|it| it.reference)), used[..103]);
+    let parts = [&answer["entries"][7]["inclusion"], &answer["sender"]];
+    let joined = hex::decode(parts.map(|it| it.as_str().unwrap()).concat()).unwrap();
+    decode::<LogProof>(&joined).unwrap().check(&header.unwrap().0).unwrap();
+    for other in [net.accounts.id(1), AccountId::from_str(&"ab".repeat(32)).unwrap()] {
+        let nothing = json!({ "entries": [], "sender": null, "header": null });
+        assert_eq!(ask(other, &used).await.ok(), nothing);
+    }
+    ask(sender, &asked[..=MAX_REFERENCES]).await.assert_error(413, "too_large");
+
+    let light = Light::new(net.localnet.genesis().unwrap(), None, &[net.url(0, "")]).unwrap();
+    let mut proved = Vec::new();
+    light.log_entries(sender, &asked, |it| proved.push(it.entry.key.reference)).await.unwrap();
+    assert_eq!(proved, used);
 }
 
 #[tokio::test]

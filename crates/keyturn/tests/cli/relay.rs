@@ -46,7 +46,15 @@ pub enum Fault {
     Edit(Arc<dyn Fn(Bytes) -> Vec<u8> + Send + Sync>),
 }
 
+/// The look-up of many references.
+pub const LOG: &str = "/references$";
+
 impl Fault {
+    /// For [`LOG`]: it hides every entry.
+    pub fn empty_log() -> Self {
+        Self::binary::<Option<keyturn_api::LogProofs>>(|proofs| *proofs = None)
+    }
+
     pub fn json<T: Serialize + DeserializeOwned + 'static>(edit: fn(&mut T)) -> Self {
         Self::Edit(Arc::new(move |bytes| {
             let mut value = serde_json::from_slice(&bytes).unwrap();
@@ -138,9 +146,9 @@ impl Relay {
     }
 }
 
-/// Whether `path` holds one of the parts of `route` between bars.
+/// Whether `path` holds one of the parts of `route` between bars. A `$` stands for its end.
 fn is_of(route: &str, path: &str) -> bool {
-    route.split('|').any(|part| path.contains(part))
+    route.split('|').any(|part| format!("{path}$").contains(part))
 }
 
 fn refusal(code: ErrorCode) -> Response {

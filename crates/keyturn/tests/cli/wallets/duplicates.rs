@@ -182,7 +182,7 @@ fn an_old_row_counts_as_paid_unless_it_is_proved_unpaid() {
     pass_days(&sandbox, 30);
     write_rows(&sandbox, &["7,1"]);
     let pruned = Relay::new(api(&net, 0), "/statement|/sent", Fault::Refuse(ErrorCode::Pruned));
-    let liar = Relay::new(&pruned.url, "/entry", Fault::Refuse(ErrorCode::NotFound));
+    let liar = Relay::new(&pruned.url, crate::relay::LOG, Fault::empty_log());
     let (_, report) = sandbox.run(&format!("{PAY} --node {}", liar.url));
     assert_eq!(balance(&sandbox), 999, "{report}");
 }

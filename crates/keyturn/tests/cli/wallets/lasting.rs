@@ -2,7 +2,7 @@
 
 use keyturn::commands::block_on;
 use keyturn::localnet::Init;
-use keyturn_api::{ErrorCode, LogRecord};
+use keyturn_api::{ErrorCode, LogProofs};
 use keyturn_chain::{Action, Amount, Outcome, Reason};
 use keyturn_client::{Client, Paid, Payment, ReferenceText, Wallet};
 use serde_json::Value;
@@ -11,7 +11,7 @@ use super::sent_record::prune;
 use super::{balance, shell, with_bank};
 use crate::operators::api;
 use crate::paying::{short_window, write_payments};
-use crate::relay::{Fault, HISTORY, Relay};
+use crate::relay::{Fault, HISTORY, LOG, Relay};
 use crate::support::{at_version, quick, wait_blocks};
 
 const RENT: &str = "transfer --from bank --to test:1 --reference rent --amount";
@@ -71,15 +71,23 @@ fn a_node_can_hide_an_entry_of_the_log_at_no_cost_to_the_payer_and_can_change_no
     write_payments(&sandbox, 3);
     sandbox.ok("pay day.csv --from bank");
     let pruned = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
-    let hider = Relay::new(&pruned.url, "/entry", Fault::Refuse(ErrorCode::NotFound));
+    let hider = Relay::new(&pruned.url, LOG, Fault::empty_log());
     assert_eq!(sandbox.ok(&format!("pay day.csv --from bank --node {}", hider.url))["earlier"], 3);
-    let reject = Fault::Edit(std::sync::Arc::new(|answer| {
-        let mut record: LogRecord = serde_json::from_slice(&answer).unwrap();
-        record.proof.0.entry.outcome = Outcome::Rejected(Reason::InsufficientFunds);
-        serde_json::to_vec(&record).unwrap()
-    }));
-    let liar = Relay::new(&pruned.url, "/entry", reject);
-    sandbox.fails("bad_answer", &format!("pay day.csv --from bank --node {}", liar.url));
+    let lies: [fn(&mut Option<LogProofs>); 3] = [
+        |it| {
+            it.as_mut().unwrap().inclusions[0].1.entry.outcome =
+                Outcome::Rejected(Reason::InsufficientFunds)
+        },
+        |it| {
+            let inclusions = &mut it.as_mut().unwrap().inclusions;
+            inclusions[0].1 = inclusions[1].1.clone()
+        },
+        |it| it.as_mut().unwrap().header.time_ms += 1,
+    ];
+    for lie in lies {
+        let liar = Relay::new(&pruned.url, LOG, Fault::binary(lie));
+        sandbox.fails("bad_answer", &format!("pay day.csv --from bank --node {}", liar.url));
+    }
     assert_eq!(balance(&sandbox), 997);
 }
 

@@ -6,6 +6,7 @@ mod blocks;
 mod commits;
 mod governance;
 mod handovers;
+mod log;
 mod node;
 mod sent;
 mod statement;
@@ -55,7 +56,8 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(transfers::submit))
         .routes(routes!(transfers::transfer))
         .routes(routes!(transfers::reference))
-        .routes(routes!(transfers::log_entry))
+        .routes(routes!(log::log_entry))
+        .routes(routes!(log::log_entries))
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::standings))
         .routes(routes!(accounts::supply))

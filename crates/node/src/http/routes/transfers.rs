@@ -167,7 +167,7 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
     Ok(results.into_iter().collect::<Option<_>>().ok_or_else(closed)?)
 }
 
-fn require_at_most(most: usize, what: &str, count: usize) -> Result<(), ApiError> {
+pub fn require_at_most(most: usize, what: &str, count: usize) -> Result<(), ApiError> {
     if count <= most {
         return Ok(());
     }
@@ -241,32 +241,6 @@ pub async fn reference(
         None => reader.find_reference(sender, reference, from..=tip).await?,
     };
     record(&reader, height, position).await
-}
-
-/// What became of a lasting reference, proved from the log. A node needs no body for this.
-///
-/// The log has each reference that was used under protocol version 5 or later. Nothing proves that it
-/// lacks one.
-#[utoipa::path(
-    get, path = paths::LOG_ENTRY, tag = "transfers",
-    params(
-        ("id" = String, Path, description = "The sender's account."),
-        ("reference" = String, Path, description = "The reference that the sender chose."),
-    ),
-    responses((status = OK, body = LogRecord)),
-)]
-pub async fn log_entry(
-    Path((sender, reference)): Path<(AccountId, Reference)>,
-    blocks: HeldBlocks,
-) -> Answer<Json<LogRecord>> {
-    let search = async |reader: Reader| {
-        let absent = || ErrorCode::NotFound.because("the log has no such reference");
-        let proofs = reader.prove_uses(sender, vec![reference]).await?;
-        let LogProofs { header, sender, mut inclusions } = proofs.ok_or_else(absent)?;
-        let (_, inclusion) = inclusions.pop().ok_or_else(absent)?;
-        Ok(Json(LogRecord::new(inclusion.proof(&sender), header)))
-    };
-    blocks.find(search).await
 }
 
 async fn record(reader: &Reader, height: Height, position: u32) -> Answer<Json<TransferRecord>> {
