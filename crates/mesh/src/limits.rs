@@ -18,6 +18,10 @@ pub const TICK: Duration = Duration::from_millis(100);
 pub const TICKS_A_SECOND: u32 = 10;
 
 pub const CONNECT_TICKS: u32 = 25;
+/// How long an address of a name may be silent before the next is tried too.
+pub const HEAD_START_TICKS: u32 = 3;
+/// A peer can announce a name with any number of addresses, and open files are limited.
+pub const SOCKETS_A_DIAL: usize = 2;
 pub const HANDSHAKE_TICKS: u32 = 80;
 /// A link that is silent for this long is pinged, and for [`DEAD_TICKS`] closed.
 pub const QUIET_TICKS: u32 = 20;

@@ -1,20 +1,21 @@
 //! Connects to every known address whose process has no link.
 
+mod call;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashSet};
-use std::io;
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::Hash;
 use mio::net::TcpStream;
-use mio::{Interest, Registry, Token};
+use mio::{Registry, Token};
 
+use self::call::Call;
 use super::limits::{
-    CHECK_TICKS, CONNECT_TICKS, DEAD_TICKS, FIRST_DIAL_TICKS, HEALED_DIAL_TICKS,
-    LEARNED_DIAL_TICKS, MAX_REDIAL_TICKS, PEERS_A_FIRST_TICK,
+    CHECK_TICKS, DEAD_TICKS, FIRST_DIAL_TICKS, HEALED_DIAL_TICKS, LEARNED_DIAL_TICKS,
+    MAX_REDIAL_TICKS, PEERS_A_FIRST_TICK,
 };
 use super::process::Instance;
 use super::resolver::Resolver;
@@ -82,10 +83,7 @@ enum State {
     Waiting {
         ticks_left: u32,
     },
-    Connecting {
-        socket: TcpStream,
-        ticks_left: u32,
-    },
+    Connecting(Call),
     /// A link that was dialled here waits for its peer's hello.
     Greeting,
 }
@@ -164,7 +162,7 @@ impl Dialer {
             target.linked_ticks =
                 if is_covered { target.linked_ticks.saturating_add(1) } else { 0 };
             match &mut target.state {
-                State::Greeting => {}
+                State::Greeting | State::Connecting(_) => {}
                 State::Waiting { ticks_left } if is_covered && checked != Some(id) => {
                     // A link that lasts clears the count. One that is refused at once does not.
                     if target.linked_ticks > DEAD_TICKS {
@@ -175,12 +173,14 @@ impl Dialer {
                     if target.resolved.is_empty() {
                         target.look_up(id, &mut self.resolver, self.ticks);
                     }
-                    target.dial(registry, id, self.allows_loopback);
+                    target.dial(self.allows_loopback);
                 }
-                State::Connecting { ticks_left: 0, .. } => target.fail(&"timed out"),
-                State::Waiting { ticks_left } | State::Connecting { ticks_left, .. } => {
-                    *ticks_left -= 1;
-                }
+                State::Waiting { ticks_left } => *ticks_left -= 1,
+            }
+            if let State::Connecting(call) = &mut target.state
+                && let Err(error) = call.tick(registry, Token(id))
+            {
+                target.fail(&error);
             }
         }
     }
@@ -259,16 +259,10 @@ impl Dialer {
     /// to [`Self::found`], [`Self::found_this_node`] or [`Self::closed`].
     pub fn connected(&mut self, id: TargetId) -> Option<(TcpStream, SocketAddr)> {
         let target = self.targets.get_mut(&id)?;
-        let State::Connecting { socket, .. } = &target.state else { return None };
-        if let Ok(Some(error)) | Err(error) = socket.take_error() {
-            target.fail(&error);
-            return None;
-        }
-        let remote = socket.peer_addr().ok()?;
-        match std::mem::replace(&mut target.state, State::Greeting) {
-            State::Connecting { socket, .. } => Some((socket, remote)),
-            _ => None,
-        }
+        let State::Connecting(call) = &mut target.state else { return None };
+        let connected = call.connected().inspect_err(|error| target.fail(error)).ok()??;
+        target.state = State::Greeting;
+        Some(connected)
     }
 
     /// The process that was last found at `id`, if it had this TLS key.
@@ -315,7 +309,7 @@ impl Dialer {
             if !matches!(target.found, Found::Process(found) if is_linked(found)) {
                 covered.push(id);
                 has_healed |= target.note(Found::Process(instance));
-                if matches!(target.state, State::Connecting { .. }) {
+                if matches!(target.state, State::Connecting(_)) {
                     target.state = State::Waiting { ticks_left: 0 };
                 }
             }
@@ -344,21 +338,19 @@ impl Target {
         }
     }
 
-    fn dial(&mut self, registry: &Registry, id: TargetId, allows_loopback: bool) {
-        let connect = || {
-            let turn = (self.failures as usize).checked_rem(self.resolved.len());
-            let address =
-                self.resolved[turn.ok_or(io::Error::other("its name is not resolved"))?];
-            if self.origin != Origin::Configured && !may_be_announced(address.ip(), allows_loopback)
-            {
-                return Err(io::Error::other("no other machine can have that address"));
-            }
-            let mut socket = TcpStream::connect(address)?;
-            registry.register(&mut socket, Token(id), Interest::WRITABLE).map(|()| socket)
+    fn dial(&mut self, allows_loopback: bool) {
+        let is_allowed = |address: &SocketAddr| {
+            self.origin == Origin::Configured || may_be_announced(address.ip(), allows_loopback)
         };
-        match connect() {
-            Ok(socket) => self.state = State::Connecting { socket, ticks_left: CONNECT_TICKS },
-            Err(error) => self.fail(&error),
+        let mut addresses = VecDeque::from_iter(self.resolved.iter().copied().filter(is_allowed));
+        // An address that connects and then gives no link must not win every time.
+        match (self.failures as usize).checked_rem(addresses.len()) {
+            Some(turn) => {
+                addresses.rotate_left(turn);
+                self.state = State::Connecting(Call::new(addresses));
+            }
+            None if self.resolved.is_empty() => self.fail(&"its name is not resolved"),
+            None => self.fail(&"no other machine can have that address"),
         }
     }
 

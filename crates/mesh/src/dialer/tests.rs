@@ -1,6 +1,7 @@
 use std::sync::Arc;
 
 use super::*;
+use crate::limits::{CONNECT_TICKS, TICK};
 
 #[test]
 fn while_a_validator_is_missing_every_name_is_looked_up_again_and_no_two_in_one_tick() {
@@ -60,4 +61,29 @@ fn an_announced_address_must_be_one_that_another_machine_can_have() {
     }
     assert!(may("192.0.2.7", false) && may("2001:db8::7", false));
     assert!(may("127.0.0.1", true) && !may("127.0.0.1", false) && !may("::1", false));
+}
+
+#[test]
+fn one_dial_passes_over_the_addresses_of_a_name_that_are_silent_or_refuse() {
+    let listen = || std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (silent, live) = (listen(), listen());
+    // Linux drops further calls unanswered while a listener's queue is full.
+    socket2::SockRef::from(&silent).listen(0).unwrap();
+    let [silent, live] = [&silent, &live].map(|it| it.local_addr().unwrap());
+    let call = || std::net::TcpStream::connect_timeout(&silent, 3 * TICK).ok();
+    let _queue = Vec::from_iter(std::iter::from_fn(call));
+    let refusing = SocketAddr::from(([127, 0, 0, 1], 0));
+
+    for resolved in [vec![silent, live], vec![refusing, live], vec![silent, silent, silent, live]] {
+        let (mut dialer, mut poll) = (Dialer::new(true), mio::Poll::new().unwrap());
+        let (id, mut events) = (FIRST_TARGET + 1, mio::Events::with_capacity(8));
+        dialer.set_addresses([(live.into(), Origin::Configured)].into());
+        dialer.targets.get_mut(&id).unwrap().resolved = resolved.clone();
+        let reached = (0..CONNECT_TICKS).find_map(|_| {
+            dialer.tick(poll.registry(), &Linked::default());
+            poll.poll(&mut events, Some(TICK)).unwrap();
+            dialer.connected(id).map(|(_, address)| address)
+        });
+        assert_eq!((reached, dialer.targets[&id].failures), (Some(live), 0), "{resolved:?}");
+    }
 }
