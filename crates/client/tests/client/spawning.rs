@@ -80,3 +80,10 @@ fn paying_many(client: Client, wallet: Wallet, list: Vec<Payment>, signed: Trans
         client.pay_signed(vec![signed], payments, |_, _| ()).await.map(drop)
     });
 }
+
+fn reading_pages_and_the_log(light: Light, id: AccountId, references: Vec<Reference>) {
+    spawn(async move {
+        light.statement_page(id, Height(1), Height(2)).await?;
+        light.log_entries(id, &references, drop).await
+    });
+}
