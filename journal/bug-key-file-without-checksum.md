@@ -19,3 +19,8 @@ Such a backup cannot reach the money. It holds exactly what a thief of the old k
 keys that were derived from the backup, or made ahead and kept in it, would be the thief's too. Refusing to send until a second copy of the new keys exists
 would prove only that a directory exists, and would stop every script that rekeys today. So `account rekey` saves the keys first, and says to back up.
 A rekey can now [take two steps](safe-defaults-for-clients.md#a-backup-before-a-rekey), with a backup between them.
+
+The first form of those steps had two traps, which a second reader found. Dropping `--prepare` from the first command, the natural way to go on, made
+other keys, which the backup lacked. And repeating an earlier rekey's `--keys` gave the account its replaced keys back. Both came from a wallet that did not
+know which of its keys were waiting, so it now notes them in `prepared`. At a terminal the plain command takes both steps, and asks between them.
+Scripts and Python's `rekey` can still take one step, since nobody is there to ask. Python's `Wallet.prepared` does not read that note, so its caller's reference is what makes a repeat harmless.

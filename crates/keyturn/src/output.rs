@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fmt::Display;
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, IsTerminal, Write};
 use std::process::ExitCode;
 
 use clap::{Arg, ArgAction, Parser};
@@ -19,6 +19,11 @@ pub struct Report {
     ok: bool,
     list: Option<Box<dyn List>>,
     once_printed: Option<Box<dyn FnOnce()>>,
+}
+
+/// Whether a person can see a question and answer it.
+pub fn can_ask() -> bool {
+    io::stdin().is_terminal() && io::stderr().is_terminal()
 }
 
 /// A part of a report that may have millions of items, and is printed one at a time.
@@ -42,6 +47,10 @@ impl Report {
     /// Unless `ok`, the command prints this report and exits with status 1.
     pub fn ok_if(self, ok: bool) -> Self {
         Self { ok, ..self }
+    }
+
+    pub fn is_ok(&self) -> bool {
+        self.ok
     }
 
     /// Adds a field to the JSON object.

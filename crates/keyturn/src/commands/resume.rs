@@ -1,7 +1,7 @@
 //! `keyturn resume`.
 
 use std::fs::File;
-use std::io::{self, IsTerminal};
+use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,7 @@ use keyturn_node::Home;
 
 use super::block_on;
 use crate::failure::{BAD_INPUT, Result, WithCode, code_of, failure};
-use crate::output::{Report, progress};
+use crate::output::{Report, can_ask, progress};
 use crate::timeout::Timeout;
 
 #[derive(Debug, clap::Args)]
@@ -151,7 +151,7 @@ fn ask_for_last_block(shown: Checkpoint) -> Result<Checkpoint> {
     progress(
         "If any node or archive holds a later block, resuming replaces that block and its payments",
     );
-    if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
+    if !can_ask() {
         return Ok(shown);
     }
     progress("Enter the highest block that the other operators have confirmed, as HEIGHT:HASH:");

@@ -1,5 +1,8 @@
 //! Keys that a rekey has replaced get no new power.
 
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
+
 use keyturn_api::ErrorCode;
 
 use crate::operators::api;
@@ -113,10 +116,7 @@ fn an_opening_is_repeated_after_its_wallet_has_rekeyed() {
 
 #[test]
 fn a_backup_from_between_the_two_steps_of_a_rekey_reaches_the_money() {
-    let sandbox = Sandbox::new();
-    sandbox.network(&quick(1));
-    sandbox.ok("account new bank --suite classical");
-    sandbox.ok("account open bank --from test:0 --amount 10");
+    let sandbox = open_bank();
     sandbox.snapshot("bank", "older");
     let prepared = sandbox.ok("account rekey bank --suite lattice --prepare");
     assert_eq!(sandbox.ok("account show bank")["suite"], "ed25519");
@@ -130,6 +130,66 @@ fn a_backup_from_between_the_two_steps_of_a_rekey_reaches_the_money() {
     assert_eq!(sandbox.ok(&rekey("backup"))["changed"], false);
     sandbox.ok("transfer --from backup --to test:1 --amount 1 --reference a");
     sandbox.fails("missing_key", "transfer --from older --to test:1 --amount 1 --reference b");
+}
+
+fn open_bank() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.network(&quick(1));
+    sandbox.ok("account new bank --suite classical");
+    sandbox.ok("account open bank --from test:0 --amount 10");
+    sandbox
+}
+
+/// Takes the first step of a rekey, and gives the second.
+fn prepare(sandbox: &Sandbox) -> String {
+    let prepared = sandbox.ok("account rekey bank --suite lattice --prepare");
+    format!("account rekey bank --keys {}", prepared["keys"].as_str().unwrap())
+}
+
+#[test]
+fn the_first_step_repeated_without_prepare_gives_the_account_no_keys_that_the_backup_lacks() {
+    let sandbox = open_bank();
+    let second_step = prepare(&sandbox);
+    sandbox.snapshot("bank", "backup");
+    sandbox.fails("refused", "account rekey bank --suite lattice");
+    sandbox.ok(&second_step);
+    sandbox.ok("transfer --from backup --to test:1 --amount 1 --reference a");
+    sandbox.ok("account rekey bank --suite lattice");
+}
+
+#[test]
+fn the_second_step_of_an_earlier_rekey_does_not_bring_replaced_keys_back() {
+    let sandbox = open_bank();
+    let second_step = prepare(&sandbox);
+    sandbox.ok(&second_step);
+    assert_eq!(sandbox.ok(&second_step)["changed"], false);
+    sandbox.snapshot("bank", "stolen");
+    sandbox.ok(&prepare(&sandbox));
+    sandbox.fails("refused", &second_step);
+    sandbox.fails("missing_key", "transfer --from stolen --to test:1 --amount 1 --reference a");
+}
+
+#[test]
+fn at_a_terminal_a_rekey_waits_for_the_backup() {
+    let sandbox = open_bank();
+    let rekey = |words: &str, backup: &str, answer: &str| {
+        let mut terminal = sandbox.command("script");
+        terminal.args(["-qec", &format!("keyturn {words}"), "/dev/null"]);
+        terminal.env("KEYTURN_NETWORK", "net/network.json").env("SHELL", "/bin/sh");
+        let mut terminal = terminal.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut shown = BufReader::new(terminal.stdout.take().unwrap()).lines();
+        assert!(shown.any(|line| line.unwrap().contains("enter yes")), "it did not ask");
+        sandbox.snapshot("bank", backup);
+        writeln!(terminal.stdin.as_ref().unwrap(), "{answer}").unwrap();
+        shown.for_each(drop);
+        terminal.wait().unwrap().success()
+    };
+    sandbox.snapshot("bank", "copy");
+    assert!(!rekey("account rekey copy --suite lattice", "unused", ""));
+    assert_eq!(sandbox.ok("account show bank")["suite"], "ed25519");
+    assert!(rekey("account rekey bank --suite lattice", "backup", "yes"));
+    assert_eq!(sandbox.ok("account show bank")["suite"], "ml-dsa-65");
+    sandbox.ok("transfer --from backup --to test:1 --amount 1 --reference a");
 }
 
 #[test]

@@ -16,18 +16,19 @@ use keyturn_signer::{KeyStore, local_store};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
+use super::prepared::{Prepared, await_backup, second_step};
 use crate::commands::interruptible;
 use crate::commands::transfer::report_paid;
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::operator::{grants, signed};
-use crate::output::{Report, progress};
+use crate::output::{Report, can_ask, progress};
 use crate::source::Source;
 
 #[derive(Debug, clap::Args)]
 pub struct Rekey {
     /// The account's wallet, which gets the new keys
     wallet: PathBuf,
-    /// The suite of the new keys
+    /// The suite of the new keys. At a terminal, the command waits until you have backed them up
     #[arg(long, required_unless_present = "keys")]
     suite: Option<Suite>,
     /// Only make the new keys, so that the wallet can be backed up before the account gets them
@@ -68,29 +69,46 @@ pub struct Claim {
 impl Rekey {
     pub fn run(self) -> Result<Report> {
         let (wallet, store) = (Wallet::open(&self.wallet)?, store(&self.wallet)?);
-        if let Some(suite) = self.suite.filter(|_| self.prepare) {
-            let keys = add_keys(&*store, &self.wallet, suite)?.keys().fingerprint();
-            let text = format!(
-                "Nothing is sent yet. Once the wallet is backed up, run `keyturn account rekey` on it \
-                 with\n--keys {keys}"
-            );
-            return Ok(Report::new(&json!({"id": wallet.id, "suite": suite, "keys": keys}), text));
+        let (prepared, mut keys) = (Prepared::of(&self.wallet), self.keys);
+        if keys.is_none() && !self.prepare {
+            prepared.require(None)?;
         }
+        if let Some(suite) = self.suite.filter(|_| self.prepare || can_ask()) {
+            let made = add_keys(&*store, &self.wallet, suite)?.keys().fingerprint();
+            prepared.note(made)?;
+            if self.prepare {
+                let fields = json!({"id": wallet.id, "suite": suite, "keys": made});
+                return Ok(Report::new(&fields, second_step(made)));
+            }
+            await_backup(made)?;
+            keys = Some(made);
+        }
+        let report = self.send(&wallet, &*store, keys)?;
+        if let Some(Err(error)) = keys.filter(|_| report.is_ok()).map(|keys| prepared.end(keys)) {
+            progress(format_args!("warning: {error:#}"));
+        }
+        Ok(report)
+    }
+
+    /// Gives the account the prepared `keys`, or else new ones.
+    fn send(&self, wallet: &Wallet, store: &dyn KeyStore, keys: Option<Hash>) -> Result<Report> {
         let (account, keyring) = (wallet.id, store.keyring().code(BAD_INPUT)?);
-        let prepared = self.keys.map(|keys| grants::signer_of(&keyring, keys)).transpose()?;
+        let prepared = keys.map(|keys| grants::signer_of(&keyring, keys)).transpose()?;
         self.source.run("a receipt", async |light| {
             let payer = Payer::with_current_keys(&light, account, &keyring).await;
             let old = payer.map_err(keyturn_payments::Error::of_sender)?.signer;
             let new = match prepared {
                 Some(new) if new.keys() == old.keys() => return Ok(unchanged(account)),
-                Some(new) => new,
-                None => add_keys(&*store, &self.wallet, self.suite.expect("clap requires one"))?,
+                Some(new) => {
+                    Prepared::of(&self.wallet).require(keys)?;
+                    new
+                }
+                None => add_keys(store, &self.wallet, self.suite.expect("clap requires one"))?,
             };
             let (reference, keys) = (Reference(rand::random()), new.keys().into());
             let rekeying = Rekeying { account, reference, keys: &keys };
             let proof = signed(|| new.sign(&light.network(), &rekeying))?;
-            send(&light, &wallet, &old, Payment::new(reference, Action::Rekey { keys, proof }))
-                .await
+            send(&light, wallet, &old, Payment::new(reference, Action::Rekey { keys, proof })).await
         })
     }
 }

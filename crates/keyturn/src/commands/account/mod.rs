@@ -4,6 +4,7 @@ mod follow;
 pub mod joint;
 mod keys;
 mod lines;
+mod prepared;
 mod statement;
 mod stream;
 
