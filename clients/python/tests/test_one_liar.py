@@ -147,7 +147,7 @@ def transfer(it):
 @use
 def pay(it):
     it.write_rows()
-    assert it.run("pay ./rows.csv --from BANK --results ./results.csv")["paid_now"] == "2"
+    assert it.run("pay ./rows.csv --from BANK --results ./results.csv")["earlier"] == 0
     assert it.has_left(97)
 
 

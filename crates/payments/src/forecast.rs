@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashSet};
 use keyturn_chain::{Account, AccountId, Height, Reason, Reference};
 use keyturn_client::{Attempts, Light, Paid, Search, Standing};
 
-use crate::{Error, Notice, Notify, PaidFiles, Payroll, Result, judge};
+use crate::{Error, Notice, Notify, Payroll, Result, duplicates, judge};
 
 /// The most frozen receivers that a caller is told of.
 const MAX_WARNINGS: usize = 20;
@@ -30,11 +30,11 @@ pub struct Forecast {
 }
 
 /// What the rows are looked up for.
-#[derive(Clone, Copy)]
-pub enum Purpose<'a> {
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
     Sign,
-    /// They are those of a file, which may repeat one of these.
-    SignFile(&'a PaidFiles),
+    /// They are those of a file, which may have been edited since a run began it.
+    SignFile,
     /// Their references have just been drawn.
     SignNew,
     /// They are signed already.
@@ -47,14 +47,14 @@ impl Forecast {
         payroll: &Payroll,
         sender: AccountId,
         search: &Search,
-        purpose: Purpose<'_>,
+        purpose: Purpose,
         notify: Notify<'_>,
     ) -> Result<Self> {
         light.recall_record(sender, search);
         // The balance comes first, so a row that another run pays meanwhile is never counted twice.
         let (account, height) = light.account(sender).await.map_err(Error::of_sender)?;
         let earlier = match purpose {
-            Purpose::Sign | Purpose::SignFile(_) => {
+            Purpose::Sign | Purpose::SignFile => {
                 payroll.earlier_attempts(light, sender, search).await
             }
             Purpose::SignNew => {
@@ -78,8 +78,8 @@ impl Forecast {
         let payable = open().filter(|(row, _)| standings[&row.to] != Standing::Unknown);
         let due = payable.map(|(row, _)| u128::from(row.amount.0)).sum();
         let duplicates = match purpose {
-            Purpose::SignFile(files) => {
-                files.duplicates(light, payroll, (&earlier, through), search, notify).await?
+            Purpose::SignFile => {
+                duplicates::find(light, sender, payroll, (&earlier, through), notify).await?
             }
             _ => BTreeMap::new(),
         };
@@ -87,8 +87,8 @@ impl Forecast {
             Some(paid @ (Paid::Conflict(_) | Paid::Refused(_))) => judge(paid).1,
             Some(paid) => judge(paid).1.map(|reason| format!("it was rejected before: {reason}")),
             None if duplicates.contains_key(&place) => Some(format!(
-                "it may be a duplicate, since an earlier run had its receiver and amount under the \
-                 reference {}, which this file lacks",
+                "it may be a duplicate, since a run of this file paid its receiver and amount under \
+                 the reference {}, which it now lacks",
                 duplicates[&place]
             )),
             None => (standings[&payroll.rows[place].to] == Standing::Unknown)

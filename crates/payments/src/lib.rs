@@ -2,7 +2,6 @@
 //!
 //! - A [`Payroll`] is such a list, and [`csv`] reads one from a file.
 //! - A [`Forecast`] is what the chain says of its rows before anything is signed.
-//! - [`PaidFiles`] show which rows may have been paid under another reference.
 //! - A [`Run`] sends the rows that are left, and knows what became of each.
 //! - [`drafts`] carry payments to signers that have no network, or that share an account.
 
@@ -16,10 +15,9 @@ mod payroll;
 mod run;
 mod spellings;
 
-pub use duplicates::PaidFiles;
 pub use error::{Error, Result};
 pub use forecast::{Forecast, Purpose, is_classical, is_frozen, may_be_frozen};
 pub use keyturn_chain::format_time;
 pub use notice::{Notice, Notify};
-pub use payroll::{Expected, Payroll, Row};
+pub use payroll::{Created, Expected, Payroll, Row};
 pub use run::{Run, Sending, judge};

@@ -1,8 +1,10 @@
 //! A list of payments from one account.
 
 use std::collections::HashSet;
+use std::str::FromStr;
 use std::sync::OnceLock;
 
+use jiff::Timestamp;
 use keyturn_chain::{AccountId, Action, Amount, Details, Reference};
 use keyturn_client::{Payment, Payments, ReferenceText, Search};
 use parking_lot::Mutex;
@@ -39,6 +41,21 @@ pub struct Row {
     pub amount: Amount,
     /// Its former references that hashed white space which the text may since have lost.
     pub padded: Vec<Reference>,
+}
+
+/// When a dated account's payment was created, in milliseconds since 1970.
+#[derive(Debug, Clone, Copy)]
+pub struct Created(pub u64);
+
+impl FromStr for Created {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let time =
+            text.parse::<Timestamp>().ok().and_then(|it| it.as_millisecond().try_into().ok());
+        time.map(Self)
+            .ok_or("expected a time since 1970 with its zone, such as 2027-01-06T17:00:00Z")
+    }
 }
 
 /// Stands between the references in a cell of `former_hex`.

@@ -1,13 +1,13 @@
 //! A run of a list of payments, and what became of each row.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, stream};
-use keyturn_chain::{AccountId, Height, Outcome, Reason, Reference, Transfer, TransferId};
-use keyturn_client::{Client, Light, Paid, Payer, Record, Search, Signed};
+use keyturn_chain::{AccountId, Details, Height, Outcome, Reason, Transfer};
+use keyturn_client::{Client, Light, Paid, Payer, Record, Search};
 use serde_json::{Value, json};
 
-use crate::{Error, Forecast, Notice, Notify, PaidFiles, Payroll, Purpose, Result};
+use crate::{Error, Forecast, Notice, Notify, Payroll, Purpose, Result};
 
 const HEADERS_AT_ONCE: usize = 64;
 
@@ -17,7 +17,7 @@ pub struct Run {
     payroll: Payroll,
     sender: AccountId,
     search: Search,
-    files: Option<PaidFiles>,
+    purpose: Purpose,
     paid: Vec<Option<Paid>>,
     /// The rows that [`Self::look_up`] found no outcome of are proved to be unpaid up to this height.
     unpaid_through: Option<Height>,
@@ -26,16 +26,12 @@ pub struct Run {
     has_begun_sending: bool,
     /// The forecast that kept the run from sending anything, and its cause.
     stop: Option<(Forecast, Error)>,
-    /// After such a stop, the references that the wallet had signed before.
-    signed_before: HashSet<Reference>,
-    /// Each row's id, if the payments are signed already.
-    signed: Vec<TransferId>,
 }
 
 /// Where a run gets its signatures.
 pub enum Sending {
     Sign(Box<Payer>),
-    /// The transfers that [`Run::of_signed`] was given.
+    /// The rows' transfers, for [`Purpose::Submit`].
     Signed(Vec<Transfer>),
 }
 
@@ -46,50 +42,31 @@ impl Run {
             payroll,
             sender,
             search,
-            files: None,
+            purpose: Purpose::Sign,
             unpaid_through: None,
             times: BTreeMap::new(),
             has_begun_sending: false,
             stop: None,
-            signed_before: HashSet::new(),
-            signed: Vec::new(),
         }
     }
 
-    /// For the rows of a file, which must repeat none of the sender's earlier `files`.
-    pub fn of_file(self, files: PaidFiles) -> Self {
-        Self { files: Some(files), ..self }
-    }
-
-    /// For rows that are signed already, as these transfers.
-    pub fn of_signed(self, transfers: &[Transfer]) -> Self {
-        let signed = transfers.iter().flat_map(|it| it.order.members()).map(|it| it.id()).collect();
-        Self { signed, ..self }
+    pub fn with_purpose(self, purpose: Purpose) -> Self {
+        Self { purpose, ..self }
     }
 
     /// Finds the rows' earlier outcomes, and says whether to send: rows are left, and nothing stops them.
     pub async fn look_up(&mut self, light: &Light, notify: Notify<'_>) -> Result<bool> {
-        let Self { payroll, search, .. } = self;
-        let purpose = match &self.files {
-            _ if !self.signed.is_empty() => Purpose::Submit,
-            Some(files) => Purpose::SignFile(files),
-            None => Purpose::Sign,
-        };
+        let (payroll, search, purpose) = (&self.payroll, &self.search, self.purpose);
         let forecast = Forecast::ask(light, payroll, self.sender, search, purpose, notify).await?;
         self.paid.clone_from(&forecast.earlier);
         self.unpaid_through = forecast.is_whole.then_some(forecast.through);
         let Some(cause) = forecast.obstacle(payroll) else { return Ok(self.paid.contains(&None)) };
         // A signer has all the orders that the log lacks, and nodes have shown what the log has.
-        let has_asked_for_all = light.has_log() && self.signed.is_empty();
+        let has_asked_for_all = light.has_log() && self.purpose != Purpose::Submit;
         if !forecast.is_whole && !has_asked_for_all && self.paid.contains(&None) {
             let doubt = "these payments may have been made in blocks that the nodes have pruned; \
                          name a node that keeps all bodies, or has an archive";
             return Err(Error::Pruned(format!("{doubt}. Only if they were not: {cause}")));
-        }
-        if let Some(dir) = &search.signed {
-            let references = payroll.payments.iter().map(|it| it.reference);
-            let attempts = Signed::new(dir, light.network()).attempts(references)?;
-            self.signed_before = attempts.iter().map(|it| it.reference).collect();
         }
         self.stop = Some((forecast, cause));
         Ok(false)
@@ -103,17 +80,10 @@ impl Run {
         notify: Notify<'_>,
     ) -> Result<()> {
         assert!(self.stop.is_none(), "a run that is stopped sends nothing");
-        self.files.iter().for_each(|files| files.keep(light, &self.payroll, notify));
-        if let Some(dir) = self.search.signed.as_ref().filter(|_| light.has_log()) {
-            // It only keeps a later run that is stopped from calling these rows unsent.
-            let open = self.payroll.payments.iter().zip(&self.paid).filter(|it| it.1.is_none());
-            let (signed, open) =
-                (Signed::new(dir, light.network()), Vec::from_iter(open.map(|it| it.0.reference)));
-            light.note_signing(signed, open, Height::GENESIS).await?;
-        }
         self.has_begun_sending = true;
         let (client, known) = (Client::start_briefly(light.clone()), self.paid.clone());
-        let mut done = if self.signed.is_empty() { known.iter().flatten().count() } else { 0 };
+        let mut done =
+            if self.purpose != Purpose::Submit { known.iter().flatten().count() } else { 0 };
         let note = |place: usize, paid: &Paid| {
             (self.paid[place], done) = (Some(paid.clone()), done + 1);
             notify(Notice::Ended { done, rows: self.paid.len() });
@@ -182,13 +152,10 @@ impl Run {
         (0..self.paid.len()).filter(|&place| !record(&self.paid[place]).is_some_and(is_settled))
     }
 
-    /// The sum that has settled by orders which this run signed. It is `None` if rows that came
-    /// signed have settled during the run, since nothing proves whose copy of them a block took.
-    pub fn paid_now(&self) -> Option<u128> {
-        let rows = self.payroll.rows.iter().zip(&self.paid);
-        let now = rows.filter(|(_, paid)| matches!(paid, Some(Paid::Now(it)) if is_settled(it)));
-        let sum = now.map(|(row, _)| u128::from(row.amount.0)).sum();
-        (self.signed.is_empty() || sum == 0).then_some(sum)
+    /// Whether an order that this run sent has settled. Another run may have sent the very same, so
+    /// only the answer no is proved (journal/reporting-payments.md).
+    pub fn may_have_paid(&self) -> bool {
+        self.paid.iter().any(|paid| matches!(paid, Some(Paid::Now(it)) if is_settled(it)))
     }
 
     /// The height up to which the rows with no outcome are proved to be unpaid.
@@ -202,11 +169,8 @@ impl Run {
         let (row, paid) = (&payroll.rows[place], &self.paid[place]);
         let (outcome, reason) = match (paid, &self.stop) {
             (Some(paid), _) => judge(paid),
-            (None, Some((forecast, _)))
-                if !self.signed.is_empty()
-                    || self.signed_before.contains(&payroll.payments[place].reference) =>
-            {
-                let doubt = "an earlier run has signed it, so it may still commit";
+            (None, Some((forecast, _))) if self.purpose == Purpose::Submit => {
+                let doubt = "it is signed, so it may still commit";
                 ("unknown", Some(forecast.problem(place).unwrap_or(doubt).to_owned()))
             }
             (None, Some((forecast, _))) if !forecast.is_whole => {
@@ -218,6 +182,7 @@ impl Run {
         };
         let (height, id) =
             (record(paid).and_then(Record::proved_height), record(paid).map(|it| it.id));
+        let Details { created, memo } = &payroll.payments[place].details;
         json!({
             "line": row.line, "reference": row.reference.as_str(),
             "reference_hex": payroll.payments[place].reference, "to": row.to, "amount": row.amount,
@@ -225,6 +190,7 @@ impl Run {
             "earlier": matches!(paid, Some(Paid::Before(_))), "from": self.sender, "former_hex": row.former_hex(),
             "time": height.and_then(|height| self.times.get(&height)),
             "unpaid_through": self.unpaid_through.filter(|_| id.is_none()),
+            "memo": (!memo.is_empty()).then(|| String::from_utf8_lossy(memo.as_bytes())), "created": created,
         })
     }
 

@@ -16,13 +16,6 @@ pub fn notices(source: &Source) -> impl Fn(Notice) + Sync {
                 progress(format_args!("{done} of {rows} done"));
             }
             Notice::FrozenReceiver(receiver) => warn_of_frozen(receiver),
-            Notice::NoCopy(cause) => progress(format_args!(
-                "warning: no copy of this file is kept to find duplicates by: {cause}"
-            )),
-            Notice::PartlyCompared => progress(
-                "warning: the statement is pruned or too long, so this file is not compared with \
-                 all that were paid elsewhere or by an earlier release",
-            ),
             Notice::Progress | Notice::Ended { .. } => {}
         }
     }

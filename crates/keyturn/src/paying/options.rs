@@ -1,11 +1,9 @@
 //! The options of commands that pay.
 
-use jiff::{Timestamp, ZonedDateTime};
+use jiff::ZonedDateTime;
 use keyturn_chain::{AccountId, Details, Memo};
-use keyturn_payments::PaidFiles;
 use keyturn_payments::csv::Reader;
-
-use crate::party::Party;
+use keyturn_payments::{Created, Purpose};
 
 /// What a single payment says of itself, from protocol version 5.
 #[derive(Debug, clap::Args)]
@@ -16,18 +14,16 @@ pub struct DetailOptions {
     memo: Option<Memo>,
     /// When a dated account's payment was created, such as 2027-01-06T17:00:00Z. A retry must
     /// repeat it, or it is another payment
-    #[arg(long, value_name = "TIME", value_parser = millis, requires = "amount")]
-    created: Option<u64>,
-}
-
-fn millis(text: &str) -> Result<u64, &'static str> {
-    let time = text.parse::<Timestamp>().ok().and_then(|it| it.as_millisecond().try_into().ok());
-    time.ok_or("expected a time since 1970 with its zone, such as 2027-01-06T17:00:00Z")
+    #[arg(long, value_name = "TIME", requires = "amount")]
+    created: Option<Created>,
 }
 
 impl DetailOptions {
     pub fn details(&self) -> Details {
-        Details { created: self.created, memo: self.memo.clone().unwrap_or_default() }
+        Details {
+            created: self.created.map(|it| it.0),
+            memo: self.memo.clone().unwrap_or_default(),
+        }
     }
 }
 
@@ -54,7 +50,7 @@ pub struct FileOptions {
     /// Pay each row whatever this column says. Repeat it for several columns
     #[arg(long, value_name = "NAME", requires = "file")]
     ignore_column: Vec<String>,
-    /// Pay rows although an earlier file had their receivers and amounts under other references
+    /// Pay rows although a run of this file paid their receivers and amounts under other references
     #[arg(long, requires = "file")]
     allow_duplicates: bool,
     #[command(flatten)]
@@ -67,8 +63,7 @@ impl FileOptions {
         Reader { sender, ignored, expected, now: ZonedDateTime::now() }
     }
 
-    /// The earlier files of `sender`, whom the user has named as `from`.
-    pub fn paid_files(&self, sender: AccountId, from: &Party) -> PaidFiles {
-        PaidFiles::new(sender, from.wallet(), self.allow_duplicates)
+    pub fn purpose(&self) -> Purpose {
+        if self.allow_duplicates { Purpose::Sign } else { Purpose::SignFile }
     }
 }

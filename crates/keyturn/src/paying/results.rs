@@ -85,13 +85,13 @@ impl Results {
             };
             failure(&code_of(&error), format_args!("{error:#}. {state}"))
         })?;
-        let (mut text, moved) = (summary, run.paid_now());
+        let mut text = summary;
         let earlier_time = run.last_earlier().and_then(|height| run.time(height));
         if let Some(height) = run.last_earlier() {
             let time = earlier_time.map(|it| format!(", of {}", format_time(it)));
             let time = time.unwrap_or_default();
             text += &format!("\nthe last of those was in block {height}{time}");
-            text.extend(moved.map(|sum| format!("; this run paid {sum}")));
+            text.extend((!run.may_have_paid()).then_some("; this run paid 0"));
         }
         let stopped = run.stopped().map(ToString::to_string);
         text.extend(stopped.iter().map(|cause| format!("\nnothing was sent: {cause}")));
@@ -110,8 +110,8 @@ impl Results {
             "rows": rows, "total": run.payroll().total.to_string(), "settled": settled, "earlier": earlier,
             "earlier_time": earlier_time, "stopped": stopped,
         });
-        if let Some(sum) = moved {
-            fields["paid_now"] = sum.to_string().into();
+        if !run.may_have_paid() {
+            fields["paid_now"] = "0".into();
         }
         Ok(verified_report(checkpoint, fields, text).with_list(self).ok_if(settled == rows))
     }

@@ -12,6 +12,8 @@ pub enum Column {
     Reference,
     /// `reference_hex` or `former_hex`, which find the row's earlier payment.
     Hex,
+    Memo,
+    Created,
     From,
     /// When the row is to be paid.
     Date,
@@ -54,6 +56,8 @@ impl Column {
             "amount" => Self::Amount,
             "reference" => Self::Reference,
             "reference_hex" | "former_hex" => Self::Hex,
+            "memo" => Self::Memo,
+            "created" => Self::Created,
             "from" => Self::From,
             "name" | "note" | "description" => Self::Text,
             "outcome" if is_results => Self::Outcome,

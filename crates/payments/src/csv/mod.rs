@@ -4,6 +4,7 @@ mod columns;
 mod dates;
 mod payments;
 mod results;
+mod spreadsheet;
 pub mod table;
 #[cfg(test)]
 mod tests;

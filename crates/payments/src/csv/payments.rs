@@ -4,17 +4,20 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use jiff::ZonedDateTime;
-use keyturn_chain::{AccountId, Amount, Reference};
+use keyturn_chain::{AccountId, Amount, Details, Memo, Reference};
 use keyturn_client::ReferenceText;
 use keyturn_files::{FileError, files};
 
 use super::columns::{Column, REQUIRED, option_to_ignore};
-use super::{dates, table};
+use super::{dates, results, spreadsheet, table};
 use crate::payroll::FORMER_SEPARATOR;
-use crate::{Expected, Payroll, Result, Row};
+use crate::{Created, Expected, Payroll, Result, Row};
 
 /// What a run may report of a row.
 const OUTCOMES: [&str; 6] = ["settled", "rejected", "conflict", "refused", "not_sent", "unknown"];
+
+/// The most digits that follow a comma in a sum of money.
+const GROUP_DIGITS: usize = 3;
 
 /// What is known of a file from outside it.
 #[derive(Debug, Clone)]
@@ -55,7 +58,7 @@ impl Reader {
                     row.error(format_args!("line {first} has the same reference, {text:?}"))
                 );
             }
-            payroll.push(payment);
+            payroll.push_with(payment, details_of(row, &columns)?);
             Ok(())
         })?;
         self.expected.check(&payroll)?;
@@ -65,6 +68,7 @@ impl Reader {
     fn payment(&self, row: &table::Row, columns: &[Column]) -> Result<Row> {
         require_no_comment(row)?;
         require_uncut(row, columns)?;
+        require_unshiftable(row, columns)?;
         for ((name, cell), &column) in row.cells().zip(columns).filter(|it| !it.0.1.is_empty()) {
             if let Some(cause) = self.objection(column, cell) {
                 let shown = if name.is_empty() { "a column with no name" } else { name };
@@ -143,12 +147,35 @@ fn require_no_comment(row: &table::Row) -> Result<()> {
 
 fn require_uncut(row: &table::Row, columns: &[Column]) -> Result<()> {
     row.require_uncut(|last| match columns[columns.len() - 1] {
-        Column::Amount | Column::Reference | Column::Date => true,
+        Column::Amount | Column::Reference | Column::Date | Column::Memo => true,
+        // A time that is cut in its zone can still be read. An empty one is refused if it is needed.
+        Column::Created => !row.text(last).is_empty(),
         Column::Hex if last == "former_hex" => !row.text(last).contains(FORMER_SEPARATOR),
         // Hex that is cut in part is refused as it stands.
         Column::To | Column::From | Column::Hex => row.text(last).is_empty(),
         Column::Outcome | Column::Text | Column::Spare => false,
     })
+}
+
+/// A split cell pushes the later ones to the right. That shows, unless only the reference changes
+/// and the last cell was empty.
+fn require_unshiftable(row: &table::Row, columns: &[Column]) -> Result<()> {
+    let mut split = None;
+    for ((_, cell), column) in row.cells().zip(columns) {
+        split = split.or(row.may_be_split(cell).then_some((cell, false)));
+        match column {
+            Column::To | Column::Amount | Column::Hex if !cell.is_empty() => split = None,
+            Column::Reference => split = split.map(|(cell, _)| (cell, true)),
+            _ => {}
+        }
+    }
+    match (split, row.cells().last()) {
+        (Some((cell, true)), Some((_, ""))) => Err(row.error(format_args!(
+            "a spreadsheet may split \"{cell:.80}\" at its separator, and so change the reference. \
+             Begin the file with the columns reference,to,amount"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// A number beside the amount that may be a part of it, or the true amount. A row with a split cell
@@ -160,30 +187,39 @@ fn rival_of_amount<'r>(row: &'r table::Row, columns: &[Column]) -> Option<&'r st
         table::is_piece_of_number(cell).then_some((columns[place], cell))
     };
     let (has_commas, before) = (row.has_commas(), at.checked_sub(1));
-    // Nothing tells `52,50 euros` from an amount of 52 with the note `50 chairs`.
-    if let Some((_, cell)) = row.cells().nth(at + 1)
-        && has_commas
-        && columns[at + 1] == Column::Text
+    let is_text = |column| matches!(column, Column::Text | Column::Memo);
+    // Nothing tells `52,50 euros` from an amount of 52 with the note `50 chairs`, or `53,50` from
+    // one of 53 with the reference 50.
+    if let Some((_, cell)) = row.cells().nth(at + 1).filter(|_| has_commas)
         && table::unit_of_number(cell).is_some_and(|unit| !unit.contains('"'))
+        && (is_text(columns[at + 1])
+            || (columns[at + 1] == Column::Reference
+                && cell.bytes().take_while(u8::is_ascii_digit).count() <= GROUP_DIGITS))
     {
         return Some(cell);
     }
     // A split further left would have pushed the id or the day out of its place.
     let may_be_pushed =
-        before.is_some_and(|it| matches!(columns[it], Column::Text | Column::Reference));
+        before.is_some_and(|it| is_text(columns[it]) || columns[it] == Column::Reference);
     match (before.and_then(number), number(at + 1)) {
-        (_, Some((Column::Text, cell))) if may_be_pushed => Some(cell),
-        // No row leaves out its reference, so that would stand in a later column.
-        (_, Some((Column::Reference, cell)))
-            if has_commas
-                && cell.bytes().take_while(u8::is_ascii_digit).count() <= 3
-                && columns.get(at + 2) == Some(&Column::Text) =>
-        {
-            Some(cell)
-        }
-        (Some((Column::Text, cell)), _) if has_commas => Some(cell),
+        (_, Some((column, cell))) if is_text(column) && may_be_pushed => Some(cell),
+        (Some((column, cell)), _) if is_text(column) && has_commas => Some(cell),
         _ => None,
     }
+}
+
+fn details_of(row: &table::Row, columns: &[Column]) -> Result<Details> {
+    let mut details = Details::NONE;
+    if columns.contains(&Column::Created) {
+        details.created = row.optional("created")?.map(|Created(ms)| ms);
+    }
+    if columns.contains(&Column::Memo) {
+        let cell = row.optional::<String>("memo")?.unwrap_or_default();
+        let text =
+            if columns.contains(&Column::Hex) { results::unmarked(&cell) } else { cell.into() };
+        details.memo = Memo::new(text.as_bytes()).map_err(|it| row.error(it))?;
+    }
+    Ok(details)
 }
 
 /// The row's reference. The column `reference_hex` of a file of results shows any change to it, and
@@ -192,8 +228,15 @@ fn reference_of(row: &table::Row) -> Result<ReferenceText> {
     row.get::<ReferenceText>("reference")?;
     // Release 0.1 hashed the white space around a reference, so the search needs it.
     let written: ReferenceText = row.padded("reference").parse().map_err(|it| row.error(it))?;
-    let Some(hex) = row.optional::<Reference>("reference_hex")? else { return Ok(written) };
     let text = written.as_str();
+    let Some(hex) = row.optional::<Reference>("reference_hex")? else {
+        let Some(meaning) = spreadsheet::other_meaning(text) else { return Ok(written) };
+        return Err(row.error(format_args!(
+            "the reference {text:?} reads as {meaning}, so the row could be paid again once the file \
+             is saved or mended. If no run has paid the row in any spelling, give it a reference \
+             such as PAY-1001. If one may have, pay that run's --results"
+        )));
+    };
     let bare = table::unescaped(text).and_then(|bare| bare.parse().ok());
     let mut readings = bare.into_iter().chain([written.clone()]);
     // Results of release 0.1 have the hash of a UUID.

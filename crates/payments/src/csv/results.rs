@@ -26,7 +26,10 @@ const COLUMNS: &[&str] = &[
     "from",
     "former_hex",
     "unpaid_through",
+    "memo",
+    "created",
 ];
+const DETAILS: [&str; 2] = ["memo", "created"];
 const KEPT_COLUMNS: [&str; 5] = ["id", "outcome", "reason", "height", "time"];
 
 /// Writes each row's outcome. It keeps those that only the file `replaced` knows, since no run can
@@ -36,10 +39,18 @@ pub fn write_results<W: Write>(run: &Run, to: W, replaced: Option<&Path>) -> io:
     let mut file = table::Writer::new(to, COLUMNS)?;
     for place in 0..run.payroll().rows.len() {
         let mut row = run.row(place);
-        row["time"] = row["time"].as_u64().map(format_time).into();
+        for column in ["time", "created"] {
+            row[column] = row[column].as_u64().map(format_time).into();
+        }
+        // Reading takes off one such mark, since the writer puts one before a formula.
+        if let Some(memo) = row["memo"].as_str().filter(|memo| memo.starts_with('\'')) {
+            row["memo"] = format!("'{memo}").into();
+        }
         if row["time"].is_null() && row["unpaid_through"].is_null() {
             let Row { reference, to, amount, .. } = &run.payroll().rows[place];
-            let payment = (run.sender(), reference.reference(), *to, amount.0);
+            let details = DETAILS.map(|it| row[it].as_str().unwrap_or_default());
+            let payment =
+                (run.sender(), reference.reference(), *to, amount.0, details.map(unmarked));
             kept.iter().for_each(|kept| kept.complete(&payment, &mut row));
         }
         file.write(&row)?;
@@ -47,8 +58,12 @@ pub fn write_results<W: Write>(run: &Run, to: W, replaced: Option<&Path>) -> io:
     file.finish()
 }
 
-/// A payment's sender, reference, receiver and amount. Any order may have made it.
-type Payment = (AccountId, Reference, AccountId, u64);
+/// A payment's sender, reference, receiver, amount and details. Any order may have made it.
+type Payment = (AccountId, Reference, AccountId, u64, [Box<str>; DETAILS.len()]);
+
+pub(super) fn unmarked(cell: &str) -> Box<str> {
+    cell.strip_prefix('\'').unwrap_or(cell).trim().into()
+}
 
 /// The cells of each row that has an id, which only a proved outcome gives it.
 struct Kept(HashMap<Payment, [Box<str>; KEPT_COLUMNS.len()]>);
@@ -60,7 +75,8 @@ impl Kept {
         let rows = table::read(file, columns, |row| {
             let (from, Amount(amount)) =
                 (row.optional("from")?.unwrap_or(sender), row.get("amount")?);
-            let payment = (from, row.get("reference_hex")?, row.get("to")?, amount);
+            let details = DETAILS.map(|it| unmarked(row.text(it)));
+            let payment = (from, row.get("reference_hex")?, row.get("to")?, amount, details);
             let cells = KEPT_COLUMNS.map(|column| row.text(column).into());
             Ok((!row.text("id").is_empty()).then_some((payment, cells)))
         });

@@ -86,6 +86,10 @@ fn a_number_beside_the_amount_needs_the_expected_total() {
         "reference,to,amount,note\nA,@,2,50\nB,@,3,25\n",
         "reference,to,amount,note\nA,@,5,50 €\n",
         "to,amount,reference,note\n@,5,200,1001\n",
+        "to,amount,reference\n@,5,50\n",
+        "to,amount,reference\n@,5,200\n",
+        "to,amount,reference\n@,5,5 Euro\n",
+        "reference,to,amount,memo\nA,@,5,50\n",
         "to,name,amount,reference\n@,52,5,A\n",
         "reference,to,amount,note\nA,@,5,75 Euro\n",
         "to;reference;amount;note\n@;A 1;5;7000\n",
@@ -95,7 +99,9 @@ fn a_number_beside_the_amount_needs_the_expected_total() {
         assert!(total(&sure(575), text).is_err());
     }
     for text in [
-        "to,amount,reference\n@,5,200\n",
+        "to,amount,reference\n@,5,2001\n",
+        "to;amount;reference\n@;5;50\n",
+        "reference,to,amount\n50,@,5\n",
         "to,amount,reference,note\n@,5,1001,rent\n",
         "reference,to,amount,note\nA,@,5,2027-01 rent\n",
         "reference;to;amount;note\nA;@;5;50\n",
@@ -106,9 +112,45 @@ fn a_number_beside_the_amount_needs_the_expected_total() {
 }
 
 #[test]
-#[should_panic(expected = "it is paid short")]
-fn known_limit_a_split_amount_does_not_pass_for_a_missing_reference() {
-    assert_ne!(total(&reader(), "to,amount,reference\n@,53,50\n"), Ok(53), "it is paid short");
+fn a_reference_passes_only_if_it_means_nothing_but_its_text() {
+    let file = |cell: &str| format!("to,reference,amount\n@,\"{}\",5\n", cell.replace('"', "\"\""));
+    let kept = "0|123|123456789012345|07070707070707070707070707070707|RENT|March|R|0a|E100|T-100|\
+                12345678-1234-4234-8234-123456789012|INV-0012|inv 7|row-17|ref-1|PAY-27|FEE-1|R-1|\
+                PAY-OKT-27|OKT-12345|SIZE+1|#A7|AM-7|INV1001|1R2|R1-2|P-1-2|Invoice 2027/03|NA-1";
+    kept.split('|').for_each(|it| assert_eq!(total(&reader(), &file(it)), Ok(5), "{it}"));
+    for (texts, meaning) in [
+        (
+            "00123|1234567890123456|1.10|1,2E+15|1234e05|00000000000000000000000000000005|5%",
+            "a number",
+        ),
+        (
+            "2027-01-06|1/2|10:30 am|2027-01-06T10:30:00.123456Z|MAR-27|OKT-27|Okt 27|27. Mrz",
+            "a date",
+        ),
+        ("sept.-27|ene-2027|OTT-27|1 lipca|27 de octubre|Thg10-27|tammi.27|MRT27", "a date"),
+        ("R1001|1 003 kr.|R$ 5|S/7|CHF 1'000.00|chf-100|(R100)|R-100.00|R -100|100 kr-", "money"),
+        ("=\"PAY-1\"|+A1|-R100|'PAY-2|\"A\"", "a formula or a quotation"),
+        (
+            "#N/A|#NV|#NAME?|#DIV/0!|#####|Err:501|true|FALSCH|NULL|(null)|<NA>|NaN|n/a|\\N",
+            "missing",
+        ),
+    ] {
+        texts.split('|').for_each(|it| assert_refused(&file(it), meaning));
+    }
+    assert_refused("to,amount,reference,note\n@,5,A;B,\n", "may split");
+    assert_refused("to;amount;name;reference;note\n@;5;Lee, Ann;A;\n", "may split");
+    assert_eq!(total(&reader(), "reference,to,amount,note\nA;B,@,5,\n"), Ok(5));
+}
+
+#[test]
+fn a_memo_and_a_creation_time_are_read_whole_or_refused() {
+    assert_refused(&with("memo", &"x".repeat(141)), "at most 140");
+    assert_refused(&with("created", "2027-01-06 17:00"), "with its zone");
+    assert_refused("reference,to,amount,memo\nA,@,5,ren", "may be cut short");
+    assert_refused("reference,to,amount,created\nA,@,5,2027-01-06T17:00+05", "may be cut short");
+    let reader = Reader { ignored: vec!["Memo".to_owned()], ..reader() };
+    let file = with("memo", "private").replace('@', &"ab".repeat(32));
+    assert!(reader.parse(file.as_bytes()).unwrap().payments[0].details.is_none());
 }
 
 #[test]

@@ -8,9 +8,7 @@ use keyturn_crypto::{Owner, Rule};
 
 use super::document::{Claim, Document, Form, Line, Rekey};
 use super::holders::Approvals;
-use crate::{
-    Error, Forecast, Notify, PaidFiles, Payroll, Purpose, Result, is_frozen, may_be_frozen,
-};
+use crate::{Error, Forecast, Notify, Payroll, Purpose, Result, is_frozen, may_be_frozen};
 
 /// How long the holders of a joint account have to sign, unless the draft says otherwise.
 const JOINT_HOURS: u32 = 24;
@@ -20,10 +18,7 @@ pub struct Request<'a> {
     pub sender: AccountId,
     pub search: &'a Search,
     pub payroll: &'a Payroll,
-    /// False if the references have just been drawn, so that no payment can have them.
-    pub is_named: bool,
-    /// The sender's earlier files, if the payments are those of a file.
-    pub files: Option<&'a PaidFiles>,
+    pub purpose: Purpose,
     /// A change of keys, in place of payments.
     pub new_keys: Option<NewKeys>,
     pub valid_hours: Option<u32>,
@@ -45,12 +40,8 @@ pub struct Drafted {
 
 impl Request<'_> {
     pub async fn draft(&self, light: &Light, notify: Notify<'_>) -> Result<Drafted> {
-        let Self { sender, payroll, search, is_named, .. } = *self;
-        let purpose = match self.files {
-            Some(files) => Purpose::SignFile(files),
-            None if is_named => Purpose::Sign,
-            None => Purpose::SignNew,
-        };
+        let Self { sender, payroll, search, purpose, .. } = *self;
+        let is_named = purpose != Purpose::SignNew;
         let forecast = Forecast::ask(light, payroll, sender, search, purpose, notify).await?;
         if let Some(obstacle) = forecast.obstacle(payroll) {
             return Err(obstacle);
@@ -104,7 +95,6 @@ impl Request<'_> {
             proof: proof.map(Encoded),
             ..Document::empty(light, sender, keys, unpaid_through)
         };
-        self.files.inspect(|files| files.keep(light, payroll, notify));
         Ok(Drafted { document, earlier, needs_nodes })
     }
 

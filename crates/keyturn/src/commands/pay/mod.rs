@@ -5,7 +5,7 @@ mod dry_run;
 use std::path::PathBuf;
 
 use keyturn_chain::Height;
-use keyturn_payments::{Forecast, Purpose, Run, Sending};
+use keyturn_payments::{Forecast, Run, Sending};
 
 use self::dry_run::dry_run;
 use crate::failure::Result;
@@ -38,9 +38,8 @@ impl Args {
         let (source, sender) = (&self.source, self.from.id(&self.source.roots)?);
         let (payroll, search) =
             (self.options.reader(sender).read(&self.file)?, self.from.search(Height::GENESIS)?);
-        let files = self.options.paid_files(sender, &self.from);
+        let purpose = self.options.purpose();
         if self.dry_run {
-            let purpose = Purpose::SignFile(&files);
             let ask = async |light| {
                 let forecast =
                     Forecast::ask(&light, &payroll, sender, &search, purpose, &notices(source))
@@ -54,7 +53,7 @@ impl Args {
             let forecast = source.has_nodes().then(|| source.run("the nodes", ask)).transpose()?;
             return Ok(dry_run(payroll, forecast));
         }
-        let run = Run::new(payroll, sender, search).of_file(files);
+        let run = Run::new(payroll, sender, search).with_purpose(purpose);
         Results::new(run, &self.file, self.results.as_deref())?.run(source, async |light| {
             Ok(Sending::Sign(self.from.payer(&source.roots, light).await?.into()))
         })

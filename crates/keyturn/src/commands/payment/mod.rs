@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use keyturn_chain::{Amount, Height, Reference};
 use keyturn_client::{AccountFile, Light, ReferenceText};
 use keyturn_payments::drafts::{Document, Drafted, NewKeys, Request};
-use keyturn_payments::{Payroll, Row, Run, Sending};
+use keyturn_payments::{Payroll, Purpose, Row, Run, Sending};
 use serde_json::json;
 
 use self::summary::VOIDING;
@@ -128,13 +128,16 @@ impl Draft {
     async fn write(&self, light: &Light, payroll: &Payroll, out: &Destination) -> Result<Report> {
         let (sender, search) =
             (self.from.id(&self.source.roots)?, self.from.search(Height::GENESIS)?);
-        let files = self.file.as_ref().map(|_| self.options.paid_files(sender, &self.from));
+        let purpose = match (&self.file, &self.reference) {
+            (Some(_), _) => self.options.purpose(),
+            (None, Some(_)) => Purpose::Sign,
+            (None, None) => Purpose::SignNew,
+        };
         let request = Request {
             sender,
             search: &search,
             payroll,
-            is_named: self.file.is_some() || self.reference.is_some(),
-            files: files.as_ref(),
+            purpose,
             new_keys: self.new_keys()?,
             valid_hours: self.valid_hours,
         };
@@ -200,7 +203,7 @@ impl Submit {
             return cancel::submit(&self.source, &document, &payroll, transfers);
         }
         let search = document.search(&transfers, genesis.window_blocks);
-        let run = Run::new(payroll, document.sender, search).of_signed(&transfers);
+        let run = Run::new(payroll, document.sender, search).with_purpose(Purpose::Submit);
         let results = Results::new(run, &self.file, self.results.as_deref())?;
         results.run(&self.source, async |_| Ok(Sending::Signed(transfers)))
     }

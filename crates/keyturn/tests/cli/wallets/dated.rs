@@ -3,7 +3,8 @@
 use keyturn_api::ErrorCode;
 use keyturn_chain::format_time;
 
-use super::balance;
+use super::files_of_payments::write;
+use super::{balance, shell};
 use crate::operators::api;
 use crate::paying::short_window;
 use crate::relay::{Fault, HISTORY, Relay};
@@ -48,6 +49,33 @@ fn a_repeat_below_the_floor_gets_its_first_outcome_and_only_a_statement_shows_to
     assert_eq!(sandbox.ok(&pay("rent", 1))["id"], rent["id"]);
     assert_eq!(balance(&sandbox), 998);
     sandbox.ok("account rekey bank --suite hybrid");
+}
+
+#[test]
+fn a_file_with_memos_and_creation_times_is_paid_once_and_so_are_its_results_and_its_draft() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&at_version(5, quick(1)));
+    sandbox.ok("account new bank --suite classical --dated");
+    let opened = sandbox.ok("account open bank --from test:0 --amount 1000")["time"].as_u64();
+    let now = format_time(opened.unwrap());
+    write(&sandbox, "reference,to,amount\nA,TO,1\n");
+    assert!(sandbox.fails("bad_input", "pay day.csv --from bank").contains("`created`"));
+    let rows =
+        format!("reference,to,amount,created,memo\nA,TO,1,{now},=1+1\nB,TO,2,{now},'Café'\n");
+    write(&sandbox, &rows);
+    sandbox.ok("pay day.csv --from bank --results out.csv");
+    assert!(shell(&sandbox, "cat out.csv").contains(&format!(",'=1+1,{now}\n")));
+    assert_eq!(sandbox.ok("pay out.csv --from bank")["earlier"], 2);
+
+    write(&sandbox, &format!("{rows}C,TO,4,{now},rent\n"));
+    assert_eq!(sandbox.ok("payment draft day.csv --from bank --out draft")["rows"], 1);
+    sandbox.ok("payment sign draft --from bank --out draft");
+    sandbox.ok("payment submit draft");
+    let statement = sandbox.ok("account statement bank");
+    let memos =
+        statement["entries"].as_array().unwrap().iter().filter_map(|it| it["memo"].as_str());
+    assert_eq!(Vec::from_iter(memos), ["=1+1", "'Café'", "rent"]);
+    assert_eq!(balance(&sandbox), 993);
 }
 
 #[test]

@@ -126,7 +126,7 @@ fn a_column_that_changes_the_meaning_of_a_row_is_refused() {
     write(&sandbox, "to,amount,reference,Status,Cost Centre\nTO,1,A,Approved,HR\n");
     let ignore = "--ignore-column status --ignore-column cost_centre";
     sandbox.ok(&format!("payment draft day.csv --from bank --out draft {ignore}"));
-    assert_eq!(sandbox.ok(&format!("{PAY} {ignore}"))["paid_now"], "1");
+    assert_eq!(sandbox.ok(&format!("{PAY} {ignore}"))["settled"], 1);
 }
 
 #[test]

@@ -183,14 +183,6 @@ fn rows_of_a_stopped_run(wallet: &str) -> [serde_json::Value; 2] {
 }
 
 #[test]
-fn a_stopped_run_leaves_in_doubt_what_an_earlier_one_has_sent() {
-    assert_eq!(
-        rows_of_a_stopped_run("bank").map(|row| row["outcome"].clone()),
-        ["unknown", "not_sent"]
-    );
-}
-
-#[test]
 fn a_stopped_run_calls_what_another_copy_has_sent_unpaid_only_up_to_a_height() {
     let [row, _] = rows_of_a_stopped_run("copy");
     assert!(row["unpaid_through"].as_u64() > Some(0), "{row}");

@@ -22,7 +22,7 @@ fn receive(sandbox: &Sandbox, count: usize) {
     let to = sandbox.ok("account show bank")["id"].take();
     let rows: String = (0..count).map(|row| format!("{to},1,PAY-{row}\n")).collect();
     fs::write(sandbox.path("day.csv"), format!("to,amount,reference\n{rows}")).unwrap();
-    sandbox.ok("pay day.csv --from test:0 --allow-duplicates");
+    sandbox.ok("pay day.csv --from test:0");
 }
 
 fn id_in(line: &str) -> Option<String> {

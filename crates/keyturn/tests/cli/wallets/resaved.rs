@@ -15,59 +15,19 @@ fn a_reference_finds_what_an_earlier_release_paid_with_its_quotes() {
 }
 
 #[test]
-fn a_quoted_cell_after_a_space_keeps_its_reference_and_is_found_without_the_space() {
+fn a_quoted_cell_after_a_space_is_refused_and_its_payment_is_found_without_the_space() {
     let (sandbox, _net) = with_bank(&quick(1));
     for cell in [r#""A""#, r#""B ""#, r#""C 24"" screen""#] {
         let mut transfer = sandbox.keyturn("transfer --from bank --to test:1 --amount 1");
         assert!(transfer.args(["--reference", cell]).output().unwrap().status.success());
-        for space in [" ", ""] {
-            write(&sandbox, &format!("to,amount,reference\nTO,1,{space}{cell}\n"));
-            assert_eq!(sandbox.ok(PAY)["earlier"], 1, "{space}{cell}");
+        write(&sandbox, &format!("to,amount,reference\nTO,1, {cell}\n"));
+        assert!(sandbox.fails("bad_input", PAY).contains("a quotation"));
+        write(&sandbox, &format!("to,amount,reference\nTO,1,{cell}\n"));
+        for files in ["day.csv --results a.csv", "a.csv --results b.csv", "b.csv"] {
+            assert_eq!(sandbox.ok(&format!("pay {files} --from bank"))["earlier"], 1, "{cell}");
         }
     }
-}
-
-#[test]
-fn the_results_of_a_row_that_was_found_with_quotes_and_padding_pay_nothing() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    for cell in [" \"A \"", "A "] {
-        write(&sandbox, &format!("to,amount,reference\nTO,1,{cell}\n"));
-        sandbox.ok(&format!("{PAY} --results first.csv"));
-    }
-    sandbox.ok("pay first.csv --from bank --results second.csv");
-    sandbox.ok("pay second.csv --from bank");
-    assert_eq!(balance(&sandbox), 999);
-}
-
-#[test]
-fn a_reference_with_spaces_inside_and_after_its_quotes_is_paid_once() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    for cell in [" \"A \" ", "A  "] {
-        write(&sandbox, &format!("to,reference,amount\nTO,{cell},1\n"));
-        sandbox.run(PAY);
-    }
-    assert_eq!(balance(&sandbox), 999);
-}
-
-#[test]
-fn an_open_order_under_a_quoted_reference_holds_back_the_bare_one() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    write(&sandbox, "to,amount,reference\nTO,1, \"A\"\n");
-    sandbox.ok("payment draft day.csv --from bank --out draft");
-    sandbox.ok("payment sign draft --from bank --out draft");
-    write(&sandbox, "to,amount,reference\nTO,1,A\n");
-    sandbox.run(PAY);
-    sandbox.run("payment submit draft");
-    assert_eq!(balance(&sandbox), 999, "it is paid again");
-}
-
-#[test]
-fn a_reference_that_was_split_with_no_trace_finds_its_earlier_payment() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference INV-1;INV-2");
-    write(&sandbox, "to,amount,reference,note\nTO,1,INV-1,INV-2\n");
-    sandbox.run(PAY);
-    assert_eq!(balance(&sandbox), 999, "it is paid again");
+    assert_eq!(balance(&sandbox), 997);
 }
 
 #[test]

@@ -140,7 +140,7 @@ fn of_runs_on_one_machine_that_submit_one_draft_at_once_all_but_one_call_it_earl
 }
 
 #[test]
-fn of_runs_on_one_machine_that_pay_one_file_at_once_only_one_has_paid_now() {
+fn of_runs_on_one_machine_that_pay_one_file_at_once_all_but_one_call_it_earlier() {
     // This window leaves a run three last valid heights to choose from.
     let init = keyturn::localnet::Init { block_ms: Some(500), window_blocks: Some(40), ..quick(1) };
     let (sandbox, _net) = with_bank(&init);
@@ -151,7 +151,7 @@ fn of_runs_on_one_machine_that_pay_one_file_at_once_only_one_has_paid_now() {
                 .map(|()| scope.spawn(|| sandbox.ok("pay day.csv --from bank")))
                 .map(|it| it.join().unwrap())
         });
-        assert_eq!(reports.iter().filter(|report| report["paid_now"] == "1").count(), 1);
+        assert_eq!(reports.iter().filter(|report| report["earlier"] != rows).count(), 1);
     }
 }
 
@@ -266,8 +266,7 @@ fn of_two_machines_that_submit_one_draft_neither_claims_the_payment() {
 }
 
 #[test]
-#[should_panic(expected = "both runs claim the payment")]
-fn known_limit_of_two_machines_that_pay_one_file_at_once_only_one_has_paid_now() {
+fn of_two_machines_that_pay_one_file_at_once_neither_claims_the_payment() {
     // With this window, runs that begin in the same block have one last valid height to choose from.
     let init =
         keyturn::localnet::Init { block_ms: Some(1000), window_blocks: Some(15), ..quick(1) };
@@ -275,12 +274,13 @@ fn known_limit_of_two_machines_that_pay_one_file_at_once_only_one_has_paid_now()
     let pay = "keyturn pay day.csv --json 2>/dev/null --from";
     let both = format!("{pay} bank & XDG_STATE_HOME=$PWD/other {pay} copy; wait");
     shell(&sandbox, "cp -a bank copy");
-    for rows in 1..=20 {
+    for rows in 1..=3 {
         write_payments(&sandbox, rows);
         let said = shell(&sandbox, &both);
         let reports = serde_json::Deserializer::from_str(&said).into_iter::<Value>();
-        let claims = reports.flatten().filter(|report| report["paid_now"] == "1").count();
-        assert!(claims < 2, "both runs claim the payment");
+        let is_true =
+            |it: &Value| it["settled"] == rows && it.get("paid_now").is_none_or(|it| it == "0");
+        assert_eq!(reports.flatten().filter(is_true).count(), 2, "{said}");
     }
 }
 

@@ -22,7 +22,7 @@ use keyturn_files::{FileError, files};
 
 use self::layout::Layout;
 pub use self::write::Writer;
-pub(crate) use self::write::unescaped;
+pub(crate) use self::write::{FORMULA_STARTS, unescaped};
 use crate::{Error, Result};
 
 /// How many rows may come before the header.
@@ -236,6 +236,11 @@ impl Row<'_> {
             ))),
             _ => Ok(()),
         }
+    }
+
+    /// Whether `cell` has a separator other than the file's. A spreadsheet may split it there too.
+    pub(crate) fn may_be_split(&self, cell: &str) -> bool {
+        cell.bytes().any(|it| it != self.delimiter && DELIMITERS.contains(&it))
     }
 
     pub(crate) fn has_commas(&self) -> bool {

@@ -5,7 +5,7 @@ use std::io::{Result, Write};
 use serde_json::Value;
 
 /// A spreadsheet runs text that starts with one of these.
-const FORMULA_STARTS: [char; 6] = ['=', '+', '-', '@', '\t', '\r'];
+pub const FORMULA_STARTS: [char; 6] = ['=', '+', '-', '@', '\t', '\r'];
 
 pub struct Writer<W: Write> {
     columns: &'static [&'static str],
