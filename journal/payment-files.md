@@ -36,6 +36,8 @@ A spreadsheet rewrites each cell that it reads as a value, and the chain takes t
 A row is paid twice only if both its text and the saved form pass. An unknown month is mostly saved in digits, which are refused, so the list of languages is not the only guard.
 The rule refuses saved forms too, and that protects the files which release 0.3 paid under `OKT-27`. Their results still finish them.
 
+LibreOffice opened 643 accepted references under 18 locales, with its detection of special numbers on, and saved them with American settings. It changed some, such as `R-27` and the Czech month `I-27`, and each saved form was refused. Excel was not tried.
+
 **Why the comparison failed.** It seemed to need no knowledge of spreadsheets. But a respelled file and next month's file differ in nothing that it saw, so it had to guess.
 
 - Equal files counted as one for 20 days. That stopped every weekly payroll, and paid a respelled file on the 21st day.
@@ -44,6 +46,6 @@ The rule refuses saved forms too, and that protects the files which release 0.3 
 
 One case needs no guess, and is kept in 60 lines with no state: the file is partly paid, and the run that paid it also paid an open row's receiver and amount. Orders of one run are known by their last valid height.
 
-**The size.** The first design was meant to leave less code than release 0.3 had, and left 500 lines more.
+**The size.** The first design was meant to leave less code than release 0.3 had, and so was this one. `pay` with its reader has 2,306 lines, against 1,688 then.
 
 The tests are in `crates/payments/src/csv/tests.rs` and the command line's `wallets/duplicates.rs`. The fuzz target `tables` runs the whole reader.
