@@ -48,6 +48,15 @@ If it had clients, bursts of 4 to 9 s now give 20 to 28 s, where five of six gav
 - Counting those 16 blocks at any window left the follower on a thin uplink behind for a sixth of the time. With 120, the far one stayed stuck for a minute, which only the real processes showed.
 - Not asking one peer twice for the same bodies only moved the copies to other peers.
 
-**Tests.** `a_follower_that_is_behind_by_distance_alone_passes_all_its_load`, `a_lane_on_a_thin_uplink_regains_its_rate_after_a_burst`,
-`a_thin_validator_that_a_burst_left_behind_returns_in_time_when_another_is_lost`, `known_limit_a_thin_validator_returns_in_time_after_a_long_burst`,
-`the_wait_for_a_thin_validator_after_a_long_burst_is_under_twice_what_its_link_needs`, and two in `outflow.rs`.
+**Three stories had held only by their seed.** These are the figures of seeds 1 to 12:
+
+| The story's claim | Seed 1 | All seeds | Now |
+|---|---|---|---|
+| The gap after a burst of 7 or 8 s is under 30 s | 21 and 23 s | 21 to 44 s, and over 30 in most | It is expected to fail. The mean of six runs, 35 s, is held to 28 s above the least gap |
+| The gap after a burst of 15 or 20 s is under twice the least | 37 and 49 s | Up to 55 and 68 s, against limits of 51 and 68 | The mean of six runs of 20 s, 61 s, is held to that limit |
+| A far lane settles 38 of 40 transfers a second again | 47 | 18, 20, 25 and 33 in four runs. The cause was not traced | It is expected to fail, and four runs of twelve must pass. The near lane gave 39 to 44 |
+
+The first two also measured between the blocks' due times. So they saw no gap at all in a quarter of the runs, where the halt came after the last block was due. They now measure between commits.
+
+**Tests.** `a_follower_that_is_behind_by_distance_alone_passes_all_its_load`, two in `outflow.rs`, and the stories in `thin_links.rs`. Of those, these are expected to fail as well:
+`known_limit_a_thin_validator_that_a_burst_left_behind_returns_in_time_when_another_is_lost` and `known_limit_a_far_lane_on_a_thin_link_always_regains_its_rate_after_a_burst`.

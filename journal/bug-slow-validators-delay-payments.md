@@ -38,5 +38,5 @@ That is one more small message a block from a lane that has batches, and none in
 **Test.** `the_next_leader_knows_a_lanes_batches_before_the_block_that_they_miss_commits`. At 30d09124 it loses 4 of 10 payments, with a skip and without. The first story keeps its seed and its limits.
 On the same 60 seeds, the payments that lose more than one block fell from 9 of 12,000 to none. The two halves of the fix were measured only together.
 
-**What is left.** The story's "no timeout" also holds only by its seed. Some node times out in 8 of the 60 runs, before the fix and after it, and in 6 of 35 at 30d09124. No run had more than 7 timeouts.
+**What is left.** The story's "no timeout" also held only by its seed. It now takes six seeds, and allows fewer timeouts in a run than the third that ends a round. Some node times out in 8 of the 60 runs, before the fix and after it, and in 6 of 35 at 30d09124. No run had more than 7 timeouts.
 In three traces, a few nodes skipped a round in which a late validator had proposed. The likely reason is that its proposal takes up to 250 ms, and `PROPOSAL_SLACK` is 170 ms. No prompt validator's payment missed a block in any run.

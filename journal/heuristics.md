@@ -70,6 +70,9 @@ A second pass put 43 more rules behind switches, and ran the stories of their ow
 | Blame no lane if many were pulled | A node misses six lanes of six | It distrusts none | It does |
 | Blame no lane on a new link | A node has just started | It distrusts none | It does |
 
+The story of the 64 validators once bounded the time from due to decided. That has a deviation of 2.6 ms from seed to seed, mostly from the leader's wait, and with far relays its four seeds still met the bound.
+It now bounds the two phases of votes, which took 102.7 to 107.3 ms in twelve seeds. The story of validators with no near peer holds the rule on near relays.
+
 The story of the leader that bypasses its relays holds only the mechanism. [Its gain](relay.md#a-power-cut) shows at 150 validators.
 
 The three changes to the lanes, each switched off by itself in `keyturn-lab predict` with 150 validators, gave this p99 in ms. Each figure is one run of 6 s.

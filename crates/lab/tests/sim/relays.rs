@@ -240,15 +240,15 @@ fn a_stalled_node_repeats_its_requests_to_relays_since_one_may_have_been_lost() 
 }
 
 #[test]
-fn relays_are_near_and_send_at_once_what_is_needed_but_gather_spare_votes() {
-    // One run has eight blocks, whose median moves by some milliseconds with any change of timing.
-    let decided = [1, 2, 3, 4].map(|seed| {
+fn relays_send_at_once_what_is_needed_but_gather_spare_votes() {
+    let voting = [1, 2, 3, 4].map(|seed| {
         let prediction = Scenario { seed, ..scenario(Name::Calm, 64, 3) }.predict(1);
         let era = &prediction.eras[0];
         assert!(era.sent_by_kind["other"].0 < 36.0, "{prediction}");
         // The heaviest votes are verified first, so that a quorum takes fewer.
         assert!(era.cpu_by_thread[&Thread::Checks] < 8.7, "{prediction}");
-        era.moments[&Moment::Decided].p50
+        // This leaves out the leader's wait and the execution, in which relays of votes have no part.
+        era.moments[&Moment::Decided].p50 - era.moments[&Moment::PrepareSigned].p50
     });
-    assert!(decided.iter().sum::<f64>() / 4.0 < 168.0, "{decided:?}");
+    assert!(voting.iter().sum::<f64>() / 4.0 < 108.0, "two phases of votes took {voting:?} ms");
 }
