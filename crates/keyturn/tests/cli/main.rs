@@ -30,6 +30,7 @@ mod localnet;
 mod newcomers;
 mod node;
 mod offline;
+mod old_client;
 mod one_node;
 mod operators;
 mod outages;
