@@ -1,5 +1,6 @@
 //! What the rules will do with each live proposal, as the page and `schedule show` both tell it.
 
+use keyturn_crypto::Rule;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -10,11 +11,14 @@ use crate::{Epochs, Height, ValidatorId};
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Prospect {
     /// The height at which it lapses, unless it has got through by then. None if it is final,
-    /// or something else stands in its way.
+    /// or anything but the pending proposal stands in its way.
     pub lapses_at: Option<Height>,
     /// The action of the approved proposal whose turn comes just before this one's.
     pub behind: Option<String>,
-    /// While it lacks a quorum: the validators that can approve it, and have not said their word.
+    /// Whether it cannot activate without further approvals, even if it is the pending proposal.
+    #[serde(default)]
+    pub lacks_approvals: bool,
+    /// While it lacks approvals: the validators that can approve it, and have not said their word.
     pub awaited: Vec<ValidatorId>,
     pub classical: Option<ClassicalEffect>,
 }
@@ -35,19 +39,28 @@ impl GovernanceView {
         self.all_live_mut().zip(prospects).for_each(|(live, prospect)| live.prospect = prospect);
     }
 
+    /// Whether `live` cannot activate without further approvals. From protocol version 5,
+    /// cancellations can bring that upon the pending proposal too.
+    pub fn lacks_approvals(&self, live: &ProposalView) -> bool {
+        let is_open = self.open.iter().any(|it| it.proposal == live.proposal);
+        !live.has_quorum && (is_open || self.version.has(Rule::AcceptedHandovers))
+    }
+
     fn prospect_of(&self, live: &ProposalView) -> Prospect {
         let ahead = self.coming().filter(|it| it.earliest.is_some() && it.earliest < live.earliest);
         let has_spoken = |id| live.approvals.contains(id) || live.cancellations.contains(id);
+        let lacks_approvals = self.lacks_approvals(live);
         let awaited = self
             .validators
             .iter()
-            .filter(|it| !live.has_quorum && it.keyed && !has_spoken(&it.validator));
+            .filter(|it| lacks_approvals && it.keyed && !has_spoken(&it.validator));
         let is_frozen = self.parameters.as_ref().is_some_and(|it| it.accounts.classical == Frozen);
         Prospect {
             lapses_at: self
                 .lapse_of(live)
-                .filter(|_| live.voided_by.is_none() && live.obstacle.is_none()),
+                .filter(|_| live.voided_by.is_some() || live.obstacle.is_none()),
             behind: ahead.max_by_key(|it| it.earliest).map(|it| it.action.clone()),
+            lacks_approvals,
             awaited: awaited.map(|it| it.validator).collect(),
             classical: live.classical_accounts.and_then(|state| {
                 match (is_frozen, state == Frozen) {

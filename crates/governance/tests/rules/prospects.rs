@@ -29,6 +29,18 @@ fn a_proposal_lapses_at_the_height_that_was_foretold() {
 }
 
 #[test]
+fn a_proposal_that_waits_behind_a_stuck_one_shows_where_it_lapses() {
+    let mut chain = Chain::new(4);
+    chain.pass(chain.terms(HYBRID));
+    let change = Change::Version(ProtocolVersion::V5);
+    let id = chain.propose(1, Proposal { deadline: Height(40), ..chain.terms(change) }).unwrap();
+    assert!(chain.view().live(id).unwrap().voided_by.is_some());
+    assert_eq!(prospect(&chain, id).lapses_at, Some(Height(35)));
+    chain.run_until(35);
+    assert_eq!(chain.ending(id), Some(Ending::Lapsed));
+}
+
+#[test]
 fn a_last_candidate_can_still_lapse_but_no_final_proposal_can() {
     let mut chain = Chain::new(4);
     let changes =

@@ -147,9 +147,7 @@ impl NodeAccess {
         let first_seen = self.view_of(proposal).await?.height;
         let (mut told, mut told_hindrance) = (None, None);
         self.watch(|view| {
-            let is_short = view.open.iter().any(|it| {
-                it.proposal == proposal && !it.approved_weight.is_quorum_of(view.total_weight)
-            });
+            let is_short = view.live(proposal).is_some_and(|it| view.lacks_approvals(it));
             let hindrance = view.live(proposal).and_then(proposals::obstacle);
             let hindrance = hindrance.or(is_short.then(|| "it lacks approvals".to_owned()));
             if hindrance != told_hindrance {

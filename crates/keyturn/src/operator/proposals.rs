@@ -43,10 +43,8 @@ pub fn correct(view: &mut GovernanceView) {
         (live.grants_root, live.classical_accounts) =
             (change.grants_root(), change.classical_accounts());
         live.suite = change.suite().unwrap_or(live.suite);
-        // Only a proposal that has been approved can have been postponed.
-        if !live.has_quorum {
-            live.activation_height = activation;
-        }
+        // Its bytes give only the earliest height: it may have been postponed, and then lost its quorum.
+        live.activation_height = live.activation_height.max(activation);
     }
     view.foretell();
 }
@@ -62,7 +60,10 @@ pub fn replaced_next(view: &GovernanceView) -> Vec<ValidatorId> {
 
 /// What becomes of an open proposal when the pending one, to do `pending`, activates.
 pub fn doom(pending: &str) -> String {
-    format!("the pending proposal to {pending} voids it when it activates; propose it again then")
+    format!(
+        "the pending proposal to {pending} voids it when it activates; propose it again then. If \
+         that one lapses or is cancelled, this one can still activate"
+    )
 }
 
 /// Why `live` will not activate as things stand, whoever approves it.

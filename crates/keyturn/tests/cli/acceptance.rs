@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::history::{new_home, start_home, status};
 use crate::operators::{activation, api, get, homes, pass};
-use crate::support::{Sandbox, quick, reason, until, wait_blocks};
+use crate::support::{BINARY, Sandbox, quick, reason, until, wait_blocks};
 
 pub fn of_version_5(validators: usize, epoch_blocks: u64) -> Init {
     Init {
@@ -130,4 +130,21 @@ fn two_needed_newcomers_join_only_once_they_reach_each_other() {
     activation(&sandbox, &net, &id);
     until("the newcomer votes", || status(&elms_node).is_some_and(|status| status.voting));
     wait_blocks(&net, 0, 5);
+}
+
+#[test]
+fn a_proposal_that_a_cancellation_postponed_is_shown_at_its_new_height_and_as_lacking_approvals() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&of_version_5(4, 10));
+    // Nobody has a key for it, so it is still pending however late the cancellation comes.
+    let id = pass(&sandbox, 1..3, "--suite hybrid");
+    sandbox.ok(&format!("schedule cancel --home net/node1 --proposal {id}"));
+    postponed_because(&net, "still approved it");
+
+    let show = format!("schedule show --node {}", api(&net, 0));
+    let shown = sandbox.ok(&show);
+    assert!(shown["pending"]["activation_height"].as_u64() > shown["height"].as_u64(), "{shown}");
+    assert_eq!(get(&net, 0, "/v1/schedule")["pending"]["prospect"]["lacks_approvals"], true);
+    let text = sandbox.command(BINARY).args(show.split(' ')).output().unwrap().stdout;
+    assert!(String::from_utf8(text).unwrap().contains("waits for   approvals"));
 }

@@ -69,7 +69,9 @@ fn a_freeze_behind_a_pending_migration_is_promised_no_time_and_its_end_has_a_rea
     assert!(approved.contains(&warning), "{approved}");
     let shown = show();
     let (_, open) = shown.split_once("Open, from").unwrap();
-    assert!(open.contains(&warning) && !open.contains("in about"), "{open}");
+    let timed = Vec::from_iter(open.lines().filter(|line| line.contains("in about")));
+    assert!(open.contains(&warning), "{open}");
+    assert!(matches!(timed[..], [only] if only.starts_with("  lapses")), "{open}");
 
     sandbox.ok(&format!("key register {} --scheme ml-dsa-65", homes(0..4)));
     activation(&sandbox, &net, &migration);

@@ -148,6 +148,10 @@ impl Shown<'_> {
             None => writeln!(out, "  activation  {}", self.when(terms.activation_height))?,
         }
         self.write_deadline(out, terms)?;
+        if terms.prospect.lacks_approvals {
+            self.write_approved(out, terms)?;
+            writeln!(out, "  waits for   approvals, and is postponed until it has them again")?;
+        }
         writeln!(out, "  registered  {}", share(pending.registered_weight))?;
         let (ready, needed) = (share(pending.ready_weight), share(pending.needed_weight));
         writeln!(out, "  ready       {ready}; it takes {needed}")?;
@@ -206,6 +210,13 @@ impl Shown<'_> {
             }
             None => writeln!(out, "  late keys   need a proposal"),
         }
+    }
+
+    fn write_approved(&self, out: &mut String, proposal: &ProposalView) -> fmt::Result {
+        let total = self.view.total_weight;
+        let [approved, needed] =
+            [proposal.approved_weight, total.least_quorum()].map(|it| share(it, total));
+        writeln!(out, "  approved    {approved}; it takes {needed}")
     }
 
     fn write_catch(&self, out: &mut String, proposal: &ProposalView) -> fmt::Result {
@@ -274,10 +285,7 @@ impl Shown<'_> {
             let keyless = operators(view, &open.unregistered);
             writeln!(out, "  lack a key  {keyless}")?;
         }
-        let share = |weight| share(weight, view.total_weight);
-        let (approved, needed) =
-            (share(open.approved_weight), share(view.total_weight.least_quorum()));
-        writeln!(out, "  approved    {approved}; it takes {needed}")?;
+        self.write_approved(out, open)?;
         self.write_catch(out, open)?;
         if !open.prospect.awaited.is_empty() {
             writeln!(out, "  waits for   {}", operators(view, &open.prospect.awaited))?;

@@ -255,6 +255,10 @@ function chaseList({ pending, validators, height }, missing) {
   const gone = validators.filter((one) => one.ready && down.has(one.validator));
   if (keyless.length + unready.length + gone.length === 0) {
     if (isHalted) return [element("h3", "bad", "Nothing moves until blocks commit again")];
+    const unwilling = weightOf(pending.not_ready.filter((one) => pending.cancellations.includes(one.validator)));
+    if (pending.prospect.lacks_approvals || pending.total_weight - unwilling < pending.needed_weight) {
+      return [element("h3", "warn", "It waits for further approvals, or for enough cancellations to close it")];
+    }
     const isEarly = pending.not_ready.length > 0;
     return [element("h3", "good", isEarly ? "Nobody has anything to do now" : "Everyone is ready")];
   }
@@ -320,7 +324,7 @@ function showPending(schedule, missing, supply) {
   const at = (target) => when(target, height);
   const plan = state === "locked"
     ? `It activates at ${at(pending.activation_height)}${schedule.candidate ? ", if the next committee accepts" : ""}.`
-    : `If ${percent(needed, total)} of the weight is ready at ${at(pending.cut_off)}, ` +
+    : `If ${pending.prospect.lacks_approvals ? "it is approved and " : ""}${percent(needed, total)} of the weight is ready at ${at(pending.cut_off)}, ` +
       `it activates at height ${number(pending.activation_height)}.`;
   const margin = spare < 0
     ? `The weight that is ready and voting is ${percent(-spare, total)} short of a quorum.`
@@ -332,6 +336,7 @@ function showPending(schedule, missing, supply) {
     "pending",
     element("div", "title", element("strong", "", pending.action), pill),
     pending.obstacle ? hindered(pending) : element("p", "", plan),
+    element("p", "bad", pending.prospect.lacks_approvals ? "It has lost approvals, and is postponed until it has them again." : ""),
     element("p", "warn", state === "postponed" ? delay : ""),
     element(
       "div",
@@ -363,7 +368,8 @@ function showProposals(schedule, supply) {
     );
   const plan = (one) => {
     if (one.voided_by) {
-      return element("p", "bad", `The pending proposal to ${one.voided_by} voids it when it activates. Propose it again then.`);
+      const doom = `The pending proposal to ${one.voided_by} voids it when it activates. Propose it again then.`;
+      return element("p", "bad", `${doom} If that one lapses or is cancelled, this one can still activate.`);
     }
     if (one.obstacle) return hindered(one);
     const start = one.earliest;
