@@ -1,3 +1,5 @@
+import socket
+
 import pytest
 
 from keyturn import Wallet
@@ -17,6 +19,14 @@ def network(request, tmp_path_factory):
     network = LocalNetwork(tmp_path_factory.mktemp("network"), version=request.module.VERSION)
     with network.running():
         yield network
+
+
+@pytest.fixture
+def closed():
+    """An address that this test holds, on which nothing listens. Others could take a freed one."""
+    with socket.socket() as held:
+        held.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{held.getsockname()[1]}"
 
 
 @pytest.fixture

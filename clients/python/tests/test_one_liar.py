@@ -362,20 +362,20 @@ def test_a_lie_that_aims_at_one_step_costs_only_time(network, tmp_path, work, ro
 
 
 @pytest.mark.xfail(raises=NodeError, strict=True)
-def test_known_limit_a_new_holder_is_taken_though_one_of_two_nodes_is_down(network, bank, tmp_path):
-    with Spoiler(network.urls[0]) as down:
-        nodes = [down.url, network.urls[0]]
+def test_known_limit_a_new_holder_is_taken_though_one_of_two_nodes_is_down(
+    network, bank, tmp_path, closed
+):
+    nodes = [f"http://{closed}", network.urls[0]]
     with Client(network.genesis, nodes, timeout_s=60) as client:
         assert client.draft_rekey(bank, Wallet.create(tmp_path / "new", "hybrid").keys).rekey
 
 
 def test_a_node_that_is_down_keeps_a_new_holder_out_only_if_one_other_is_named(
-    network, bank, tmp_path
+    network, bank, tmp_path, closed
 ):
     keys = Wallet.create(tmp_path / "new", "hybrid").keys
     with Spoiler(network.urls[0]) as third:
-        with Spoiler(network.urls[0]) as down:
-            nodes = [down.url, network.urls[0]]
+        nodes = [f"http://{closed}", network.urls[0]]
         with (
             Client(network.genesis, nodes, timeout_s=60) as client,
             pytest.raises(NodeError, match="only one node says"),

@@ -33,14 +33,6 @@ def tunnels(monkeypatch):
         proxy.shutdown()
 
 
-@pytest.fixture
-def closed():
-    """An address of this test's own, on which nothing listens."""
-    with socket.socket() as held:
-        held.bind(("127.0.0.1", 0))
-        yield f"127.0.0.1:{held.getsockname()[1]}"
-
-
 def test_https_goes_through_the_environments_proxy_and_plain_http_does_not(
     network, tunnels, closed
 ):
