@@ -111,11 +111,6 @@ impl ProtocolVersion {
         if cfg!(feature = "protocol-2") { Self::V5 } else { Self::FIRST }
     }
 
-    /// The newest version whose bytes are final. New networks start at it unless they name another.
-    pub fn newest_frozen() -> Self {
-        Self::V4.min(Self::newest())
-    }
-
     pub fn allows(self, scheme: Scheme) -> bool {
         scheme.entry().is_some_and(|entry| entry.since <= self)
     }

@@ -105,7 +105,7 @@ impl Build {
         let usual = Genesis::new(self.name, time_ms, founders, accounts.code(BAD_INPUT)?);
         let genesis = Genesis {
             suite,
-            version: self.protocol_version.unwrap_or_else(ProtocolVersion::newest_frozen),
+            version: self.protocol_version.unwrap_or_else(ProtocolVersion::newest),
             epoch_blocks: self.epoch_blocks.unwrap_or(usual.epoch_blocks),
             block_ms: self.block_ms.unwrap_or(usual.block_ms),
             window_blocks: self.window_blocks.unwrap_or(usual.window_blocks),

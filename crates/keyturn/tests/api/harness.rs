@@ -11,7 +11,7 @@ use keyturn_chain::{
     encode,
 };
 use keyturn_client::{Frames, Node};
-use keyturn_crypto::Suite;
+use keyturn_crypto::{ProtocolVersion, Suite};
 use reqwest::{Client, RequestBuilder};
 use serde_json::{Value, json};
 use tokio::sync::OnceCell;
@@ -46,6 +46,11 @@ pub fn settings(validators: usize) -> Init {
         balance: Some(Amount(BALANCE)),
         ..Init::default()
     }
+}
+
+/// One validator, on the last protocol version that forgets references.
+pub fn version_4() -> Init {
+    Init { protocol_version: Some(ProtocolVersion::V4), ..settings(1) }
 }
 
 pub fn hex_of(transfer: &Transfer) -> String {

@@ -4,13 +4,9 @@ use keyturn::localnet::Init;
 use keyturn::operator::Terms;
 use keyturn_api::paths;
 use keyturn_chain::{Height, Life, Order};
-use keyturn_crypto::{Hash, ProtocolVersion, Suite};
+use keyturn_crypto::{Hash, Suite};
 
-use crate::harness::{BALANCE, Net, settings};
-
-fn version_4() -> Init {
-    Init { protocol_version: Some(ProtocolVersion::V4), ..settings(1) }
-}
+use crate::harness::{BALANCE, Net, version_4};
 
 #[tokio::test]
 async fn orders_from_before_a_change_of_committee_are_listed_after_a_restart() {

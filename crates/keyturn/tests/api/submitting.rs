@@ -10,7 +10,7 @@ use keyturn_chain::{AccountId, Height, Order, Reference, Transfer};
 use keyturn_crypto::{Signatures, Suite};
 use serde_json::{Value, json};
 
-use crate::harness::{BALANCE, Net, hex_of, receipts, settings, until};
+use crate::harness::{BALANCE, Net, hex_of, receipts, settings, until, version_4};
 
 #[tokio::test]
 async fn a_transfer_is_answered_with_a_receipt_that_the_blocks_evidence_completes() {
@@ -107,7 +107,7 @@ async fn a_settled_transfer_is_never_called_expired() {
 
 #[tokio::test]
 async fn every_attempt_at_a_payment_gets_its_receipt_after_the_hold_and_after_a_reuse() {
-    let net = Net::up(&Init { window_blocks: Some(40), ..settings(1) }).await;
+    let net = Net::up(&Init { window_blocks: Some(40), ..version_4() }).await;
     let attempt =
         |amount, last_valid| net.sign(0, Order { last_valid, ..net.order(0, 1, amount, 1) });
     let start = net.height(0).await;
@@ -211,7 +211,7 @@ fn height_of(answer: &Value) -> Height {
 
 #[tokio::test]
 async fn an_earlier_attempts_rejection_does_not_hide_that_the_payment_settled() {
-    let net = Net::up(&Init { window_blocks: Some(20), ..settings(1) }).await;
+    let net = Net::up(&Init { window_blocks: Some(20), ..version_4() }).await;
     let order = net.order(0, 1, BALANCE + 5, 1);
     let (first, rejected) = list(&net, &order, 20).await;
     assert_eq!(rejected["outcome"], "rejected");
@@ -231,7 +231,7 @@ async fn an_earlier_attempts_rejection_does_not_hide_that_the_payment_settled() 
 
 #[tokio::test]
 async fn a_later_attempts_rejection_does_not_stand_in_for_a_pruned_receipt() {
-    let init = Init { window_blocks: Some(40), body_blocks: Some(100), ..settings(1) };
+    let init = Init { window_blocks: Some(40), body_blocks: Some(100), ..version_4() };
     let net = Net::up(&init).await;
     let order = net.order(0, 1, BALANCE - 5, 1);
     let (paid, settled) = list(&net, &order, 40).await;
@@ -245,7 +245,7 @@ async fn a_later_attempts_rejection_does_not_stand_in_for_a_pruned_receipt() {
 
 #[tokio::test]
 async fn a_request_reads_few_bodies_in_vain_and_its_resend_gets_further() {
-    let net = Net::up(&Init { window_blocks: Some(20), ..settings(1) }).await;
+    let net = Net::up(&Init { window_blocks: Some(20), ..version_4() }).await;
     let mut forged = Vec::new();
     for reference in 0..40 {
         list(&net, &net.order(0, 1, 1, reference), 20).await;
@@ -263,7 +263,7 @@ async fn a_request_reads_few_bodies_in_vain_and_its_resend_gets_further() {
 
 #[tokio::test]
 async fn a_node_that_has_pruned_a_transfer_says_so_and_does_not_guess() {
-    let net = Net::up(&Init { window_blocks: Some(40), body_blocks: Some(1), ..settings(1) }).await;
+    let net = Net::up(&Init { window_blocks: Some(40), body_blocks: Some(1), ..version_4() }).await;
     let last_valid = net.height(0).await + 40;
     let transfer = net.sign(0, Order { last_valid, ..net.order(0, 1, 10, 1) });
     let height = Height(net.submit(0, &transfer).await.ok()["height"].as_u64().unwrap());

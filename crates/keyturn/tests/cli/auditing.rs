@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::operators::{activation, pass};
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, height, quick, until, wait_blocks};
+use crate::support::{Sandbox, height, quick, until, version_4, wait_blocks};
 
 const AUDIT: &str = "audit --genesis net/genesis.json";
 const DEPTHS: [&str; 4] = ["seals", "certificates", "transfers", "all"];
@@ -258,7 +258,7 @@ fn an_export_waits_for_an_answer_that_keeps_coming() {
 #[test]
 fn those_who_gave_a_change_its_turn_and_then_asked_to_cancel_are_among_its_approvers() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(4));
+    let net = sandbox.network(&version_4(quick(4)));
     let at = (height(&net, 0) / 10 + 30) * 10;
     let id = pass(&sandbox, 1..3, &format!("--reweigh 0=2 --min-ready 0.75 --at {at}"));
     let seated = height(&net, 0);

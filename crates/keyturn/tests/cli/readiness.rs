@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use crate::acceptance::{of_version_5, postponed_because};
 use crate::operators::{activation, api, confirming, get, homes, pass, postponed};
 use crate::signer::{Signer, move_key, operating, succeed};
-use crate::support::{BINARY, Sandbox, height, quick, reason, until, wait_blocks};
+use crate::support::{BINARY, Sandbox, height, quick, reason, until, version_4, wait_blocks};
 
 fn anchor(net: &Localnet, index: usize) -> AnchorFile {
     AnchorFile::new(net.home(index).dir(), net.genesis().unwrap().hash())
@@ -62,9 +62,28 @@ fn an_unwritable_home_or_a_damaged_key_file_postpones_a_change_until_it_is_mende
 }
 
 #[test]
-fn nodes_that_cannot_write_their_anchors_pass_a_handover_and_write_them_later() {
+fn nodes_that_cannot_write_their_anchors_postpone_a_rotation_until_they_can() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(4));
+    let locks = [2, 3].map(|index| block_anchor(&net, index));
+    let both_log = |text| {
+        let log = |index| fs::read_to_string(sandbox.path(&format!("net/logs/node{index}.log")));
+        until(text, || [2, 3].iter().all(|index| log(index).unwrap().contains(text)));
+    };
+    both_log("until the home can be written");
+    sandbox.ok("key rotate --home net/node0 --scheme ed25519");
+    both_log("declines the next committee");
+    wait_blocks(&net, 0, 25);
+    assert_eq!(anchor(&net, 0).read().unwrap(), None);
+
+    locks.into_iter().for_each(|lock| fs::remove_dir(lock).unwrap());
+    until("it passes the handover", || anchor(&net, 2).read().unwrap().is_some());
+}
+
+#[test]
+fn nodes_that_cannot_write_their_anchors_pass_a_handover_and_write_them_later() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&version_4(quick(4)));
     let locks = [2, 3].map(|index| block_anchor(&net, index));
     sandbox.ok("key rotate --home net/node0 --scheme ed25519 --wait");
     let goal = height(&net, 0) + 5;

@@ -34,6 +34,11 @@ pub fn quick(validators: usize) -> Init {
     }
 }
 
+/// The same network on the protocol version of release 0.3.
+pub fn version_4(init: Init) -> Init {
+    Init { protocol_version: Some(ProtocolVersion::V4.min(ProtocolVersion::newest())), ..init }
+}
+
 #[cfg(feature = "protocol-2")]
 pub fn at_version(version: u16, init: Init) -> Init {
     Init { protocol_version: Some(ProtocolVersion(version)), ..init }

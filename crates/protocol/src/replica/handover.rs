@@ -27,7 +27,7 @@ impl Replica {
         if !summons.is_able {
             tracing::warn!(
                 "this node declines the next committee, since it lacks a key or the protocol \
-                 version of it"
+                 version of it, or cannot write its home"
             );
         }
         self.answers.last = Some(notice);

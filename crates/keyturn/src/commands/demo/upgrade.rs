@@ -29,7 +29,7 @@ pub async fn to_this_build(localnet: &Localnet, others: &[usize]) -> Result<()> 
         tokio::task::spawn_blocking(restart).await??;
         localnet.wait_until_voting(&[index]).await?;
     }
-    let newest = ProtocolVersion::newest_frozen();
+    let newest = ProtocolVersion::newest();
     if localnet.genesis()?.version < newest {
         progress(format_args!("The operators agree to move to protocol version {newest}"));
         localnet.enact(Change::Version(newest), Terms::default()).await?;

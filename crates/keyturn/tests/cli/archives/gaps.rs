@@ -10,6 +10,7 @@ use rustix::process::Signal;
 
 use super::*;
 use crate::history::copy;
+use crate::support::version_4;
 
 /// A network whose one node has dropped the signatures of a payment.
 fn with_dropped_signatures(sandbox: &Sandbox, archive: Option<Location>) -> (Localnet, Value) {
@@ -121,7 +122,7 @@ fn a_damaged_snapshot_is_shown_and_is_mended_from_another_archive() {
 #[test]
 fn a_reference_that_is_found_below_a_gap_is_not_called_the_newest() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&Init { window_blocks: Some(40), ..quick(1) });
+    let net = sandbox.network(&Init { window_blocks: Some(40), ..version_4(quick(1)) });
     let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
     wait_blocks(&net, 0, 90);
     load_until_a_snapshot(&sandbox, &net);
