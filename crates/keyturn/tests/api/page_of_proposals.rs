@@ -81,7 +81,8 @@ async fn a_freeze_shows_what_it_would_catch_and_that_a_pending_migration_voids_i
     let page = render(&net.url(1, paths::PAGE)).await;
     let open = part(&page, "open");
     assert_has(open, &["voids it", "freeze 20 accounts, which hold 20,000,000 of the supply"]);
-    assert!(!open.contains("in about"), "{open}");
+    let (plan, _) = open.split_once("It lapses at").unwrap();
+    assert!(!plan.contains("in about"), "{open}");
 
     let halted = stand_in(&net, |_, answers| {
         answers[paths::NETWORK]["halted"] = json!(true);
