@@ -132,7 +132,10 @@ impl Forecast {
         if let Some((place, problem)) = self.problems.first() {
             let correct = "correct those rows, or leave them out";
             let (kind, remedy): (fn(String) -> Error, _) = match self.earlier[*place] {
-                Some(Paid::Conflict(_)) => (Error::Conflict, correct),
+                Some(Paid::Conflict(_)) => (
+                    Error::Conflict,
+                    "leave those rows out, since a new reference makes a new payment",
+                ),
                 Some(Paid::Refused(keyturn_client::Error::TooOld)) => (Error::TooOld, correct),
                 Some(Paid::Refused(_)) => (Error::Pruned, "name a node that keeps all bodies"),
                 None if self.duplicates.contains_key(place) => (

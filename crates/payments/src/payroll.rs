@@ -54,7 +54,7 @@ impl FromStr for Created {
         let time =
             text.parse::<Timestamp>().ok().and_then(|it| it.as_millisecond().try_into().ok());
         time.map(Self)
-            .ok_or("expected a time since 1970 with its zone, such as 2027-01-06T17:00:00Z")
+            .ok_or("it must be a time since 1970 with its zone, such as 2027-01-06T17:00:00Z")
     }
 }
 

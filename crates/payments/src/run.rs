@@ -225,6 +225,10 @@ pub fn judge(paid: &Paid) -> (&'static str, Option<String>) {
         Paid::Conflict(Record { id, outcome: Outcome::Rejected(Reason::Cancelled), .. }) => {
             ("conflict", Some(format!("the order {id} has cancelled this reference")))
         }
+        Paid::Conflict(Record { id, outcome: Outcome::Settled, .. }) => {
+            let doubt = "It has settled, and may be this row with another memo or amount";
+            ("conflict", Some(format!("the payment {id} has this reference. {doubt}")))
+        }
         Paid::Conflict(other) => {
             ("conflict", Some(format!("the payment {} has this reference", other.id)))
         }

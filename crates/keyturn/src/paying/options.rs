@@ -50,6 +50,9 @@ pub struct FileOptions {
     /// Pay each row whatever this column says. Repeat it for several columns
     #[arg(long, value_name = "NAME", requires = "file")]
     ignore_column: Vec<String>,
+    /// Send the column `memo` with each payment, where everyone can read it
+    #[arg(long, requires = "file")]
+    public_memos: bool,
     /// Pay rows although a run of this file paid their receivers and amounts under other references
     #[arg(long, requires = "file")]
     allow_duplicates: bool,
@@ -60,7 +63,13 @@ pub struct FileOptions {
 impl FileOptions {
     pub fn reader(&self, sender: AccountId) -> Reader {
         let (ignored, expected) = (self.ignore_column.clone(), self.expected.figures());
-        Reader { sender, ignored, expected, now: ZonedDateTime::now() }
+        Reader {
+            sender,
+            ignored,
+            has_public_memos: self.public_memos,
+            expected,
+            now: ZonedDateTime::now(),
+        }
     }
 
     pub fn purpose(&self) -> Purpose {

@@ -11,7 +11,7 @@ use keyturn_files::{FileError, files};
 use super::columns::{Column, REQUIRED, option_to_ignore};
 use super::{dates, results, spreadsheet, table};
 use crate::payroll::FORMER_SEPARATOR;
-use crate::{Created, Expected, Payroll, Result, Row};
+use crate::{Created, Error, Expected, Payroll, Result, Row};
 
 /// What a run may report of a row.
 const OUTCOMES: [&str; 6] = ["settled", "rejected", "conflict", "refused", "not_sent", "unknown"];
@@ -25,6 +25,8 @@ pub struct Reader {
     pub sender: AccountId,
     /// Names of columns that say nothing of whether, when or how a row is paid.
     pub ignored: Vec<String>,
+    /// Whether the column `memo` is meant for everyone to read. Exports have private ones.
+    pub has_public_memos: bool,
     pub expected: Expected,
     /// No row may be due later. The file's dates are in this zone.
     pub now: ZonedDateTime,
@@ -42,6 +44,13 @@ impl Reader {
         let required = table::Columns { required: &REQUIRED, quantity: Some("amount") };
         let table = table::Table::new(&text, required)?;
         let columns = Column::all_of(table.header(), &self.ignored)?;
+        let is_results = columns.contains(&Column::Outcome);
+        if columns.contains(&Column::Memo) && !is_results && !self.has_public_memos {
+            return Err(Error::bad_input(
+                "everyone can read a memo, for ever. Give --public-memos to send that column, or \
+                 --ignore-column memo",
+            ));
+        }
         let (mut payroll, mut lines, mut total_line) = (Payroll::default(), HashMap::new(), None);
         table.rows(|row| {
             if let Some(line) = total_line {
@@ -107,6 +116,7 @@ impl Reader {
                 )),
                 None => Some("which cannot be read as a day; write it like 2027-01-31".to_owned()),
             },
+            Column::Created => cell.parse::<Created>().err().map(|cause| format!("but {cause}")),
             Column::Outcome if !OUTCOMES.iter().any(|it| it.eq_ignore_ascii_case(cell)) => {
                 Some("which no run reports".to_owned())
             }
@@ -216,7 +226,7 @@ fn details_of(row: &table::Row, columns: &[Column]) -> Result<Details> {
     if columns.contains(&Column::Memo) {
         let cell = row.optional::<String>("memo")?.unwrap_or_default();
         let text =
-            if columns.contains(&Column::Hex) { results::unmarked(&cell) } else { cell.into() };
+            if columns.contains(&Column::Outcome) { results::unmarked(&cell) } else { cell.into() };
         details.memo = Memo::new(text.as_bytes()).map_err(|it| row.error(it))?;
     }
     Ok(details)

@@ -102,7 +102,7 @@ fn is_date(text: &str) -> bool {
     let mut numbers = text.split(|it| !is_digit(it)).filter(|it| !it.is_empty());
     text.contains(is_digit)
         && words(text).all(fits)
-        && (has_clock || numbers.all(|it| it.trim_start_matches('0').len() <= 4))
+        && (has_clock || numbers.all(|it| matches!(it.len(), 1 | 2 | 4)))
 }
 
 /// A number with a currency's sign before or after it. `R-1001` is common as a reference, and passes

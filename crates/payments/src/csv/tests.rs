@@ -10,6 +10,7 @@ fn reader() -> Reader {
     Reader {
         sender: "cd".repeat(32).parse().unwrap(),
         ignored: Vec::new(),
+        has_public_memos: true,
         expected: Expected::default(),
         now: "2027-03-09T08:00+11:00[+11:00]".parse().unwrap(),
     }
@@ -116,7 +117,7 @@ fn a_reference_passes_only_if_it_means_nothing_but_its_text() {
     let file = |cell: &str| format!("to,reference,amount\n@,\"{}\",5\n", cell.replace('"', "\"\""));
     let kept = "0|123|123456789012345|07070707070707070707070707070707|RENT|March|R|0a|E100|T-100|\
                 12345678-1234-4234-8234-123456789012|INV-0012|inv 7|row-17|ref-1|PAY-27|FEE-1|R-1|\
-                PAY-OKT-27|OKT-12345|SIZE+1|#A7|AM-7|INV1001|1R2|R1-2|P-1-2|Invoice 2027/03|NA-1";
+                PAY-OKT-27|OUT-001|SIZE+1|#A7|AM-7|INV1001|1R2|R1-2|P-1-2|Invoice 2027/03|NA-1";
     kept.split('|').for_each(|it| assert_eq!(total(&reader(), &file(it)), Ok(5), "{it}"));
     for (texts, meaning) in [
         (
@@ -148,7 +149,9 @@ fn a_memo_and_a_creation_time_are_read_whole_or_refused() {
     assert_refused(&with("created", "2027-01-06 17:00"), "with its zone");
     assert_refused("reference,to,amount,memo\nA,@,5,ren", "may be cut short");
     assert_refused("reference,to,amount,created\nA,@,5,2027-01-06T17:00+05", "may be cut short");
-    let reader = Reader { ignored: vec!["Memo".to_owned()], ..reader() };
+    let unasked = Reader { has_public_memos: false, ..reader() };
+    assert!(total(&unasked, &with("memo", "private")).unwrap_err().contains("--public-memos"));
+    let reader = Reader { ignored: vec!["Memo".to_owned()], ..unasked };
     let file = with("memo", "private").replace('@', &"ab".repeat(32));
     assert!(reader.parse(file.as_bytes()).unwrap().payments[0].details.is_none());
 }

@@ -63,12 +63,15 @@ fn a_file_with_memos_and_creation_times_is_paid_once_and_so_are_its_results_and_
     let rows =
         format!("reference,to,amount,created,memo\nA,TO,1,{now},=1+1\nB,TO,2,{now},'Café'\n");
     write(&sandbox, &rows);
-    sandbox.ok("pay day.csv --from bank --results out.csv");
+    sandbox.ok("pay day.csv --from bank --public-memos --results out.csv");
     assert!(shell(&sandbox, "cat out.csv").contains(&format!(",'=1+1,{now}\n")));
     assert_eq!(sandbox.ok("pay out.csv --from bank")["earlier"], 2);
 
     write(&sandbox, &format!("{rows}C,TO,4,{now},rent\n"));
-    assert_eq!(sandbox.ok("payment draft day.csv --from bank --out draft")["rows"], 1);
+    assert_eq!(
+        sandbox.ok("payment draft day.csv --public-memos --from bank --out draft")["rows"],
+        1
+    );
     sandbox.ok("payment sign draft --from bank --out draft");
     sandbox.ok("payment submit draft");
     let statement = sandbox.ok("account statement bank");
