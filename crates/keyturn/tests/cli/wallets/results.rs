@@ -8,7 +8,7 @@ use super::files_of_payments::write;
 use super::{shell, with_bank};
 use crate::operators::api;
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{Sandbox, quick, until};
+use crate::support::{Sandbox, quick, until, version_4};
 
 fn sign_two_rows(sandbox: &Sandbox, options: &str) {
     write(sandbox, "to,amount,reference\nTO,100,A\nTO,200,B\n");
@@ -37,7 +37,7 @@ fn a_repeat_keeps_the_pruned_results_of_rows_that_another_order_paid() {
 }
 
 fn submit_before_and_after_pruning(once_signed: impl Fn(&Sandbox)) {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&version_4(quick(1)));
     sign_two_rows(&sandbox, "--valid-hours 1");
     once_signed(&sandbox);
     let submit = "payment submit draft --results out.csv";
