@@ -7,6 +7,7 @@ mod epoch_tree;
 mod gap;
 mod guard;
 mod memory;
+mod mend;
 mod proofs;
 mod record;
 mod references;
@@ -28,6 +29,7 @@ use keyturn_chain::{
 use keyturn_crypto::Hash;
 pub use keyturn_ledger::{Outliner, Part, PartFile};
 pub use memory::{MemoryChain, MemoryLog, Pool, Traffic};
+pub use mend::{Mended, Mending};
 pub use proofs::{KeptBlocks, Missing, Proofs, receipt_at};
 use rangemap::RangeSet;
 pub use record::{Log, Record, Recovered};

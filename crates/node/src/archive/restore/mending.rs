@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use keyturn_archive::{Catalog, is_loss};
 use keyturn_chain::{Committee, Genesis, Handover, Header, HeaderRun, Height, Schedule};
-use keyturn_crypto::Hash;
-use keyturn_storage::{ChainReader, ChainWriter, Proofs};
+use keyturn_storage::{ChainReader, Mending, Proofs};
 use keyturn_store::{ChainStore, Salvage};
 
 /// For a read that is made so that the store notices any damage.
@@ -93,9 +92,9 @@ pub fn mend_headers(
 ) -> Result<(Schedule, Unmended)> {
     let (mut schedule, tree) = (Schedule::new(genesis)?, store.epoch_tree());
     let mut unmended = Unmended::new();
-    for (epoch, root) in (tree.first..).zip(tree.roots) {
+    for epoch in (tree.first..).take(tree.roots.len()) {
         if unless_damaged(store.header_run(epoch))?.is_none() {
-            let mended = mend_epoch(spares, &schedule, store, epoch, root);
+            let mended = mend_epoch(spares, &schedule, store, epoch);
             match mended.with_context(|| format!("cannot mend the node's headers of epoch {epoch}"))
             {
                 Err(error) if is_lack(&error) => drop(unmended.insert(epoch, error)),
@@ -124,23 +123,22 @@ pub fn mend_headers(
     Ok((schedule, unmended))
 }
 
-/// The store still has a damaged epoch's root, which fixes every header of it.
 fn mend_epoch(
     spares: &mut Spares<'_>,
     schedule: &Schedule,
     store: &mut ChainStore,
     epoch: u64,
-    root: Hash,
 ) -> Result<()> {
-    let is_same = |run: &HeaderRun| run.verify(schedule).is_ok_and(|it| it.end().root() == root);
     let next = store.committee_hash(store.epochs().start(epoch + 1));
-    let hidden = spares.salvage.runs(epoch, next)?.into_iter().find(is_same);
-    let run = hidden.map_or_else(|| spares.archive.run(epoch), Ok)?;
-    ensure!(is_same(&run), "the archive holds only a part of it, or another history");
-    Ok(store.mend_epoch(&run, root)?)
+    for hidden in spares.salvage.runs(epoch, next)? {
+        if store.mend_epoch_from(&hidden, schedule)?.is_ok() {
+            return Ok(());
+        }
+    }
+    let mended = store.mend_epoch_from(&spares.archive.run(epoch)?, schedule)?;
+    mended.context("the archive holds only a part of it, or another history")
 }
 
-/// Only the committee is taken from elsewhere. The header and the seal are stored with their epoch.
 fn mend_handover(
     spares: &mut Spares<'_>,
     store: &mut ChainStore,
@@ -148,11 +146,8 @@ fn mend_handover(
     first: Height,
 ) -> Result<Handover> {
     let committee = spares.committee(number)?.context("the archive has no good copy of it")?;
-    ensure!(committee.hash() == store.committee_hash(first), "the archive holds another history");
-    // That hash may be a stand-in's. With a wrong one, the epoch's headers do not give its root.
-    let own = store.header(first.back(1))?.zip(store.certificate(first.back(1))?);
-    let (header, seal) = own.context("the node lacks the block before it")?;
-    let handover = Handover { header, seal, committee };
-    store.mend_handover(&handover)?;
-    Ok(handover)
+    let mended = store.mend_handover_from(committee, first)?;
+    mended
+        .context("the archive holds another history")?
+        .context("the node lacks the block before it")
 }

@@ -1,7 +1,7 @@
 //! Fetches again the sealed epochs and handovers that were found damaged on this node's disk.
 
-use keyturn_chain::{Handover, HeaderRun, Height, Rejection};
-use keyturn_storage::Damage;
+use keyturn_chain::{Handover, HeaderRun, Height};
+use keyturn_storage::{Damage, Mending};
 
 use super::peers::{Peers, Worth};
 use super::queues::require_whole;
@@ -31,37 +31,28 @@ fn wanted(chain: &Chain) -> Option<(Ask, Height)> {
     })
 }
 
-/// The store still has the epoch's root in memory, which fixes every header of it.
 pub(super) fn on_run(chain: &mut Chain, run: Option<&HeaderRun>) -> Result<Worth, Failure> {
     let (Some(Damage::Epoch(epoch)), Some(run)) = (chain.storage.damage(), run) else {
         return Ok(Worth::Empty);
     };
-    let (tree, first) = (chain.storage.epoch_tree(), chain.epochs().first_header(epoch));
+    let first = chain.epochs().first_header(epoch);
     require_whole(chain.epochs(), epoch, run)?;
     let Some(committee) = chain.storage.committee_at(first)? else { return Ok(Worth::Stale) };
-    let root = run.verify(&chain.schedule().starting_with(&committee)?)?.end().root();
-    if epoch.checked_sub(tree.first).and_then(|at| tree.roots.get(at as usize)) != Some(&root) {
-        return Err(Rejection::BrokenChain(first).into());
-    }
-    chain.storage.mend_epoch(run, root)?;
+    let schedule = chain.schedule().starting_with(&committee)?;
+    chain.storage.mend_epoch_from(run, &schedule)??;
     tracing::info!(epoch, "mended a damaged epoch");
     Ok(Worth::Useful)
 }
 
-/// Only the committee is taken from the peer. The header and the seal are stored with their epoch.
 pub(super) fn on_handover(chain: &mut Chain, sent: Option<Handover>) -> Result<Worth, Failure> {
-    let (Some(Damage::Handover { number, first_height, committee: hash }), Some(sent)) =
+    let (Some(Damage::Handover { number, first_height, .. }), Some(sent)) =
         (chain.storage.damage(), sent)
     else {
         return Ok(Worth::Empty);
     };
-    let (committee, last) = (sent.committee, first_height.back(1));
-    if committee.hash() != hash {
-        return Err(Rejection::WrongCommittee(first_height).into());
+    if chain.storage.mend_handover_from(sent.committee, first_height)??.is_none() {
+        return Ok(Worth::Empty);
     }
-    let own = chain.storage.header(last)?.zip(chain.storage.certificate(last)?);
-    let Some((header, seal)) = own else { return Ok(Worth::Empty) };
-    chain.storage.mend_handover(&Handover { header, seal, committee })?;
     tracing::info!(number, "mended a damaged handover");
     Ok(Worth::Useful)
 }
