@@ -28,8 +28,15 @@ An audit of two histories fails until a checkpoint chooses. Taking the longer on
 `crates/history` holds what the node knows and chooses the jobs. Uploading, learning the past, scrubbing, mending and reading back before a prune are one piece of work on an epoch, with the disk and `mend_from` as supplies.
 What no supply has is asked of peers, by the same code that fills a node's own disk, and peers now answer from their archives too. Each kind of job has its own queue and thread, which replaced the table of turns, the merger and the reader of the past.
 
-Two things are not under it. The node's own disk is still filled by the executor, since the store's bodies have one writer. And `restore` is still a loop of its own: it shares the catalog and the reader of series, but it runs once, on a stopped node,
-and most of it is the salvage of damaged local headers.
+Two things are not under it, and a second reading of both found no path that putting them there would remove.
+
+| Path | Lines | What it is | Why it stays |
+|---|---|---|---|
+| The executor's backfill, check of the past and stocks | 616 | Asking peers, pacing, and blaming liars | Its whole choice of what to fetch is `Proofs::missing` and the reconciler's wishes, about 15 lines. Nodes with no archive need it too, and the store's bodies have one writer |
+| `restore` | 786 | 474 lines choose a history to trust and salvage local headers, and the rest copies to the disk | The reconciler works the other way, and checks everything against headers that the node already trusts. As its jobs, the same code would gain a kind of job and an outcome each |
+
+Running the executor's fetcher against an archive that poses as a peer was weighed too. It needs a `ChainReader` over a catalog, and loses what the manual promises of a restore: that nothing is taken below a hole
+under a checkpoint, and that a failure names what is lacking. The one piece that both paths had twice, mending a damaged epoch or handover from an untrusted copy, is now `keyturn_storage::Mending`.
 
 **Cold** is a third answer beside "lost" and "out of reach". S3 says `InvalidObjectState`, and Azure `BlobArchived` or `BlobBeingRehydrated` with the status 409, which the library reports as "already exists". A cold epoch is not pruned, because nothing has read it back.
 **A frozen mount** needed no state. Each request to a directory has a timeout, which is safe only now that a late write can bring nothing but the right bytes.
@@ -45,6 +52,9 @@ and most of it is the salvage of damaged local headers.
 - The first check for an older copy failed if the newest epoch could not be looked at, which brought back the very stop that this design was to end.
 - An export asked its node only for bodies up to the height that the node had at first, though the headers went further.
 - The test that kills a node at each request still assumed one thread, which pruned an epoch before it began the next. The next upload now runs beside the reading back, and if it won, the proxy hung both and the node rightly pruned nothing. That failed 1 of 4 loaded runs, and a run with the reading back slowed by a second. The test now holds that upload, and goes on killing until the epoch is pruned.
+- **A wiped node took 76 s to read 220 small epochs** on a loaded machine. An epoch costs about 17 requests in a row, and the node read only one at a time if its disk held the epoch too, or while any upload or reading back ran,
+  which under load is always. Epochs of up to 8 MiB that the archive lists are now read four at a time in both cases. With 20 ms added to each request, 60 epochs that the disk held took 27.8 s before and 6.3 s after (one run each).
+- A test froze a follower for as long as a load took, and expected its stream to go on. Once that passed 25 s, the client's new pings rightly ended the stream. The test now reads it with a plain HTTP client.
 
 ## What is left
 

@@ -13,6 +13,8 @@ use crate::{Archive, Bucket, Check, Kind, Supply, if_intact};
 pub struct CopiedBodies {
     /// What the archive still lacks.
     pub missing: Missing,
+    /// Of those that it holds.
+    pub body_bytes: u64,
     pub is_cold: bool,
     pub damage: Option<io::Error>,
 }
@@ -60,6 +62,7 @@ impl Archive {
         let unsigned = (!signed.lacking.is_empty()).then(|| fill(Kind::Unsigned, &mut rest));
         let unsigned = unsigned.transpose()?.unwrap_or_default();
         let places = Vec::from_iter(signed.places.into_iter().chain(unsigned.places));
+        let body_bytes = places.iter().map(|(_, place)| u64::from(place.len)).sum();
         let mut is_cold = signed.is_cold || unsigned.is_cold;
         if self.epochs().is_last(blocks[0].height) && !places.is_empty() {
             // A table is only a hint, and another writer's parts may outdate it. That is no loss.
@@ -70,7 +73,7 @@ impl Archive {
         }
         let signatures = without(signed.lacking, unsigned.lacking.iter());
         let missing = Missing { bodies: unsigned.lacking, signatures };
-        Ok(CopiedBodies { missing, is_cold, damage: signed.damage.or(unsigned.damage) })
+        Ok(CopiedBodies { missing, body_bytes, is_cold, damage: signed.damage.or(unsigned.damage) })
     }
 
     /// Says whether the archive then holds all of the snapshot at `block`. Its manifest goes last, so

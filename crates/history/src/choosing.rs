@@ -18,7 +18,10 @@ const STAGGER_SHARE: u64 = 8;
 /// long for one that fails.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(600);
 /// Small epochs spend their time waiting for the store, so a new node reads several at once.
-const LEARNERS: usize = 4;
+const READERS: usize = 4;
+/// Epochs with more bytes of bodies are read one at a time beside an upload or a reading back, since
+/// all jobs share one rate.
+const SMALL_EPOCH_BYTES: u64 = 8 << 20;
 /// Jobs that are under way write into whatever takes the archive's place. At most two of them are on
 /// epochs that have a root, so an older copy of the archive still lacks one of this many.
 const WITNESSES: usize = 3;
@@ -82,11 +85,17 @@ impl Reconciler {
     }
 
     fn choose(&self, now: Duration, like: Job, jobs: impl IntoIterator<Item = Job>) -> Option<Job> {
-        let is_making_safe = |job: &Job| matches!(job, Job::Upload(_) | Job::Release(_));
-        let places = match like {
-            Job::Learn(_) if !self.begun.keys().any(is_making_safe) => LEARNERS,
-            _ => 1,
-        };
+        self.choose_up_to(1, now, like, jobs)
+    }
+
+    /// The same for a queue that runs so many jobs at once.
+    fn choose_up_to(
+        &self,
+        places: usize,
+        now: Duration,
+        like: Job,
+        jobs: impl IntoIterator<Item = Job>,
+    ) -> Option<Job> {
         let taken = self.begun.keys().filter(|job| job.shares_queue_with(like)).count();
         let choose = || self.retries.choose(now, like, jobs.into_iter(), |it| self.can_begin(it));
         (taken < places).then(choose).flatten()
@@ -160,9 +169,18 @@ impl Reconciler {
         let uploads = untried.intersection(&held).flatten().take_while(|&epoch| {
             !std::mem::replace(&mut is_held_up, self.is_given_time(now, epoch))
         });
-        self.choose(now, Job::Upload(0), uploads.map(Job::Upload)).or_else(|| {
-            let past = without(untried.clone(), held.iter());
-            self.choose(now, Job::Learn(0), past.into_iter().flatten().rev().map(Job::Learn))
+        let is_small = self.last_epoch_bytes.is_some_and(|it| it <= SMALL_EPOCH_BYTES);
+        let places = if is_small { READERS } else { 1 };
+        let is_uploading = self.begun.keys().any(|job| matches!(job, Job::Upload(_)));
+        // Epochs are written in order. One that the archive lists is only read.
+        let may_begin =
+            |job: &Job| !is_uploading || job.span().is_some_and(|it| self.is_listed(it.number));
+        let upload = self.choose_up_to(places, now, Job::Upload(0), uploads.map(Job::Upload));
+        upload.filter(may_begin).or_else(|| {
+            let is_releasing = self.begun.keys().any(|job| matches!(job, Job::Release(_)));
+            let places = if is_uploading || is_releasing { places } else { READERS };
+            let past = without(untried.clone(), held.iter()).into_iter().flatten().rev();
+            self.choose_up_to(places, now, Job::Learn(0), past.map(Job::Learn))
         })
     }
 

@@ -104,6 +104,8 @@ pub struct Checked {
     /// Of its index, if the job worked that out.
     pub root: Option<Root>,
     pub lack: Lack,
+    /// Of the bodies that the archive holds.
+    pub body_bytes: u64,
     /// Some of it is in cold storage: held, but not readable until the operator restores it.
     pub is_cold: bool,
     pub has_written: bool,

@@ -85,6 +85,8 @@ pub struct Reconciler {
     pub(crate) scrub: Scrub,
     /// The epoch of the last snapshot that it has stored.
     pub(crate) snapshot_epoch: Option<u64>,
+    /// Of the bodies of the last epoch that it has uploaded or learned.
+    pub(crate) last_epoch_bytes: Option<u64>,
     pub(crate) has_genesis_accounts: bool,
     pub(crate) damage_found: u64,
 }
@@ -116,6 +118,7 @@ impl Reconciler {
             retries: Retries::default(),
             scrub: Scrub::default(),
             snapshot_epoch: None,
+            last_epoch_bytes: None,
             has_genesis_accounts: false,
             damage_found: 0,
         };
@@ -206,7 +209,10 @@ impl Reconciler {
     }
 
     fn on_checked(&mut self, now: Duration, job: Job, checked: Checked, disk: &Disk) -> Verdict {
-        let Checked { root, mut lack, is_cold, has_written, has_met_damage } = checked;
+        let Checked { root, mut lack, body_bytes, is_cold, has_written, has_met_damage } = checked;
+        if let Job::Upload(_) | Job::Learn(_) = job {
+            self.last_epoch_bytes = Some(body_bytes);
+        }
         let span = job.span().expect("only spans are checked");
         let earlier = self.lack(span).cloned().unwrap_or_default();
         // Only a mend looks at snapshots, and a release passes over an index that is known.
@@ -224,9 +230,8 @@ impl Reconciler {
         self.damage_found += u64::from(is_damaged && !was_counted);
 
         // The blocks that the archive had of this epoch may be of another history.
-        let was_listed = |it: &Survey| it.fork.is_none() && it.epochs.contains(&span.number);
         self.is_survey_asked |=
-            job == Job::Upload(span.number) && has_written && self.survey().is_some_and(was_listed);
+            job == Job::Upload(span.number) && has_written && self.is_listed(span.number);
         let has_new_holes = lack.bodies.is_some() && earlier.bodies.is_none();
         // A peer may have brought a body since the job looked for it.
         let has_more = lack.supplied_by(disk) != Missing::default();
@@ -242,6 +247,11 @@ impl Reconciler {
             _ if is_cold || has_new_holes || has_written => Verdict::Withdraw(span.epochs()),
             _ => Verdict::Unchanged,
         }
+    }
+
+    /// Whether the archive had `epoch` at the last survey, and only one history.
+    pub(crate) fn is_listed(&self, epoch: u64) -> bool {
+        self.survey().is_some_and(|it| it.fork.is_none() && it.epochs.contains(&epoch))
     }
 
     fn note(&mut self, now: Duration, span: Span, lack: Lack) {

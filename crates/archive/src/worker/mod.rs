@@ -137,7 +137,7 @@ impl<D: ChainReader + Lineage> Worker<D> {
         let run = self.disk.header_run(epoch)?.ok_or_else(|| damaged("an epoch is missing"))?;
         let (archive, block) = (self.counted(), RunId::of(self.disk.epochs(), &run).last);
         let mut keys = indexes.then(|| EpochKeys::new(&archive, block, &self.scratch));
-        let CopiedBodies { missing, is_cold, damage } = archive.copy_bodies(
+        let CopiedBodies { missing, body_bytes, is_cold, damage } = archive.copy_bodies(
             (&run, &[block]),
             |kind| self.supply(kind, block),
             |height, body| keys.as_mut().map_or(Ok(()), |keys| keys.add(height, body)),
@@ -154,8 +154,13 @@ impl<D: ChainReader + Lineage> Worker<D> {
         }
         let keys = keys.filter(|_| bodies.is_none() && !is_cold);
         let lack = Lack { bodies, signatures, heights: missing, ..Lack::default() };
-        let mut checked =
-            Checked { lack, is_cold, has_met_damage: damage.is_some(), ..Checked::default() };
+        let mut checked = Checked {
+            lack,
+            body_bytes,
+            is_cold,
+            has_met_damage: damage.is_some(),
+            ..Checked::default()
+        };
         checked.root =
             unless_cold(keys.map(EpochKeys::put_index).transpose(), &mut checked)?.flatten();
         let schedule = self.schedule_of(epoch)?;

@@ -282,3 +282,24 @@ fn an_epoch_that_is_lost_with_its_index_is_a_gap_and_no_failure_of_the_store() {
     assert!(world.nodes[0].root(Span::epoch(0).parent().unwrap()).is_some());
     world.assert_whole();
 }
+
+#[test]
+fn a_wiped_node_reads_small_epochs_side_by_side_whatever_its_disk_holds_and_it_uploads() {
+    for kept in [1, EPOCHS] {
+        let mut world = World::new(1, &[(0, kept)]);
+        world.run_for(14);
+        world.nodes[0].crash(false, 1);
+        if kept == 1 {
+            world.freeze(|job| matches!(job, Job::Upload(_)));
+        }
+        let mut most = 0;
+        while !(1..12).all(|epoch| world.has_root(epoch)) {
+            assert!(world.now < 99 * EPOCH_TIME, "it never learns its past");
+            world.step();
+            let jobs = world.nodes[0].jobs.iter().map(|it| it.job);
+            most = most
+                .max(jobs.filter(|it| matches!(it, Job::Learn(..12) | Job::Upload(..12))).count());
+        }
+        assert_eq!(most, 4);
+    }
+}
