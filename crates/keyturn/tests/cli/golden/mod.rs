@@ -1,5 +1,7 @@
 //! The files that each release wrote, which every later build must read as that one did.
 
+#[cfg(feature = "protocol-2")]
+mod archive_by_hash;
 mod format_1;
 mod home;
 mod release_0_2;
