@@ -1,10 +1,10 @@
 //! Faults of the log of references and of its index cost time, and never a right answer.
 
 use keyturn_crypto::ProtocolVersion;
-use keyturn_lab::sim::{Setup, Simulation};
+use keyturn_lab::sim::{Kind, Rule, Setup, Simulation};
 use keyturn_storage::{MemoryLog, ReferenceLog};
 
-use crate::running_with;
+use crate::{running_with, seconds};
 
 const ALL: [usize; 4] = [0, 1, 2, 3];
 
@@ -63,6 +63,31 @@ fn a_power_cut_that_harms_every_nodes_log_or_index_needs_no_operator() {
         network.cut_power(ALL);
         ALL.iter().for_each(|&machine| harm(&network.chain_of(machine).log()));
         network.start(ALL);
+        recovers(&mut network);
+    }
+}
+
+/// The look-up of a repeat meets the damage, and its block cannot be applied without the answer. The
+/// node then loses its links, so its executor forgets every peer while the commit waits.
+#[test]
+fn a_commit_that_waits_for_a_damaged_log_gets_that_from_peers() {
+    for seed in 0..4 {
+        let mut network = aged(seed);
+        let reference = network.pay_from(0, 0);
+        network.wait_for(|it| it.outcome_of(reference).is_some());
+        run_two_windows(&mut network);
+        let log = network.chain_of(3).log();
+        let first = log.entries(0..1).unwrap()[0].height;
+        network.chain_of(3).remove_bodies(first..first.next());
+        log.spoil(0);
+        let unanswered = network.impose(Rule::lose(3, ALL).of_kinds([Kind::Sync]));
+        network.offer_again(0, reference, 0);
+        network.wait_for(|it| it.height() > it.status(3).open_height + 2);
+        assert_eq!(log.damaged_segment(), Some(0));
+        let partition = network.impose(Rule::partition(3));
+        network.run_for(seconds(20));
+        [unanswered, partition].into_iter().for_each(|rule| network.lift(rule));
+        network.wait_for(|_| log.damaged_segment().is_none());
         recovers(&mut network);
     }
 }

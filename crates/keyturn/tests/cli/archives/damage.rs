@@ -166,6 +166,26 @@ fn a_node_that_has_dropped_signatures_moves_its_history_in_and_serves_it() {
     assert_eq!(audit("transfers").1["problem"], "missing");
 }
 
+#[test]
+fn a_follower_with_no_peers_is_exported_though_its_last_headers_have_no_bodies() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 35);
+    let url = net.node(0).unwrap().url().to_owned();
+    sandbox.ok(&format!("export --node {url} --archive source --to 29"));
+    objects::remove(&sandbox, "source", "bodies", 2);
+    net.down().unwrap();
+    new_home(&sandbox, "alone", &[net.network.validators[0].p2p.clone()], "");
+    assert!(
+        sandbox.fails("bad_input", "restore --home alone --archive source").contains("block 20")
+    );
+    let alone = start_home(&sandbox, &net, "alone").1;
+    await_status(&alone, "it has loaded", |now| (now.height.0, now.headers.0) == (19, 29));
+    let exported = sandbox.ok(&format!("export --node {} --archive copy", alone.url()));
+    assert_eq!(exported["bodies"], 19);
+    assert_eq!(sandbox.ok(&format!("{AUDIT} --archive copy"))["blocks"], 19);
+}
+
 /// A preloaded library makes `link` fail, as it does on Azure Files or a mounted bucket.
 #[test]
 fn an_archive_needs_no_hard_links() {

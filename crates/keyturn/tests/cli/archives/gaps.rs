@@ -3,7 +3,7 @@
 use std::fs;
 
 use keyturn::localnet::Process;
-use keyturn_api::CommitQuery;
+use keyturn_api::Commit;
 use keyturn_api::frames::FrameReader;
 use keyturn_chain::Body;
 use rustix::process::Signal;
@@ -266,9 +266,11 @@ fn a_stream_of_transfers_goes_on_when_its_node_skips_to_a_snapshot() {
     let node = follower(&sandbox, &net, "follower", |_| ());
     let process = Process { home: Home::new(sandbox.path("follower")), log: sandbox.path("log") };
     await_status(&node, "it has caught up", |now| now.caught_up);
-    let query = CommitQuery { from: None, certificates: Some(false), transfers: Some(true) };
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let mut stream = runtime.block_on(node.commits(&query)).unwrap();
+    // The shipped client would rightly leave a node that is frozen for as long as the load may take.
+    let url = format!("{}{}?certificates=false&transfers=true", node.url(), paths::COMMITS);
+    let request = reqwest::Client::new().get(url).header("accept", keyturn_api::BINARY);
+    let mut stream = runtime.block_on(async { request.send().await }).unwrap();
 
     process.signal(Signal::STOP).unwrap();
     wait_blocks(&net, 0, 50);
@@ -276,7 +278,15 @@ fn a_stream_of_transfers_goes_on_when_its_node_skips_to_a_snapshot() {
     load_until_a_snapshot(&sandbox, &net);
     await_pruning(&net.node(0).unwrap(), missed);
     process.signal(Signal::CONT).unwrap();
-    let blocks = std::iter::from_fn(|| runtime.block_on(stream.next()).ok().flatten());
+    let mut frames = FrameReader::default();
+    let blocks = std::iter::from_fn(|| {
+        loop {
+            match frames.pop::<Commit>().unwrap() {
+                None => frames.push(&runtime.block_on(stream.chunk()).unwrap()?),
+                block => return block,
+            }
+        }
+    });
     assert!(blocks.map(|it| it.header.height).any(|it| it > missed), "the stream has ended");
     let log = fs::read_to_string(sandbox.path("follower/log")).unwrap();
     let mut fetched = log.lines().filter(|line| line.contains("fetching a snapshot"));

@@ -127,6 +127,16 @@ impl Simulation {
         self.order_at(machine, owner, reference, action)
     }
 
+    /// Has `machine` put a payment under a used `reference` of this owner into a batch, as a stale node does.
+    pub fn offer_again(&mut self, owner: usize, reference: Reference, machine: usize) {
+        let last_valid = self.judge.height() + self.genesis.window_blocks;
+        let order =
+            Order::new(self.clients.owners[owner].account, reference, last_valid, self.draw_pay());
+        let bundle =
+            Bundle { controls: Vec::new(), transfers: vec![self.sign_order(owner, order)] };
+        self.tell_replica(machine, Input::Offer { bundle, again: false });
+    }
+
     /// Has an owner ask `machine` for new classical keys.
     pub fn rekey(&mut self, owner: usize, machine: usize) -> Reference {
         let (reference, signer) = (Reference(self.rng.bytes()), self.new_signer(Suite::CLASSICAL));
