@@ -1,5 +1,7 @@
 # A wallet stopped with `pruned` after it was killed during a payment
 
+The record that this entry describes [has since been deleted](paying-without-state.md#deleting-the-record), with its tests.
+
 **Found by** a tester of wallets. The payment committed, its run never saw the receipt, and nodes pruned the block. No later payment with a reference could be made.
 
 **Cause.** The record took in an order only with its receipt. Without that one order it led to no proved hash.

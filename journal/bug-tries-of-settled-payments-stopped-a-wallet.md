@@ -1,5 +1,7 @@
 # Lost tries of settled payments stopped a wallet
 
+The record that this entry describes [has since been deleted](paying-without-state.md#deleting-the-record), with its tests.
+
 **Found by** a tester of files of payments. Five payments each lost a try and settled on the repeat. A sixth lost only its answer. Once its block was pruned, both clients ended every new payment with `pruned`.
 
 **Cause.** [The guess](bug-retries-stopped-a-wallet.md) paired only unanswered tries. A lost try whose repeat had a receipt stood alone, and used up one of four surprises.

@@ -1,5 +1,7 @@
 # Paying once, after any delay
 
+The record that this entry describes [has since been deleted](paying-without-state.md#deleting-the-record), with its tests.
+
 **Problem.** The ledger holds a reference for one window, ten minutes by default. A file of payments that crashes
 at night and is run again in the morning is far outside it.
 

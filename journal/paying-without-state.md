@@ -26,15 +26,28 @@ A reference that has just been drawn needs no list, or an account whose history 
 
 **Not done.**
 
-- The record of versions 1 to 4 is still kept and searched as in release 0.3. `Light::scan_before_log` is the one way into it from version 5, and a search with no caches can replace what lies behind that.
-  That must wait until new networks start at version 5. On version 4 with nodes that prune and no archive, a wallet that stops keeping its record can never make its list.
-- Of 133 older tests of paying, 106 pass as they stand on version 5. The other 27 expect a file of that record, a refusal that the log makes needless, or a former spelling under version 5, and must name version 4 when the default changes.
-- The log is not asked for former spellings. An order of release 0.1 can only be there if it was under way at a raise straight from version 1 or 2. A reference that a file gave between quotes, and that a spreadsheet then unquoted,
-  is found if `pay` reads the statement, and is otherwise left to the check for duplicates.
 - With no `last-payment`, each `transfer` fetches the tip's certificate as well as its receipt's.
 - A file of payments has no column for `created` or a memo, so `pay` refuses a dated account. The results and the check for duplicates need those columns too.
-- A proof file has no subject for an entry of the log, so `--receipt` and `--out` still need a node with the block.
-- The log is asked for one reference at a time. A large file from a busy account wants a route that takes many.
-- `pay` still notes its rows in `signed/`, only so that a later run that is stopped calls them `unknown`.
 
 **Tests.** `wallets::lasting`, `wallets::dated`, `wallets::open_drafts`, `the_raise_to_version_5_loses_and_doubles_nothing_from_any_wallet_or_draft`.
+
+## Deleting the record
+
+Once new networks started at version 5, the record had one job left: to make versions 1 to 4 quick, and to keep them paying through pruned nodes. That took twelve stores and a search by brute force, and caused two known issues.
+It is gone. Before version 5, each payment reads the account's orders from a node's list, or else from the statement, and checks them against the proved hash. It writes nothing.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| When an old record is read | First, which is quicker; only once nodes say `pruned` | The latter, as in Python. A record rests on its checksums, and what nodes give is proved |
+| Orders that a killed run of 0.3 left in `sent/unanswered/` | Keep the guessing as a migration; ask for one look-up with 0.3 before the upgrade | The look-up. The guessing was 294 lines with two known limits, and matters only if no node has the block |
+| Whether safety needs `signed/` to be written | | No. A signature at a verified height lives for less than a window, and so for less than the hold of any later outcome. Only drafts that releases before 0.3 dated ahead need it, so it is still read |
+| Drafts before version 5 | Gather a history; send the signer to nodes | Nodes. A signer still checks the history in a draft of 0.3, so a cold wallet keeps that drafter until the raise |
+| A receipt file from the log | Always with its order; the order is optional | Optional, since `receipt get` knows only a reference. With no order, `--to` and `--amount` fail |
+
+What this costs before version 5: a payment's time grows with the account's orders, and a wallet stops once all its nodes have pruned an order that it sent after the upgrade. A node prunes only if an archive or a keeper has the block, so there is a node to name.
+If there is none, no fix exists, since a hash does not show which references are under it: `known_limit_a_wallet_pays_though_nodes_have_pruned_its_orders_from_before_version_5`.
+
+**A wrong guess.** Former spellings seemed needless in the log, since only old releases sign them. But a cell such as ` "A"` still keeps its quotes, and a spreadsheet then saves it as `A`. That paid twice whenever `pay` did not read the statement.
+The log is now asked for them too, which costs `transfer` one more request. That a spelling is absent is one node's word, unless the statement was read.
+
+**Tests.** `wallets::old_records` and `wallets::signing` run the real release 0.3 to write records and drafts.

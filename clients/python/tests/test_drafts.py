@@ -404,7 +404,7 @@ def test_a_draft_passes_between_python_and_the_command_line(
     network, client, treasury, holders, shop, tmp_path, sign, steps
 ):
     """Each of drafting, signing twice and submitting is Python's or the command line's."""
-    # So that each client reads a history from the other.
+    # So that the command line reads a history from Python.
     client.submit_draft(sign(client.draft(treasury, rows(shop, 1, "FIRST")), *holders[:2]))
     file, table = tmp_path / "draft.json", tmp_path / "day.csv"
     table.write_text(
@@ -416,7 +416,9 @@ def test_a_draft_passes_between_python_and_the_command_line(
         network.run("payment", "draft", table, "--from", treasury.directory, "--out", file)
     for step, holder in zip(steps[1:3], holders[1:], strict=True):
         if step == "p":
-            Draft.load(file).sign(holder, network.genesis).save(file)
+            client.sign_draft(Draft.load(file), holder).save(file)
+        elif steps[0] == "c":
+            network.run("payment", "sign", "--from", holder.directory, "--out", file, file)
         else:
             network.run_offline("payment", "sign", "--from", holder.directory, "--out", file, file)
     if steps[3] == "c":

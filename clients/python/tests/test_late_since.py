@@ -108,7 +108,7 @@ def test_a_draft_finds_what_was_paid_under_a_padded_reference(client, bank, shop
         client.check_draft(Draft.from_text(unsigned.to_text()))
 
 
-def test_either_client_signs_the_others_short_draft_offline(network, client, bank, shop, tmp_path):
+def test_either_client_signs_the_others_short_draft(network, client, bank, shop, tmp_path):
     client.pay(bank, shop, 1, "INV-0")
     file = tmp_path / "draft.json"
     client.draft(bank, [Payment(shop, 1, "INV-1")]).save(file)
@@ -117,4 +117,4 @@ def test_either_client_signs_the_others_short_draft_offline(network, client, ban
     ]
     payment = ("--to", shop.hex(), "--amount=1", "--reference=INV-2")
     network.run("payment", "draft", "--from", bank.directory, *payment, "--out", file)
-    assert Draft.load(file).sign(bank, network.genesis).lacking == 0
+    assert client.sign_draft(Draft.load(file), bank).lacking == 0

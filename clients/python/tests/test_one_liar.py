@@ -147,7 +147,7 @@ def transfer(it):
 @use
 def pay(it):
     it.write_rows()
-    assert it.run("pay ./rows.csv --from BANK --results ./results.csv")["earlier"] == 0
+    assert it.run("pay ./rows.csv --from BANK --results ./results.csv")["earlier"] == 1
     assert it.has_left(97)
 
 
@@ -161,7 +161,6 @@ def payment_draft_sign_and_submit(it):
     assert it.has_left(97)
 
 
-@use
 def payment_draft_for_a_signer_with_no_network(it):
     draft, wallet = it.directory / "draft", it.old().directory
     it.run("payment draft --from ./old --to SHOP --amount 1 --reference NEW --out ./draft")
@@ -337,7 +336,12 @@ def test_one_node_that_refuses_or_drips_does_not_outlast_one_that_falters(networ
 
 @pytest.mark.parametrize(
     "work",
-    [python_pay_and_pay_many, python_receipts_and_times, python_draft_for_a_signer_with_no_network],
+    [
+        payment_draft_for_a_signer_with_no_network,
+        python_pay_and_pay_many,
+        python_receipts_and_times,
+        python_draft_for_a_signer_with_no_network,
+    ],
 )
 def test_one_liar_costs_only_time_under_version_5(network_of_version_5, tmp_path, work):
     spoil_each(
@@ -348,7 +352,6 @@ def test_one_liar_costs_only_time_under_version_5(network_of_version_5, tmp_path
 @pytest.mark.parametrize(
     ("work", "route", "fault"),
     [
-        (payment_draft_for_a_signer_with_no_network, "GET /v1/accounts/*/sent", "alter_first"),
         (payment_draft_of_new_holders, "GET /v1/accounts/*", "pruned"),
         (payment_draft_of_new_holders, "GET /v1/status", "alter_first"),
         (python_open_and_rekey, "GET /v1/accounts/*", "pruned"),

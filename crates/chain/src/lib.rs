@@ -59,7 +59,7 @@ pub use history::{EpochCursor, History};
 pub use lasting_limits::LastingLimits;
 pub use light::{Distrust, Support, Trust};
 pub use lineage::Lineage;
-pub use log::{Fate, LogEntry, LogKey, LogProof, LogSummary};
+pub use log::{Fate, LogEntry, LogKey, LogProof, LogReceipt, LogSummary};
 pub use long::Life;
 pub use page::{Anchor, ProvedEntries, StatementPage};
 pub use proof_file::{ProofFile, Subject};

@@ -261,15 +261,6 @@ impl Trust {
         Ok(Verified::under_checkpoint(header.clone()))
     }
 
-    /// Takes back a header that an earlier run verified, if the committee that is trusted now is the
-    /// one that certified it. What an earlier run believed of another committee may be forged.
-    pub fn recall(&self, header: &Header) -> Option<Verified<Header>> {
-        let is_own = header.committee == self.schedule.newest().hash()
-            && self.holds(header.committee)
-            && !self.needs_path(header.height);
-        self.schedule.covered(header.clone()).ok().filter(|_| is_own)
-    }
-
     /// Whether `header` is one of those remembered.
     pub fn knows(&self, header: &Header) -> bool {
         self.remembered.get(&header.height) == Some(&header.hash())

@@ -72,9 +72,12 @@ impl LogEntry {
     /// Whether `order`, which is no bulk, is an attempt at the payment that this entry records. The id
     /// shows how long that payment lived, which is all in which two attempts may differ.
     pub fn is_of(&self, order: &Order) -> bool {
+        self.attempt_at(order).id() == self.transfer
+    }
+
+    fn attempt_at(&self, order: &Order) -> Order {
         let life = if self.transfer.is_long() { Life::Long } else { Life::Window };
-        Order { last_valid: self.transfer.last_valid(), life, ..order.clone() }.id()
-            == self.transfer
+        Order { last_valid: self.transfer.last_valid(), life, ..order.clone() }
     }
 }
 
@@ -160,5 +163,35 @@ impl LogProof {
             outcome if self.entry.is_of(order) => Fate::Own(outcome),
             _ => Fate::Conflict,
         })
+    }
+}
+
+/// Stands in for the receipt of a transfer whose block is pruned. It does not prove that block's time.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogReceipt {
+    /// Of the block whose state has the entry, which may be any from the transfer's on.
+    pub header: Header,
+    pub proof: LogProof,
+    /// The log has only its id, so only someone who knows the payment can add it.
+    pub order: Option<Order>,
+}
+
+impl LogReceipt {
+    /// With the order that the entry records, if that is an attempt at `payment`.
+    pub fn naming(self, payment: &Order) -> Self {
+        let entry = &self.proof.entry;
+        Self { order: entry.is_of(payment).then(|| entry.attempt_at(payment)), ..self }
+    }
+
+    /// Evidence for its header completes the proof.
+    pub fn check(&self) -> Result<(), Rejection> {
+        self.proof.check(&self.header)?;
+        // No bulk has an entry's id, and an id covers the sender and the reference.
+        match &self.order {
+            Some(order) if order.id() != self.proof.entry.transfer => {
+                Err(Rejection::Malformed("its order is not the one in the log".to_owned()))
+            }
+            _ => Ok(()),
+        }
     }
 }

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::Hash;
 
 use crate::{
-    Distrust, Format, Handover, Header, Receipt, Rejection, Support, Trust, Verified, decode,
-    encode,
+    Distrust, Format, Handover, Header, LogReceipt, Receipt, Rejection, Support, Trust, Verified,
+    decode, encode,
 };
 
 const MAGIC: [u8; 8] = *b"KTNPROOF";
@@ -15,6 +15,7 @@ const MAGIC: [u8; 8] = *b"KTNPROOF";
 pub enum Subject {
     Block(Box<Header>),
     Transfer(Box<Receipt>),
+    Logged(Box<LogReceipt>),
 }
 
 /// In a file, its encoding follows the magic `KTNPROOF` and the format version.
@@ -36,6 +37,16 @@ impl Subject {
         match self {
             Self::Block(header) => header,
             Self::Transfer(receipt) => &receipt.header,
+            Self::Logged(receipt) => &receipt.header,
+        }
+    }
+
+    /// Checks that [`Self::header`] commits to it.
+    pub fn check(&self) -> Result<(), Rejection> {
+        match self {
+            Self::Block(_) => Ok(()),
+            Self::Transfer(receipt) => receipt.check_inclusion(),
+            Self::Logged(receipt) => receipt.check(),
         }
     }
 }
@@ -75,9 +86,7 @@ impl ProofFile {
         if self.network != *trust.schedule().network() {
             return Err(Distrust::OtherNetwork(self.network));
         }
-        if let Subject::Transfer(receipt) = &self.subject {
-            receipt.check_inclusion()?;
-        }
+        self.subject.check()?;
         let header = self.subject.header();
         if matches!(self.support, Support::Certificate { .. }) && !trust.needs_path(header.height) {
             let lacks_header = trust.checkpoint().is_some() && trust.checkpoint_header().is_none();

@@ -3,7 +3,7 @@
 //! - [`Node`] is one node's HTTP API, typed and unverified.
 //! - [`Light`] asks any of several nodes, and believes only what it can verify.
 //! - [`Client`] submits transfers with failover, and answers with verified receipts.
-//! - [`Wallet`] keeps an account's keys, and the orders that it sent before protocol version 5.
+//! - [`Wallet`] keeps an account's keys, and the list of its orders from before protocol version 5.
 //!
 //! # Example
 //!
@@ -13,7 +13,6 @@
 #![doc = include_str!("../examples/pay_once.rs")]
 //! ```
 
-mod checksummed;
 mod connections;
 mod downloads;
 mod error;
@@ -21,11 +20,11 @@ pub mod failover;
 mod http;
 mod light;
 mod log;
+mod past;
 mod pay;
 mod pool;
 mod reference;
 mod routes;
-mod sent;
 mod submit;
 mod wallet;
 
@@ -34,8 +33,8 @@ pub use http::{Frames, Node};
 pub use light::{
     Commits, Cursor, Incoming, Light, Lookup, Notice, Options, Standing, Statement, Survey,
 };
+pub use past::{Attempt, EarlierOrders, History, Point, ProvedState, Record, Search, Signed};
 pub use pay::{Attempts, Drawn, NextPayment, Paid, Payer, Payment, Payments};
 pub use reference::ReferenceText;
-pub use sent::{Attempt, EarlierOrders, History, Point, ProvedState, Record, Search, Signed};
 pub use submit::{Answer, Client, Pending, Statistics};
 pub use wallet::{AccountFile, RESTART, Wallet, require_unreplaced};

@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use keyturn_api::ErrorCode;
 use keyturn_api::LogProofs;
 use keyturn_api::limits::MAX_REFERENCES;
 use keyturn_chain::control::BlockSettings;
-use keyturn_chain::{Account, AccountId, Entry, EpochCount, Floor, Height, LogProof, Reference};
+use keyturn_chain::{
+    Account, AccountId, Entry, EpochCount, Floor, Header, Height, LogProof, LogReceipt, Reference,
+};
 use keyturn_crypto::Rule;
 use tokio::time::sleep;
 
-use crate::sent::Sent;
+use crate::past::Sent;
 use crate::{Light, Node, Notice, Result};
 
 /// How many look-ups in the log are under way at once.
@@ -89,10 +92,22 @@ impl Light {
         let firsts = (0..references.len()).step_by(MAX_REFERENCES);
         let mut answers = stream::iter(firsts).map(read).buffered(REQUESTS_AT_ONCE);
         while let Some((proofs, done)) = answers.try_next().await? {
-            proofs.into_iter().for_each(&mut on_entry);
+            proofs.into_iter().flat_map(|(_, proofs)| proofs).for_each(&mut on_entry);
             self.notify(Notice::References { done, all: references.len() });
         }
         Ok(())
+    }
+
+    /// The entry of `sender`'s `reference`, which outlasts the transfer's block. "Not found" is only
+    /// the nodes' word.
+    pub async fn log_receipt(&self, sender: AccountId, reference: Reference) -> Result<LogReceipt> {
+        let read = async |node: Node| {
+            let entries = self.entries_from(&node, sender, &[reference]).await?;
+            let entry = entries.and_then(|(header, mut proofs)| Some((header, proofs.pop()?)));
+            let lacks = || node.lacks(ErrorCode::NotFound, "its log lacks the reference");
+            entry.map(|(header, proof)| LogReceipt { header, proof, order: None }).ok_or_else(lacks)
+        };
+        self.read(read).await
     }
 
     async fn entries_from(
@@ -100,14 +115,14 @@ impl Light {
         node: &Node,
         sender: AccountId,
         references: &[Reference],
-    ) -> Result<Vec<LogProof>> {
+    ) -> Result<Option<(Header, Vec<LogProof>)>> {
         let Some(answer) = node.log_entries(sender, references).await? else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
         let header = answer.header.clone();
         let proofs = checked(answer, sender, references).map_err(|it| node.bad_answer(it))?;
         self.confirm(node, &header, Duration::ZERO).await?;
-        Ok(proofs)
+        Ok(Some((header, proofs)))
     }
 
     /// The wanted orders in `sender`'s statement under protocol version 5, from the height `from` on.

@@ -79,8 +79,8 @@ impl AccountFile {
 }
 
 /// A directory with `account.json` and the private keys in `keys/`, which are under the passphrase
-/// that the environment gives, if any. Before protocol version 5 it keeps the account's orders in
-/// `sent/`, and from then on the list of those in `earlier/`.
+/// that the environment gives, if any. An account from before protocol version 5 also has the list
+/// of its earlier orders there, in `earlier/`.
 #[derive(Debug, Clone)]
 pub struct Wallet {
     pub id: AccountId,
@@ -141,53 +141,32 @@ impl Wallet {
         Ok(key_dir(&self.directory)?.keyring().map_err(damaged)?)
     }
 
+    /// The account with its current keys. A key file with a flipped bit may read as another key, so
+    /// the error names every file.
     pub async fn payer(&self, light: &Light) -> Result<Payer> {
-        self.payer_from(light, &self.keyring()?).await
-    }
-
-    /// A key file with a flipped bit may read as another key, so the error names every file.
-    pub(crate) async fn payer_from(&self, light: &Light, keyring: &Keyring) -> Result<Payer> {
-        let payer = Payer::with_current_keys(light, self.id, keyring).await;
+        let payer = Payer::with_current_keys(light, self.id, &self.keyring()?).await;
         let Err(Error::MissingKey(cause)) = payer else { return payer };
         let paths = key_dir(&self.directory)?.paths()?;
         let held = paths.iter().map(|path| path.display()).join(", ");
         Err(Error::MissingKey(format!("{cause}. These files hold other keys: [{held}]")))
     }
 
-    /// A search from the height `since` that reads only what is new since this wallet's last.
+    /// A search of its orders from the height `since`.
     pub fn search(&self, since: Height) -> Search {
-        Search {
-            since,
-            cache: Some(self.cache_dir()),
-            signed: Some(self.signed_dir()),
-            after: None,
-        }
+        Search { since, wallet: Some(self.directory.clone()), after: None }
     }
 
-    /// The references that it has signed for `network`. Paying through [`Self::search`] or
-    /// [`Self::next_payment`] keeps this record; a program that signs by itself adds to it.
-    pub fn signed(&self, network: Hash) -> Signed {
-        Signed::new(&self.signed_dir(), network)
-    }
-
-    /// The references that it has signed for `account`, which it may hold together with others.
+    /// What earlier releases have signed with it for `account`, which it may hold with others.
     pub fn signed_for(&self, network: Hash, account: AccountId) -> Signed {
+        let dir = self.directory.join("signed");
         match account == self.id {
-            true => self.signed(network),
-            false => Signed::new(&self.signed_dir().join(format!("for-{account}")), network),
+            true => Signed::new(&dir, network),
+            false => Signed::new(&dir.join(format!("for-{account}")), network),
         }
     }
 
-    pub(crate) fn cache_dir(&self) -> PathBuf {
-        self.directory.join("sent")
-    }
-
-    pub(crate) fn signed_dir(&self) -> PathBuf {
-        self.directory.join("signed")
-    }
-
-    pub(crate) fn last_payment_file(&self) -> PathBuf {
-        self.directory.join("last-payment")
+    pub(crate) fn directory(&self) -> &Path {
+        &self.directory
     }
 
     /// Makes new keys beside those that it has. They are on disk before it returns.

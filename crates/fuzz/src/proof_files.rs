@@ -24,7 +24,7 @@ pub fn check(input: &[u8]) {
     if proof.verify(&mut TRUST.clone()).is_ok() {
         let is_it = |subject: &Subject| match &proof.subject {
             Subject::Block(_) => subject.header() == proof.subject.header(),
-            receipt @ Subject::Transfer(_) => subject == receipt,
+            receipt => subject == receipt,
         };
         assert!(TRUE.iter().any(is_it), "a forgery verifies");
     }

@@ -14,8 +14,8 @@ use keyturn_payments::Error;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::source::Roots;
 
-/// A directory with one of these is a wallet that has been used.
-const RECORDS: [&str; 3] = ["sent", "earlier", "paid-files"];
+/// A directory with one of these is a wallet.
+const WALLET_PARTS: [&str; 3] = ["keys", "earlier", "sent"];
 
 /// An account, as a user names it.
 #[derive(Debug, Clone)]
@@ -82,7 +82,7 @@ impl Party {
         }
     }
 
-    /// A search of what it has sent, which a wallet's cache makes short.
+    /// A search of what it has sent.
     pub fn search(&self, since: Height) -> Result<Search> {
         match self.wallet() {
             Some(wallet) => Ok(Wallet::open(wallet)?.search(since)),
@@ -90,13 +90,15 @@ impl Party {
         }
     }
 
-    /// The wallet that keeps its records: the one that is named, or whose `account.json` is.
+    /// Its wallet: the one that is named, or whose `account.json` is.
     pub fn wallet(&self) -> Option<&Path> {
         match self {
             Self::Path(wallet) if self.is_wallet() => Some(wallet),
             Self::Path(file)
                 if file.ends_with("account.json")
-                    && RECORDS.iter().any(|name| is_own_directory(&file.with_file_name(name))) =>
+                    && WALLET_PARTS
+                        .iter()
+                        .any(|name| is_own_directory(&file.with_file_name(name))) =>
             {
                 Some(directory_of(file))
             }

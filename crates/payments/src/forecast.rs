@@ -50,7 +50,6 @@ impl Forecast {
         purpose: Purpose,
         notify: Notify<'_>,
     ) -> Result<Self> {
-        light.recall_record(sender, search);
         // The balance comes first, so a row that another run pays meanwhile is never counted twice.
         let (account, height) = light.account(sender).await.map_err(Error::of_sender)?;
         let earlier = match purpose {

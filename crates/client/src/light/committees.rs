@@ -118,15 +118,6 @@ impl Light {
         Ok(())
     }
 
-    /// Trusts a header that an earlier run verified, and says whether it did.
-    pub(crate) fn recall(&self, header: &Header) -> Result<bool> {
-        let recalled = self.0.trust.read().recall(header);
-        match recalled.filter(|_| self.holds_required_anchor()) {
-            Some(header) => self.remember(&header).map(|()| true),
-            None => Ok(false),
-        }
-    }
-
     /// Whether no certificate may be believed yet, since the checkpoint's header is not known.
     pub(super) fn lacks_start(&self) -> bool {
         let trust = self.0.trust.read();

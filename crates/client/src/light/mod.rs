@@ -22,8 +22,7 @@ use std::time::Duration;
 use futures_util::TryFutureExt;
 use keyturn_api::ErrorCode;
 use keyturn_chain::{
-    AccountId, AccountProof, Checkpoint, Genesis, Handover, Header, Height, Schedule, Support,
-    Trust, Verified,
+    AccountProof, Checkpoint, Genesis, Handover, Header, Height, Schedule, Support, Trust, Verified,
 };
 use keyturn_crypto::{Hash, ProtocolVersion};
 use keyturn_files::{CheckpointFile, files};
@@ -201,11 +200,6 @@ impl Light {
         committees.rfind(|it| it.first_height <= height).map(|it| it.version)
     }
 
-    /// Where this machine keeps what it knows of `sender`'s orders apart from any wallet.
-    pub(crate) fn sent_dir(&self, sender: AccountId) -> Option<PathBuf> {
-        Some(self.state_dir("sent")?.join(sender.to_string()))
-    }
-
     /// Where this machine keeps one `kind` of state for this network.
     pub fn state_dir(&self, kind: &str) -> Option<PathBuf> {
         Some(self.0.options.anchors.as_ref()?.join(format!("{}.{kind}", self.network())))
@@ -220,7 +214,10 @@ impl Light {
     }
 
     /// Asks the nodes in turn.
-    async fn read<T, F: Future<Output = Result<T>>>(&self, read: impl Fn(Node) -> F) -> Result<T> {
+    pub(crate) async fn read<T, F: Future<Output = Result<T>>>(
+        &self,
+        read: impl Fn(Node) -> F,
+    ) -> Result<T> {
         self.persist(|| self.pool().ask(&read)).await
     }
 

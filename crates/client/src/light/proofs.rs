@@ -20,9 +20,7 @@ impl Light {
     /// Above it, the file has the handovers from the checkpoint's committee on, or with no
     /// checkpoint those since genesis.
     pub async fn prove(&self, subject: Subject) -> Result<ProofFile> {
-        if let Subject::Transfer(receipt) = &subject {
-            receipt.check_inclusion()?;
-        }
+        subject.check()?;
         let height = subject.header().height;
         if self.header(height).await? != *subject.header() {
             return Err(Distrust::OtherBlock(height).into());

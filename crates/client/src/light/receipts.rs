@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{ErrorCode, TransferRecord};
 use keyturn_chain::{
-    AccountId, Entry, Height, LogProof, Order, Outcome, Receipt, Reference, TransferId,
+    AccountId, Entry, Height, LogProof, LogReceipt, Order, Outcome, Receipt, Reference, TransferId,
 };
 
 use super::Light;
 use crate::log::Sender;
-use crate::sent::{Extent, Record, Search, Sent, Wanted};
+use crate::past::{Extent, Record, Search, Sent, Wanted};
 use crate::{Error, Node, Result};
 
 /// With no statement, nodes are asked about only the first few spellings of a reference.
@@ -21,7 +22,7 @@ const MAX_HOLDER_REQUESTS: usize = 16;
 pub enum Lookup {
     Found(Box<Receipt>),
     /// No node has the block of the transfer, and the log proves its outcome.
-    Logged(Box<LogProof>),
+    Logged(Box<LogReceipt>),
     /// The statement proves that no transfer had it, up to this height.
     Absent {
         through: Height,
@@ -66,17 +67,16 @@ impl Light {
         let through = self.end_of_search(search.since).await?;
         let wanted = Wanted::new(references.iter().map(|&reference| (reference, 0)));
         let part = Extent::Since(search.since, search.after);
-        let first = search.cache.as_deref().map_or(part, |top| Extent::Whole(Some(top)));
+        let first = search.wallet.as_deref().map_or(part, |it| Extent::Whole(Some(it)));
         let mut found = self.search(sender, &wanted, first, through).await;
-        let may_skip = search.cache.is_some() && search.since > Height::GENESIS;
+        let may_skip = search.wallet.is_some() && search.since > Height::GENESIS;
         if may_skip && found.as_ref().is_err_and(Error::is_pruned) {
             found = self.search(sender, &wanted, part, through).await;
         }
-        let (mut later, mut entry) = (Ok(Vec::new()), None);
+        let (mut later, mut entries) = (Ok(Vec::new()), Vec::new());
         if let Some(state) = self.sender(sender).await? {
-            let own = references.get(..1).unwrap_or_default();
-            self.log_entries(sender, own, |proof| entry = Some(proof)).await?;
-            later = self.later_outcomes(&state, &wanted, entry.as_ref(), search.since).await;
+            self.log_entries(sender, references, |proof| entries.push(proof)).await?;
+            later = self.later_outcomes(&state, &wanted, &entries, search.since).await;
         }
         let (mut records, mut gap) = (Vec::new(), None);
         for part in [found, later] {
@@ -88,14 +88,15 @@ impl Light {
         }
         let settled = records.iter().rfind(|record| record.outcome == Outcome::Settled);
         let lookup = match (settled.or(records.last()), &gap) {
-            (Some(record), _) => match (self.receipt_of(record).await, entry) {
-                (Err(error), Some(proof))
-                    if error.is_pruned() && proof.entry.transfer == record.id =>
-                {
-                    Lookup::Logged(proof.into())
+            (Some(record), _) => {
+                let entry = entries.into_iter().find(|it| it.entry.transfer == record.id);
+                match (self.receipt_of(record).await, entry) {
+                    (Err(error), Some(proof)) if error.is_pruned() => Lookup::Logged(
+                        self.log_receipt(sender, proof.entry.key.reference).await?.into(),
+                    ),
+                    (receipt, _) => Lookup::Found(receipt?.into()),
                 }
-                (receipt, _) => Lookup::Found(receipt?.into()),
-            },
+            }
             (None, None) => Lookup::Absent { through },
             (None, Some(error)) => {
                 for &reference in references.iter().take(MAX_HOLDER_REQUESTS) {
@@ -109,19 +110,19 @@ impl Light {
         Ok((lookup, gap.is_none().then_some(records)))
     }
 
-    /// The outcomes under protocol version 5. A reference with an `entry` in the log has no other.
+    /// The outcomes under protocol version 5. A reference with an entry in the log has no other.
     async fn later_outcomes(
         &self,
         sender: &Sender,
         wanted: &Wanted,
-        entry: Option<&LogProof>,
+        entries: &[LogProof],
         since: Height,
     ) -> Result<Vec<Sent>> {
         let is_wanted = |entry: &Entry| wanted.places(entry.reference).next().is_some();
-        match entry {
-            Some(proof) => Ok(vec![Sent::logged(&proof.entry)]),
-            None => self.stated_orders(sender, since, &is_wanted).await,
+        if entries.is_empty() {
+            return self.stated_orders(sender, since, &is_wanted).await;
         }
+        Ok(entries.iter().sorted_by_key(|it| it.index).map(|it| Sent::logged(&it.entry)).collect())
     }
 
     /// The transfer that a node says is the newest under `reference`.

@@ -1,12 +1,12 @@
 //! What a run learns from protocol version 5 on. The chain then refuses a repeat, so these look-ups
 //! only say what has happened, and no signature waits for them (journal/paying-without-state.md).
 
-use keyturn_chain::{Account, AccountKind, Action, Entry, Height, LogProof};
+use keyturn_chain::{Account, AccountKind, Action, Entry, Height, LogProof, Reference};
 
 use super::tally::Tally;
-use super::{Paid, Payment};
+use super::{Paid, Payment, Payments};
 use crate::log::Sender;
-use crate::sent::Sent;
+use crate::past::Sent;
 use crate::{Error, Light, Result};
 
 /// A statement of this many entries, and so many more for each payment, costs no more to read than a
@@ -19,6 +19,14 @@ const ENTRIES_PER_PAYMENT: u64 = 32;
 pub(super) enum Proof {
     IfCheap,
     AtAnyCost,
+}
+
+/// The references of each payment that the log is asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Spellings {
+    All,
+    /// Sending a payment finds its own reference, but to the chain these are other payments'.
+    Former,
 }
 
 impl Light {
@@ -84,21 +92,27 @@ impl Tally<'_> {
                 read => return read.map(|()| true),
             }
         }
-        self.ask_the_log(on_result).await?;
+        self.ask_the_log(Spellings::All, on_result).await?;
         Ok(!self.results.contains(&None))
     }
 
     /// Notes the outcomes that a node proves from the log.
-    pub async fn ask_the_log(&mut self, on_result: &mut impl FnMut(usize, &Paid)) -> Result<()> {
-        if self.state.is_none() {
+    pub async fn ask_the_log(
+        &mut self,
+        spellings: Spellings,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
+        if self.state.as_ref().is_none_or(Sender::has_been_silent) {
             return Ok(());
         }
-        let (mut lasting, mut found) = (Vec::new(), Vec::new());
-        for (payment, result) in self.payments.list.iter().zip(&self.results) {
-            if result.is_none() && payment.details.created.is_none() {
-                lasting.push(payment.reference);
-            }
-        }
+        let Payments { list, former, .. } = self.payments;
+        let own =
+            list.iter().map(|it| it.reference).zip(0..).filter(|_| spellings == Spellings::All);
+        let may_be_logged = |&(_, place): &(Reference, u32)| {
+            self.is_open(place as usize) && list[place as usize].details.created.is_none()
+        };
+        let asked = own.chain(former.iter().copied()).filter(may_be_logged);
+        let (lasting, mut found) = (Vec::from_iter(asked.map(|it| it.0)), Vec::new());
         let note = |proof: LogProof| found.push(Sent::logged(&proof.entry));
         self.light.log_entries(self.sender, &lasting, note).await?;
         self.judge_all(found, on_result).await

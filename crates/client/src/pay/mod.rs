@@ -17,12 +17,12 @@ use keyturn_chain::{AccountId, Action, Details, Height, Order, Receipt, Referenc
 use keyturn_crypto::{Rule, Signer};
 
 use self::flow::Flow;
-use self::logged::Proof;
+use self::logged::{Proof, Spellings};
 pub use self::next::{Drawn, NextPayment};
 use self::tally::{Tally, Unused};
 use self::turn::Slot;
-use crate::sent::Sent;
-use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search, Signed};
+use crate::past::Sent;
+use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search};
 
 /// The most payments that wait for receipts at one time.
 const IN_FLIGHT: usize = 16_384;
@@ -50,7 +50,7 @@ pub struct Payments<'a> {
     /// Other references that a payment may have been made under, each with its place in the list.
     /// See [`ReferenceText::former`](crate::ReferenceText::former).
     pub former: &'a [(Reference, u32)],
-    /// `None` leaves the record of the account's orders to this machine.
+    /// `None` if the sender has no wallet here.
     pub search: Option<&'a Search>,
 }
 
@@ -141,7 +141,7 @@ impl Client {
         self.pay_all(payer, payments, |_, paid| on_result(paid)).await
     }
 
-    /// As [`Self::pay`], with a wallet's cache and former references. `on_result` also gets the
+    /// As [`Self::pay`], with a wallet and former references. `on_result` also gets the
     /// payment's place.
     pub async fn pay_all(
         &self,
@@ -166,7 +166,7 @@ impl Client {
     ) -> Result<Vec<Paid>> {
         assert_eq!(known.len(), payments.list.len(), "each payment has a place for its result");
         let mut tally = Tally::new(self.light(), payer.account, payments).with_columns(&columns);
-        tally.results = known;
+        (tally.results, tally.is_looked_up) = (known, true);
         self.pay_at(None, payer, tally, on_result).await
     }
 
@@ -186,6 +186,9 @@ impl Client {
         let height = height.filter(|_| light.floor() == floor);
 
         let unused = tally.search_all(height, &mut on_result).await?;
+        if !tally.is_looked_up {
+            tally.ask_the_log(Spellings::Former, &mut on_result).await?;
+        }
         self.sign_and_send(payer, tally, unused, slot, on_result).await
     }
 
@@ -200,13 +203,10 @@ impl Client {
     ) -> Result<Vec<Paid>> {
         let (light, window) = (self.light(), self.light().genesis().window_blocks);
         let payments = tally.payments;
-        if let Some(dir) = payments.search.and_then(|search| search.signed.as_ref())
+        if let Some(signed) = payments.search.and_then(|search| search.signed(light.network()))
             && tally.state.is_none()
         {
-            let open: Vec<_> = tally.open_references().collect();
-            let signed = Signed::new(dir, light.network());
-            light.require_none_dormant(&signed, open.clone()).await?;
-            light.note_signing(signed, open, unused.through()).await?;
+            light.require_none_dormant(&signed, Vec::from_iter(tally.open_references())).await?;
         }
         let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
         unsent.retain(|&place| tally.is_open(place));
@@ -230,9 +230,6 @@ impl Client {
                 let orders = Payment::orders(open, payer.account, last_valid, light.bulk_size());
                 let signed = orders.into_iter().map(|it| it.sign(&light.network(), &payer.signer));
                 let signed: Vec<_> = signed.collect();
-                for transfer in &signed {
-                    tally.keep_unanswered(&transfer.order, unused.through()).await?;
-                }
                 // Signing takes long, and a caller that gave up meanwhile must have nothing more sent.
                 tokio::task::yield_now().await;
                 let mut pending = Vec::new();
@@ -257,7 +254,7 @@ impl Client {
                 }
             }
         }
-        Ok(tally.finish().await)
+        Ok(tally.finish())
     }
 }
 
@@ -282,16 +279,9 @@ enum Ending {
 impl Tally<'_> {
     /// What `ending` makes of the payment at `place`. `None` if it says only that the signature is
     /// of no use at present, which is the nodes' word.
-    fn paid(&mut self, place: usize, ending: Ending) -> Option<Paid> {
+    fn paid(&self, place: usize, ending: Ending) -> Option<Paid> {
         match ending {
-            Ending::Committed(receipt) => {
-                if !self.light.has_log_at(receipt.header.height)
-                    && !self.is_logged(receipt.header.height)
-                {
-                    self.recent.push(&receipt);
-                }
-                Some(self.own(place, Record::of(&receipt)))
-            }
+            Ending::Committed(receipt) => Some(self.own(place, Record::of(&receipt))),
             Ending::Rival { receipt, until } => {
                 let (used, created) =
                     (receipt.header.height, receipt.transfer.order.details.created);

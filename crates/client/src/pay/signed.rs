@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use keyturn_chain::{Account, AccountId, Action, Height, Order, Transfer};
+use keyturn_chain::{AccountId, Action, Height, Order, Outcome, SentOrder, Transfer};
 use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
@@ -16,7 +16,7 @@ use super::logged::Proof;
 use super::tally::Tally;
 use super::turn::Turn;
 use super::{Attempts, Ending, Paid, Payment, Payments, conclude};
-use crate::{Client, Error, Light, Point, Record, Result, Search, Wallet};
+use crate::{Client, Error, Light, Point, Record, Result, Search};
 
 /// A node may call a long order out of turn since it has not seen the block before. It is sent
 /// again this often, a block apart, unless the proved state shows that it is not next.
@@ -35,15 +35,6 @@ impl Light {
             (Tally::new(self, sender, payments), self.end_of_search(Height::GENESIS).await?);
         let is_whole = tally.search_signed(to, Proof::IfCheap, &mut |_, _| ()).await?;
         Ok(Attempts { paid: std::mem::take(&mut tally.results), through: to, is_whole })
-    }
-
-    /// Whether the proved `account` has sent an order after `point`. Another hash alone does not show
-    /// that, since the state may be from before `point`.
-    pub async fn has_sent_after(&self, account: &Account, point: Point) -> Result<bool> {
-        match self.orders_after(account, point).await {
-            Err(error) if error.is_pruned() => Ok(false),
-            orders => Ok(orders?.is_some_and(|orders| !orders.is_empty())),
-        }
     }
 }
 
@@ -66,17 +57,6 @@ impl Client {
         payments: Payments<'_>,
         on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
-        self.pay_signed_from(None, transfers, payments, on_result).await
-    }
-
-    /// As [`Self::pay_signed`]. The sender's `wallet` also gets each order into its record.
-    pub async fn pay_signed_from(
-        &self,
-        wallet: Option<&Wallet>,
-        transfers: Vec<Transfer>,
-        payments: Payments<'_>,
-        on_result: impl FnMut(usize, &Paid),
-    ) -> Result<Vec<Paid>> {
         let Some(Transfer { order: first, .. }) = transfers.first() else { return Ok(Vec::new()) };
         let (light, window) = (self.light(), self.light().genesis().window_blocks);
         // Files of one sender and one last valid height may share any member.
@@ -89,7 +69,7 @@ impl Client {
         let drafted = drafted.unwrap_or(life.since.back(1));
         let searched = Payments { search: payments.search.or(Some(&life)), ..payments };
         let (tally, start) = (
-            Tally::new(light, first.sender, searched).also_into(wallet.map(Wallet::cache_dir)),
+            Tally::new(light, first.sender, searched),
             light.end_of_search(Height::GENESIS).await?,
         );
         let mut run = Submission { client: self, tally, on_result, start };
@@ -99,6 +79,9 @@ impl Client {
         let is_searched = (payments.search.is_none() && payments.list.iter().all(is_rekey))
             || run.tally.search_signed(start, Proof::IfCheap, &mut run.on_result).await?;
         run.tally.unsearched_through = (!is_searched).then_some(start);
+        if let Some(after) = first.after().filter(|_| !is_searched) {
+            run.note_settled_row(*after, &transfers).await?;
+        }
         let (mut short, mut places, mut row) = (Vec::new(), 0..0, Vec::new());
         for transfer in transfers {
             row.extend(transfer.order.after());
@@ -127,7 +110,7 @@ impl Client {
             }
         }
         run.send_short(short).await?;
-        Ok(run.tally.finish().await)
+        Ok(run.tally.finish())
     }
 }
 
@@ -137,6 +120,24 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
         for place in places {
             self.tally.note(place, Paid::Refused(cause.clone()), &mut self.on_result);
         }
+    }
+
+    /// With no block at hand, the sender's hash still proves a row of long orders that starts at `hash`
+    /// to be settled, as far as nothing has followed it.
+    async fn note_settled_row(&mut self, mut hash: Hash, row: &[Transfer]) -> Result<()> {
+        let proved = self.client.light().account(self.tally.sender).await?.0.sent().hash;
+        let (height, outcome, mut settled) = (Height::GENESIS, Outcome::Settled, Vec::new());
+        for member in row.iter().flat_map(|transfer| transfer.order.members()) {
+            let (id, reference) = (member.id(), member.reference);
+            hash = SentOrder { transfer: id, reference, outcome }.hash_after(&hash);
+            settled.push(Paid::Before(Record { id, height, outcome }));
+            if hash == proved {
+                let places = settled.into_iter().enumerate();
+                places.for_each(|(place, paid)| self.tally.note(place, paid, &mut self.on_result));
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Says whether `ending` has ended the payment.
@@ -197,7 +198,6 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             while flow.has_room()
                 && let Some((transfer, places)) = unsent.next()
             {
-                self.tally.keep_unanswered(&transfer.order, self.start).await?;
                 let bytes = flow.open(&transfer);
                 let sent = self.send(transfer, places).into_iter();
                 attempts.extend(sent.map(|attempt| attempt.map(move |ended| (bytes, ended))));
@@ -238,7 +238,6 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
         drafted: Height,
     ) -> Result<()> {
         let (light, Order { sender, last_valid, .. }) = (self.client.light(), &transfer.order);
-        self.tally.keep_unanswered(&transfer.order, self.start).await?;
         let mut turns = 1..TURNS;
         let open = loop {
             let attempts = FuturesUnordered::from_iter(self.send(transfer.clone(), places.clone()));

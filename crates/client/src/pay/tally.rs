@@ -5,22 +5,19 @@
 //! nothing that a caller passes can shorten that search (journal/one-search-before-signing.md).
 
 use std::collections::{HashMap, HashSet};
-use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
-use std::path::PathBuf;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_api::ErrorCode;
 use keyturn_chain::{AccountId, Height, Life, Order, Outcome, Reference};
-use keyturn_crypto::{Hash, Rule};
-use keyturn_files::FileError;
+use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
-use super::logged::Proof;
+use super::logged::{Proof, Spellings};
 use super::{Drawn, Paid, Payments};
-use crate::light::off_thread;
 use crate::log::Sender;
-use crate::sent::{Extent, Recent, Sent, Unanswered, Wanted, afters};
+use crate::past::{Extent, Sent, Wanted, old_record};
 use crate::{Error, Light, Record, Result, Search};
 
 /// As in [`Client::pay_rest`](crate::Client::pay_rest).
@@ -36,11 +33,9 @@ pub(super) struct Tally<'a> {
     pub wanted: Wanted,
     /// `None` once release 0.1 can make no further order.
     columns: Option<Columns<'a>>,
-    /// The directory of the account's record: a wallet's, or this machine's.
-    record: Option<PathBuf>,
-    /// A second record that gets what is sent, and is not searched.
-    copy: Option<PathBuf>,
     pub results: Vec<Option<Paid>>,
+    /// Whether the caller has just looked the payments up, under their former spellings too.
+    pub is_looked_up: bool,
     was_sent: Vec<bool>,
     /// The places with an outcome under a former reference, which does not hold their own.
     pub under_former: HashSet<usize>,
@@ -48,10 +43,6 @@ pub(super) struct Tally<'a> {
     sent_until: HashSet<Height>,
     /// An outcome up to this height, or with none, is not this run's, though no search had found it.
     pub unsearched_through: Option<Height>,
-    /// The orders whose receipts have come.
-    pub recent: Recent,
-    /// The files of what this run has sent.
-    unanswered: Vec<PathBuf>,
 }
 
 /// A verified height up to which no payment that a [`Tally`] has open had an outcome that the chain
@@ -59,8 +50,6 @@ pub(super) struct Tally<'a> {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Unused {
     through: Height,
-    /// Whether the account's record gave it, so that the record can also carry it further.
-    is_recorded: bool,
 }
 
 impl Unused {
@@ -73,23 +62,19 @@ impl<'a> Tally<'a> {
     pub fn new(light: &'a Light, sender: AccountId, payments: Payments<'a>) -> Self {
         let own = payments.list.iter().map(|payment| payment.reference).zip(0..);
         let count = payments.list.len();
-        let record = payments.search.and_then(|search| search.cache.clone());
         Self {
             light,
             sender,
             state: None,
             payments,
             wanted: Wanted::new(own.chain(payments.former.iter().copied())),
-            record: record.or_else(|| light.sent_dir(sender)),
             columns: None,
-            copy: None,
             results: vec![None; count],
+            is_looked_up: false,
             was_sent: vec![false; count],
             under_former: HashSet::new(),
             sent_until: HashSet::new(),
             unsearched_through: None,
-            recent: Recent::default(),
-            unanswered: Vec::new(),
         }
     }
 
@@ -98,30 +83,17 @@ impl<'a> Tally<'a> {
         self
     }
 
-    pub fn also_into(mut self, record: Option<PathBuf>) -> Self {
-        self.copy = record.filter(|it| Some(it) != self.record.as_ref());
-        self
+    fn wallet(&self) -> Option<&'a Path> {
+        self.payments.search?.wallet.as_deref()
     }
 
-    fn records(&self) -> impl Iterator<Item = PathBuf> + use<> {
-        self.record.clone().into_iter().chain(self.copy.clone())
-    }
-
-    /// Keeps the receipts' orders in the account's record.
-    pub async fn finish(mut self) -> Vec<Paid> {
+    pub fn finish(self) -> Vec<Paid> {
         let acknowledged = self.results.iter().filter_map(|paid| match paid {
             Some(Paid::Now(record) | Paid::Before(record)) => record.proved_height(),
             _ => None,
         });
         acknowledged.max().inspect(|&height| self.light.note_acknowledged(height));
-        let (recent, mut is_kept) = (std::mem::take(&mut self.recent), true);
-        for record in self.records() {
-            is_kept &= self.light.note_sent(self.sender, &record, &recent).await;
-        }
-        if is_kept && !self.results.iter().any(|paid| matches!(paid, Some(Paid::Refused(_)))) {
-            self.unanswered.iter().for_each(|file| _ = std::fs::remove_file(file));
-        }
-        self.results.drain(..).map(|paid| paid.expect("each has ended")).collect()
+        self.results.into_iter().map(|paid| paid.expect("each has ended")).collect()
     }
 
     pub fn is_open(&self, place: usize) -> bool {
@@ -134,33 +106,6 @@ impl<'a> Tally<'a> {
         places.filter(|&(place, _)| self.is_open(place)).map(|(_, payment)| payment.reference)
     }
 
-    /// Comes before `order` is sent, which had no outcome up to the height `after`. It fails if a
-    /// full disk leaves no note of it. Whoever keeps a record read-only relies on nodes alone.
-    pub async fn keep_unanswered(&mut self, order: &Order, after: Height) -> Result<()> {
-        if !self.light.version().has(Rule::SentRecords) || self.light.has_log() {
-            return Ok(());
-        }
-        let (notes_before, mut full) = (self.unanswered.len(), Ok(()));
-        for top in self.records() {
-            let (order, network, dir) = (order.clone(), self.light.network(), top.clone());
-            let write = move || {
-                afters::keep(&top, &order)?;
-                Unanswered::new(&order, after).write(&top, network)
-            };
-            match off_thread(write).await {
-                Ok(note) => self.unanswered.push(note),
-                Err(error)
-                    if matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge) =>
-                {
-                    let cause = format!("{error}, and an order that cannot be noted is not sent");
-                    full = Err(FileError::at(&dir)(cause).into());
-                }
-                Err(_) => {}
-            }
-        }
-        if self.unanswered.len() > notes_before { Ok(()) } else { full }
-    }
-
     pub fn note_sending(&mut self, place: usize, last_valid: Height) {
         self.was_sent[place] = true;
         self.sent_until.insert(last_valid);
@@ -170,7 +115,7 @@ impl<'a> Tally<'a> {
     pub async fn skip_search(&mut self, _: Drawn, through: Height) -> Result<Unused> {
         self.learn_state().await?;
         self.require_fit()?;
-        Ok(Unused { through, is_recorded: false })
+        Ok(Unused { through })
     }
 
     /// Searches all the account's orders through the verified `height`, or through the tip.
@@ -179,7 +124,7 @@ impl<'a> Tally<'a> {
         height: Option<Height>,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<Unused> {
-        let (light, record) = (self.light, self.record.clone());
+        let light = self.light;
         let since = self.payments.search.map(|search| search.since).unwrap_or_default();
         let mut through = match height.filter(|height| since <= height.next()) {
             Some(height) => height,
@@ -190,11 +135,11 @@ impl<'a> Tally<'a> {
         if let Some(state) = &self.state {
             (through, self.unsearched_through) = (state.height, Some(state.height));
         }
-        let mut unused = Unused { through, is_recorded: record.is_some() };
+        let mut unused = Unused { through };
         let mut started = Instant::now();
-        match self.search(Extent::Whole(record.as_deref()), through, on_result).await {
+        match self.search(Extent::Whole(self.wallet()), through, on_result).await {
             // Nothing is left to sign, so nothing need be shown to be unused.
-            Err(error) if error.is_pruned() && self.are_known_settled(on_result).await => {
+            Err(error) if error.is_pruned() && self.are_all_logged(on_result).await => {
                 return Ok(unused);
             }
             searched => searched?,
@@ -218,19 +163,20 @@ impl<'a> Tally<'a> {
         to: Height,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<Unused> {
-        let record = self.record.clone();
-        let extent = match unused.is_recorded {
-            true => Extent::Whole(record.as_deref()),
-            false => Extent::Since(unused.through.next(), None),
-        };
         if !self.is_logged(unused.through) {
-            self.search(extent, to, on_result).await?;
+            match self.search(Extent::Since(unused.through.next(), None), to, on_result).await {
+                // A page of the statement also needs the block of the entry before it.
+                Err(error) if error.is_pruned() => {
+                    self.search(Extent::Whole(self.wallet()), to, on_result).await?;
+                }
+                searched => searched?,
+            }
         }
         if self.state.is_none() || self.is_dated() {
             self.learn_state().await?;
             self.end_below_floor(on_result).await?;
         }
-        Ok(Unused { through: to.max(unused.through), ..unused })
+        Ok(Unused { through: to.max(unused.through) })
     }
 
     /// Searches for payments that are signed already, through the verified height `to`. It does with
@@ -252,13 +198,10 @@ impl<'a> Tally<'a> {
         to: Height,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<bool> {
-        let record = self.record.clone();
         let Search { since, after, .. } = self.payments.search.cloned().unwrap_or_default();
-        let mut searched = self.search(Extent::Whole(record.as_deref()), to, on_result).await;
+        let mut searched = self.search(Extent::Whole(self.wallet()), to, on_result).await;
         let is_pruned = |searched: &Result<()>| searched.as_ref().is_err_and(|it| it.is_pruned());
         if is_pruned(&searched) && (since > Height::GENESIS || after.is_some()) {
-            let known = self.light.known_orders(self.sender, &self.wanted, record.as_deref());
-            self.judge_all(known, on_result).await?;
             searched = self.search(Extent::Since(since, after), to, on_result).await;
             if is_pruned(&searched) {
                 return Ok(false);
@@ -267,13 +210,9 @@ impl<'a> Tally<'a> {
         searched.map(|()| true)
     }
 
-    /// Whether each payment is settled by what is known with no node, or has its outcome in the log.
-    async fn are_known_settled(&mut self, on_result: &mut impl FnMut(usize, &Paid)) -> bool {
-        let mut known = self.light.known_orders(self.sender, &self.wanted, self.record.as_deref());
-        known.retain(|sent| sent.record.outcome == Outcome::Settled);
-        self.judge_all(known, on_result).await.is_ok()
-            && self.ask_the_log(on_result).await.is_ok()
-            && !self.results.contains(&None)
+    /// Whether each payment has its outcome in the log.
+    async fn are_all_logged(&mut self, on_result: &mut impl FnMut(usize, &Paid)) -> bool {
+        self.ask_the_log(Spellings::All, on_result).await.is_ok() && !self.results.contains(&None)
     }
 
     async fn search(
@@ -344,8 +283,8 @@ impl<'a> Tally<'a> {
     /// The hashes that a long order with `last_valid` is known here to have followed.
     fn kept_afters(&self, last_valid: Height) -> impl Iterator<Item = Hash> {
         let drafted = self.payments.search.and_then(|search| search.after).map(|it| it.hash);
-        let tops = self.record.clone().into_iter().chain(self.light.sent_dir(self.sender));
-        drafted.into_iter().chain(tops.flat_map(move |top| afters::candidates(&top, last_valid)))
+        let records = self.light.old_record_dirs(self.sender, self.wallet()).into_iter();
+        drafted.into_iter().chain(records.flat_map(move |it| old_record::afters(&it, last_valid)))
     }
 
     /// Whether a transfer under one of this payment's references is the payment or another.
@@ -398,15 +337,6 @@ fn used_by_long_order(mut error: Error, place: usize, sent: &Sent) -> Error {
         );
     }
     error
-}
-
-/// A run that fails or is dropped keeps its receipts too.
-impl Drop for Tally<'_> {
-    fn drop(&mut self) {
-        for record in self.records() {
-            self.light.keep_receipts(&record, &self.recent);
-        }
-    }
 }
 
 impl Paid {

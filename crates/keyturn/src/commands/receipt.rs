@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use keyturn_api::{DetailsRecord, OutcomeKind, TransferSummary};
 use keyturn_chain::{
-    AccountId, Action, Amount, Checkpoint, Details, Header, Height, LogEntry, LogProof, Order,
-    Outcome, Receipt, Subject, Support, Transfer, TransferId,
+    AccountId, Action, Amount, Checkpoint, Details, Header, Height, LogEntry, LogReceipt, Order,
+    Outcome, Receipt, Reference, Subject, Support, Transfer, TransferId,
 };
 use keyturn_client::{Light, Lookup, Paid, Record, ReferenceText};
 use keyturn_payments::judge;
@@ -90,8 +90,7 @@ impl Expected {
         if let Some(amount) = self.amount {
             require_same("amount", payment_of(subject)?.1, amount)?;
         }
-        let is_rejected =
-            matches!(subject, Subject::Transfer(it) if it.outcome != Outcome::Settled);
+        let is_rejected = record_of(subject).is_some_and(|it| it.outcome != Outcome::Settled);
         Ok(self.allow_rejected || !is_rejected)
     }
 }
@@ -123,9 +122,11 @@ impl Get {
                 .map_err(keyturn_payments::Error::of_search)?
             {
                 (Lookup::Found(receipt), all) => {
-                    self.report(&light, receipt, all, out.as_ref()).await
+                    self.report(&light, Subject::Transfer(receipt), all, out.as_ref()).await
                 }
-                (Lookup::Logged(proof), all) => self.report_logged(&light, &proof, all).await,
+                (Lookup::Logged(receipt), all) => {
+                    self.report(&light, self.named(*receipt)?, all, out.as_ref()).await
+                }
                 (Lookup::Absent { through }, _) => {
                     let time = format_time(light.time(through).await?);
                     let range = format!("from height {} through {through}, of {time}", self.since);
@@ -139,57 +140,33 @@ impl Get {
     async fn report(
         &self,
         light: &Light,
-        receipt: Box<Receipt>,
+        subject: Subject,
         all: Option<Vec<Record>>,
         out: Option<&Destination>,
     ) -> Result<Report> {
-        let (id, height, outcome) =
-            (receipt.transfer.order.id(), receipt.header.height, receipt.outcome);
-        let subject = Subject::Transfer(receipt);
+        let record = record_of(&subject).expect("a look-up finds no bare block");
         let ok = self.expected.judge(&subject, &self.source.roots)?;
         let described = describe_and_write(light, subject, out).await?;
-        Ok(Self::report_all(light, described, Record { id, height, outcome }, all).await?.ok_if(ok))
+        Ok(Self::report_all(light, described, record, all).await?.ok_if(ok))
     }
 
     /// The log proves an outcome, and the payment only to whoever names all of it.
-    async fn report_logged(
-        &self,
-        light: &Light,
-        proof: &LogProof,
-        all: Option<Vec<Record>>,
-    ) -> Result<Report> {
-        let LogEntry { key, height, transfer: id, outcome, .. } = proof.entry;
-        let (sender, reference) = (proof.sender_id(), key.reference);
-        let (record, said) = (Record { id, height, outcome }, outcome_in_block(outcome, height));
-        let lacking = |what: &str| {
-            let cause = format!("the transfer {id} was {said}, but no node has that block, {what}");
-            Err(failure("pruned", cause))
-        };
-        let Expected { to, amount, allow_rejected } = &self.expected;
-        let to = to.as_ref().map(|to| to.id(&self.source.roots)).transpose()?;
-        let pay = to.zip(*amount).map(|(receiver, amount)| Action::Pay { receiver, amount });
-        let named = pay.map(|pay| Order::new(sender, reference, height, pay));
-        let described = match named.filter(|order| proof.entry.is_of(order)) {
-            _ if self.out.is_some() => return lacking("which a receipt file needs"),
-            Some(order) => describe_order(order, &record),
-            None if to.is_some() || amount.is_some() => {
-                return lacking("and --to and --amount do not give its id");
-            }
-            None => {
-                let (outcome, reason) = OutcomeKind::split(outcome);
-                let fields = json!({
-                    "id": id, "sender": sender, "reference": reference, "outcome": outcome,
-                    "reason": reason, "height": height,
-                });
-                (
-                    fields,
-                    format!("{said}\nid         {id}\nfrom       {sender}\nreference  {reference}"),
-                )
-            }
-        };
-        let described = with_block(light, described, &record).await;
-        let ok = *allow_rejected || outcome == Outcome::Settled;
-        Ok(Self::report_all(light, described, record, all).await?.ok_if(ok))
+    fn named(&self, mut receipt: LogReceipt) -> Result<Subject> {
+        let LogEntry { key, height, transfer: id, outcome, .. } = receipt.proof.entry;
+        let (Expected { to, amount, .. }, sender) = (&self.expected, receipt.proof.sender_id());
+        if let (Some(to), &Some(amount)) = (to, amount) {
+            let pay = Action::Pay { receiver: to.id(&self.source.roots)?, amount };
+            receipt = receipt.naming(&Order::new(sender, key.reference, height, pay));
+        }
+        if receipt.order.is_none() && (to.is_some() || amount.is_some()) {
+            let cause = format!(
+                "the transfer {id} was {}, but no node has that block, and --to and --amount do \
+                 not give its id",
+                outcome_in_block(outcome, height)
+            );
+            return Err(failure("pruned", cause));
+        }
+        Ok(Subject::Logged(receipt.into()))
     }
 
     /// Before protocol version 5, or in a dated account, a reference can have further outcomes.
@@ -236,7 +213,7 @@ impl Verify {
             text += &format!("\nthe reference is that of {:?}", expected.as_str());
         }
         if let Some(from) = &self.from {
-            require_same("sender", order_of(&proof.subject)?.sender, from.id(&self.roots)?)?;
+            require_same("sender", name_of(&proof.subject)?.0, from.id(&self.roots)?)?;
         }
         let ok = self.expected.judge(&proof.subject, &self.roots)?;
         let (proved_by, how) = match proof.support {
@@ -255,8 +232,27 @@ impl Verify {
     }
 }
 
+fn record_of(subject: &Subject) -> Option<Record> {
+    match subject {
+        Subject::Transfer(receipt) => Some(Record::of(receipt)),
+        Subject::Logged(receipt) => Some(Record::logged(&receipt.proof.entry)),
+        Subject::Block(_) => None,
+    }
+}
+
+/// The sender and the reference.
+fn name_of(subject: &Subject) -> Result<(AccountId, Reference)> {
+    match subject {
+        Subject::Logged(it) => Ok((it.proof.sender_id(), it.proof.entry.key.reference)),
+        _ => order_of(subject).map(|order| (order.sender, order.reference)),
+    }
+}
+
 fn order_of(subject: &Subject) -> Result<&Order> {
     match subject {
+        Subject::Logged(receipt) => receipt.order.as_ref().ok_or_else(|| {
+            failure("invalid", "the file proves an outcome, but no receiver or amount")
+        }),
         Subject::Transfer(receipt) => Ok(&receipt.transfer.order),
         Subject::Block(_) => Err(failure("invalid", "the file proves a block, and no transfer")),
     }
@@ -281,7 +277,7 @@ fn require_same<T: PartialEq + Display>(name: &str, found: T, expected: T) -> Re
 }
 
 fn require_reference(subject: &Subject, expected: &ReferenceText) -> Result<()> {
-    let (found, text) = (order_of(subject)?.reference, expected.as_str());
+    let (found, text) = (name_of(subject)?.1, expected.as_str());
     let mut former = expected.former().into_iter().chain(expected.in_columns());
     if found != expected.reference() && !former.any(|it| it == found) {
         let cause = format_args!("the receipt has the reference {found}, not that of {text:?}");
@@ -315,6 +311,10 @@ async fn describe_and_write(
     out: Option<&Destination>,
 ) -> Result<(Value, String)> {
     let (mut fields, mut text) = describe(&subject);
+    if let Subject::Logged(receipt) = &subject {
+        let record = Record::logged(&receipt.proof.entry);
+        (fields, text) = with_block(light, (fields, text), &record).await;
+    }
     if let Some(to) = out {
         let bytes = light.prove(subject).await?.to_bytes();
         to.write(&bytes)?;
@@ -326,15 +326,32 @@ async fn describe_and_write(
 }
 
 fn describe(subject: &Subject) -> (Value, String) {
-    let Checkpoint { height, hash } = Checkpoint::of(subject.header());
-    let time = subject.header().time_ms;
-    let Subject::Transfer(receipt) = subject else {
-        let text = format!("block {height}: {hash}\ntime       {}", format_time(time));
-        return (json!({"height": height, "hash": hash, "time": time}), text);
-    };
-    let order = receipt.transfer.order.clone();
-    let record = Record { id: order.id(), height, outcome: receipt.outcome };
-    with_header(describe_order(order, &record), subject.header())
+    match subject {
+        Subject::Block(header) => {
+            let (Checkpoint { height, hash }, time) = (Checkpoint::of(header), header.time_ms);
+            let text = format!("block {height}: {hash}\ntime       {}", format_time(time));
+            (json!({"height": height, "hash": hash, "time": time}), text)
+        }
+        Subject::Transfer(receipt) => {
+            let order = receipt.transfer.order.clone();
+            with_header(describe_order(order, &Record::of(receipt)), &receipt.header)
+        }
+        Subject::Logged(receipt) => describe_entry(receipt),
+    }
+}
+
+fn describe_entry(LogReceipt { proof, order, .. }: &LogReceipt) -> (Value, String) {
+    let record @ Record { id, height, outcome } = Record::logged(&proof.entry);
+    if let Some(order) = order {
+        return describe_order(order.clone(), &record);
+    }
+    let (sender, reference) = (proof.sender_id(), proof.entry.key.reference);
+    let (said, (outcome, reason)) = (describe_outcome(&record), OutcomeKind::split(outcome));
+    let fields = json!({
+        "id": id, "sender": sender, "reference": reference, "outcome": outcome, "reason": reason,
+        "height": height,
+    });
+    (fields, format!("{said}\nid         {id}\nfrom       {sender}\nreference  {reference}"))
 }
 
 /// Reports the verified outcome of a payment whose block no node has. It is `order` but for its life.

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::FutureExt;
-use keyturn_chain::{Action, Amount, Height, Order, Outcome, Reason};
+use keyturn_chain::{Action, Amount, Height, Order, Outcome, Reason, Subject};
 use keyturn_client::Error::TooOld;
 use keyturn_client::{Drawn, Light, Paid, Payment, Record, ReferenceText, Standing, Wallet};
 use keyturn_payments::{Error, judge};
 
 use super::interruptible;
-use super::receipt::{report_receipt, report_without_receipt};
+use super::receipt::{report_receipt, report_subject, report_without_receipt};
 use super::unfinished::Unfinished;
 use crate::destination::Destination;
 use crate::failure::{Result, code_of, failure};
@@ -181,6 +181,11 @@ pub async fn report_paid(
         match light.receipt_of(&record).await {
             Err(error) if error.is_pruned() && light.has_log() && out.is_none() => {
                 Ok(report_without_receipt(light, order, &record).await)
+            }
+            Err(error) if error.is_pruned() && light.has_log() => {
+                let logged = light.log_receipt(order.sender, order.reference).await.ok();
+                let own = logged.filter(|it| it.proof.entry.transfer == record.id).ok_or(error)?;
+                report_subject(light, Subject::Logged(own.naming(&order).into()), out).await
             }
             receipt => report_receipt(light, receipt?, out).await,
         }

@@ -229,9 +229,8 @@ fn a_false_balance_or_a_shortened_statement_is_caught() {
 #[test]
 fn with_no_statement_to_search_a_named_payment_is_not_sent() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
-    // An account that has sent nothing can prove that with no statement, and so can the machine
-    // that has sent all its orders.
+    let net = sandbox.network(&crate::support::version_4(quick(1)));
+    // An account that has sent nothing can prove that with no statement.
     sandbox.ok("transfer --from test:0 --to test:1 --amount 1");
     sandbox.forget_anchors();
     let pruned =

@@ -20,6 +20,7 @@ fn with_bank(init: &Init) -> (Sandbox, keyturn::localnet::Localnet) {
 
 #[test]
 #[cfg(feature = "protocol-2")]
+#[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
 fn a_file_is_signed_offline_singly_or_in_bulks_and_paid_once() {
     for (version, signatures) in [(1, 299), (3, 2)] {
         let protocol_version = Some(keyturn_crypto::ProtocolVersion(version));
@@ -32,6 +33,8 @@ fn a_file_is_signed_offline_singly_or_in_bulks_and_paid_once() {
         sandbox.fails("bad_input", &format!("{SIGN} --expect-total 300"));
         sandbox.fails("bad_input", "payment sign draft --from test:0 --out signed");
 
+        // Only its drafts have the history that these versions take.
+        crate::version_4::run_old(&sandbox, &format!("{DRAFT} day.csv"));
         let mut offline = sandbox.command(crate::support::BINARY);
         offline.args(format!("{SIGN} --genesis net/genesis.json --json").split(' '));
         let signed: serde_json::Value =
@@ -57,7 +60,7 @@ fn a_file_is_signed_offline_singly_or_in_bulks_and_paid_once() {
 
 #[test]
 fn a_signature_that_comes_too_late_pays_nothing_and_none_outlives_the_window() {
-    let (sandbox, net) = with_bank(&short_window(1));
+    let (sandbox, net) = with_bank(&crate::support::version_4(short_window(1)));
     let draft = format!("{DRAFT} --to test:1 --amount 5 --reference rent");
     let last_valid = sandbox.ok(&draft)["last_valid"].as_u64().unwrap();
     sandbox.ok(SIGN);

@@ -100,7 +100,7 @@ fn a_proposal_is_made_anew_if_its_height_passes_and_the_operator_named_none() {
 #[cfg(feature = "protocol-2")]
 fn a_height_in_a_nodes_list_of_orders_is_reported_only_once_it_is_proved() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
+    let net = sandbox.network(&crate::support::version_4(quick(1)));
     write_payments(&sandbox, 20);
     wait_blocks(&net, 0, 2);
     let heights = |options: &str| {

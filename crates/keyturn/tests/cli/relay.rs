@@ -41,8 +41,6 @@ pub enum Fault {
     Instead(String),
     /// The fault strikes only the first this many requests.
     Times(usize, Box<Self>),
-    /// The fault spares the first this many requests.
-    After(usize, Box<Self>),
     Edit(Arc<dyn Fn(Bytes) -> Vec<u8> + Send + Sync>),
 }
 
@@ -125,7 +123,6 @@ impl Relay {
                 http.request(parts.method, upstream + passed).headers(parts.headers).body(body);
             let fault = match fault {
                 Fault::Times(times, fault) => (count <= times).then_some(*fault),
-                Fault::After(times, fault) => (count > times).then_some(*fault),
                 Fault::PrunedBelow(first) => {
                     let from = path.split(['?', '&']).find_map(|it| it.strip_prefix("from="));
                     let is_pruned = from.is_some_and(|from| from.parse::<u64>().unwrap() < first);
@@ -159,13 +156,7 @@ fn refusal(code: ErrorCode) -> Response {
 async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest::Result<Response> {
     Ok(match fault {
         None
-        | Some(
-            Fault::Times(..)
-            | Fault::After(..)
-            | Fault::PrunedBelow(_)
-            | Fault::NoQuery
-            | Fault::Instead(_),
-        ) => {
+        | Some(Fault::Times(..) | Fault::PrunedBelow(_) | Fault::NoQuery | Fault::Instead(_)) => {
             let answer = onward.send().await?;
             (answer.status(), Body::from_stream(answer.bytes_stream())).into_response()
         }

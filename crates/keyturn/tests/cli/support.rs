@@ -51,7 +51,7 @@ pub fn before_version_4(init: Init) -> Init {
 
 /// A wallet finds its earlier payments in the statement on the first, and by its sent record on the second.
 pub fn before_and_from_version_4(init: Init) -> [Init; 2] {
-    [before_version_4(init.clone()), init]
+    [before_version_4(init.clone()), version_4(init)]
 }
 
 impl Sandbox {

@@ -21,7 +21,7 @@ pub fn invoice(wallet: &str, number: u64) -> String {
 
 pub fn run_old(sandbox: &Sandbox, words: &str) {
     let mut command = sandbox.command(&env::var(OLD_BUILD).unwrap_or_else(|_| BINARY.to_owned()));
-    let output = command.env("KEYTURN_NETWORK", "net/network.json").args(words.split(' '));
+    let output = command.env("KEYTURN_NETWORK", "net/network.json").args(words.split_whitespace());
     let output = output.output().unwrap();
     assert!(output.status.success(), "{words}: {output:?}");
 }

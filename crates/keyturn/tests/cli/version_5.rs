@@ -18,6 +18,7 @@ use crate::version_4::{
 const DRAFT: &str = "payment draft --from vault --to shop --amount 1 --valid-hours 2";
 
 #[test]
+#[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
 fn the_raise_to_version_5_loses_and_doubles_nothing_from_any_wallet_or_draft() {
     assert!((0..5).any(|_| checked_raise()), "no kill came just before the activation");
 }

@@ -30,8 +30,6 @@ pub struct Check<'a> {
     pub document: &'a Document,
     pub payroll: &'a Payroll,
     pub genesis: &'a Genesis,
-    /// What the signer's wallet has signed for the sender. A test account has no wallet.
-    pub signed: Option<&'a Signed>,
     /// The signer's wallet, which may be that of one of the sender's holders.
     pub wallet: Option<&'a Wallet>,
 }
@@ -53,7 +51,6 @@ impl Check<'_> {
         let search = &own.map_or_else(Search::default, |it| it.search(Height::GENESIS));
         let (document, payroll) = (self.document, self.payroll);
         document.require_safe_life(self.genesis.window_blocks)?;
-        light.recall_record(document.sender, search);
         let (account, height) = self.require_live(light).await?;
         let (frozen, mut is_unpaid) = (light.has_log_at(height).then(|| account.sent().hash), true);
         if let Some(keys) = document.new_keys() {
@@ -78,7 +75,7 @@ impl Check<'_> {
             }
         }
         if let Some(signed) = self.signed_alone().filter(|_| frozen.is_none()) {
-            light.require_none_dormant(signed, self.references().into_keys()).await?;
+            light.require_none_dormant(&signed, self.references().into_keys()).await?;
         }
         let blocks = document.last_valid.since(height);
         let seconds = light.block_time().mul_f64(blocks as f64).as_secs();
@@ -168,8 +165,8 @@ impl Check<'_> {
         let (None, Some(history), Some(proof)) =
             (document.after, &document.history, &document.proof)
         else {
-            let cause = "it has no history, so its payments may have been made. Name nodes that \
-                         check it, or draft it anew through nodes that keep all bodies";
+            let cause = "before protocol version 5, only nodes can show that its payments have not \
+                         been made. Name nodes that check it, or draft it anew under that version";
             return Err(self.to_draft_anew(Error::Unchecked, cause));
         };
         let (account, height) = self.proved_sender(&proof.0, trust)?;
@@ -181,14 +178,6 @@ impl Check<'_> {
             return Err(self.to_draft_anew(Error::Unchecked, cause));
         }
         Ok(height)
-    }
-
-    /// Notes the draft's references in the wallet. A draft that is [`Cleared`] is proved not to lie
-    /// dormant, so no later signature has a height to wait for.
-    pub fn record(&self) -> Result<()> {
-        let Some(signed) = self.signed else { return Ok(()) };
-        let references = self.payroll.payments.iter().map(|payment| payment.reference);
-        signed.add(references, Height::GENESIS).map(drop).map_err(Error::bad_input)
     }
 
     /// Returns the sender, proved at a height at which the draft can take effect.
@@ -292,8 +281,9 @@ impl Check<'_> {
     }
 
     /// Holders of a joint account sign only long orders that are checked, and those never lie dormant.
-    fn signed_alone(&self) -> Option<&Signed> {
-        self.signed.filter(|_| self.document.keys.sole().is_some())
+    fn signed_alone(&self) -> Option<Signed> {
+        let Document { keys, network, sender, .. } = self.document;
+        keys.sole().and(self.wallet).map(|wallet| wallet.signed_for(*network, *sender))
     }
 
     /// The row of each reference, former spellings included.

@@ -82,7 +82,8 @@ pub struct Document {
     /// One for each order, once a sole holder has signed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signatures: Vec<Encoded<Signatures>>,
-    /// All that the account had sent before `after` or `proof`, for a signer with no network.
+    /// All that the account had sent before `after` or `proof`. Release 0.3 wrote it, for a signer
+    /// with no network.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<Encoded<History>>,
     /// The sender's state at the drafting, unless it has an `after`.

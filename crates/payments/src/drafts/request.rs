@@ -34,7 +34,7 @@ pub struct Drafted {
     pub document: Document,
     /// How many rows it leaves out, since they have had their outcome.
     pub earlier: usize,
-    /// Whether its signers must ask nodes, since the account's history is pruned or too long for it.
+    /// Whether its signers must ask nodes, as they must before protocol version 5.
     pub needs_nodes: bool,
 }
 
@@ -65,25 +65,12 @@ impl Request<'_> {
             Some(blocks) => (forecast.height, forecast.height + blocks),
             None => (forecast.through, light.last_valid(forecast.through)),
         };
-        let (mut history, mut proof, mut needs_nodes) = (None, None, false);
         if let ([only], false, Some(_)) = (&mut payments[..], is_named, long_blocks) {
             only.reference = History::fresh_reference(sent).to_string();
         }
-        match (after, &payments[..]) {
-            (_, []) => {}
-            (Some(_), [_]) if !is_named => {}
-            _ if is_logged => {
-                proof = light.proved_state(sender).await?;
-                needs_nodes = proof.is_none();
-            }
-            _ => {
-                (history, proof) = match after {
-                    Some(_) => (light.history(account, forecast.height).await?, None),
-                    None => light.proved_history(sender).await?.unzip(),
-                };
-                needs_nodes = history.is_none();
-            }
-        }
+        let needs_check = !payments.is_empty() && (is_named || after.is_none());
+        let proof = if needs_check && is_logged { light.proved_state(sender).await? } else { None };
+        let needs_nodes = needs_check && proof.is_none();
         let document = Document {
             format: if is_logged { Form::Version5 } else { Form::Early },
             last_valid,
@@ -91,7 +78,6 @@ impl Request<'_> {
             payments,
             rekey,
             claim,
-            history: history.map(Encoded),
             proof: proof.map(Encoded),
             ..Document::empty(light, sender, keys, unpaid_through)
         };

@@ -207,11 +207,7 @@ async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) 
             let height = light.height();
             let order = change.order(wallet.id, light.last_valid(height));
             let transfer = signed(|| order.sign(&light.network(), signer))?;
-            match client
-                .pay_signed_from(Some(wallet), vec![transfer], payments, |_, _| ())
-                .await?
-                .remove(0)
-            {
+            match client.pay_signed(vec![transfer], payments, |_, _| ()).await?.remove(0) {
                 Paid::Refused(Error::Expired { .. }) if light.tip().await?.height > height => {}
                 paid => return report_change_of_keys(light, wallet.id, &change, paid).await,
             }

@@ -146,8 +146,8 @@ impl Draft {
         let Document { payments, last_valid, after, .. } = &document;
         if needs_nodes {
             progress(
-                "warning: the account's history is pruned or too long for a draft, so its \
-                 signers must name nodes",
+                "warning: its signers must name nodes, since the draft cannot show them which \
+                 references the account has used",
             );
         }
         let rows = payments.len();

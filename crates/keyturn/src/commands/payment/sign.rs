@@ -64,17 +64,14 @@ impl Sign {
             Party::Path(wallet) => Some(Wallet::open(wallet)?),
             _ => None,
         };
-        let signed = wallet.as_ref().map(|it| it.signed_for(document.network, sender));
-        let (payroll, genesis, signed, wallet) =
-            (&payroll, &genesis, signed.as_ref(), wallet.as_ref());
-        let check = Check { document: &document, payroll, genesis, signed, wallet };
+        let (payroll, genesis, wallet) = (&payroll, &genesis, wallet.as_ref());
+        let check = Check { document: &document, payroll, genesis, wallet };
         let cleared = if self.offline || !self.source.has_nodes() {
             check.offline(&mut roots.trust()?)?
         } else {
             self.source.run("the account", async |light| Ok(check.online(&light).await?))?
         };
         document.sign(payroll, &keyring, cleared)?;
-        Check { document: &document, payroll, genesis, signed, wallet }.record()?;
         out.write_json(&document)?;
         Summary { document: &document, payroll, cleared: Some(cleared) }
             .report("signed", LISTED_ROWS)

@@ -1,7 +1,5 @@
 //! Ways in which a payment could be made twice, or a row be lost, and is not.
 
-mod next_payment;
-
 use std::fs;
 
 use keyturn::commands::block_on;
@@ -14,7 +12,7 @@ use keyturn_crypto::Hash;
 
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{Sandbox, before_and_from_version_4, height, quick, wait_blocks};
+use crate::support::{Sandbox, height, quick, wait_blocks};
 
 const PAY: &str = "transfer --from test:0 --to test:1 --amount 1";
 const UUID: &str = "f81d4fae-7dec-11d0-a765-00a0c91e6bf6";
@@ -31,7 +29,8 @@ fn a_search_that_starts_above_the_tip_is_refused() {
 #[test]
 fn a_look_up_names_every_outcome_and_money_that_moved_counts_most() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&Init { balance: Some(Amount(10)), ..short_window(1) });
+    let net = sandbox
+        .network(&Init { balance: Some(Amount(10)), ..crate::support::version_4(short_window(1)) });
     let pay = "transfer --from test:0 --to test:1 --amount 15 --reference rent";
     assert_eq!(sandbox.run(pay).1["outcome"], "rejected");
     sandbox.ok("transfer --from test:2 --to test:0 --amount 10");
@@ -143,64 +142,14 @@ fn a_run_that_is_cut_short_writes_what_it_knows() {
     let net = sandbox.network(&quick(1));
     write_payments(&sandbox, 2);
     sandbox.ok(&format!("{PAY} --reference invoice-0"));
-    let deaf = Relay::new(&net.network.validators[0].api, "/v1/transfers", Fault::Swallow);
+    let deaf = Relay::new(&net.network.validators[0].api, "/v1/transfers?", Fault::Swallow);
     let pay = format!("pay day.csv --from test:0 --results out.csv --node {}", deaf.url);
     let mut run = sandbox.keyturn(&pay).stdout(std::process::Stdio::null()).spawn().unwrap();
-    crate::support::until("the second row is sent", || !deaf.requests("/v1/transfers").is_empty());
+    crate::support::until("the second row is sent", || !deaf.requests("/v1/transfers?").is_empty());
     let pid = rustix::process::Pid::from_child(&run);
     rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
     assert_eq!(run.wait().unwrap().code(), Some(1));
     let results = fs::read_to_string(sandbox.path("out.csv")).unwrap();
     let outcomes: Vec<_> = results.lines().map(|line| line.split(',').nth(5).unwrap()).collect();
     assert_eq!(outcomes, ["outcome", "settled", "unknown"]);
-}
-
-#[test]
-fn a_wallet_reads_only_what_is_new_and_no_state_of_its_cache_pays_twice() {
-    before_and_from_version_4(short_window(1)).iter().for_each(pay_with_each_state_of_the_cache);
-}
-
-fn pay_with_each_state_of_the_cache(init: &Init) {
-    let sandbox = Sandbox::new();
-    let net = sandbox.network(init);
-    let shell = |script: &str| {
-        assert!(sandbox.command("sh").args(["-c", script]).status().unwrap().success())
-    };
-    sandbox.ok("account new bank --suite classical");
-    sandbox.ok("account open bank --from test:0 --amount 1000");
-    write_payments(&sandbox, 200);
-    let pay = |wallet: &str, reference: &str| {
-        format!("transfer --from {wallet} --to test:1 --amount 1 --reference {reference}")
-    };
-    let first = sandbox.ok(&pay("bank", "first"));
-    shell("cp -rp bank backup; cp -rp bank elsewhere");
-    sandbox.ok("pay day.csv --from bank");
-    sandbox.ok(&pay("bank", "second"));
-    let remote = sandbox.ok(&pay("elsewhere", "remote"));
-    wait_blocks(&net, 0, 42);
-
-    let api = &net.network.validators[0].api;
-    let counting = Relay::new(api, "no route", Fault::Hang);
-    assert_eq!(
-        sandbox.ok(&format!("{} --node {}", pay("bank", "remote"), counting.url)),
-        crate::paying::repeat_of(&remote)
-    );
-    let from = |path: &String| {
-        path.split(['?', '&']).find_map(|it| it.strip_prefix("from="))?.parse::<u64>().ok()
-    };
-    let pages = counting.requests(HISTORY);
-    assert!(pages.iter().map(from).min().flatten() > first["height"].as_u64(), "{pages:?}");
-    for damage in [
-        "true",
-        "rm -r bank/sent; cp -rp backup/sent bank/",
-        "for run in bank/sent/*.run; do truncate -s 100 $run; done",
-        "rm bank/sent/*.run",
-        "truncate -s -1 bank/sent/manifest",
-        "rm -r bank/sent; touch bank/sent",
-    ] {
-        shell(damage);
-        assert_eq!(sandbox.ok(&pay("bank", "first")), crate::paying::repeat_of(&first), "{damage}");
-        assert_eq!(sandbox.ok("pay day.csv --from bank")["earlier"], 200, "{damage}");
-    }
-    assert_eq!(sandbox.ok("account show bank")["balance"], "797");
 }

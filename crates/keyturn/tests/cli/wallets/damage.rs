@@ -40,7 +40,7 @@ fn each_use_mends_damage_or_names_the_file_and_nothing_is_paid_or_listed_twice()
     let retry = format!("{PAY} last");
 
     let files = shell(&sandbox, &format!("find {KEPT} -type f -size +0 ! -name in"));
-    for kind in ["account.json", ".key", "manifest", "signed", "last-payment", "anchor", "cursor"] {
+    for kind in ["account.json", ".key", "anchor", "cursor"] {
         assert!(files.contains(kind), "{files}");
     }
     for file in files.lines() {
@@ -56,10 +56,7 @@ fn each_use_mends_damage_or_names_the_file_and_nothing_is_paid_or_listed_twice()
             let is_named = message.contains(name) && REMEDIES.iter().any(|it| message.contains(it));
             assert!(is_mended || is_named, "{file}, case {case}: {json}");
             assert_eq!(fs::read(sandbox.path("client/in")).unwrap(), lines, "{file}, case {case}");
-            // The caches may be rewritten. All else is still there.
-            let lost = files.lines().find(|it| {
-                !it.contains("sent/") && !it.ends_with("last-payment") && !sandbox.path(it).exists()
-            });
+            let lost = files.lines().find(|it| !sandbox.path(it).exists());
             assert_eq!(lost, None, "{file}, case {case}");
         }
     }

@@ -184,6 +184,8 @@ fn with_payments_of_release_0_1(texts: &[String]) -> Sandbox {
 }
 
 #[test]
+#[cfg(feature = "protocol-2")]
+#[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
 fn a_trimmed_reference_finds_what_release_0_1_paid_from_a_column_of_any_width() {
     let texts =
         [format!("{:<9}", "INV-1"), format!("{:>35}", "INV-2"), format!("{:<140}", "INV-3")];
@@ -193,6 +195,7 @@ fn a_trimmed_reference_finds_what_release_0_1_paid_from_a_column_of_any_width() 
     sandbox.ok("receipt verify receipt --reference INV-2");
     write(&sandbox, "to,amount,reference\nTO,1,NEW\nTO,1,INV-1\nTO,1,INV-2\nTO,1,INV-3\n");
     assert_eq!(sandbox.ok("payment draft day.csv --from bank --out draft")["rows"], 1);
+    crate::version_4::run_old(&sandbox, "payment draft day.csv --from bank --out draft");
     shell(&sandbox, "sed -i s/NEW/INV-3/ draft");
     for option in ["", "--offline"] {
         sandbox.fails("conflict", &format!("payment sign draft --from bank --out x {option}"));
@@ -310,7 +313,7 @@ fn a_signed_row_is_searched_in_columns_though_orders_before_its_draft_are_pruned
     crate::support::wait_blocks(&net, 0, 30);
     let payment = "--from bank --to test:1 --amount 1 --reference";
     sandbox.ok(&format!("payment draft {payment} INV-1 --out draft"));
-    sandbox.ok("payment sign draft --from bank --offline --out draft");
+    sandbox.ok("payment sign draft --from bank --out draft");
     sandbox.ok(&format!("transfer {payment} {:.32}", keyturn_crypto::Hash::raw(b"INV-1     ")));
     sandbox.forget_anchors();
     let gone = Relay::new(

@@ -19,7 +19,7 @@ pub fn sign(sandbox: &Sandbox, holders: &str) -> u64 {
 
 /// The account `bank` belongs to any two of `ann`, `bob` and `cy`, and has kept its id.
 pub fn with_board() -> (Sandbox, Localnet) {
-    let (sandbox, net) = with_bank(&short_window(1));
+    let (sandbox, net) = with_bank(&crate::support::version_4(short_window(1)));
     for (holder, suite) in [("ann", "hybrid"), ("bob", "lattice"), ("cy", "hybrid")] {
         sandbox.ok(&format!("account new {holder} --suite {suite}"));
     }
@@ -77,8 +77,7 @@ fn two_holders_replace_the_third_and_that_voids_a_signed_draft() {
     assert!(status == 1 && report.to_string().contains("it is void"), "{report}");
     sandbox.ok(draft);
     sandbox.fails("missing_key", "payment sign draft --from cy --out draft");
-    sandbox.ok("payment sign draft --from ann --offline --out draft");
-    sign(&sandbox, "dee");
+    sign(&sandbox, "ann dee");
     sandbox.ok("payment submit draft");
     assert_eq!(balance(&sandbox), 993);
 }
@@ -109,7 +108,7 @@ fn a_joint_account_is_opened_from_its_own_file_and_a_bad_one_is_not_written() {
 
 #[test]
 fn a_file_that_may_still_settle_is_not_called_void_or_in_conflict() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&crate::support::version_4(quick(1)));
     write_payments(&sandbox, 300);
     shell(&sandbox, "cp -a bank cold");
     sandbox.ok("payment draft day.csv --from bank --valid-hours 1 --out draft");

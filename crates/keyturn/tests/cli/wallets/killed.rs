@@ -8,7 +8,7 @@ use keyturn_api::{ErrorCode, paths};
 use super::{balance, shell, with_bank};
 use crate::operators::api;
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{Sandbox, height, quick, until};
+use crate::support::{Sandbox, at_version, height, quick, until, wait_blocks};
 
 const PAY: &str = "transfer --from bank --to test:1 --amount";
 
@@ -43,7 +43,7 @@ fn a_transfer_with_no_reference_is_not_repeated_while_its_outcome_is_unreported(
 
 #[test]
 fn a_wallet_that_was_killed_goes_on_though_nodes_have_pruned_its_order() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
     crate::paying::write_payments(&sandbox, 3);
     for (name, command, expected) in [
         ("a", format!("{PAY} 10 --reference rent"), 989),
@@ -92,58 +92,6 @@ fn the_machine_notes_a_transfer_that_the_wallet_cannot() {
 }
 
 #[test]
-fn a_killed_rekey_is_noted_in_the_wallet_itself() {
-    let (sandbox, net) = with_bank(&quick(1));
-    kill_during(&sandbox, &net, "account rekey bank --suite hybrid");
-    sandbox.forget_anchors();
-    let gone = pruned(&net);
-    sandbox.ok(&format!("{PAY} 1 --reference rent --node {}", gone.url));
-}
-
-#[test]
-fn a_killed_order_is_joined_with_later_ones_that_a_node_still_has() {
-    let (sandbox, net) = with_bank(&quick(1));
-    shell(&sandbox, "cp -a bank copy");
-    kill_during(&sandbox, &net, &format!("{PAY} 1 --reference rent"));
-    let first = height(&net, 0) + 1;
-    let gone = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(first));
-    let say_so = Fault::Edit(Arc::new(move |status| {
-        let mut status: serde_json::Value = serde_json::from_slice(&status).unwrap();
-        status["earliest"]["bodies"] = first.into();
-        status.to_string().into_bytes()
-    }));
-    let gone = Relay::new(&gone.url, "/v1/status", say_so);
-    sandbox.ok("transfer --from copy --to test:1 --amount 1 --reference tax");
-    for reference in ["fee", "tax", "rent"] {
-        sandbox.ok(&format!("{PAY} 1 --reference {reference} --node {}", gone.url));
-    }
-    assert_eq!(balance(&sandbox), 997);
-}
-
-#[test]
-fn an_orders_note_stays_if_its_receipt_cannot_be_written() {
-    let (sandbox, net) = with_bank(&quick(1));
-    sandbox.ok(&format!("{PAY} 1 --reference rent"));
-    shell(&sandbox, "mv bank/sent/recent aside; mkdir bank/sent/recent");
-    sandbox.ok(&format!("{PAY} 1"));
-    shell(&sandbox, "rmdir bank/sent/recent; mv aside bank/sent/recent; rm bank/last-payment");
-    let gone = pruned(&net);
-    sandbox.ok(&format!("{PAY} 1 --reference tax --node {}", gone.url));
-}
-
-/// A hash does not show which references are under it.
-#[test]
-#[should_panic(expected = "it stops")]
-fn known_limit_a_wallet_that_has_lost_its_record_pays_though_nodes_have_pruned_its_orders() {
-    let (sandbox, net) = with_bank(&quick(1));
-    sandbox.ok(&format!("{PAY} 1 --reference rent"));
-    shell(&sandbox, "rm -r bank/sent");
-    let gone = pruned(&net);
-    let (_, report) = sandbox.run(&format!("{PAY} 1 --reference tax --node {}", gone.url));
-    assert_ne!(report["error"]["code"], serde_json::json!(ErrorCode::Pruned), "it stops");
-}
-
-#[test]
 fn notes_that_cannot_be_read_are_not_taken_for_none() {
     let (sandbox, net) = with_bank(&quick(1));
     kill_during(&sandbox, &net, &format!("{PAY} 1"));
@@ -161,29 +109,27 @@ fn notes_that_cannot_be_read_are_not_taken_for_none() {
 }
 
 #[test]
-fn an_order_is_not_sent_if_a_full_disk_leaves_no_note_of_it() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    sandbox.ok("payment draft --from bank --to test:1 --amount 1 --out draft");
-    sandbox.ok("payment sign draft --from bank --out draft");
-    let said = shell(&sandbox, "trap '' XFSZ; ulimit -f 0; ! keyturn payment submit draft");
-    assert!(said.contains("cannot be noted"), "{said}");
-    assert_eq!(super::settled_now(&sandbox.ok("payment submit draft")), 1);
-}
-
-/// What a stopped run from `wallet` says of a row that `bank` has sent in vain, and of a new one.
-fn rows_of_a_stopped_run(wallet: &str) -> [serde_json::Value; 2] {
+fn a_stopped_run_calls_what_an_earlier_one_has_sent_unpaid_only_up_to_a_height() {
     let (sandbox, net) = with_bank(&quick(1));
-    shell(&sandbox, "cp -a bank copy");
     let lossy = Relay::new(api(&net, 0), paths::TRANSFERS, Fault::Refuse(ErrorCode::Forged));
     crate::paying::write_payments(&sandbox, 1);
     sandbox.run(&format!("pay day.csv --from bank --node {}", lossy.url));
     crate::paying::write_payments(&sandbox, 1001);
-    let (_, report) = sandbox.run(&format!("pay day.csv --from {wallet}"));
-    [0, 1].map(|row| report["unpaid"][row].clone())
+    let row = &sandbox.run("pay day.csv --from bank").1["unpaid"][0];
+    assert!(row["unpaid_through"].as_u64() > Some(0), "{row}");
 }
 
 #[test]
-fn a_stopped_run_calls_what_another_copy_has_sent_unpaid_only_up_to_a_height() {
-    let [row, _] = rows_of_a_stopped_run("copy");
-    assert!(row["unpaid_through"].as_u64() > Some(0), "{row}");
+fn a_long_file_is_not_all_sent_before_any_of_it_is_answered() {
+    let (sandbox, net) = with_bank(&quick(1));
+    sandbox.ok("transfer --from test:0 --to bank --amount 9000");
+    crate::paying::write_payments(&sandbox, 10_000);
+    let mute = Relay::new(api(&net, 0), "/v1/transfers", Fault::Edit(Arc::new(|_| Vec::new())));
+    let mut run = sandbox.keyturn(&format!("pay day.csv --from bank --node {}", mute.url));
+    let mut run = run.spawn().unwrap();
+    until("it has begun", || balance(&sandbox) < 10_000);
+    wait_blocks(&net, 0, 30);
+    assert!(balance(&sandbox) > 7000);
+    run.kill().unwrap();
+    run.wait().unwrap();
 }

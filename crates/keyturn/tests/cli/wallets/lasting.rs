@@ -3,7 +3,7 @@
 use keyturn::commands::block_on;
 use keyturn::localnet::Init;
 use keyturn_api::{ErrorCode, LogProofs};
-use keyturn_chain::{Action, Amount, Outcome, Reason};
+use keyturn_chain::{Action, Amount, LogReceipt, Outcome, ProofFile, Reason, Subject};
 use keyturn_client::{Client, Paid, Payment, ReferenceText, Wallet};
 use serde_json::Value;
 
@@ -124,4 +124,56 @@ fn nothing_of_version_5_is_signed_before_it_is_in_force() {
         assert!(refusal.ends_with("version 5, which is not in force"), "{refusal}");
     }
     assert!(relay.requests("/v1/transfers").is_empty());
+}
+
+#[test]
+fn an_entry_of_the_log_is_a_receipt_file_once_the_block_is_pruned() {
+    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
+    let (rent, dear) = (format!("{RENT} 7 --memo March"), RENT.replace("rent", "dear") + " 5000");
+    let first = sandbox.ok(&rent);
+    sandbox.run(&dear);
+    let gone = Relay::new(api(&net, 0), "/v1/transfers/", Fault::Refuse(ErrorCode::Pruned));
+    sandbox.ok(&format!("{rent} --receipt named --node {}", gone.url));
+    sandbox.ok(&format!("{GET} rent --out bare --node {}", gone.url));
+    sandbox.run(&format!("{GET} dear --to test:1 --amount 5000 --out dear --node {}", gone.url));
+
+    let named =
+        sandbox.ok("receipt verify named --from bank --reference rent --to test:1 --amount 7");
+    let bare = sandbox.ok("receipt verify bare --from bank --reference rent");
+    for field in ["id", "height", "outcome", "sender", "reference"] {
+        assert_eq!((&named[field], &bare[field]), (&first[field], &first[field]), "{field}");
+    }
+    assert_eq!((&named["memo"], &named["time"]), (&"March".into(), &Value::Null));
+    for wrong in ["named --amount 8", "bare --amount 7", "bare --from test:1", "bare --reference a"]
+    {
+        sandbox.fails("invalid", &format!("receipt verify {wrong}"));
+    }
+    assert_eq!(sandbox.run("receipt verify dear").0, 1);
+    sandbox.ok("receipt verify dear --amount 5000 --allow-rejected");
+
+    let whole = ProofFile::from_bytes(&std::fs::read(sandbox.path("dear")).unwrap()).unwrap();
+    let forgeries: [fn(&mut LogReceipt); 3] = [
+        |it| it.proof.entry.outcome = Outcome::Settled,
+        |it| it.order.as_mut().unwrap().action = Action::Cancel,
+        |it| it.header.time_ms += 1,
+    ];
+    for forge in forgeries {
+        let mut file = whole.clone();
+        let Subject::Logged(receipt) = &mut file.subject else { panic!("it has the block") };
+        forge(receipt);
+        std::fs::write(sandbox.path("forged"), file.to_bytes()).unwrap();
+        sandbox.fails("invalid", "receipt verify forged --allow-rejected");
+    }
+}
+
+#[test]
+fn the_log_shows_a_payment_under_a_former_spelling_where_no_statement_does() {
+    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
+    let first = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"rent\"");
+    let gone = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
+    for again in [format!("{RENT} 1"), format!("{GET} rent")] {
+        assert_eq!(sandbox.ok(&format!("{again} --node {}", gone.url))["id"], first["id"]);
+    }
+    super::files_of_payments::write(&sandbox, "to,amount,reference\nTO,1,rent\n");
+    assert_eq!(sandbox.ok(&format!("pay day.csv --from bank --node {}", gone.url))["earlier"], 1);
 }

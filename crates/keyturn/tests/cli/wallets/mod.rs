@@ -10,12 +10,12 @@ mod frozen;
 #[cfg(feature = "protocol-2")]
 mod joint;
 #[cfg(feature = "protocol-2")]
-mod kept_record;
-#[cfg(feature = "protocol-2")]
 mod killed;
 #[cfg(feature = "protocol-2")]
 mod lasting;
 mod many_receivers;
+#[cfg(feature = "protocol-2")]
+mod old_records;
 #[cfg(feature = "protocol-2")]
 mod open_drafts;
 mod outputs;
@@ -30,8 +30,6 @@ mod rotation;
 mod sent_record;
 #[cfg(feature = "protocol-2")]
 mod signing;
-#[cfg(feature = "protocol-2")]
-mod submitted;
 mod two_networks;
 #[cfg(feature = "protocol-2")]
 mod verdicts;
@@ -134,19 +132,6 @@ fn a_wallet_that_lacks_the_keys_fails_a_dry_run_and_leaves_no_row_in_doubt() {
     crate::paying::write_payments(&sandbox, 2);
     sandbox.fails("missing_key", "pay day.csv --from old --dry-run");
     assert!(sandbox.fails("missing_key", "pay day.csv --from old").ends_with("sent nothing"));
-}
-
-#[test]
-fn a_payment_keeps_its_timeout_while_another_process_holds_the_wallets_lock() {
-    let (sandbox, net) = with_bank(&quick(1));
-    let pay = "transfer --from bank --to test:1 --amount 1";
-    sandbox.ok(pay);
-    let signed = sandbox.path(&format!("bank/signed/{}", net.genesis().unwrap().hash()));
-    let lock = std::fs::File::open(signed).unwrap();
-    lock.lock().unwrap();
-    let mut run = sandbox.keyturn(&format!("{pay} --timeout 1")).spawn().unwrap();
-    until("it gives up", || run.try_wait().unwrap().is_some());
-    assert_eq!(balance(&sandbox), 999);
 }
 
 #[test]

@@ -1,60 +1,19 @@
 //! A reference is signed only after all the account's orders were searched.
 
-use std::fs;
-
 use keyturn::commands::block_on;
 use keyturn::localnet::Init;
 use keyturn_api::{ErrorCode, paths};
 use keyturn_chain::{Action, Amount, Height, Order, Reference};
 use keyturn_client::{Client, Paid, Payment, Wallet};
-use keyturn_crypto::Hash;
 use keyturn_crypto::ProtocolVersion;
 
 use super::{balance, edit_draft, shell, with_bank};
 use crate::operators::api;
-use crate::paying::{short_window, write_payments};
+use crate::paying::short_window;
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{Sandbox, before_and_from_version_4, height, quick, until, wait_blocks};
+use crate::support::{before_and_from_version_4, height, quick, until, wait_blocks};
 
 const PAY: &str = "transfer --from bank --to test:1 --amount 1 --reference";
-
-/// Leaves the record of `bank` as earlier releases could: it starts after all its orders.
-fn begin_record_late(sandbox: &Sandbox) -> u64 {
-    shell(sandbox, "rm -rf bank/last-payment bank/signed");
-    sandbox.fails("absent", "receipt get --from bank --reference none");
-    let path = sandbox.path("bank/sent/manifest");
-    let mut manifest = fs::read(&path).unwrap();
-    let (from, through, runs) = (66..74, 74..82, 114);
-    let start = u64::from_le_bytes(manifest[through].try_into().unwrap()) + 1;
-    manifest[from].copy_from_slice(&start.to_le_bytes());
-    manifest.splice(runs.., [0; 4]);
-    manifest.extend(Hash::raw(&manifest).0);
-    fs::write(path, manifest).unwrap();
-    start
-}
-
-#[test]
-fn a_record_that_starts_above_genesis_shows_no_reference_to_be_unused() {
-    for init in before_and_from_version_4(short_window(1)) {
-        let (sandbox, net) = with_bank(&init);
-        write_payments(&sandbox, 3);
-        sandbox.ok("pay day.csv --from bank");
-        let rent = sandbox.ok(&format!("{PAY} rent"));
-        wait_blocks(&net, 0, 45);
-
-        let since = begin_record_late(&sandbox);
-        let pruned = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(since));
-        for reference in ["rent", "new"] {
-            let late = format!("{PAY} {reference} --node {}", pruned.url);
-            let advice = sandbox.fails("pruned", &late);
-            assert!(advice.contains("archive"), "{advice}");
-        }
-        assert_eq!(sandbox.ok(&format!("{PAY} rent"))["id"], rent["id"]);
-        begin_record_late(&sandbox);
-        assert_eq!(sandbox.ok("pay day.csv --from bank")["earlier"], 3);
-        assert_eq!(balance(&sandbox), 996);
-    }
-}
 
 #[test]
 fn a_copy_of_the_wallet_or_a_draft_skips_no_pruned_block() {
@@ -133,9 +92,8 @@ fn sign_again_after_the_window(init: &Init) {
 #[test]
 #[cfg(feature = "protocol-2")]
 fn a_wallet_whose_orders_are_gone_repeats_none_and_can_still_move_its_money() {
-    let (sandbox, net) = with_bank(&short_window(1));
+    let (sandbox, net) = with_bank(&crate::support::at_version(4, short_window(1)));
     sandbox.ok(&format!("{PAY} rent"));
-    shell(&sandbox, "rm -r bank/sent bank/signed");
     wait_blocks(&net, 0, 45);
 
     let gone = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(height(&net, 0)));

@@ -41,7 +41,7 @@ fn hash_after(draft: &Value) -> Hash {
 /// This is what a node that lags shows: a state from before the draft's `after`.
 #[test]
 fn a_draft_that_follows_an_order_which_the_nodes_lack_is_not_called_void() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&crate::support::version_4(quick(1)));
     sandbox.ok(&format!("{DRAFT} first --valid-hours 1"));
     sandbox.ok("payment sign draft --from bank --out first");
     edit_draft(&sandbox, |it| {
@@ -157,7 +157,7 @@ fn of_runs_on_one_machine_that_pay_one_file_at_once_all_but_one_call_it_earlier(
 
 #[test]
 fn a_draft_that_may_have_been_paid_in_a_pruned_block_is_not_called_unpaid() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&crate::support::version_4(quick(1)));
     sandbox.ok("payment draft --from bank --to test:1 --amount 900 --reference rent --out draft");
     sandbox.ok("payment sign draft --from bank --out signed");
     sandbox.ok("payment submit signed --results out.csv");
@@ -170,7 +170,7 @@ fn a_draft_that_may_have_been_paid_in_a_pruned_block_is_not_called_unpaid() {
 
 #[test]
 fn an_offline_signer_does_not_call_a_paid_draft_unpaid() {
-    let (sandbox, _net) = with_bank(&quick(1));
+    let (sandbox, _net) = with_bank(&crate::support::at_version(5, quick(1)));
     sandbox.ok(&format!("{DRAFT} rent"));
     sandbox.ok("payment sign draft --from bank --out signed");
     sandbox.ok("payment submit signed");
@@ -196,7 +196,7 @@ fn of_two_drafts_that_share_a_row_and_are_submitted_at_once_only_one_has_paid_it
 
 #[test]
 fn a_pruned_long_draft_is_not_paid_now_on_another_machine() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&crate::support::version_4(quick(1)));
     sandbox.ok("payment draft --from bank --to test:1 --amount 1 --reference rent --valid-hours 1 --out draft");
     sandbox.ok("payment sign draft --from bank --out draft");
     sandbox.ok("payment submit draft");
@@ -209,10 +209,12 @@ fn a_pruned_long_draft_is_not_paid_now_on_another_machine() {
 
 #[test]
 fn a_short_draft_whose_blocks_are_pruned_is_not_sent_without_end() {
-    let (sandbox, net) =
-        with_bank(&keyturn::localnet::Init { window_blocks: Some(40), ..quick(1) });
+    let (sandbox, net) = with_bank(&keyturn::localnet::Init {
+        window_blocks: Some(40),
+        ..crate::support::version_4(quick(1))
+    });
     sandbox.ok(&format!("{DRAFT} rent"));
-    sandbox.ok("payment sign draft --from bank --offline --out signed");
+    sandbox.ok("payment sign draft --from bank --out signed");
     crate::support::wait_blocks(&net, 0, 42);
     sandbox.ok("transfer --from bank --to test:1 --amount 1");
     sandbox.forget_anchors();
@@ -225,7 +227,7 @@ fn a_short_draft_whose_blocks_are_pruned_is_not_sent_without_end() {
 
 #[test]
 fn a_signer_names_the_drawn_reference_of_a_draft_that_may_be_paid_and_pruned() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let (sandbox, net) = with_bank(&crate::support::version_4(quick(1)));
     sandbox.ok("payment draft --from bank --to test:1 --amount 1 --out draft");
     sandbox.ok("payment sign draft --from bank --out signed");
     sandbox.ok("payment submit signed");

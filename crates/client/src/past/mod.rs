@@ -1,20 +1,14 @@
-//! Searching what an account sent before protocol version 5. The chain is the truth, and a record of
-//! the account's orders saves reading it again (journal/paying-once.md).
+//! Searching what an account sent before protocol version 5, when the chain forgot its references
+//! (journal/paying-without-state.md).
 
-mod adopting;
-pub(crate) mod afters;
-mod cache;
+mod dormant;
 mod earlier;
 mod heights;
-mod history;
-mod lacking;
-mod matching;
-mod place;
-mod recent;
+mod lists;
+mod offline;
+pub(crate) mod old_record;
+mod reading;
 mod run;
-mod signed;
-mod statement;
-mod unanswered;
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
@@ -28,18 +22,11 @@ use keyturn_chain::{
 use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
-use self::cache::Cache;
+pub use self::dormant::{Attempt, Signed};
 pub use self::earlier::EarlierOrders;
-pub use self::history::{History, ProvedState};
-pub(crate) use self::recent::Recent;
-pub use self::signed::{Attempt, Signed};
-pub(crate) use self::unanswered::Unanswered;
-use crate::light::off_thread;
+pub use self::offline::{History, ProvedState};
 use crate::log::Sender;
 use crate::{Error, Light, Notice, Result};
-
-/// Where the sent record of an account starts that had no entry before protocol version 4.
-const ORIGIN: Point = Point { height: Height::GENESIS, hash: Hash([0; 32]) };
 
 /// Where to look for earlier attempts at a payment.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -47,10 +34,9 @@ pub struct Search {
     /// Where a look-up starts, or the search for transfers that are signed already, if no node has
     /// the earlier blocks. Whatever signs searches from genesis.
     pub since: Height,
-    /// A directory that keeps the account's own orders. Without it, this machine keeps them.
-    pub cache: Option<PathBuf>,
-    /// A wallet's directory of [`Signed`] references. A payment is recorded there before it is sent.
-    pub signed: Option<PathBuf>,
+    /// The sender's wallet, for its [`EarlierOrders`] and what earlier releases have recorded there.
+    /// Without it, this machine keeps that list.
+    pub wallet: Option<PathBuf>,
     /// What a long order follows. A search from `since` then needs no block from before that.
     pub after: Option<Point>,
 }
@@ -58,16 +44,21 @@ pub struct Search {
 impl Search {
     /// A search for a sender whose wallet is elsewhere.
     pub fn since(since: Height) -> Self {
-        Self { since, cache: None, signed: None, after: None }
+        Self { since, wallet: None, after: None }
+    }
+
+    /// What earlier releases have signed with its wallet.
+    pub fn signed(&self, network: Hash) -> Option<Signed> {
+        self.wallet.as_ref().map(|wallet| Signed::new(&wallet.join("signed"), network))
     }
 }
 
 /// How much of an account's past a search covers.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Extent<'a> {
-    /// All of it, with the help of the record in this directory.
+    /// All of it, with the help of this wallet.
     Whole(Option<&'a Path>),
-    /// As [`Search::since`] and [`Search::after`]. It neither reads nor writes a record.
+    /// As [`Search::since`] and [`Search::after`].
     Since(Height, Option<Point>),
 }
 
@@ -85,7 +76,11 @@ impl Record {
         (self.height > Height::GENESIS).then_some(self.height)
     }
 
-    pub(crate) fn of(receipt: &Receipt) -> Self {
+    pub fn logged(&LogEntry { height, transfer: id, outcome, .. }: &LogEntry) -> Self {
+        Self { id, height, outcome }
+    }
+
+    pub fn of(receipt: &Receipt) -> Self {
         let (id, height) = (receipt.transfer.order.id(), receipt.header.height);
         Self { id, height, outcome: receipt.outcome }
     }
@@ -104,8 +99,8 @@ impl Sent {
         (entry.role != Role::Receiver).then_some(Self { reference: entry.reference, record })
     }
 
-    pub fn logged(&LogEntry { key, height, transfer: id, outcome, .. }: &LogEntry) -> Self {
-        Self { reference: key.reference, record: Record { id, height, outcome } }
+    pub fn logged(entry: &LogEntry) -> Self {
+        Self { reference: entry.key.reference, record: Record::logged(entry) }
     }
 
     fn link(self) -> SentOrder {
@@ -122,7 +117,7 @@ pub(crate) struct Wanted {
 }
 
 /// The hash that an account's sent record may have had after the block at `height`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Point {
     pub height: Height,
     pub hash: Hash,
@@ -175,21 +170,6 @@ impl Light {
         if is_current(tip) { Ok(tip) } else { Err(Error::SinceAboveTip { since, tip }) }
     }
 
-    /// A search for a sender whose wallet is elsewhere. This machine keeps the record of its orders.
-    pub fn search_of(&self, sender: AccountId, since: Height) -> Search {
-        Search { cache: self.sent_dir(sender), ..Search::since(since) }
-    }
-
-    /// From now on, takes no state as current that is older than the record which `search` uses.
-    pub fn recall_record(&self, sender: AccountId, search: &Search) {
-        if let Some(top) = search.cache.clone().or_else(|| self.sent_dir(sender))
-            && !self.has_log()
-        {
-            // The search itself reports a record that cannot be read.
-            let _ = self.open_record(&top, sender);
-        }
-    }
-
     /// All that `sender` sent under the `wanted` references, at least up to the height `to`, in order.
     /// It leaves out what came under protocol version 5.
     pub(crate) async fn search(
@@ -215,8 +195,7 @@ impl Light {
         sender: AccountId,
         search: &Search,
     ) -> Result<HashSet<Reference>> {
-        let top = search.cache.clone().or_else(|| self.sent_dir(sender));
-        self.early_references_in(sender, Extent::Whole(top.as_deref())).await
+        self.early_references_in(sender, Extent::Whole(search.wallet.as_deref())).await
     }
 
     /// Those of them from [`Search::since`] on, for when nodes have pruned the others.
@@ -250,10 +229,10 @@ impl Light {
         to: Height,
     ) -> Result<Vec<Sent>> {
         let Some(state) = self.sender(sender).await? else {
-            return self.scan_or_adopt(sender, wanted, extent, to).await;
+            return self.scan(sender, wanted, extent, to).await;
         };
         match extent {
-            Extent::Whole(record) => self.earlier_orders(&state, wanted, record).await,
+            Extent::Whole(wallet) => self.earlier_orders(&state, wanted, wallet).await,
             Extent::Since(since, _) if since >= state.log_since => Ok(Vec::new()),
             Extent::Since(..) => self.scan_before_log(&state, wanted, extent).await,
         }
@@ -270,97 +249,13 @@ impl Light {
             return Ok(Vec::new());
         }
         let end = sender.log_since.back(1);
-        let mut found = self.scan_or_adopt(sender.id(), wanted, extent, end).await?;
+        let mut found = self.scan(sender.id(), wanted, extent, end).await?;
         found.retain(|sent| sent.record.height <= end);
         Ok(found)
-    }
-
-    async fn scan_or_adopt(
-        &self,
-        sender: AccountId,
-        wanted: &Wanted,
-        extent: Extent<'_>,
-        to: Height,
-    ) -> Result<Vec<Sent>> {
-        let adopts = |top| {
-            let adopted = self.adopt_machines_record(top, sender);
-            adopted.inspect_err(|error| self.warn_of_record(top, error)).unwrap_or(false)
-        };
-        match (self.scan(sender, wanted, extent, to).await, extent) {
-            (Err(error), Extent::Whole(Some(top))) if error.is_pruned() && adopts(top) => {
-                self.scan(sender, wanted, extent, to).await
-            }
-            (found, _) => found,
-        }
-    }
-
-    /// Those of `sender`'s orders that are known here, with no node. There may be others.
-    pub(crate) fn known_orders(
-        &self,
-        sender: AccountId,
-        wanted: &Wanted,
-        top: Option<&Path>,
-    ) -> Vec<Sent> {
-        let listed = |top| self.open_record(top, sender).ok()?.0.find(&wanted.sorted).ok();
-        let mut known = top.and_then(listed).unwrap_or_default();
-        known.extend(self.receipts_on_machine(sender).orders().filter(|sent| wanted.has(sent)));
-        known
-    }
-
-    /// The record of `sender` on this network, in the directory `top`.
-    fn open_record(&self, top: &Path, sender: AccountId) -> io::Result<(Cache, Recent)> {
-        let dir = place::of_network(top, self.network())?;
-        // In this order, an order that another process moves into the cache is in one of the two.
-        let recent = Recent::read(&dir)?;
-        let cache = Cache::open(&dir, self.network(), sender)?;
-        // A node that has not got as far as the record lags. The record is not wrong.
-        cache.range().inspect(|range| self.expect_height(range.through));
-        Ok((cache, recent))
-    }
-
-    /// The orders of `sender` that this machine has sent with no wallet.
-    fn receipts_on_machine(&self, sender: AccountId) -> Recent {
-        self.sent_dir(sender).and_then(|dir| Recent::read(&dir).ok()).unwrap_or_default()
     }
 
     fn warn_of_record(&self, dir: &Path, error: &io::Error) {
         let cost = "so nodes are asked for the account's orders";
         self.notify(Notice::Warning(format!("cannot use {}: {error}, {cost}", dir.display())));
-    }
-
-    /// Fails if a signature in `signed` for one of `references` is dated ahead. No search finds
-    /// that, and it could take effect after a new signature has, and its hold has lapsed.
-    pub async fn require_none_dormant(
-        &self,
-        signed: &Signed,
-        references: impl IntoIterator<Item = Reference>,
-    ) -> Result<()> {
-        // Another process may hold the record's lock for any time.
-        let (signed, references) = (signed.clone(), Vec::from_iter(references));
-        let attempts = off_thread(move || signed.attempts(references)).await?;
-        let latest = attempts.into_iter().max_by_key(|it| it.after);
-        let Some(Attempt { reference, after }) = latest.filter(|it| it.after > self.height())
-        else {
-            return Ok(());
-        };
-        match self.end_of_search(after.next()).await {
-            Err(Error::SinceAboveTip { .. }) => Err(Error::SignedBefore { reference, after }),
-            reached => reached.map(drop),
-        }
-    }
-
-    /// Records in `signed` that `references` are about to be signed.
-    pub async fn note_signing(
-        &self,
-        signed: Signed,
-        references: Vec<Reference>,
-        after: Height,
-    ) -> Result<()> {
-        let dir = signed.dir.clone();
-        if !off_thread(move || signed.add(references, after)).await? {
-            let cost = "so the wallet keeps no record of these payments";
-            self.notify(Notice::Warning(format!("{} is read-only, {cost}", dir.display())));
-        }
-        Ok(())
     }
 }

@@ -95,7 +95,7 @@ impl EarlierOrders {
             let count = file.strip_prefix(&format!("{frozen}-"));
             if let Some(count) = count.and_then(|it| it.strip_suffix(".run")?.parse().ok()) {
                 let (path, name) = place(dir, frozen, count);
-                return Run::open_at(path, name).map(|run| Some(Self(run)));
+                return Run::open(path, name).map(|run| Some(Self(run)));
             }
         }
         Ok(None)
@@ -106,7 +106,7 @@ impl EarlierOrders {
         orders.dedup_by_key(|it| it.transfer);
         files::create_directory(dir, 0o700)?;
         let (path, name) = place(dir, frozen, orders.len() as u64);
-        Run::write_at(path, name, orders.into_iter().map(Ok)).map(drop)
+        Run::write(path, name, &orders).map(drop)
     }
 }
 
@@ -119,21 +119,22 @@ impl Wallet {
     /// Its list for the frozen record with this hash. Its first payment or draft under protocol
     /// version 5 makes that list.
     pub fn earlier_orders(&self, frozen: Hash) -> Result<Option<EarlierOrders>> {
-        let dir = self.cache_dir().with_file_name(DIR);
+        let dir = self.directory().join(DIR);
         Ok(EarlierOrders::open(&dir, frozen).map_err(FileError::at(&dir))?)
     }
 }
 
 impl Light {
-    /// The wanted orders of `sender` from before protocol version 5. If no intact list lies beside the
-    /// `record` of earlier versions, it makes one from that record and from nodes.
+    /// The wanted orders of `sender` from before protocol version 5. If its `wallet`, or else this
+    /// machine, has no intact list, it makes one.
     pub(super) async fn earlier_orders(
         &self,
         sender: &Sender,
         wanted: &Wanted,
-        record: Option<&Path>,
+        wallet: Option<&Path>,
     ) -> Result<Vec<Sent>> {
-        let (frozen, dir) = (sender.account.sent(), record.map(|it| it.with_file_name(DIR)));
+        let home = wallet.map(Path::to_owned).or_else(|| self.state_dir("sent"));
+        let (frozen, dir) = (sender.account.sent(), home.map(|home| home.join(DIR)));
         if frozen.count == 0 {
             return Ok(Vec::new());
         }
@@ -145,7 +146,7 @@ impl Light {
                 Err(error) => self.warn_of_record(dir, &error),
             }
         }
-        let mut orders = self.scan_before_log(sender, &Wanted::ALL, Extent::Whole(record)).await?;
+        let mut orders = self.scan_before_log(sender, &Wanted::ALL, Extent::Whole(wallet)).await?;
         if let Some(dir) = dir {
             let (to, listed) = (dir.clone(), orders.iter().map(Listed::of).collect());
             if let Err(error) =

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::marker::PhantomData;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
@@ -15,18 +15,12 @@ use keyturn_files::files::Replacement;
 
 /// A page is a checksum, and then a list of items that is padded with zeros.
 const PAGE_BYTES: usize = 4096;
-const EXTENSION: &str = "run";
 
 /// What a kind of run holds.
 pub(super) trait Item: BorshSerialize + BorshDeserialize {
     const PER_PAGE: usize;
 
     fn reference(&self) -> Reference;
-}
-
-/// An item of a set that grows, and so lies in several runs of one directory.
-pub(super) trait Growing: Item {
-    fn file_name(name: RunName) -> String;
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -37,10 +31,6 @@ pub(super) struct RunName {
 }
 
 impl RunName {
-    pub fn is_run(path: &Path) -> bool {
-        path.extension().is_some_and(|extension| extension == EXTENSION)
-    }
-
     fn checksum(self, page: u64, content: &[u8]) -> Hash {
         Hash::raw(&encode(&(self, page, content)))
     }
@@ -53,42 +43,8 @@ pub(super) struct Run<T> {
     items: PhantomData<T>,
 }
 
-impl<T: Growing> Run<T> {
-    pub fn open(dir: &Path, name: RunName) -> io::Result<Self> {
-        Self::open_at(dir.join(T::file_name(name)), name)
-    }
-
-    /// Adds `new` to `runs`, which go from large to small, and returns those that it has replaced.
-    /// Each run stays over twice as large as the next, so there are few, and an item is rewritten
-    /// only a few times.
-    pub fn add(dir: &Path, runs: &mut Vec<Self>, mut new: Vec<T>) -> io::Result<Vec<Self>> {
-        let (mut count, mut merged) = (new.len() as u64, Vec::new());
-        while let Some(run) = runs.pop_if(|run| run.name.count <= 2 * count) {
-            count += run.name.count;
-            merged.push(run);
-        }
-        new.sort_by_key(T::reference);
-        runs.push(Self::write(dir, new, &merged)?);
-        Ok(merged)
-    }
-
-    /// Writes the sorted items `new`, and all those of `old`, as one run.
-    fn write(dir: &Path, new: Vec<T>, old: &[Self]) -> io::Result<Self> {
-        let count = old.iter().map(|run| run.name.count).sum::<u64>() + new.len() as u64;
-        let name = RunName { id: rand::random(), count };
-        let mut sources: Vec<Box<dyn Iterator<Item = io::Result<T>>>> =
-            vec![Box::new(new.into_iter().map(Ok))];
-        for run in old {
-            sources.push(Box::new(run.items()));
-        }
-        let key = |item: &io::Result<T>| item.as_ref().ok().map(|item| item.reference());
-        let merged = sources.into_iter().kmerge_by(|one, other| key(one) < key(other));
-        Self::write_at(dir.join(T::file_name(name)), name, merged)
-    }
-}
-
 impl<T: Item> Run<T> {
-    pub fn open_at(path: PathBuf, name: RunName) -> io::Result<Self> {
+    pub fn open(path: PathBuf, name: RunName) -> io::Result<Self> {
         Ok(Self { name, file: File::open(&path)?, path, items: PhantomData })
     }
 
@@ -100,21 +56,17 @@ impl<T: Item> Run<T> {
         self.name.count.div_ceil(T::PER_PAGE as u64)
     }
 
-    pub fn write_at(
-        path: PathBuf,
-        name: RunName,
-        sorted: impl Iterator<Item = io::Result<T>>,
-    ) -> io::Result<Self> {
+    pub fn write(path: PathBuf, name: RunName, sorted: &[T]) -> io::Result<Self> {
         let mut file = BufWriter::new(Replacement::new(&path)?);
-        for (page, items) in (0..).zip(&sorted.chunks(T::PER_PAGE)) {
-            let mut content = encode(&items.collect::<io::Result<Vec<_>>>()?);
+        for (page, items) in (0..).zip(sorted.chunks(T::PER_PAGE)) {
+            let mut content = encode(&items);
             assert!(content.len() <= PAGE_BYTES - size_of::<Hash>(), "a page's items fit in it");
             content.resize(PAGE_BYTES - size_of::<Hash>(), 0);
             file.write_all(&name.checksum(page, &content).0)?;
             file.write_all(&content)?;
         }
         file.into_inner()?.publish()?;
-        Self::open_at(path, name)
+        Self::open(path, name)
     }
 
     /// Adds each item under one of the sorted references to `found`.
