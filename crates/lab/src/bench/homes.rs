@@ -1,6 +1,7 @@
 //! Homes on this machine for nodes that start on a generated history.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -9,8 +10,17 @@ use keyturn::failure::Result;
 use keyturn::files;
 use keyturn::localnet::{Localnet, free_ports};
 use keyturn::network::{GENESIS_FILE, Network, Validator};
-use keyturn_chain::{Genesis, Height, Weight};
+use keyturn::test_accounts::TestAccounts;
+use keyturn_chain::{Amount, Checkpoint, Genesis, Height, ValidatorId, Weight};
+use keyturn_crypto::Keys;
 use keyturn_node::Config;
+use keyturn_store::SigningRecord;
+use rayon::prelude::*;
+
+use crate::history::{self, Plan, Shape, Sink};
+
+/// The folder in which [`continuing`] generates a data directory.
+pub const HISTORY: &str = "history";
 
 /// Writes `count` homes into `dir`. Each has its addresses, and what `configure` adds to them.
 pub fn lay_out(
@@ -42,6 +52,47 @@ pub fn lay_out(
     Ok(nodes)
 }
 
+/// The accounts of a genesis that funds `funded`.
+pub fn allocation(funded: &TestAccounts) -> Vec<(Keys, Amount)> {
+    let account = |index| (funded.signer(index).keys(), Amount(1_000_000_000));
+    (0..funded.count).into_par_iter().map(account).collect()
+}
+
+/// Generates the history of `plan`, beside anything that is in [`HISTORY`] already. Then it writes homes
+/// for the first `running` validators, which hold that, and for a follower with an empty disk. It also
+/// gives the last generated block.
+pub fn continuing(
+    dir: &Path,
+    plan: &Plan,
+    shape: Shape,
+    running: usize,
+    workers: Option<NonZeroUsize>,
+) -> Result<(Localnet, Checkpoint)> {
+    let history = dir.join(HISTORY);
+    let hash = history::generate(plan, Sink::store(&history, &plan.genesis)?, shape.seed, None)?;
+    let configure = |index: usize, network: &Network, config: Config| {
+        let others = network.validators[..running].iter().filter(|other| other.index != index);
+        Ok(Config {
+            validator: (index < running).then_some(ValidatorId(index as u32)),
+            peers: others.map(|other| other.p2p.parse()).collect::<Result<_, _>>()?,
+            workers: workers.unwrap_or(config.workers),
+            ..config
+        })
+    };
+    let nodes = lay_out(dir, &plan.genesis, running + 1, configure)?;
+    for (index, home) in (0..running).map(|index| (index, nodes.home(index))) {
+        match index + 1 < running {
+            true => share_data(&history, &home.data_dir())?,
+            false => fs::rename(&history, home.data_dir())?,
+        }
+        SigningRecord::init(&home.data_dir())?;
+        for secret in plan.signers.secrets(index) {
+            home.keys()?.add(secret.clone())?;
+        }
+    }
+    Ok((with_time_for(nodes, shape.head), Checkpoint { height: shape.head, hash }))
+}
+
 /// Lets each wait last as long as it takes to check the headers up to `head`. A run that is slower
 /// than a thousand blocks a second has failed.
 pub fn with_time_for(nodes: Localnet, head: Height) -> Localnet {
@@ -49,7 +100,7 @@ pub fn with_time_for(nodes: Localnet, head: Height) -> Localnet {
 }
 
 /// Gives `to` the data directory `from`. It shares every file that a node adds nothing to, as long
-/// as the committee stays.
+/// as the committee stays. It shares the log of references too, to which all nodes add the same bytes.
 pub fn share_data(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir_all(to)?;
     let mut paths =
@@ -59,6 +110,7 @@ pub fn share_data(from: &Path, to: &Path) -> io::Result<()> {
         let target = to.join(path.file_name().expect("an entry has a name"));
         let is_fixed = match path.extension().and_then(|extension| extension.to_str()) {
             Some("sealed") => Some(path) != paths.last(),
+            None => path.ends_with("references/entries"),
             kind => matches!(kind, Some("handovers" | "snapshots")),
         };
         if path.is_dir() {

@@ -6,7 +6,9 @@ mod background;
 mod capacity;
 mod homes;
 mod ledger;
+mod long_log;
 pub(crate) mod migration;
+mod page_cache;
 mod references;
 mod regions;
 mod rejoin;
@@ -32,6 +34,8 @@ pub enum Command {
     Ledger(ledger::Args),
     /// Times look-ups, inserts and a restart of the index of references, with no page cache.
     References(references::Args),
+    /// Compares the waits and restarts of nodes with an empty log of references and a long one.
+    LongLog(long_log::Args),
     /// Times a killed or wiped validator from its start to its first vote, under load.
     Rejoin(rejoin::Args),
     /// Has real nodes continue an old chain under load, and times restarts and joins on it.
@@ -56,6 +60,7 @@ impl Command {
             Self::Capacity(args) => args.run(),
             Self::Ledger(args) => args.run(),
             Self::References(args) => args.run(),
+            Self::LongLog(args) => args.run(),
             Self::Rejoin(args) => args.run(),
             Self::Aged(args) => args.run(),
             Self::Archive(args) => args.run(),

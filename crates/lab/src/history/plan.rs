@@ -37,6 +37,7 @@ pub struct Continuation {
     /// The time of the last block.
     pub head_time_ms: u64,
     pub block_ms: u32,
+    pub version: ProtocolVersion,
 }
 
 /// The network and its committees.
@@ -56,6 +57,8 @@ impl Plan {
         let mut signers = Signers::new(validators, seed);
         let founders = signers.founders(NETWORK_NAME);
         let block_ms = continuation.as_ref().map(|continuation| continuation.block_ms);
+        // Release 0.1 can audit a history that is not continued.
+        let version = continuation.as_ref().map_or(ProtocolVersion::FIRST, |it| it.version);
         let (running, head_time_ms, accounts) = match continuation {
             Some(Continuation { running, accounts, head_time_ms, .. }) => {
                 (running, Some(head_time_ms), accounts)
@@ -67,8 +70,6 @@ impl Plan {
         let block_ms = block_ms.unwrap_or(usual.block_ms);
         let age_ms = head.0 * u64::from(block_ms);
         let time_ms = head_time_ms.map_or(usual.time_ms, |time_ms| time_ms.saturating_sub(age_ms));
-        // Clients of a chain that is continued pay in bulks. Release 0.1 can audit any other.
-        let version = if running > 0 { ProtocolVersion::V3 } else { ProtocolVersion::FIRST };
         let genesis = Genesis { epoch_blocks, block_ms, time_ms, version, ..usual };
         genesis.check()?;
 

@@ -36,3 +36,10 @@ fn nodes_continue_an_old_chain_and_a_wiped_one_votes_and_checks_all_of_it() {
     assert!(figures["vote_s"].as_f64() <= figures["verified_s"].as_f64());
     assert_eq!(figures["settled"], figures["offered"], "{figures}");
 }
+
+#[test]
+fn nodes_continue_a_generated_log_of_references_and_prove_its_entries() {
+    let size = "--references 300000 --accounts 1000 --rate 100 --seconds 1 --turns 1";
+    let figures = lab(&format!("bench long-log {size}"));
+    assert!(figures["long"][0]["peak_resident_mb"].as_u64() > Some(0), "{figures}");
+}

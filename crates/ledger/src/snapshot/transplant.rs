@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use keyturn_chain::merkle::Frontier;
 use keyturn_chain::{Committee, Genesis, Height};
 
-use crate::State;
 use crate::clock::Clock;
+use crate::{Log, State};
 
 impl State {
     /// The accounts of this state of genesis, as if `height` had been reached at `time_ms` under
@@ -20,5 +21,12 @@ impl State {
         let (governance, clock) =
             (self.governance.transplanted(height, committee), Clock::starting_at(time_ms));
         Self::assemble(genesis, height, self.accounts, (self.references, None), governance, clock)
+    }
+
+    /// This transplanted state, as if the blocks before it had made the log whose tree is `frontier`.
+    pub fn with_log(self, genesis: &Genesis, frontier: Frontier) -> Self {
+        let (height, log) = (self.height(), Some(Log { since: Height(1), frontier }));
+        let Self { accounts, references, governance, clock, .. } = self;
+        Self::assemble(genesis, height, accounts, (references, log), governance, clock)
     }
 }

@@ -14,18 +14,15 @@ use keyturn::commands::block_on;
 use keyturn::failure::{Result, USAGE, failure};
 use keyturn::load::{Load, Row, Summary, nearest_rank};
 use keyturn::localnet::{Localnet, Owned};
-use keyturn::network::Network;
 use keyturn::output::{Report, progress};
 use keyturn::test_accounts::TestAccounts;
-use keyturn_chain::{Amount, Checkpoint, Height, ValidatorId};
-use keyturn_node::Config;
-use keyturn_store::SigningRecord;
-use rayon::prelude::*;
+use keyturn_chain::{Checkpoint, Height};
+use keyturn_crypto::ProtocolVersion;
 use serde::Serialize;
 use tokio::time::sleep;
 
 use super::{background, homes, scratch, table};
-use crate::history::{self, Continuation, Plan, Shape, Sink, Size};
+use crate::history::{Continuation, Plan, Shape, Size};
 use crate::probe::{Started, peak_rss_mb};
 
 /// The one that restarts, and is wiped. Those before it serve the load and the clients.
@@ -132,37 +129,17 @@ impl Args {
     fn lay_out(&self, dir: &Path, shape: Shape) -> Result<(Localnet, Checkpoint)> {
         progress(format_args!("generating {} blocks", shape.head));
         let funded = TestAccounts::generate(self.accounts);
-        let account = |index| (funded.signer(index).keys(), Amount(1_000_000_000));
-        let accounts = (0..self.accounts).into_par_iter().map(account).collect();
-        let head_time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        let running = self.running;
-        let plan = Plan::new(
-            shape,
-            Some(Continuation { running, accounts, head_time_ms, block_ms: self.block_ms }),
-        )?;
-        let history = dir.join("history");
-        let hash =
-            history::generate(&plan, Sink::store(&history, &plan.genesis)?, shape.seed, None)?;
-        funded.write(dir)?;
-
-        let configure = |index: usize, network: &Network, config: Config| {
-            let others = network.validators[..running].iter().filter(|other| other.index != index);
-            Ok(Config {
-                validator: (index < running).then_some(ValidatorId(index as u32)),
-                peers: others.map(|other| other.p2p.parse()).collect::<Result<_, _>>()?,
-                workers: self.workers.unwrap_or(config.workers),
-                ..config
-            })
+        let continuation = Continuation {
+            running: self.running,
+            accounts: homes::allocation(&funded),
+            head_time_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
+            block_ms: self.block_ms,
+            // Its clients pay in bulks.
+            version: ProtocolVersion::V3,
         };
-        let nodes = homes::lay_out(dir, &plan.genesis, running + 1, configure)?;
-        for (index, home) in (0..running).map(|index| (index, nodes.home(index))) {
-            homes::share_data(&history, &home.data_dir())?;
-            SigningRecord::init(&home.data_dir())?;
-            for secret in plan.signers.secrets(index) {
-                home.keys()?.add(secret.clone())?;
-            }
-        }
-        Ok((homes::with_time_for(nodes, shape.head), Checkpoint { height: shape.head, hash }))
+        let plan = Plan::new(shape, Some(continuation))?;
+        funded.write(dir)?;
+        homes::continuing(dir, &plan, shape, self.running, self.workers)
     }
 
     async fn measure(&self, nodes: &Localnet) -> Result<(Times, Spans)> {

@@ -30,13 +30,7 @@ pub struct DiskNeed {
 impl DiskNeed {
     /// Refuses a run that would fill the disk of `dir` before its end, and advises `remedy`.
     pub fn require_room(&self, dir: &Path, remedy: &str) -> Result<()> {
-        let disk = rustix::fs::statvfs(dir)?;
-        let (needed, free) = (self.least_gb(), disk.f_bavail as f64 * disk.f_frsize as f64 / 1e9);
-        if needed <= free {
-            return Ok(());
-        }
-        let sizes = format!("at least {needed:.0} GB, and {} has {free:.0}", dir.display());
-        Err(failure("disk_full", format_args!("this run needs {sizes}: {remedy}")))
+        require_free(dir, self.least_gb(), remedy)
     }
 
     /// Bodies and snapshots at their peak.
@@ -49,6 +43,17 @@ impl DiskNeed {
         let account = snapshots * ACCOUNT_BYTES + (snapshots + 1.0) * lattice * LATTICE_KEY_BYTES;
         self.validators as f64 * (bodies + self.accounts as f64 * account) / 1e9
     }
+}
+
+/// Refuses a run that needs more than the disk of `dir` has free, and advises `remedy`.
+pub fn require_free(dir: &Path, needed_gb: f64, remedy: &str) -> Result<()> {
+    let disk = rustix::fs::statvfs(dir)?;
+    let free = disk.f_bavail as f64 * disk.f_frsize as f64 / 1e9;
+    if needed_gb <= free {
+        return Ok(());
+    }
+    let sizes = format!("at least {needed_gb:.0} GB, and {} has {free:.0}", dir.display());
+    Err(failure("disk_full", format_args!("this run needs {sizes}: {remedy}")))
 }
 
 #[cfg(test)]

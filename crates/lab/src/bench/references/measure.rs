@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use keyturn_chain::{LogKey, Reference};
 use keyturn_store::TableSizes;
-use rustix::fs::{Advice, fadvise};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
+
+use crate::bench::page_cache::{evict, process_figure};
 
 const SENDERS: u64 = 1_000_000;
 /// One look-up in so many is of a reference that was used.
@@ -141,7 +142,7 @@ pub fn run<S: Store>(dir: &Path, plan: &Plan) -> Result<Figures> {
         restart_ms: ms(restart.wall),
         restart_cpu_ms: ms(restart.cpu),
         restart_read_mb: rounded(restart.bytes_read as f64 / 1e6),
-        peak_resident_mb: own_figure("status", "VmHWM")? * 1024 / 1_000_000,
+        peak_resident_mb: process_figure("self", "status", "VmHWM")? * 1024 / 1_000_000,
     })
 }
 
@@ -163,18 +164,6 @@ fn look_up<S: Store>(store: &S, keys: Keys, new: Range<u64>) -> Result<()> {
     Ok(())
 }
 
-/// Drops the files under `path` from the page cache, and returns the room that they take.
-fn evict(path: &Path) -> Result<u64> {
-    use std::os::unix::fs::MetadataExt;
-    // A merge may have removed it.
-    let Ok(file) = std::fs::File::open(path) else { return Ok(0) };
-    if file.metadata()?.is_dir() {
-        return fs_err::read_dir(path)?.map(|entry| evict(&entry?.path())).sum();
-    }
-    fadvise(&file, 0, None, Advice::DontNeed)?;
-    Ok(file.metadata()?.blocks() * 512)
-}
-
 /// What this process has used.
 struct Usage {
     wall: Duration,
@@ -189,9 +178,9 @@ impl Usage {
         Ok(Self {
             wall: cpu(ClockId::Monotonic),
             cpu: cpu(ClockId::ProcessCPUTime),
-            reads: own_figure("io", "syscr")?,
-            bytes_read: own_figure("io", "read_bytes")?,
-            bytes_written: own_figure("io", "write_bytes")?,
+            reads: process_figure("self", "io", "syscr")?,
+            bytes_read: process_figure("self", "io", "read_bytes")?,
+            bytes_written: process_figure("self", "io", "write_bytes")?,
         })
     }
 
@@ -205,13 +194,6 @@ impl Usage {
             bytes_written: now.bytes_written - self.bytes_written,
         })
     }
-}
-
-fn own_figure(file: &str, name: &str) -> Result<u64> {
-    let text = fs_err::read_to_string(Path::new("/proc/self").join(file))?;
-    let line = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
-    let figure = line.and_then(|line| line.split_whitespace().next()?.parse().ok());
-    figure.with_context(|| format!("/proc/self/{file} has no {name}"))
 }
 
 fn cpu(clock: ClockId) -> Duration {
