@@ -63,6 +63,17 @@ The log keeps the tree's nodes from pages of 64 entries up, in the same file, fo
 A state may be ahead of its log. We first planned to fetch the log before a snapshot is installed. But a lost log, a restore without one and a damaged segment would each have needed a path of its own.
 Now one fetcher serves all four, and the node follows the chain meanwhile, since replaying a committed block needs no look-up.
 
+## On whole nodes
+
+`keyturn-lab bench long-log` gives four validators a generated chain whose last state commits to a generated log, since paying 300 million times would take hours. Their `entries` are one hard-linked file, to which
+all write the same bytes, and each has an index of its own. After each turn a restarted node proves 300 of the old references to a verifying client.
+
+A control group would need privileges. So the benchmark drops the nodes' files from the page cache twice a second, which is harsher than a limit of 2 GB, and the network with the empty log keeps its cache.
+Resident memory peaked at 862 MB. A node moved at most 559 MB in the time of two sweeps, about the size of the filters that a start reads. So it never had more than 1.5 GB. The host of the virtual machine may have cached more.
+
+Against the empty log, the p99 rose by 0.4%, 0.2% and **7.1%** in three pairs of turns ([the figures](../docs/performance.md#the-index-of-references)). So the target of 3% held in two of three. In the third pair
+the empty log was 9% slower than before too. The host kept our processors waiting for 63 s over the whole run, but we did not establish that as the cause. Every restart took under 2 s.
+
 ## What failed, and wrong guesses
 
 - We expected to keep fjall. With two million keys it cost 2.5 µs a payment, and only the full size showed the rest.
@@ -75,7 +86,7 @@ Now one fetcher serves all four, and the node follows the chain meanwhile, since
 
 ## Left open
 
-- The figures are of the store alone. No whole node has run on such a log, so **the p99 of payments is not measured.**
+- No whole node has been measured while a large merge runs, under repeats of old references, or beyond the filters' 500 million.
 - A repeat costs two reads, and counts as waste only by its processor time. Look-ups wait until a batch's signatures are checked, but a faulty lane can still send expired or signed repeats up to its allowance.
 - The memory for filters is no setting yet, and nothing reads the log back to find damage early. The timed simulator charges nothing for a look-up.
 - A merge that a restart interrupts begins again.
