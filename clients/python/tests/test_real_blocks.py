@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from bodies import Accept, Notice, OfBulkWithDetails, bodies, post
+from bodies import bodies, post, signed_transfers
 from keyturn import (
     Invalid,
     Joint,
@@ -21,7 +21,8 @@ from keyturn import (
     Wallet,
     encode,
 )
-from keyturn.encoding import U32
+from keyturn.bodies import OfBulkWithDetails
+from keyturn.controls import Accept, Notice
 from keyturn.owners import digest_statement, join_parts
 from keyturn.sent import ZERO, Sent, link
 from keyturn.transfers import LONG_WINDOWS
@@ -73,7 +74,7 @@ def test_rival_orders_take_effect_only_as_the_specification_says(network, client
         sent, kinds = Sent(0, ZERO, 0), Counter()
         for height, body in bodies(network, first, account.height):
             before = sent
-            for transfer, listed in body.signed():
+            for transfer, listed in signed_transfers(body):
                 if (order := transfer.order).sender != account.id:
                     continue
                 transfer.check(account.keys, genesis.hash, 4)
@@ -114,14 +115,14 @@ def test_notices_and_bulks_with_details_are_signed_as_version_5_says(tmp_path):
         client.pay(bank, *payments[1])
         last = client.pay_many(bank, payments)[0].height
         blocks, committee = dict(bodies(network, 1, last)), client.verifier.schedule.newest
-    ((bulk, listed),), (witness,) = blocks[last].signed(), blocks[last].witnesses
+    ((bulk, listed),) = signed_transfers(blocks[last])
+    (witness,) = blocks[last].signatures.witnesses
     bulk.check(bank.keys, genesis.hash, 5)
     assert (type(witness), len(listed)) == (OfBulkWithDetails, 2)
     accepted = set()
     for height, control in ((h, it) for h, body in blocks.items() for it in body.controls):
         if isinstance(notice := control.request, Notice):
-            signed = encode(control.validator, U32) + encode(control.suite) + encode(notice)
-            committee.members[0].keys.check(control.signatures, genesis.hash, "notice", signed)
+            control.check_notice(committee.members[0].keys, genesis.hash)
             assert (control.sequence, 0 < height - notice.after <= 20) == (0, True)
             accepted |= {notice.word.candidate} if isinstance(notice.word, Accept) else set()
     assert accepted == {committee.hash}

@@ -1,0 +1,84 @@
+"""Block bodies from protocol version 3 on. No payment or receipt needs one."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from .accounts import Posting
+from .blocks import Contents
+from .controls import Control
+from .details import Details
+from .encoding import U32, U64, Hash, encode
+from .hashing import GrowingTree, Tree
+from .references import Reference
+from .transfers import Outcome, Pay, Transfer
+
+
+@dataclass(frozen=True)
+class Single:
+    signatures: bytes
+
+
+@dataclass(frozen=True)
+class OfRekey:
+    signatures: bytes
+    proof: bytes
+
+
+@dataclass(frozen=True)
+class Dropped:
+    place: U32
+    reference: Reference
+    pay: Pay
+
+
+@dataclass(frozen=True)
+class DroppedWithDetails(Dropped):
+    details: Details
+
+
+@dataclass(frozen=True)
+class OfBulk:
+    signatures: bytes
+    members: U32
+    dropped: tuple[Dropped, ...]
+
+
+@dataclass(frozen=True)
+class OfBulkWithDetails(OfBulk):
+    dropped: tuple[DroppedWithDetails, ...]
+
+
+@dataclass(frozen=True)
+class Listed:
+    transfer: Transfer
+    outcome: Outcome
+
+
+Witness = Single | OfRekey | OfBulk | OfBulkWithDetails
+
+
+@dataclass(frozen=True)
+class Kept:
+    witnesses: tuple[Witness, ...]
+
+
+@dataclass(frozen=True)
+class Body:
+    clock_ms: U64
+    batches: Hash
+    mark: U32
+    signatures: Kept | Tree
+    """A node may prune the witnesses, and keep only their tree."""
+    controls: tuple[Control, ...]
+    transfers: tuple[Listed, ...]
+    postings: tuple[Posting, ...]
+
+    def contents(self) -> Contents:
+        kept = self.signatures
+        witnesses = tree_of(kept.witnesses, Witness) if isinstance(kept, Kept) else kept
+        lists = map(tree_of, (self.controls, self.transfers, self.postings))
+        return Contents(self.clock_ms, self.batches, *lists, witnesses=witnesses)
+
+
+def tree_of(items: Sequence[object], kind: object = None) -> Tree:
+    return Tree(len(items), GrowingTree([encode(item, kind) for item in items]).root())
