@@ -27,7 +27,7 @@ BACKGROUND_RUN_S = 10
 
 async def _run(args: argparse.Namespace) -> list[Stuck]:
     async with network.running(
-        args.out / "net", args.validators, args.machines, args.prune, args.protocol_version
+        args.out / "net", args.validators, args.machines, args.prune, args.from_version
     ) as net:
         with forger.running(net) as rival:
             await storms.false_start(net, Random(args.seed))
@@ -36,7 +36,7 @@ async def _run(args: argparse.Namespace) -> list[Stuck]:
                 async with _background(tap, net.directory, args.background_rate):
                     with (args.out / TIMELINE).open("w", encoding="utf-8") as timeline:
                         faults = Faults(net, tap, timeline, Random(args.seed))
-                        await scenario.play(faults, rival, args.rounds, args.protocol_version)
+                        await scenario.play(faults, rival, args.rounds)
 
             return await record(net.directory, [], args.out, args.seed, args.rate, inject)
 
@@ -113,7 +113,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--prune", action="store_true", help="half of the nodes prune")
     run.add_argument("--rounds", type=int, default=1, help="how often each episode is played")
     run.add_argument(
-        "--protocol-version", type=int, choices=(4, 5), default=4, help="the one that it reaches"
+        "--from-version", type=int, choices=(1, 4, 5), default=5, help="1 rises to 4, and 4 to 5"
     )
     watch = commands.add_parser("record", help="record a running network")
     watch.add_argument("--network", type=Path, required=True, help="holds network.json")

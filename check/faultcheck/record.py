@@ -27,6 +27,8 @@ COMMIT_LIMIT_S = 30.0
 REJOIN_LIMIT_S = 60.0
 # A node is documented to notice within 2 s and two block times that it is cut off.
 NOTICE_S = 4.0
+# Between the clocks of separate machines.
+CLOCK_SKEW_S = 0.3
 
 # Only a timed run is held to these, since they need a release build and spare cores.
 RESUME_LIMIT_S = 10.0

@@ -2,7 +2,11 @@
 
 import shutil
 import sys
+from collections.abc import Callable
+from contextlib import redirect_stderr, redirect_stdout
+from io import StringIO
 from pathlib import Path
+from string import digits
 
 import pytest
 
@@ -13,15 +17,31 @@ from faultcheck.record import Record
 
 
 @pytest.fixture(scope="session")
-def real_run(tmp_path_factory: pytest.TempPathFactory) -> tuple[int, Path]:
-    """The exit status and the directory. A failed run keeps its nodes' logs and disks."""
-    out = tmp_path_factory.mktemp("faultcheck") / "run"
-    status = main(["run", "--out", str(out), "--seed", "1", "--rate", "8"])
-    if status == 0:
+def run(tmp_path_factory: pytest.TempPathFactory) -> Callable[..., Path]:
+    """Makes a run that must pass. One that fails says why, and keeps its nodes' logs and disks."""
+
+    def make(*options: str) -> Path:
+        out, printed = tmp_path_factory.mktemp("faultcheck") / "run", StringIO()
+        with redirect_stdout(printed), redirect_stderr(printed):
+            status = main(["run", "--out", str(out), "--seed", "1", "--rate", "8", *options])
+        print(printed.getvalue())
+        if status:
+            lines = printed.getvalue().splitlines()
+            # The progress starts with the time.
+            faults = (it for it in lines if not it.startswith(("held", "not run", *digits)))
+            worst_first = sorted(faults, key=lambda line: line.startswith("NO CASE"))
+            pytest.fail("\n".join([*worst_first, f"The run is in {out}"]), pytrace=False)
         shutil.rmtree(out / "net")
-    return status, out
+        return out
+
+    return make
 
 
 @pytest.fixture(scope="session")
-def record(real_run: tuple[int, Path]) -> Record:
-    return Record.load(real_run[1])
+def real_run(run: Callable[..., Path]) -> Path:
+    return run("--from-version", "1")
+
+
+@pytest.fixture(scope="session")
+def record(real_run: Path) -> Record:
+    return Record.load(real_run)

@@ -41,6 +41,9 @@ class Elsewhere:
     def store(self) -> str:
         return self._layout.store()
 
+    def spare(self, number: int) -> str:
+        return self._layout.forger()[number]
+
     def launcher(self, node: int) -> list[str]:
         return []
 
@@ -154,7 +157,7 @@ async def running(source: Path, directory: Path, start: float) -> AsyncIterator[
     async with store.running(listening(layout.store())) as objects:
         net = Network(directory, homes, Elsewhere(layout, homes[-1]), objects, layout.prune)
         try:
-            with forger.running(net, layout.forger(), listening) as rival:
+            with forger.running(net, listening) as rival:
                 await until(
                     lambda: all(net.status(node).get("voting") for node in net.nodes),
                     REJOIN_LIMIT_S,

@@ -63,7 +63,20 @@ async def to_version_5(f: Faults) -> None:
         await _raise_the_version(f, 5)
         await await_rejoin(f.tap)
         # So that only a client's own care keeps it from repeating a payment of version 4.
-        await f.blocks(f.tap.genesis.window_blocks + 1)
+        await outlast_a_window(f)
+
+
+async def outlast_a_window(f: Faults) -> None:
+    await f.blocks(f.tap.genesis.window_blocks + 1)
+
+
+async def switch_short_handed(f: Faults) -> None:
+    """A bare quorum reports ready and accepts, while the rest are dead."""
+    dead = f.pick(f.spare)
+    alive = f.others(dead)
+    async with f.down("kill", dead):
+        change = ("--max-accounts", 2_000_000, "--min-ready", "0.67")
+        await activation(f, alive[0], await propose(f, alive, *change))
 
 
 async def late_repeats(f: Faults) -> None:

@@ -3,7 +3,6 @@
 import asyncio
 import os
 import shutil
-import socket
 import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -76,13 +75,10 @@ async def report_on(f: Faults, node: int, began: float) -> None:
 
 
 @contextmanager
-def running(
-    net: Network, addresses: list[str] | None = None, listening: Callable[[str], str] = str
-) -> Iterator[Forger]:
+def running(net: Network, listening: Callable[[str], str] = str) -> Iterator[Forger]:
     """Begins before the true network and never stalls, so that its history is the longer one."""
     quorum = net.nodes[: 2 * len(net.nodes) // 3 + 1]
-    host = net.hosts.store().rpartition(":")[0]
-    addresses = (addresses or _free_addresses(host, 2 * len(quorum)))[: 2 * len(quorum)]
+    addresses = [net.hosts.spare(number) for number in range(2 * len(quorum))]
     peers, apis = addresses[::2], addresses[1::2]
     with ExitStack() as stack:
         for node in quorum:
@@ -94,9 +90,3 @@ def running(
             process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
             stack.callback(process.kill)
         yield Forger(peers, f"http://{apis[0]}")
-
-
-def _free_addresses(host: str, count: int) -> list[str]:
-    with ExitStack() as stack:
-        sockets = [stack.enter_context(socket.create_server((host, 0))) for _ in range(count)]
-        return [f"{host}:{each.getsockname()[1]}" for each in sockets]

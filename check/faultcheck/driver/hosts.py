@@ -24,6 +24,9 @@ class Hosts(Protocol):
     def store(self) -> str:
         """An address of the driver's own machine that every host reaches."""
 
+    def spare(self, number: int) -> str:
+        """More such addresses, with ports that no outgoing call can take."""
+
     def launcher(self, node: int) -> list[str]:
         """What goes before a command to run it on that host."""
 

@@ -14,7 +14,9 @@ from .relays import HOST, Relays
 
 MAX_VALIDATORS = 12
 # Above the ports that `keyturn localnet` chooses, and those that Linux gives to outgoing calls.
-PORT_BLOCKS = range(61000, 62000, 200)
+PORT_BLOCKS = range(61000, 63000, 200)
+# Each block has a second one this far above it, for the forger.
+SPARE_PORTS = PORT_BLOCKS.stop - PORT_BLOCKS.start
 PORT_WAIT_S = 600
 
 
@@ -36,6 +38,9 @@ class Loopback:
 
     def store(self) -> str:
         return f"{HOST}:{self._base_port + PORT_BLOCKS.step - 2}"
+
+    def spare(self, number: int) -> str:
+        return f"{HOST}:{self._base_port + SPARE_PORTS + number}"
 
     def launcher(self, node: int) -> list[str]:
         return []

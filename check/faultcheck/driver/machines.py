@@ -64,6 +64,9 @@ class Machines:
     def store(self) -> str:
         return f"{self._emulator.addresses[-1]}:{STORE_PORT}"
 
+    def spare(self, number: int) -> str:
+        return f"{self._emulator.addresses[-1]}:{STORE_PORT + 1 + number}"
+
     def launcher(self, node: int) -> list[str]:
         return self._emulator.launcher(node)
 

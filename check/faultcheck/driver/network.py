@@ -33,13 +33,13 @@ async def init(
     prune: bool,
     p2p: Callable[[int], str],
     api: Callable[[int], str],
-    goal: int = 4,
+    version: int = 1,
 ) -> None:
-    """Writes a network that is to reach the protocol version `goal`, and lists those addresses for it."""
+    """Writes a network that starts at that protocol version, and lists those addresses for it."""
     shape = ["--validators", count, "--accounts", 1000, "--base-port", 7600]
-    shape += ["--protocol-version", 4 if goal >= 5 else 1]
+    shape += ["--protocol-version", version]
     pace = ["--block-ms", BLOCK_MS, "--epoch-blocks", EPOCH_BLOCKS]
-    window = ["--window-blocks", PRUNING_WINDOW_BLOCKS] if prune or goal >= 5 else []
+    window = ["--window-blocks", PRUNING_WINDOW_BLOCKS] if prune or version >= 4 else []
     await keyturn("localnet", "init", "--dir", directory, *shape, *pace, *window)
     (directory / "logs").mkdir(exist_ok=True)
     listing = json.loads((directory / "network.json").read_text())
@@ -95,9 +95,9 @@ class Network:
     def home_options(self, nodes: list[int]) -> list[object]:
         return [word for node in nodes for word in ("--home", self.home(node))]
 
-    async def found(self, goal: int) -> None:
+    async def found(self, version: int) -> None:
         await init(
-            self.directory, len(self.nodes), self._prune, self.hosts.p2p, self.hosts.api, goal
+            self.directory, len(self.nodes), self._prune, self.hosts.p2p, self.hosts.api, version
         )
         for node in self.nodes:
             first = self.home(node).rename(self.directory / "first")
@@ -242,7 +242,7 @@ class Network:
 
 @asynccontextmanager
 async def running(
-    directory: Path, count: int, machines: bool, prune: bool, goal: int
+    directory: Path, count: int, machines: bool, prune: bool, version: int
 ) -> AsyncIterator[Network]:
     homes = [*(directory / f"node{node}" for node in range(count)), directory / "twin"]
     async with AsyncExitStack() as stack:
@@ -254,5 +254,5 @@ async def running(
         objects = await stack.enter_async_context(store.running(hosts.store()))
         net = Network(directory, homes, hosts, objects, prune)
         stack.callback(net.close)
-        await net.found(goal)
+        await net.found(version)
         yield net

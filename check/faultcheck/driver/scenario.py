@@ -1,7 +1,7 @@
 """The whole run: episodes in three eras, and faults at each change."""
 
 from ..program import say, until
-from ..record import REJOIN_LIMIT_S
+from ..record import REJOIN_LIMIT_S, now
 from ..recorder.closing import await_rejoin
 from . import archive, changes, episodes
 from .episodes import Episode
@@ -26,18 +26,24 @@ CHANGES: list[list[Episode]] = [
 ]
 
 
-# A run of version 5 starts at version 4.
+# What a run of version 5 plays first, by the version that it starts at.
+UNDER_VERSION_5: list[Episode] = [changes.switch_short_handed, changes.late_repeats]
+OPENINGS: dict[int, list[Episode]] = {
+    4: [treasury, changes.to_version_5, *UNDER_VERSION_5],
+    5: [changes.outlast_a_window, *UNDER_VERSION_5],
+}
 BEFORE_VERSION_5 = (changes.to_version_3, changes.to_version_4)
 
 
-async def play(f: Faults, forger: Forger, rounds: int, version: int) -> None:
+async def play(f: Faults, forger: Forger, rounds: int) -> None:
     """Plays each episode `rounds` times. With three rounds, each comes once in every era."""
-    if version >= 5:
+    if openings := OPENINGS.get(f.tap.genesis.version):
         await f.back_up(f.net.nodes)
         await await_rejoin(f.tap)
-        for opening in (treasury, changes.to_version_5, changes.late_repeats):
+        for opening in openings:
             await _play(f, opening)
         if rounds == 0:
+            f.tap.report(0, "no_migrations", {}, now(), {})
             return
     playable = [*episodes.FAULTS, *episodes.TASKS, follow_payments, signer_failover]
     playable += episodes.NEED_DISKS if f.net.hosts.disks else []
@@ -49,7 +55,7 @@ async def play(f: Faults, forger: Forger, rounds: int, version: int) -> None:
             for episode in [*shuffled[(era + turn) % 3 :: 3], storm]:
                 await _play(f, episode)
         for ending in endings:
-            if version < 5 or ending not in BEFORE_VERSION_5:
+            if not openings or ending not in BEFORE_VERSION_5:
                 await _play(f, ending)
     if f.net.hosts.disks:
         await _play(f, power_cut_with_signers)

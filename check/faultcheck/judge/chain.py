@@ -4,9 +4,10 @@ from typing import Any
 
 from keyturn.blocks import Evidence, Handover, Header
 from keyturn.encoding import from_hex
-from keyturn.errors import require
+from keyturn.errors import Invalid, require
 
 from ..record import Exchange
+from .candidacies import Candidacy, replay
 from .facts import Facts, parse
 from .tally import Tally
 
@@ -44,12 +45,8 @@ def one_chain(facts: Facts, tally: Tally) -> None:
 
 def needs_quorum(facts: Facts, tally: Tally) -> None:
     """Nothing new commits without a quorum"""
-    first_sent: dict[tuple[bytes, bytes], float] = {}
-    for send in sorted(facts.sends, key=lambda send: send.exchange.sent):
-        order = send.order
-        first_sent.setdefault((order.sender, order.reference), send.exchange.sent)
     for start, end in facts.timeline.without_quorum():
-        for held, sent in first_sent.items():
+        for held, sent in facts.first_sent.items():
             if start < sent < end and (entry := facts.by_reference.get(held)):
                 with tally.case(f"{entry.transfer.hex()}, first sent at {sent:.3f}"):
                     early = entry.height <= facts.known.at(end)
@@ -127,31 +124,34 @@ def one_schedule(facts: Facts, tally: Tally) -> None:
 def activates_as_locked(facts: Facts, tally: Tally) -> None:
     """A suite or version starts at exactly the height that was locked in, with a ready quorum"""
     eras = [(height, str(suite)) for height, suite in facts.schedule.eras()]
+    candidacies = {it.first_height: it for it in replay(facts)}
     for exchange, pending in _pending(facts):
         height = pending["activation_height"]
         if pending["state"] == "locked" and height in facts.headers:
             with tally.case(exchange):
-                locked = (pending["suite"], pending["version"])
-                old, new = (facts.schedule.committee(h) for h in (height - 1, height))
-                was, became = ((str(each.suite), each.version) for each in (old, new))
-                if old.version >= 5 and was == became != locked:
-                    # Its next committee did not accept in time, so the present one went on.
-                    cut_off, end = (
-                        facts.known.reached(height - n) for n in (facts.genesis.epoch_blocks, 0)
-                    )
-                    is_calm = any(a <= cut_off and end <= b for a, b in facts.timeline.calm())
-                    require(not is_calm, "its handover failed with no fault")
-                    continue
-                is_right = locked == became and (was != became or not _is_migration(pending))
-                require(is_right, f"it locked {locked}, but {was} became {became}")
-                keyed = sum(member.weight for member in new.keyed.values())
-                ready = new.is_quorum(pending["ready_weight"]) and pending["ready_weight"] <= keyed
-                require(ready, "it locked with no ready quorum")
-    ends_with_version_5 = facts.first_of_version(5) is not None and len(eras) == 1
-    if tally.cases and not ends_with_version_5:
+                _check_lock(facts, pending, candidacies.get(height))
+    # Only the driver knows that it has ended a run before the migrations.
+    if tally.cases and not any(facts.asked("no_migrations")):
         with tally.case("the run"):
             require(len(eras) >= 3, f"it did not go through both migrations: {eras}")
     tally.note = "eras from " + ", ".join(str(height) for height, _ in eras)
+
+
+def _check_lock(facts: Facts, pending: dict[str, Any], candidacy: Candidacy | None) -> None:
+    height, locked = pending["activation_height"], (pending["suite"], pending["version"])
+    old, new = (facts.schedule.committee(h) for h in (height - 1, height))
+    was, became = ((str(each.suite), each.version) for each in (old, new))
+    if old.version >= 5:
+        if candidacy is None or candidacy.locked != from_hex(pending["proposal"]):
+            raise Invalid("it locked with no ready quorum on the chain")
+        if not candidacy.succeeds(facts):
+            require(was == became, f"it was not accepted, but {was} became {became}")
+            return
+    is_right = locked == became and (was != became or not _is_migration(pending))
+    require(is_right, f"it locked {locked}, but {was} became {became}")
+    weight = facts.weight(candidacy.ready) if candidacy else pending["ready_weight"]
+    keyed = sum(member.weight for member in new.keyed.values())
+    require(new.is_quorum(weight) and weight <= keyed, "it locked with no ready quorum")
 
 
 def _is_migration(pending: dict[str, Any]) -> bool:

@@ -1,14 +1,17 @@
 """What a record proves. Whatever fails its proof is left out here, and a rule reports it."""
 
+from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from typing import Any, TypeVar, cast
 
 from keyturn.accounts import Entry, Role, Statement, StatementPage
-from keyturn.blocks import Evidence, Handover, Header
+from keyturn.blocks import Certificate, Contents, Evidence, Handover, Header
+from keyturn.bodies import tree_of
+from keyturn.controls import Control, Notice
 from keyturn.encoding import decode, from_hex
 from keyturn.errors import Invalid, require
 from keyturn.schedule import Schedule
@@ -102,6 +105,14 @@ class Facts:
         return evidence
 
     @cached_property
+    def certificates(self) -> list[Certificate]:
+        certificates = []
+        for exchange in self.answered("evidence"):
+            with suppress(Invalid, *MISSHAPEN):
+                certificates.append(self.evidence(exchange).certificate)
+        return certificates
+
+    @cached_property
     def headers(self) -> dict[int, Header]:
         """The final chain."""
         headers = {}
@@ -119,6 +130,36 @@ class Facts:
     def first_of_version(self, version: int) -> int | None:
         heights = (h for h in self.headers if self.schedule.committee(h).version >= version)
         return min(heights, default=None)
+
+    @cached_property
+    def bodies(self) -> dict[int, tuple[Contents, list[Control]]]:
+        """The contents and control messages of the final chain, from version 5 on."""
+        bodies = {}
+        for exchange in self.answered("bodies"):
+            for height, body in enumerate(exchange.answer, exchange.args["from"]):
+                with suppress(Invalid, *MISSHAPEN):
+                    contents = parse(Contents, body["contents"])
+                    controls = [parse(Control, text) for text in body["controls"]]
+                    contents.check(self.headers[height])
+                    if tree_of(controls) == contents.controls:
+                        bodies[height] = contents, controls
+        return bodies
+
+    @cached_property
+    def controls(self) -> list[tuple[int, Control]]:
+        """Each with its height, in the chain's order."""
+        return [(height, it) for height in sorted(self.bodies) for it in self.bodies[height][1]]
+
+    def notices(self, kind: type[T]) -> Iterator[tuple[int, Control, T]]:
+        for height, control in self.controls:
+            if isinstance(control.request, Notice) and isinstance(control.request.word, kind):
+                yield height, control, control.request.word
+
+    def weight(self, nodes: Collection[int]) -> int:
+        return sum(it.weight for it in self.genesis.committee.members if it.id in nodes)
+
+    def is_quorum(self, nodes: Collection[int]) -> bool:
+        return self.genesis.committee.is_quorum(self.weight(nodes))
 
     def statement(self, exchange: Exchange) -> Statement:
         page = parse(StatementPage, exchange.answer["page"])
@@ -171,6 +212,12 @@ class Facts:
         return sends
 
     @cached_property
+    def first_sent(self) -> dict[tuple[bytes, bytes], float]:
+        """By sender and reference."""
+        newest_first = sorted(self.sends, key=lambda send: -send.exchange.sent)
+        return {(s.order.sender, s.order.reference): s.exchange.sent for s in newest_first}
+
+    @cached_property
     def orders(self) -> dict[bytes, Order]:
         return {send.order.id: send.order for send in self.sends}
 
@@ -201,8 +248,21 @@ class Facts:
         return reported.at(exchange.sent) if reported else 0
 
     def highest_tip(self, exchange: Exchange) -> int:
-        """The answering node's tip may be above any that was reported."""
-        return self.known.at(exchange.done) + 2
+        """The answering node's tip may be above any that was reported, by more if polls are slow."""
+        return max(self.known.at(exchange.done) + 2, self.next_height(exchange) or 0)
+
+    def next_height(self, exchange: Exchange) -> int | None:
+        """That of the first status for which the answering process was asked afterwards."""
+        statuses = self._statuses_by_life.get(self.life(exchange), [])
+        place = bisect_left(statuses, exchange.done, key=lambda status: status.sent)
+        return statuses[place].answer["height"] if place < len(statuses) else None
+
+    @cached_property
+    def _statuses_by_life(self) -> dict[Life, list[Exchange]]:
+        statuses = defaultdict(list)
+        for status in sorted(self.answered("status"), key=lambda status: status.sent):
+            statuses[self.life(status)].append(status)
+        return {life: own for life, own in statuses.items() if life[1] is not None}
 
     def life(self, exchange: Exchange) -> Life:
         return exchange.node, self.timeline.life(exchange)

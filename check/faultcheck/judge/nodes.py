@@ -1,7 +1,5 @@
 """Rules about what one node says of itself."""
 
-from bisect import bisect_left
-from collections import defaultdict
 from collections.abc import Iterator
 
 from keyturn.encoding import from_hex
@@ -88,17 +86,11 @@ def honest_readiness(facts: Facts, tally: Tally) -> None:
     """A node that sees no commits is not ready"""
     limit_s = max(5, 10 * facts.genesis.block_ms / 1000)
     reported = facts.reported_by_life
-    statuses = defaultdict(list)
-    for exchange in sorted(facts.answered("status"), key=lambda exchange: exchange.sent):
-        statuses[facts.life(exchange)].append(exchange)
     for exchange in facts.asked("ready"):
-        life = facts.life(exchange)
-        following = bisect_left(statuses[life], exchange.done, key=lambda status: status.sent)
-        if exchange.status and life in reported and following < len(statuses[life]):
-            height = statuses[life][following].answer["height"]
-            if 0 < height <= reported[life].at(exchange.sent - limit_s):
-                with tally.case(exchange):
-                    require(not exchange.ok, f"it is ready after {limit_s} s at height {height}")
+        height = exchange.status and facts.next_height(exchange)
+        if height and height <= reported[facts.life(exchange)].at(exchange.sent - limit_s):
+            with tally.case(exchange):
+                require(not exchange.ok, f"it is ready after {limit_s} s at height {height}")
 
 
 def stays_up(facts: Facts, tally: Tally) -> None:

@@ -11,6 +11,7 @@ from ..record import RESTARTS, Exchange, Fault
 
 Span = tuple[float, float]
 SILENT = RESTARTS | {"pause", "held_back"}
+UNABLE = SILENT | {"missing_key", "unkeyed", "twin", "muted", "standby"}
 
 
 class Highest:
@@ -67,8 +68,7 @@ class Timeline:
 
     def with_quorum(self) -> list[Span]:
         """When a quorum was surely up, connected, keyed and honest."""
-        unable = SILENT | {"missing_key", "unkeyed", "twin", "muted", "standby"}
-        return self._spans(_outer, lambda active: self._has_quorum(active, unable))
+        return self._spans(_outer, lambda active: self._has_quorum(active, UNABLE))
 
     def without_quorum(self) -> list[Span]:
         """When surely none was up and connected."""
@@ -91,12 +91,22 @@ class Timeline:
     def calm(self) -> list[Span]:
         return self._spans(_outer, lambda active: not active)
 
+    def unharmed(self, span: Span, unable: frozenset[str]) -> list[set[int]]:
+        """The groups of nodes that were connected and had no such fault, for all of that time."""
+        active = [f for f in self.faults if f.start < span[1] and span[0] < f.end]
+        return self._groups(active, unable)
+
+    def _groups(self, active: list[Fault], unable: frozenset[str]) -> list[set[int]]:
+        nodes = {member.id for member in self._committee.members}
+        groups = [nodes - {n for f in active if f.kind in unable for n in f.nodes}]
+        for sides in (fault.sides for fault in active if fault.sides):
+            on_no_side = nodes.difference(*sides)
+            groups = [group & (set(side) | on_no_side) for group in groups for side in sides]
+        return groups
+
     def _has_quorum(self, active: list[Fault], unable: frozenset[str]) -> bool:
         weights = {member.id: member.weight for member in self._committee.members}
-        groups = [set(weights) - {n for f in active if f.kind in unable for n in f.nodes}]
-        for sides in (fault.sides for fault in active if fault.sides):
-            on_no_side = set(weights).difference(*sides)
-            groups = [group & (set(side) | on_no_side) for group in groups for side in sides]
+        groups = self._groups(active, unable)
         return any(self._committee.is_quorum(sum(weights[n] for n in group)) for group in groups)
 
     def _spans(

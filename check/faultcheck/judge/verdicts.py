@@ -7,12 +7,15 @@ from . import (
     anchors,
     archives,
     chain,
+    dates,
     disks,
+    handovers,
     inclusion,
     isolation,
     money,
     nodes,
     progress,
+    seats,
     version_3,
     version_4,
     version_5,
@@ -84,6 +87,12 @@ RULES: list[Rule] = [
     version_5.late_repeats_are_answered,
     version_5.right_log_entries,
     version_5.floors_hold,
+    version_5.notices_are_timely,
+    handovers.follow_the_answers,
+    handovers.switch_in_time,
+    seats.follow_the_claims,
+    seats.lost_record_waits_for_its_claim,
+    dates.time_is_the_proposers,
 ]
 TIMED: set[Rule] = {
     progress.resumes_in_time,
@@ -91,6 +100,7 @@ TIMED: set[Rule] = {
     isolation.hands_back_in_time,
     progress.takes_over_in_time,
     inclusion.accepted_is_included,
+    handovers.switch_in_time,
 }
 
 

@@ -3,6 +3,7 @@
 from bisect import bisect_right
 
 from keyturn.accounts import AccountProof, Role
+from keyturn.controls import Applied, Notice, Seat
 from keyturn.encoding import from_hex
 from keyturn.errors import require
 
@@ -10,6 +11,7 @@ from .facts import Facts, parse
 from .money import proved_order
 from .tally import Tally
 
+NOTICE_LIFE_BLOCKS = 20
 # What a node may say in place of the first outcome. None of these ends a client's tries.
 PASSING = {"busy", "catching_up", "stalled", "undecided", "timeout", "internal", "beyond_window"}
 
@@ -130,3 +132,24 @@ def floors_hold(facts: Facts, tally: Tally) -> None:
         with tally.case("the run"):
             require(bool(too_old), "no payment was too old")
     tally.note = f"{len(too_old)} refusals"
+
+
+def notices_are_timely(facts: Facts, tally: Tally) -> None:
+    """Every block proves its control messages, and holds no stale or repeated notice"""
+    tally.applies = (start := facts.first_of_version(5)) is not None
+    if start is None:
+        return
+    for height in range(start, max(facts.headers) + 1):
+        with tally.case(f"block {height}"):
+            require(height in facts.bodies, "no node gave the body that its header names")
+    seen = set()
+    for height, control in facts.controls:
+        if isinstance(notice := control.request, Notice):
+            with tally.case(f"a notice of validator {control.validator} in block {height}"):
+                place = (height, control.validator, isinstance(notice.word, Seat))
+                require(place not in seen, "it is the second of its kind")
+                seen.add(place)
+                require(0 < height - notice.after <= NOTICE_LIFE_BLOCKS, "it is out of date")
+                right = (facts.schedule.committee(height).suite, 0, Applied())
+                require((control.suite, control.sequence, control.ruling) == right, "it is unfit")
+    tally.note = f"{len(seen)} notices"

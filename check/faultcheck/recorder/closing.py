@@ -5,9 +5,14 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
+from keyturn.blocks import Handover
+from keyturn.encoding import decode, from_hex
+
 from ..program import Stuck, attempt, until
 from ..record import REJOIN_LIMIT_S, now
 from .tap import Tap
+
+BODIES_AT_ONCE = 10
 
 
 async def await_rejoin(tap: Tap) -> None:
@@ -65,10 +70,19 @@ async def read_chain(tap: Tap) -> None:
         await tap.ask(node, "status", closing=True)
     for height in range(1, tap.height + 1):
         await _from_any(tap, height, "evidence", {"height": height})
-    held, newest = 0, 1
-    while held < newest:
+    committees, newest = [tap.genesis.committee], 1
+    while (held := len(committees) - 1) < newest:
         answer = await _from_any(tap, held, "handovers", {"after": held})
-        held, newest = held + len(answer["handovers"]), answer["newest"]
+        committees += (decode(Handover, from_hex(it)).committee for it in answer["handovers"])
+        newest = answer["newest"]
+    if starts := [max(1, it.first_height) for it in committees if it.version >= 5]:
+        await _read_bodies(tap, starts[0])
+
+
+async def _read_bodies(tap: Tap, first: int) -> None:
+    while first <= tap.height:
+        span = {"from": first, "to": min(tap.height, first + BODIES_AT_ONCE - 1)}
+        first += len(await _from_any(tap, 0, "bodies", span))
 
 
 def _earliest(tap: Tap, node: int, kind: str) -> int | None:

@@ -5,12 +5,14 @@ from collections import deque
 from collections.abc import Coroutine
 from dataclasses import replace
 from random import Random
+from traceback import format_exception
 from typing import Any
 
 from keyturn.encoding import encode
 from keyturn.signer import Signer
 from keyturn.transfers import Order, Pay, Transfer
 
+from ..program import Stuck
 from ..record import now
 from .accounts import FUNDS, Board
 from .tap import REQUEST_TIMEOUT_S, Tap
@@ -40,6 +42,7 @@ class Payments:
         self.recent: deque[Order] = deque(maxlen=50)
         """Those that were last sent or answered, where a stale node would show."""
         self.open: set[asyncio.Task[None]] = set()
+        self.failures: list[Stuck] = []
         self._tap = tap
         self._random = random
 
@@ -64,7 +67,12 @@ class Payments:
     def begin(self, story: Coroutine[None, None, None]) -> None:
         task = asyncio.create_task(story)
         self.open.add(task)
-        task.add_done_callback(self.open.discard)
+        task.add_done_callback(self._end)
+
+    def _end(self, story: asyncio.Task[None]) -> None:
+        self.open.discard(story)
+        if not story.cancelled() and (error := story.exception()):
+            self.failures.append(Stuck(f"a story broke off: {''.join(format_exception(error))}"))
 
     def add(self, board: Board) -> None:
         """It pays and is paid from now on, and a thief tries it at once."""

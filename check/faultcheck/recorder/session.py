@@ -74,10 +74,12 @@ def _pay_by_long_orders(
 
 
 async def _reaches(tap: Tap, payments: Payments, version: int) -> bool:
-    """Whether that version comes before the load ends."""
-    while tap.version < version and not payments.is_over:
+    """Whether a block of that version commits before the load ends. Clients act on no less."""
+    while not payments.is_over:
+        if tap.version >= version and tap.height >= tap.version_by:
+            return True
         await asyncio.sleep(0.1)
-    return tap.version >= version
+    return False
 
 
 async def _repeat_late(tap: Tap, payments: Payments, opener: Opener, random: Random) -> None:
@@ -151,4 +153,4 @@ async def _record(
             task.cancel()
     await step(closing.read_chain(tap))
     write_accounts(out, {account: signer.keys for account, signer in payments.signers.items()})
-    return failures
+    return [*payments.failures, *failures]

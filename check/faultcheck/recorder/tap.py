@@ -8,6 +8,8 @@ from typing import Any, TextIO
 
 import aiohttp
 
+from keyturn.bodies import Body
+from keyturn.encoding import decode_frames, encode
 from keyturn.genesis import Genesis
 
 from ..record import Exchange, now, write_line
@@ -38,6 +40,7 @@ PATHS = {
     "block": "/v1/blocks/{height}",
     "evidence": "/v1/blocks/{height}/evidence",
     "handovers": "/v1/handovers",
+    "bodies": "/v1/archive/bodies",
     "commits": "/v1/commits",
     "schedule": "/v1/schedule",
     "equivocations": "/v1/equivocations",
@@ -61,7 +64,9 @@ class Tap:
         """How many links each node had at its latest answer."""
         self.suite = str(genesis.suite)
         self.version = genesis.version
-        """The newest that any node has shown to be in force."""
+        """The newest that any node has named for its next block."""
+        self.version_by = 1
+        """A height that has that version."""
         self.acknowledged = 0
         """The highest block in which a node has acknowledged a payment."""
         self.first_receipts: list[dict[str, Any]] = []
@@ -100,8 +105,8 @@ class Tap:
             receipts = [r for r in answer.get("results", [answer]) if "outcome" in r]
             self.acknowledged = max([self.acknowledged, *(r["height"] for r in receipts)])
             self.first_receipts += receipts[: FIRST_RECEIPTS - len(self.first_receipts)]
-        elif route == "schedule" and exchange.ok:
-            self.version = max(self.version, exchange.answer["version"])
+        elif route == "schedule" and exchange.ok and answer["version"] > self.version:
+            self.version, self.version_by = answer["version"], answer["height"] + 1
         return exchange
 
     def write(self, exchange: Exchange) -> None:
@@ -138,6 +143,8 @@ class Tap:
         async with request as response:
             if route == "commits" and response.ok:
                 return response.status, await _first_lines(response)
+            if route == "bodies" and response.ok:
+                return response.status, [*map(_gist, decode_frames(Body, await response.read()))]
             if route == "metrics" and response.ok:
                 gauges = GAUGES.findall(await response.text())
                 return response.status, {name: int(value) for name, value in gauges}
@@ -151,6 +158,12 @@ async def _first_lines(response: aiohttp.ClientResponse) -> list[Any]:
         if data.count(b"\n") >= STREAM_LINES:
             return [_parse(line) for line in data.split(b"\n")[:STREAM_LINES]]
     raise EOFError
+
+
+def _gist(body: Body) -> dict[str, Any]:
+    """Whole bodies would swamp the record. A header proves these parts without the rest."""
+    controls = [encode(control).hex() for control in body.controls]
+    return {"contents": encode(body.contents()).hex(), "controls": controls}
 
 
 def _parse(body: bytes) -> Any:
