@@ -28,8 +28,8 @@ def run(tmp_path_factory: pytest.TempPathFactory) -> Callable[..., Path]:
         if status:
             lines = printed.getvalue().splitlines()
             # The progress starts with the time.
-            faults = (it for it in lines if not it.startswith(("held", "not run", *digits)))
-            worst_first = sorted(faults, key=lambda line: line.startswith("NO CASE"))
+            rest = (it for it in lines if not it.startswith(("held", "not run", *digits)))
+            worst_first = sorted(rest, key=lambda it: (it[:5] != "STUCK", it[:7] == "NO CASE"))
             pytest.fail("\n".join([*worst_first, f"The run is in {out}"]), pytrace=False)
         shutil.rmtree(out / "net")
         return out

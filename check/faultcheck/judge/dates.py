@@ -15,10 +15,11 @@ def time_is_the_proposers(facts: Facts, tally: Tally) -> None:
     tally.applies = facts.first_of_version(5) is not None
     ahead_s = behind_s = 0.0
     for height, (contents, _) in facts.bodies.items():
+        time_ms = facts.headers[height].time_ms
         with tally.case(f"block {height}"):
-            time_ms = facts.headers[height].time_ms
             right = max(_earliest_ms(facts, height), contents.clock_ms)
             require(time_ms == right, f"its time is {time_ms}, and not {right}")
+        with tally.case(f"block {height}"):
             lead_s = time_ms / 1000 - facts.known.reached(height)
             ahead_s = max(ahead_s, lead_s)
             require(lead_s <= AHEAD_LIMIT_S, f"its time is {lead_s:.0f} s ahead")
