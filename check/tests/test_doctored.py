@@ -716,6 +716,12 @@ def accepted_payments_are_passed_over(r: Record) -> Facts:
     return facts
 
 
+@breaks(progress.archives_in_time, "it took")
+def a_slow_archive(r: Record) -> Record:
+    wait = last(r, "archived")
+    return changed(r, wait, done=wait.sent + REJOIN_LIMIT_S + 1)
+
+
 @pytest.mark.parametrize(("rule", "words", "doctor"), CASES, ids=[c[2].__name__ for c in CASES])
 def test_the_rule_fails(record: Record, rule: Rule, words: str, doctor: Doctor) -> None:
     doctored = doctor(record)

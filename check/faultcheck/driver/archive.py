@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from functools import partial
 
 from ..program import attempt, until
 from ..record import GENESIS, REJOIN_LIMIT_S, now
@@ -88,14 +89,21 @@ async def inspect_the_store(f: Faults) -> None:
 
 
 async def _await_archived(f: Faults) -> int:
-    """Waits until every node has the last finished epoch in the store, and returns its end."""
-    height = max(0, f.tap.height // EPOCH_BLOCKS * EPOCH_BLOCKS - 1)
+    """Waits until every node has the last finished epoch in the store, and returns its end.
 
-    def is_done(node: int) -> bool:
-        status = f.tap.statuses[node]
-        return (status.get("archived") or 0) >= height and not status.get("archive_trouble")
+    A wiped node goes through every epoch again, on a thread that yields to all others. So the limit
+    is on each step here, and only a timed run holds the whole wait to it.
+    """
+    began, height = now(), max(0, f.tap.height // EPOCH_BLOCKS * EPOCH_BLOCKS - 1)
 
-    await until(
-        lambda: all(map(is_done, f.net.archivers)), REJOIN_LIMIT_S, f"block {height} to be archived"
-    )
+    def archived() -> int:
+        return min(f.tap.statuses[node].get("archived") or 0 for node in f.net.archivers)
+
+    def has_reached(goal: int) -> bool:
+        is_troubled = any(f.tap.statuses[node].get("archive_trouble") for node in f.net.archivers)
+        return archived() >= goal and not (is_troubled and goal == height)
+
+    for goal in [*range(EPOCH_BLOCKS - 1, height, EPOCH_BLOCKS), height]:
+        await until(partial(has_reached, goal), REJOIN_LIMIT_S, f"block {goal} to be archived")
+    f.tap.report(0, "archived", {"height": height}, began, {})
     return height

@@ -88,3 +88,12 @@ def stops_in_time(facts: Facts, tally: Tally) -> None:
         with tally.case(subject):
             require(took_s <= STOP_LIMIT_S, f"it took {took_s:.2f} s")
     tally.note = f"longest {max(waits.values(), default=0):.2f} s"
+
+
+def archives_in_time(facts: Facts, tally: Tally) -> None:
+    """A sound store has every finished epoch within a minute, also from a wiped node"""
+    for wait in facts.asked("archived"):
+        with tally.case(wait):
+            took_s = wait.done - wait.sent
+            require(took_s <= REJOIN_LIMIT_S, f"it took {took_s:.0f} s")
+    tally.applies = tally.cases > 0

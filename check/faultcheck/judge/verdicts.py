@@ -93,6 +93,7 @@ RULES: list[Rule] = [
     seats.follow_the_claims,
     seats.lost_record_waits_for_its_claim,
     dates.time_is_the_proposers,
+    progress.archives_in_time,
 ]
 TIMED: set[Rule] = {
     progress.resumes_in_time,
@@ -101,6 +102,7 @@ TIMED: set[Rule] = {
     progress.takes_over_in_time,
     inclusion.accepted_is_included,
     handovers.switch_in_time,
+    progress.archives_in_time,
 }
 
 
