@@ -61,20 +61,19 @@ def follow_the_claims(facts: Facts, tally: Tally) -> None:
             require(claim.previous == present != claim.new, "it does not replace the present id")
             member = facts.schedule.committee(height).keyed[control.validator]
             control.check_notice(member.keys, facts.genesis.hash)
+    last = {status.node: status for status in facts.answered("status")}
     for status in facts.answered("status"):
-        if status.closing or status.answer.get("seat"):
+        if (is_last := status is last[status.node]) or status.answer.get("seat"):
             with tally.case(status):
-                _check_shown_seat(facts, seats, status)
+                _check_shown_seat(facts, seats, status, is_last)
     tally.note = f"{len(claims)} claims"
 
 
-def _check_shown_seat(facts: Facts, seats: Seats, status: Exchange) -> None:
+def _check_shown_seat(facts: Facts, seats: Seats, status: Exchange, is_last: bool) -> None:
     """It is the seat of the node's open height, which follows the status's height by a moment."""
     shown, open_height = status.answer["seat"], status.answer["height"] + 1
     said = Occupant(shown["since"], from_hex(shown["id"]))
-    right = seats.owner(
-        status.node, open_height if status.closing else min(said.since, open_height)
-    )
+    right = seats.owner(status.node, open_height if is_last else min(said.since, open_height))
     require(said == right, f"it shows the seat {shown}, and not the one since {right.since}")
     if shown["own"] and (life := facts.timeline.life(status)):
         restart = facts.timeline.restarts(status.node)[life - 1]

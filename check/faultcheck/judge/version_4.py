@@ -59,7 +59,7 @@ def starts_at_its_height(facts: Facts, tally: Tally) -> None:
     if start is not None and early:
         with tally.case("the run"):
             require(early[0].order.id in facts.by_id, "the order that waited never committed")
-    tally.applies = start is not None
+    tally.applies = start is not None and facts.genesis.version < 5
     tally.note = f"from height {start}"
 
 
@@ -104,7 +104,7 @@ def long_orders_take_turns(facts: Facts, tally: Tally) -> None:
                 hashes = {records.after(send.order.sender, tip).hash for tip in tips}
                 require(send.order.after is not None, "the order is not long")
                 require(hashes != {send.order.after}, "it was its turn")
-    tally.applies = facts.first_of_version(4) is not None
+    tally.applies = facts.first_of_version(4) is not None and facts.genesis.version < 5
     made = len(longs.keys() & facts.by_id.keys())
     tally.note = f"{made} made, {len(longs) - made} void"
 
