@@ -26,6 +26,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [entry-node](entry-node.md), [failover](failover.md) | Entry nodes check transfers in groups, and clients leave a silent node early |
 | [garbage](garbage.md) | A peer is read no faster than an honest lane needs |
 | [mesh](mesh.md), [addresses](addresses.md) | A full mesh over TLS, in which validators announce their addresses |
+| [check-reads-controls](check-reads-controls.md) | The fault check judges handovers and seats from the blocks' own messages |
 | [ci-side-by-side](ci-side-by-side.md) | Each test has its own process, and the stages of the checks run together |
 | [wiring](wiring.md) | The node and both simulators share one routing of effects |
 
