@@ -7,6 +7,7 @@ from keyturn.errors import require
 from ..record import NOTICE_S, STORE_FAULTS
 from .facts import Facts, Send
 from .tally import Tally
+from .version_5 import Floors
 
 LIMIT_BLOCKS = 12
 
@@ -22,6 +23,10 @@ def accepted_is_included(facts: Facts, tally: Tally) -> None:
         entry = facts.by_reference.get((first.order.sender, first.order.reference))
         # The reported height can be one behind the chain's.
         began, height = first.exchange.sent, facts.known.at(first.exchange.sent) + 1
+        created = first.order.details.created_ms
+        if not entry and created and created <= Floors(facts, first.order.sender).most(height):
+            # It may be too old, and is then not accepted. Rule 61 judges that.
+            continue
         wait = (entry.height if entry else len(facts.headers)) - height
         ended = facts.known.reached(height + min(wait, LIMIT_BLOCKS))
         sends = [first, *(send for send in later if send.exchange.sent < ended)]
