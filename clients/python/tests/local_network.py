@@ -139,7 +139,7 @@ class Counter(httpx.HTTPTransport):
     def handle_request(self, request: httpx.Request) -> httpx.Response:
         self.asked.append(request.url.raw_path.decode())
         if request.method == "POST":
-            self.posted += json.loads(request.content)["transfers"]
+            self.posted += json.loads(request.content).get("transfers", [])
         return super().handle_request(request)
 
     def count(self, text: str) -> int:

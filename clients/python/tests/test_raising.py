@@ -87,6 +87,15 @@ def test_a_damaged_list_is_named_and_never_reads_as_unpaid(client, bank, harm):
     assert client.pay(bank, *PAID[1]).earlier
 
 
+def test_a_former_spelling_that_took_effect_after_the_raise_is_not_paid_again(client, bank):
+    first = client.submit(signed(client, bank, Pay(SHOP, 1), '"QUOTED"', 30), bank)
+    balance = client.account(bank.account).balance
+    again = client.pay(bank, SHOP, 1, "QUOTED")
+    assert (again, again.earlier) == (first, True)
+    assert client.pay_many(bank, [Payment(SHOP, 1, "QUOTED")]) == [first]
+    assert client.account(bank.account).balance == balance
+
+
 def test_with_no_directory_the_machine_keeps_the_list(network, client, bank):
     keys_alone = Wallet(bank.signer(bank.keys))
     paid = client.pay_many(keys_alone, PAID)

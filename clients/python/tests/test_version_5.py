@@ -15,8 +15,11 @@ from keyturn import (
     Invalid,
     KeyFileError,
     LogEntry,
+    LogReceipt,
     NodeError,
+    Pay,
     Payment,
+    ProofFile,
     Reason,
     Signer,
     TooOld,
@@ -96,6 +99,25 @@ def test_a_memo_is_signed_and_shows_wherever_its_payment_does(network, client, b
     assert [it.memo for it in client.pay_many(bank, full)] == [it.memo for it in full]
 
 
+def check_the_commands_proof_from_the_log(network, bank, shop, file):
+    payment = ("--from", bank.directory, "--to", shop.hex(), "--amount=60", "--reference=LONG")
+    network.run("transfer", *payment, "--receipt", file)
+    proof, verify = ProofFile.from_bytes(file.read_bytes()), Verifier(network.genesis).verify
+    logged = verify(proof, sender=bank.account, reference="LONG", to=shop, amount=60)
+    assert (type(logged), proof.to_bytes()) == (LogReceipt, file.read_bytes())
+    bare = replace(logged, order=None)
+    assert verify(replace(proof, subject=bare), sender=bank.account, reference="LONG") == bare
+    earlier = replace(logged.proof, entry=replace(logged.entry, height=1))
+    for subject, problem in (
+        (bare, "no receiver or amount"),
+        (replace(logged, order=replace(logged.order, action=Pay(shop, 61))), "log's entry"),
+        (replace(logged, proof=earlier), "log's root"),
+        (logged, "the amount is 60"),
+    ):
+        with pytest.raises(Invalid, match=problem):
+            verify(replace(proof, subject=subject), amount=61)
+
+
 def test_a_node_that_has_pruned_everything_proves_the_first_outcome(tmp_path):
     options = ("--validators=1", "--body-blocks=1")
     network = LocalNetwork(tmp_path, *options, version=5, window_blocks=100)
@@ -128,6 +150,7 @@ def test_a_node_that_has_pruned_everything_proves_the_first_outcome(tmp_path):
             assert (type(crossed.first), crossed.cancelled) == (LogEntry, is_cancelled)
         with pytest.raises(NodeError, match="pruned"):
             again.proof.to_bytes()
+        check_the_commands_proof_from_the_log(network, bank, shop, tmp_path / "receipt")
 
         def call_it_settled(request, answer):
             for result in (

@@ -26,7 +26,7 @@ from .genesis import Genesis
 from .history import HeaderRun, verify_history
 from .intents import NewReference
 from .keys import Keys, Suite
-from .log import LogEntry
+from .log import LogEntry, LogReceipt
 from .owners import Joint
 from .proofs import Checkpoint, ProofFile
 from .reader import Account, VerifiedReceipt
@@ -62,6 +62,7 @@ __all__ = [
     "Keys",
     "KeyturnError",
     "LogEntry",
+    "LogReceipt",
     "NewReference",
     "NodeError",
     "Open",

@@ -15,6 +15,12 @@ FEW_TEXTS = 4
 _LAST_VERSION = 2
 
 
+def former_spellings(genesis: Genesis, intent: Intent) -> list[bytes]:
+    """Every other reference that an earlier release can have given the payment on this network."""
+    columns = in_columns(intent.text) if intent.text and genesis.version <= _LAST_VERSION else []
+    return [*intent.references[1:], *columns]
+
+
 def with_columns(
     genesis: Genesis, uses: Uses | Run[Use], intents: Sequence[Intent]
 ) -> Sequence[Intent]:

@@ -3,8 +3,9 @@
 from dataclasses import dataclass
 from uuid import UUID
 
-from .blocks import Header
 from .errors import Invalid, Rejected, require
+from .log import LogReceipt
+from .proofs import Subject
 from .references import in_columns, known_as
 from .transfers import Open, Order, Pay, Reason, Receipt
 
@@ -17,19 +18,30 @@ class Expected:
     amount: int | None = None
     allow_rejected: bool = False
 
-    def check_subject(self, subject: Header | Receipt) -> None:
+    def check_subject(self, subject: Subject) -> None:
         if isinstance(subject, Receipt):
             self.check(subject.transfer.order, subject.outcome.reason, subject)
+        elif isinstance(subject, LogReceipt):
+            self._check_names(subject.sender, subject.entry.reference)
+            self._check_effect(subject.order, subject.entry.reason, subject)
         else:
             terms = (self.sender, self.reference, self.to, self.amount)
             require(all(it is None for it in terms), "the file proves a block, and no transfer")
 
     def check(self, order: Order, reason: Reason | None, receipt: object) -> None:
-        require(self.sender in (None, order.sender), f"the sender is {order.sender.hex()}")
+        self._check_names(order.sender, order.reference)
+        self._check_effect(order, reason, receipt)
+
+    def _check_names(self, sender: bytes, reference: bytes) -> None:
+        require(self.sender in (None, sender), f"the sender is {sender.hex()}")
         if (name := self.reference) is not None:
             spellings = known_as(name) + (in_columns(name) if isinstance(name, str) else [])
-            require(order.reference in spellings, f"the reference is not that of {name!r}")
+            require(reference in spellings, f"the reference is not that of {name!r}")
+
+    def _check_effect(self, order: Order | None, reason: Reason | None, receipt: object) -> None:
         if self.to is not None or self.amount is not None:
+            if order is None:
+                raise Invalid("the file proves an outcome, but no receiver or amount")
             receiver, amount = _payment(order)
             require(self.to in (None, receiver), f"the receiver is {receiver.hex()}")
             require(self.amount in (None, amount), f"the amount is {amount}, not {self.amount!r}")

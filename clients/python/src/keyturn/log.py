@@ -60,3 +60,29 @@ class LogProof:
         require(self.entry.sender == self.sender.position, "the entry is of another sender")
         reached = climb(leaf(encode(self.entry)), self.index, log.size, self.path)
         require(reached == log.root, "the path does not lead to the log's root")
+
+
+@dataclass(frozen=True)
+class LogReceipt:
+    """Stands in a proof file for a receipt whose block is pruned. It proves no time.
+
+    Only with an `order` does it prove a receiver, an amount or a memo.
+    """
+
+    header: Header
+    """Of a later block, whose state holds the entry."""
+    proof: LogProof
+    order: Order | None
+
+    @property
+    def sender(self) -> bytes:
+        return self.proof.sender.posting.account
+
+    @property
+    def entry(self) -> LogEntry:
+        return self.proof.entry
+
+    def check(self) -> None:
+        self.proof.check(self.header, self.sender)
+        is_its_order = self.order is None or self.order.id == self.entry.transfer
+        require(is_its_order, "the order is not that of the log's entry")

@@ -1,13 +1,17 @@
 """Finds outcomes under protocol version 5 without sending anything."""
 
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from functools import partial
+from itertools import islice
 
 from .accounts import Entry, Role
+from .columns import former_spellings
 from .committee import BLOCK_RANGES
 from .earlier import results_of
 from .errors import NodeError
 from .intents import Intent
+from .node import field, refusal
 from .parallel import for_each
 from .past import Use, Uses
 from .queries import Queries
@@ -18,6 +22,7 @@ from .transfers import ReceiptDecoder
 
 # So many requests fit in a node's patience, also across an ocean.
 _A_TURN = 8
+_A_REQUEST = 1024
 _LONGEST_BLOCK_MS = BLOCK_RANGES["block_ms"][1]
 
 
@@ -47,6 +52,37 @@ def shown_by_nodes(
     turns = [intents[at : at + _A_TURN] for at in range(0, len(intents), _A_TURN)]
     for_each(turns, ask_all, deadline)
     return dict(results)
+
+
+def under_former_spellings(
+    queries: Queries, account: Account, intents: Sequence[Intent]
+) -> dict[bytes, Result]:
+    """An order that an earlier release signed may have taken effect just after the raise."""
+    genesis, results = queries.trust.genesis, dict[bytes, Result]()
+    if genesis.version >= 5 or account.log_since is None:
+        return results
+    former = ((it, name) for it in intents for name in former_spellings(genesis, it))
+    while some := [*islice(former, _A_REQUEST)]:
+        logged = _said_to_be_logged(queries, account, [name for _, name in some])
+        for intent, name in some:
+            if name.hex() in logged:
+                shown = shown_by_nodes(queries, account, [replace(intent, references=[name])])
+                if name in shown:
+                    results[intent.reference] = shown[name]
+    return results
+
+
+def _said_to_be_logged(queries: Queries, account: Account, names: Sequence[bytes]) -> set[str]:
+    path, body = f"/v1/accounts/{account.id.hex()}/references", [it.hex() for it in names]
+
+    def ask(reader: Reader) -> set[str]:
+        if "error" in (answer := reader.node.request("POST", path, {"references": body})):
+            raise refusal(answer)
+        return {field(entry, "reference", str) for entry in field(answer, "entries", list)}
+
+    deadline = queries.deadline()
+    answers = [*queries.ask_each(ask, deadline).values()] or [queries.ask(ask, deadline)]
+    return set[str]().union(*answers)
 
 
 def under_the_floor(

@@ -7,7 +7,10 @@ from typing import Self
 from .blocks import Ancestry, Certificate, Handover, Header
 from .encoding import FORMAT_VERSION, U16, U64, Hash, decode, encode
 from .errors import require
+from .log import LogReceipt
 from .transfers import Receipt
+
+Subject = Header | Receipt | LogReceipt
 
 _MAGIC = b"KTNPROOF"
 _VERSION = encode(FORMAT_VERSION, U16)
@@ -48,7 +51,7 @@ class ByCheckpoint:
 @dataclass(frozen=True)
 class ProofFile:
     network: Hash
-    subject: Header | Receipt
+    subject: Subject
     support: ByCertificate | ByCheckpoint
     handovers: tuple[Handover, ...] = ()
     checkpoint_header: Header | None = None
@@ -69,5 +72,5 @@ class ProofFile:
         return header_of(self.subject)
 
 
-def header_of(subject: Header | Receipt) -> Header:
-    return subject.header if isinstance(subject, Receipt) else subject
+def header_of(subject: Subject) -> Header:
+    return subject if isinstance(subject, Header) else subject.header

@@ -12,7 +12,7 @@ from .columns import with_columns
 from .earlier import receipts_of, results_of
 from .errors import Invalid, NodeError, OrdersPruned
 from .intents import Intent, NewReference, require_fit
-from .looking_up import own_entries, shown_by_nodes, under_the_floor, use_in
+from .looking_up import own_entries, shown_by_nodes, under_former_spellings, under_the_floor, use_in
 from .past import OPENING, Mark, Use, Uses, orders_since
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
@@ -49,6 +49,7 @@ class Search:
             uses = self._unlogged(account)
             spelled = with_columns(self._queries.trust.genesis, uses, intents)
             results = results_of(self._queries, account.id, spelled, uses)
+            results |= under_former_spellings(self._queries, account, _without(intents, results))
         return results, _without(intents, results)
 
     def sort_past_pruned(

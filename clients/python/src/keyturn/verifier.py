@@ -9,10 +9,9 @@ from .blocks import Evidence, Handover, Header
 from .errors import Invalid, require
 from .expectations import Expected
 from .genesis import Genesis
-from .proofs import ByCertificate, ByCheckpoint, Checkpoint, ProofFile
+from .proofs import ByCertificate, ByCheckpoint, Checkpoint, ProofFile, Subject
 from .schedule import Schedule
 from .seen import SeenBlocks
-from .transfers import Receipt
 
 
 class Verifier:
@@ -53,14 +52,14 @@ class Verifier:
         to: bytes | None = None,
         amount: int | None = None,
         allow_rejected: bool = False,
-    ) -> Header | Receipt:
+    ) -> Subject:
         """Returns the proof's subject. It raises `Invalid`, and learns nothing, if the proof is false.
 
         It also raises that unless the subject is a transfer with each term that is given, and
         `Rejected` if the ledger rejected it. After a `Fork` it believes nothing more.
         """
         require(proof.network == self.genesis.hash, "the proof is of another network")
-        if isinstance(proof.subject, Receipt):
+        if not isinstance(proof.subject, Header):
             proof.subject.check()
         forks.renew_if_forked()
         with self._lock:
