@@ -50,5 +50,3 @@ A node restarts whenever its signer has, so ids never change under a running cor
 
 - Before version 5, the executor signs its report of readiness itself, and can wait a second for a signer.
 - A signer drops its earlier ids when its node is shown a vote that the guard lacks. It is not told when the node only hears a rival's answer, or has lost a block.
-- A record's ids do not move into a signer with the keys. So on version 5 that move takes a chain that goes on without the validator, or `keyturn resume`.
-- The rules for vacant seats still keep their bookkeeping twice: `Coverage` and `StrangeKeys` in the signer, and the lost mark and `Vouching` in the node. They can go once no supported network is on version 4.

@@ -47,9 +47,40 @@ The first guess at the search's size was wrong. With a vote at any set of height
 
 Nodes now refuse an answer that is signed whole, as releases before 0.3 signed it. Four stories forged their answers that way, so they went on passing without reaching the rules that they test. Two planted bugs that went uncaught showed it.
 
+## Deleting the earlier rules
+
+Versions 1 to 4 must stay safe, survive a power cut with no operator, and be able to raise their version. They need not stay as quick, so each rule was held against those three.
+
+| Deleted | What it had spared |
+|---|---|
+| A node lists imported keys after a read barrier, in its own file or its signer's | One `resume` after a replacement that the quorum needs, and a line in `signing.keys` by hand |
+| A home signs from the first height of its new seat, and loses its mark there | A newcomer's wait for two blocks or a stall |
+| An operator's word outlasts a rotation | A second `resume` |
+| An earlier release's empty record serves a seat that begins later | One `resume`. That rule could fork the chain |
+
+| Kept | Why |
+|---|---|
+| A resumed node's own weight counts toward clearing its mark | It was first listed as a convenience. But a validator that every quorum needs would keep its mark for good, and need an operator after each power cut |
+| A process that knows its votes signs at once | It was deleted, and put back. A standby then missed the five seconds of a takeover in 5 of 1,000 seeds |
+| An unused copy resumes at the first block | Seats are vacant at genesis on every version, and homes are copied to their machines |
+| `Coverage` beside the node's mark | They describe two files. A standby has only the guard to go by, and 0.3's nodes read it |
+| Both the record's fresh keys and `signing.keys` | One list was the first plan. But an empty guard beside an old node's record would then vouch for an old key, which has signed that record's last vote |
+
+## Three halts with intact disks
+
+Each was found by reading, and then shown by a test.
+
+| Halt | Cause | Change |
+|---|---|---|
+| A needed validator moves its keys into a signer | The node dropped its record's ids, and the signer had never had them | The node keeps them. Moving them into the signer was the first idea, but its guard lacks the votes under them, and a standby would have signed there |
+| A replacement on a new machine keeps one key of a hybrid pair | The handover installed an id only if all keys were new, and the new machine had lacked a key to claim with | One replaced key is enough |
+| A needed validator starts and claims over 64 times in one halt | The first of those claims applied, and its id had been dropped | After 32 open offers, each further one waits for a new block. An offer lives for 20 |
+
+`resume` in a script took the node's own last block for the chain's. With half of the disks lost and the only holder of the later blocks down, that replaced those blocks. Always demanding `--at` would have broken scripts in the common case of one lost disk,
+where nothing can be lost. So it is demanded only where a quorum may have committed without any of the validators that vote now.
+
 ## What is left
 
 - A clone or snapshot of a volume that starts in a stall looks like a power cut.
 - A seat is vacant for a block or two after genesis and after the raise, and for as long as its validator is down then. The earlier rules and their limits hold meanwhile. R3 takes a voter's height for its validator's, so a left machine of any validator can mislead a wiped node whose seat is vacant.
 - A left machine that lacks the block of the move still confirms reads at its old height.
-- The earlier rules that only spare a `resume` or a wait are still there: the second half of R7, the height that a signer passes on in R9, and the empty records of R12. They can go once new networks start at version 5.

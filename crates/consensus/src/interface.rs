@@ -34,8 +34,6 @@ pub struct Unused {
     pub fresh_keys: Vec<Hash>,
     /// Whether it is lost only since it is a copy, as in a home that was made on another machine.
     pub is_copy: bool,
-    /// Whether it only counts as a copy, since an earlier release made it.
-    pub is_original: bool,
 }
 
 /// What a signer's guard, whose votes were merged into the signing record, says of that record.

@@ -8,7 +8,7 @@ use keyturn_crypto::{Hash, Keys};
 
 use crate::guard::{OwnVotes, Signatory};
 use crate::restart::seating::{Seating, seating_of};
-use crate::restart::{Occasion, PastVotes, Restart, Scene, SeatClaim};
+use crate::restart::{PastVotes, Restart, Scene, SeatClaim};
 use crate::voting::OpenHeight;
 use crate::{
     Action, AnswerRequest, Guarding, Input, Inquiry, NextSeat, NoticeRequest, Proposal, Report,
@@ -58,12 +58,12 @@ impl Core {
                 let last = open.take();
                 let open = open.insert(OpenHeight::new(height, schedule));
                 self.restart.on_open(last.as_ref(), open, occupant);
-                self.find_keys(Occasion::Height(last.as_ref()), &mut actions);
+                self.find_keys(last.as_ref(), &mut actions);
             }
             (Input::Keys(signer), _) => {
                 self.signer = signer;
                 self.own.on_keys();
-                self.find_keys(Occasion::Keys, &mut actions);
+                self.find_keys(None, &mut actions);
             }
             (Input::LaterCommittee(first), _) => self.restart.on_later_committee(first),
             (Input::StrangeKeys(keys), _) => self.restart.on_strange_keys(keys),
@@ -180,7 +180,7 @@ impl Core {
         Some(Signatory { signer: self.signer.clone(), schedule, validator })
     }
 
-    fn find_keys(&mut self, occasion: Occasion<'_>, actions: &mut Vec<Action>) {
+    fn find_keys(&mut self, last: Option<&OpenHeight>, actions: &mut Vec<Action>) {
         let Some(open) = &self.open else { return };
         let member = self.validator.and_then(|id| open.committee().member(id));
         let seating;
@@ -191,11 +191,7 @@ impl Core {
             (None, None) => (Seating::Keyless, Err(Standing::NotAMember)),
         };
         self.holds_registered_keys = member.is_some_and(|it| self.signer.holds(&it.keys).is_ok());
-        self.restart.on_seating(
-            seating,
-            occasion,
-            &mut Scene { open, own: &mut self.own, actions },
-        );
+        self.restart.on_seating(seating, last, &mut Scene { open, own: &mut self.own, actions });
     }
 }
 
@@ -299,9 +295,10 @@ impl Core {
 
     /// Whether it may report ready for the next committee, with the keys that have these fingerprints.
     pub fn can_pledge(&self, seat: NextSeat, keys: &[Hash]) -> bool {
-        let would_be_lost = |open| self.restart.would_be_lost((seat, keys), open, &self.own);
+        let would_be_lost = |open| self.restart.would_be_lost(keys, open, &self.own);
         match self.standing() {
-            _ if self.open.as_ref().is_some_and(would_be_lost) => false,
+            _ if !self.restart.may_offer_id(self.height()) => false,
+            _ if seat == NextSeat::Kept && self.open.as_ref().is_some_and(would_be_lost) => false,
             Standing::Voting
             | Standing::Unregistered(_)
             | Standing::MissingKey(_)

@@ -80,13 +80,14 @@ fn a_copy_of_a_home_that_has_never_signed_resumes_only_at_the_first_block() {
 }
 
 #[test]
-fn at_the_handover_that_seats_its_keys_a_home_votes_and_its_copy_keeps_its_mark() {
+fn after_the_handover_that_seats_its_keys_a_home_resumes_a_stall_and_its_copy_keeps_its_mark() {
     for is_copy in [false, true] {
         let mut process =
             Process::start(Process::before_handover(4), |start| start.record_lost = is_copy);
         process.give_keys([OTHER_KEY]);
         process.pass(4, true);
         process.hand_over_to_key(OTHER_KEY);
+        process.stall([(0, false), (1, false)]);
         assert_eq!((process.core.is_voting(), process.core.is_record_lost()), (!is_copy, is_copy));
     }
 }
@@ -99,7 +100,7 @@ fn new_keys_end_the_stop_for_a_thief_of_the_old_ones() {
     process.pass(1, true);
     assert_eq!(process.core.standing(), Standing::Twin);
     process.hand_over_to_key(OTHER_KEY);
-    process.stall([(0, false), (1, false)]);
+    process.pass(3, false);
     assert!(process.core.is_voting());
 }
 
@@ -141,20 +142,6 @@ fn a_record_that_has_voted_with_its_first_keys_goes_on_with_later_ones() {
     });
     process.give_keys([ME, OTHER_KEY]);
     process.pass(4, false);
-    process.hand_over_to_key(OTHER_KEY);
-    assert!(process.core.is_voting());
-}
-
-#[test]
-fn a_wiped_node_that_is_resumed_at_its_rotation_needs_no_second_resume() {
-    let open = Process::before_handover(0);
-    let mut process = Process::start(open, |start| {
-        (start.record_lost, start.signed) = (true, vec![skip(open, ME)])
-    });
-    process.core.step(Input::StrangeKeys(vec![key(OTHER_KEY).public().fingerprint()]));
-    process.give_keys([ME, OTHER_KEY]);
-    process.stall([(0, false), (1, false)]);
-    process.core.step(Input::Resume);
     process.hand_over_to_key(OTHER_KEY);
     assert!(process.core.is_voting());
 }
@@ -203,29 +190,18 @@ fn a_key_that_is_on_no_list_counts_only_if_it_has_signed_the_last_vote() {
     }
 }
 
-/// A process with an unused record passes the handover that seats its key, and then meets a stall.
-fn in_its_first_seat(is_original: bool) -> Standing {
+/// It may have been cut off, and replay the handover from a peer that lags.
+#[test]
+fn an_earlier_releases_empty_record_serves_no_seat_that_it_only_replays() {
     let mut process = Process::start(Process::before_handover(4), |start| {
         start.record_lost = true;
-        start.unused = Unused { is_copy: true, is_original, ..Unused::default() };
+        start.unused = Unused { is_copy: true, ..Unused::default() };
         start.signer = Arc::new(Keyring(vec![key(OTHER_KEY)]));
     });
     process.pass(4, false);
     process.hand_over_to_key(OTHER_KEY);
     process.stall([(0, false), (1, false)]);
-    process.core.standing()
-}
-
-#[test]
-fn an_earlier_releases_empty_record_serves_a_seat_that_begins_after_the_upgrade() {
-    assert_eq!([true, false].map(in_its_first_seat), [Standing::Voting, Standing::HeldBack]);
-}
-
-/// The core of one that was cut off, and replays the handover from a peer that lags, gets the same inputs.
-#[test]
-#[should_panic(expected = "it resumes by itself")]
-fn known_limit_an_earlier_releases_empty_record_serves_no_seat_that_it_only_replays() {
-    assert_eq!(in_its_first_seat(true), Standing::HeldBack, "it resumes by itself");
+    assert_eq!(process.core.standing(), Standing::HeldBack);
 }
 
 /// A process whose home has `made` one key, and which has met a rival, passes the handover that seats

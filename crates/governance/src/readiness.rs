@@ -56,6 +56,11 @@ impl Governance {
         self.new_seats().any(|(id, _)| id == validator)
     }
 
+    /// The protocol version of the committee for which validators report next.
+    pub fn coming_version(&self) -> ProtocolVersion {
+        self.rules_after(self.agenda.slot.as_ref().map(Slot::change)).0
+    }
+
     /// The validators to which the pending proposal gives a whole set of new keys, with those keys.
     pub fn new_seats(&self) -> impl Iterator<Item = (ValidatorId, &Keys)> {
         self.agenda.slot.iter().flat_map(Slot::new_seats)
@@ -82,13 +87,6 @@ impl Governance {
 
     pub(crate) fn due_at(&self, activation: Height) -> Option<&Slot> {
         self.agenda.undecided().filter(|slot| slot.motion.activation == activation)
-    }
-
-    /// The keys of `keyring` that `validator` is due to report ready now.
-    pub fn keys_to_show(&self, validator: ValidatorId, keyring: &Keyring) -> Option<Keys> {
-        let (activation, newest) = (self.reporting_for()?, ProtocolVersion::newest());
-        let (_, coming) = self.owed_report(validator, keyring, newest, activation)?;
-        Some(coming.keys().clone())
     }
 
     /// The activation for which nodes report in the next block.

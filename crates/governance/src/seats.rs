@@ -29,7 +29,7 @@ impl Seats {
         }
     }
 
-    /// Installs the `accepted` id of each member whose process may have had no keys to claim with. Any
+    /// Installs the `accepted` id of each member whose process may have lacked a key to claim with. Any
     /// other member's seat moves only by a claim, which waits until its occupant is silent.
     pub fn hand_over(
         &mut self,
@@ -38,12 +38,14 @@ impl Seats {
         accepted: impl IntoIterator<Item = (ValidatorId, SeatId)>,
     ) {
         self.0.retain(|id, _| next.member(*id).is_some());
-        let keeps_a_key = |new: &Member| {
+        let keeps_its_keys = |new: &Member| {
             let old = old.signer(new.id);
-            old.is_ok_and(|old| new.keys.iter().any(|key| old.keys.get(key.scheme) == Some(key)))
+            old.is_ok_and(|old| {
+                new.keys.iter().all(|key| old.keys.get(key.scheme).is_none_or(|it| it == key))
+            })
         };
         for (validator, id) in accepted {
-            if next.member(validator).is_some_and(|member| !keeps_a_key(member)) {
+            if next.member(validator).is_some_and(|member| !keeps_its_keys(member)) {
                 self.give(validator, id, next.first_height);
             }
         }

@@ -102,7 +102,7 @@ pub enum Done {
     /// Sync has stored the header of the open height with this certificate, and has no body for it.
     Certified(Arc<Verified<Certificate>>),
     /// A control message that the node signed by itself, for its lane.
-    Offer(Control, NextSeat),
+    Offer(Control, NextSeat, keyturn_crypto::ProtocolVersion),
     /// A candidate committee waits for this node to accept or decline.
     Summons(Arc<Summons>),
     /// This validator has sent many transfers that their senders' keys have not signed, among them

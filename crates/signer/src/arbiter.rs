@@ -230,7 +230,7 @@ impl<L: GuardLog> Arbiter<L> {
         was_holder
     }
 
-    pub fn require_holder(&self, id: ConnectionId) -> Result<()> {
+    fn require_holder(&self, id: ConnectionId) -> Result<()> {
         ensure!(self.holder == Some(id), "this is not the node that is served");
         Ok(())
     }

@@ -47,6 +47,7 @@ impl Tenure {
         record: &mut impl Log,
         recovered: &mut Recovered,
     ) -> io::Result<Self> {
+        let own_ids = recovered.ids.take();
         let untold_vote = recovered.last_vote().filter(|_| renewal.is_none());
         let Some(Renewal::Taken(keyring, guarded)) = renewal else {
             return Ok(Self { untold_vote, ..Self::default() });
@@ -60,7 +61,7 @@ impl Tenure {
             _ if guarded.ids.is_some() => Finding::SeemsIntact,
             _ => Finding::NothingToTell,
         };
-        recovered.ids = guarded.ids;
+        recovered.ids = guarded.ids.map(|ids| ids.beside(own_ids));
         let (guarding, lost) = match coverage {
             Coverage::All if guarded.is_whole => (Guarding::Whole, false),
             Coverage::All => {

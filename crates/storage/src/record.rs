@@ -40,8 +40,6 @@ pub struct Recovered {
     pub lost: bool,
     /// Whether it is lost only since it is a copy of a record that had never held a vote.
     pub is_unused_copy: bool,
-    /// Whether it only counts as such a copy, since an earlier release made it.
-    pub is_unused_original: bool,
     /// While it holds no vote: the keys that were made with it, if it says nothing of others.
     pub fresh_keys: Vec<Hash>,
     /// The keys at hand that it is not known to speak for.

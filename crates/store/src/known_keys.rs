@@ -1,7 +1,7 @@
 //! The keys that a signing record or a guard speaks for.
 //!
-//! A record has all votes by keys that were made beside it, or that were there while it was known to hold
-//! the seat. Any other key is *strange*: it may have taken the seat, and signed, on another machine.
+//! A record has all votes by keys that were made beside it. Any other key is *strange*: it may have taken
+//! a vacant seat, and signed, on another machine.
 
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, fchown};
@@ -14,8 +14,7 @@ use rustix::fs::OFlags;
 
 use crate::durable;
 
-/// A fingerprint a line. A node and its operator's commands both append, and a spoilt line only
-/// makes its key strange.
+/// A fingerprint a line. A spoilt line only makes its key strange.
 #[derive(Debug, Clone)]
 pub struct KnownKeys(pub PathBuf);
 
@@ -25,11 +24,12 @@ impl KnownKeys {
         Self(data.join("signing.keys"))
     }
 
-    /// Earlier releases kept no list.
-    pub fn read(&self) -> io::Result<Vec<Hash>> {
-        let parse =
-            |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).lines().flat_map(str::parse).collect();
-        Ok(durable::if_present(fs_err::read(&self.0))?.map(parse).unwrap_or_default())
+    /// Those of the `held` keys that the list lacks. One that is missing or cannot be read lacks all.
+    pub fn strange(&self, held: impl IntoIterator<Item = Hash>) -> Vec<Hash> {
+        let bytes = fs_err::read(&self.0).unwrap_or_default();
+        let known: Vec<Hash> =
+            String::from_utf8_lossy(&bytes).lines().flat_map(str::parse).collect();
+        held.into_iter().filter(|key| !known.contains(key)).collect()
     }
 
     pub fn add(&self, keys: &[Hash]) -> io::Result<()> {

@@ -82,20 +82,13 @@ impl Found {
         }
         recovered.lost |= is_unplaced;
         recovered.is_unused_copy = recovered.lost && is_unused && was_sound && doubt.is_none();
-        recovered.is_unused_original = recovered.is_unused_copy
-            && !is_copy
-            && (is_unplaced || label.coverage == Coverage::SinceMade);
         recovered.fresh_keys = if is_unused { label.fresh_keys } else { Vec::new() };
-        // With a signer, it is that guard whose ids count, and this record speaks for no start.
-        let has_own_guard = keeper.validator.is_some() && keeper.signer.is_none();
         let stored = recovered.ids.take().filter(|_| doubt.is_none() && !is_copy);
-        recovered.ids = has_own_guard.then(|| SeatIds::start(stored, random));
+        // A signer offers ids of its own. Beside one, this record only keeps those from before.
+        let has_ids = keeper.validator.is_some() && (keeper.signer.is_none() || stored.is_some());
+        recovered.ids = has_ids.then(|| SeatIds::start(stored, random));
         let label = Label {
-            coverage: match recovered {
-                Recovered { is_unused_original: true, .. } => Coverage::SinceMade,
-                Recovered { is_unused_copy: true, .. } => Coverage::UnusedCopy,
-                _ => Coverage::All,
-            },
+            coverage: if recovered.is_unused_copy { Coverage::UnusedCopy } else { Coverage::All },
             signer: keeper.signer,
             fresh_keys: recovered.fresh_keys.clone(),
             network: Some(keeper.network),

@@ -17,6 +17,9 @@ pub struct SeatIds {
     last_used: Option<SeatId>,
     /// Likewise the id that the chain named at its last claim.
     last_named: Option<SeatId>,
+    /// In a node with a signer: those under which the node signed by itself, before its keys moved.
+    #[borsh(skip)]
+    of_the_node: Vec<SeatId>,
 }
 
 /// What an id is to a guard.
@@ -46,7 +49,36 @@ impl SeatIds {
         let [last_used, last_named] = pinned;
         // A first id counts as offered at once, which spares its claim of a vacant seat a sync.
         let is_offered = earlier.is_empty();
-        Self { current: SeatId(random), is_offered, earlier, last_used, last_named }
+        Self {
+            current: SeatId(random),
+            is_offered,
+            earlier,
+            last_used,
+            last_named,
+            of_the_node: Vec::new(),
+        }
+    }
+
+    /// A signer's ids, as a node uses them whose own record has the ids `own`. No other node has those, so
+    /// that record goes on holding every vote under them.
+    pub fn beside(self, own: Option<Self>) -> Self {
+        let own = own.into_iter().flat_map(|own| own.earlier);
+        Self { of_the_node: own.map(|(id, _)| id).collect(), ..self }
+    }
+
+    /// `warrant` as the guard is shown it. A signer must take its node's word for the node's own ids.
+    pub fn shown(&self, warrant: Warrant) -> Warrant {
+        match warrant {
+            Warrant::Inherited(id) if self.of_the_node.contains(&id) => Warrant::Adopted(id),
+            other => other,
+        }
+    }
+
+    /// Whether so many starts have offered their ids, since the one that the chain has `named`, that
+    /// further offers could push out an id whose offer is still open.
+    pub fn is_crowded(&self, named: Option<SeatId>) -> bool {
+        let later = self.earlier.iter().rev().take_while(|(id, _)| Some(*id) != named);
+        later.filter(|(_, is_offered)| *is_offered).count() >= Self::MAX_EARLIER / 2
     }
 
     pub fn current(&self) -> SeatId {
@@ -72,16 +104,18 @@ impl SeatIds {
     /// The record has proved to lack a vote, so it speaks for no earlier start.
     pub fn forget_earlier(&mut self) {
         self.earlier.clear();
+        self.of_the_node.clear();
     }
 
     pub fn has_earlier(&self) -> bool {
-        !self.earlier.is_empty()
+        !self.earlier.is_empty() || !self.of_the_node.is_empty()
     }
 
     pub fn title(&self, id: SeatId) -> Title {
         match id {
             _ if id == self.current => Title::Current,
             _ if self.earlier.iter().any(|it| it.0 == id) => Title::Earlier,
+            _ if self.of_the_node.contains(&id) => Title::Earlier,
             _ => Title::Strange,
         }
     }

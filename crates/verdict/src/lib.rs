@@ -21,7 +21,8 @@ pub enum Warrant {
     Held(SeatId),
     /// The chain has stalled, and the id is that of an earlier start with the same record.
     Inherited(SeatId),
-    /// The operator has resumed the node. Its validator counts as faulty meanwhile.
+    /// The id is none of the guard's. The operator has resumed the node, whose validator counts as faulty
+    /// meanwhile. Or the guard is a signer's, and the id that of the node's own record.
     Adopted(SeatId),
 }
 

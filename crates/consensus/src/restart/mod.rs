@@ -24,7 +24,7 @@ use self::tenancy::Tenancy;
 use self::vacancy::Vacancy;
 use crate::guard::{OwnVotes, Title};
 use crate::voting::OpenHeight;
-use crate::{Action, NextSeat, SeatIds, Standing, Start, Warrant};
+use crate::{Action, SeatIds, Standing, Start, Warrant};
 
 /// What a process has found out about the votes of those before it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -40,15 +40,6 @@ pub struct PastVotes {
 pub struct SeatClaim {
     pub previous: Option<SeatId>,
     pub new: SeatId,
-}
-
-/// Why a process's seating is looked at again.
-#[derive(Clone, Copy)]
-pub enum Occasion<'a> {
-    /// Its private keys have changed.
-    Keys,
-    /// A height has opened, after this one.
-    Height(Option<&'a OpenHeight>),
 }
 
 /// The rest of the core, as the restart rules read and change it in one step.
@@ -67,9 +58,15 @@ struct Findings {
     seating: Option<Seating>,
     /// The highest height of a shown vote that the record lacked.
     last_lacked: Option<Height>,
+    /// Whether it has been seated with keys that may have signed elsewhere.
+    has_foreign_keys: bool,
 }
 
 impl Findings {
+    fn is_seated(&self) -> bool {
+        self.seating == Some(Seating::Seated)
+    }
+
     fn title(&self, id: SeatId) -> Title {
         self.ids.as_ref().map_or(Title::Strange, |ids| ids.title(id))
     }
@@ -115,14 +112,22 @@ impl Regime {
 pub struct Restart {
     found: Findings,
     regime: Regime,
+    first_height: Option<Height>,
 }
 
 impl Restart {
     pub fn new(start: &Start) -> Self {
         let (survey, ids) = (Survey::new(start.validator, start.nonce), start.ids.clone());
         Self {
-            found: Findings { survey, ids, seating: None, last_lacked: None },
+            found: Findings {
+                survey,
+                ids,
+                seating: None,
+                last_lacked: None,
+                has_foreign_keys: false,
+            },
             regime: Regime::Vacant(Vacancy::new(start)),
+            first_height: None,
         }
     }
 
@@ -133,6 +138,7 @@ impl Restart {
         open: &OpenHeight,
         occupant: Option<Occupant>,
     ) {
+        self.first_height.get_or_insert(open.height);
         let found = &mut self.found;
         found.survey.on_open(open);
         let handed_over = last.filter(|last| last.committee().hash() != open.committee().hash());
@@ -156,16 +162,24 @@ impl Restart {
         }
     }
 
-    pub fn on_seating(&mut self, seating: Seating, occasion: Occasion<'_>, scene: &mut Scene<'_>) {
+    /// Its private keys have changed, or a height has opened after `last`.
+    pub fn on_seating(
+        &mut self,
+        seating: Seating,
+        last: Option<&OpenHeight>,
+        scene: &mut Scene<'_>,
+    ) {
         let before = self.found.seating.replace(seating);
         if let Regime::Vacant(vacancy) = &mut self.regime {
-            vacancy.on_seating((before, seating), occasion, &mut self.found, scene);
+            let has_new_keys =
+                last.is_some_and(|last| self.found.has_only_other_keys(last, scene.open));
+            vacancy.on_seating(before, has_new_keys, &mut self.found, scene);
         }
     }
 
     pub fn on_strange_keys(&mut self, keys: Vec<Hash>) {
         if let Regime::Vacant(vacancy) = &mut self.regime {
-            vacancy.strange_keys = keys;
+            vacancy.provenance.strange = keys;
         }
     }
 
@@ -206,7 +220,7 @@ impl Restart {
     }
 
     pub fn on_answer(&mut self, answer: VerifiedAnswer, scene: &mut Scene<'_>) {
-        let (Self { found, regime }, (report, shown)) = (self, answer.into_parts());
+        let (Self { found, regime, .. }, (report, shown)) = (self, answer.into_parts());
         if !found.survey.counts(&report, scene.open) {
             return;
         }
@@ -260,7 +274,9 @@ impl Restart {
             Regime::Vacant(_) => {
                 (self.standing(open) == Standing::Voting).then_some(Warrant::Vacant)
             }
-            Regime::Named(tenancy) => tenancy.warrant(),
+            Regime::Named(tenancy) => {
+                tenancy.warrant().map(|it| self.found.ids.as_ref().map_or(it, |ids| ids.shown(it)))
+            }
         }
     }
 
@@ -273,7 +289,19 @@ impl Restart {
             }
             Regime::Named(tenancy) => (tenancy.claims(), Some(tenancy.occupant.id)),
         };
-        claims.then_some(SeatClaim { previous, new: self.id()? })
+        (claims && self.may_offer_id(open.height))
+            .then_some(SeatClaim { previous, new: self.id()? })
+    }
+
+    /// Rule S5. After many offers that the chain has not taken, each further one waits for a new block.
+    /// So an offer has expired before the record drops its id, however often a node starts in a halt.
+    pub fn may_offer_id(&self, open: Height) -> bool {
+        let named = match &self.regime {
+            Regime::Vacant(_) => None,
+            Regime::Named(tenancy) => Some(tenancy.occupant.id),
+        };
+        Some(open) > self.first_height
+            || !self.found.ids.as_ref().is_some_and(|ids| ids.is_crowded(named))
     }
 
     /// That of its guard's present start.
@@ -304,23 +332,22 @@ impl Restart {
     }
 
     pub fn past_votes(&self, open: Height) -> PastVotes {
-        let past = match &self.regime {
-            Regime::Vacant(vacancy) => vacancy.past_votes(&self.found.survey, open),
-            Regime::Named(_) => PastVotes::default(),
+        let Findings { survey, last_lacked, has_foreign_keys, .. } = &self.found;
+        let settled_from = match &self.regime {
+            Regime::Vacant(vacancy) => vacancy.settled_from(survey, open),
+            Regime::Named(_) => None,
         };
-        PastVotes { were_lacking: past.were_lacking || self.found.last_lacked.is_some(), ..past }
+        PastVotes { settled_from, were_lacking: last_lacked.is_some() || *has_foreign_keys }
     }
 
-    /// Whether rule R12 would hold it back in the next committee, with the keys that have these
-    /// fingerprints. From protocol version 5 a new seat gets its id at the handover, so it does not apply.
-    pub fn would_be_lost(
-        &self,
-        (seat, keys): (NextSeat, &[Hash]),
-        open: &OpenHeight,
-        own: &OwnVotes,
-    ) -> bool {
-        let gets_id = seat != NextSeat::Kept && open.committee().version.has(Rule::Seats);
-        matches!(&self.regime, Regime::Vacant(vacancy) if !gets_id && vacancy.are_strange(keys, open, own))
+    /// Whether it would be held back in a stall, in a seat that it keeps with the keys of these fingerprints.
+    pub fn would_be_lost(&self, keys: &[Hash], open: &OpenHeight, own: &OwnVotes) -> bool {
+        match &self.regime {
+            Regime::Vacant(vacancy) => {
+                vacancy.provenance.are_strange(keys, open, own) == Some(true)
+            }
+            Regime::Named(_) => false,
+        }
     }
 
     pub fn inquiry(&self) -> Inquiry {

@@ -4,7 +4,6 @@
 use keyturn_chain::{Height, Occupant, ValidatorId, Vote};
 
 use super::seat::{Event, Stage};
-use super::seating::Seating;
 use super::survey::{SILENT_HEIGHTS, Survey};
 use super::{Findings, Scene};
 use crate::guard::Title;
@@ -57,7 +56,7 @@ impl Tenancy {
         found.last_lacked = found.last_lacked.max(Some(height));
         if found.survey.is_by_a_twin(height) {
             self.on(Event::Rival);
-        } else if found.seating == Some(Seating::Seated) {
+        } else if found.is_seated() {
             scene.own.adopt(vote, scene.actions);
         }
     }
@@ -73,7 +72,7 @@ impl Tenancy {
     pub fn conclude(&mut self, found: &mut Findings, scene: &mut Scene<'_>) {
         let Scene { open, own, actions } = scene;
         let (is_lost, since) = (own.is_lost() || self.is_strange(), self.occupant.since);
-        let (survey, is_seated) = (&mut found.survey, found.seating == Some(Seating::Seated));
+        let (is_seated, survey) = (found.is_seated(), &mut found.survey);
         let is_superseded = survey.is_superseded(open.height);
         // With a vote under its own id, rule R6 keeps the record from the heights whose votes it may lack.
         if self.holds() && own.newest() >= since && open.height > since {
@@ -159,7 +158,7 @@ impl Tenancy {
 
     pub fn awaits(&self, peer: ValidatorId, found: &Findings, open: Height) -> bool {
         let survey = &found.survey;
-        let wants_seat = found.seating == Some(Seating::Seated)
+        let wants_seat = found.is_seated()
             && !matches!(self.stage, Stage::Holding | Stage::Rivalled | Stage::Displaced);
         let from = if wants_seat { open } else { Height::GENESIS };
         (wants_seat || !survey.caught_up) && (survey.stalled || !survey.votes_from(peer, from))

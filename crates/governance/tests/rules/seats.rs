@@ -2,7 +2,7 @@
 
 use keyturn_chain::control::{Change, Control, Dropped, Notice, Replacement, UnsignedNotice, Word};
 use keyturn_chain::{Committee, Height, Occupant, Roster, SeatId, ValidatorId};
-use keyturn_crypto::ProtocolVersion;
+use keyturn_crypto::{Keys, ProtocolVersion, Scheme, SecretKey, Suite};
 use keyturn_governance::Seats;
 
 use crate::chain::Chain;
@@ -91,4 +91,22 @@ fn a_handover_moves_only_the_seats_of_members_that_accepted_with_new_keys() {
     let installed = Some(Occupant { id: id(2), since: first_height });
     let occupants = [0, 1, 2, 3].map(|member| seats.occupant(ValidatorId(member)));
     assert_eq!(occupants, [kept, installed, kept, None]);
+}
+
+#[test]
+fn a_new_machine_takes_the_seat_at_a_replacement_that_keeps_one_key() {
+    let key = |scheme, seed| SecretKey::from_seed(scheme, &[seed; 32]).public().clone();
+    let first = Chain::new(1).governance.committee().clone();
+    let hybrid = |seed, first_height| {
+        let mut roster = Roster { first_height, suite: Suite::HYBRID, ..Roster::clone(&first) };
+        let kept = first.members[0].keys.iter().cloned();
+        roster.members[0].keys = Keys::new(kept.chain([key(Scheme::ML_DSA_65, seed)])).unwrap();
+        Committee::new(roster)
+    };
+    let (old, new, mut seats) = (hybrid(1, Height(10)), hybrid(2, Height(20)), Seats::default());
+    seats.give(CLAIMANT, id(1), Height(5));
+    seats.hand_over(&first, &old, [(CLAIMANT, id(2))]);
+    assert_eq!(seats.occupant(CLAIMANT).unwrap().id, id(1), "that process could have claimed");
+    seats.hand_over(&old, &new, [(CLAIMANT, id(3))]);
+    assert_eq!(seats.occupant(CLAIMANT), Some(Occupant { id: id(3), since: Height(20) }));
 }

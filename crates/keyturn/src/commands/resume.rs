@@ -5,7 +5,7 @@ use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use keyturn_api::Status;
+use keyturn_api::{Absence, NetworkStatus, Status, paths};
 use keyturn_chain::{Checkpoint, Height};
 use keyturn_client::Node;
 use keyturn_node::Home;
@@ -100,7 +100,10 @@ async fn resume(
             progress(format_args!("warning: its archive is in trouble: {trouble}"));
         }
         progress(format_args!("The node is held back, and its last block is {shown}"));
-        require_last_block(&status, at.map_or_else(|| ask_for_last_block(shown), Ok)?)?;
+        match at.map(Ok).or_else(ask_for_last_block) {
+            Some(at) => require_last_block(&status, at?)?,
+            None => require_no_later_block(&node.get(paths::NETWORK, &()).await?)?,
+        }
         *request = Some(home.request_resume(shown)?);
     } else if let Some(reason) = status.reason.as_deref().filter(|it| is_on_its_way(it)) {
         progress(format_args!("The node is not held back but {reason:?}. Waiting until it votes"));
@@ -146,15 +149,31 @@ fn require_last_block(status: &Status, expected: Checkpoint) -> Result<()> {
     Err(failure("refused", cause))
 }
 
-/// A person at a terminal says where the chain stands. A script that names no block gets the `shown` one.
-fn ask_for_last_block(shown: Checkpoint) -> Result<Checkpoint> {
+/// Every quorum includes one of any validators that weigh over a third. So if that many vote here, no
+/// block can be replaced that the others have committed. And a node that answers would have sent its blocks.
+fn require_no_later_block(network: &NetworkStatus) -> Result<()> {
+    let is_unheard =
+        |reason| matches!(reason, Absence::NoLink | Absence::Silent | Absence::SlowDisk);
+    let hears_all =
+        network.unknown.is_empty() && !network.missing.iter().any(|it| is_unheard(it.reason));
+    if hears_all || 3 * network.voting_weight.0 > network.total_weight.0 {
+        return Ok(());
+    }
+    let cause = "validators that this node does not hear may hold later blocks, so it is not resumed. \
+                 Start those, or name the chain's last block with --at, as all operators confirm it";
+    Err(failure("refused", cause))
+}
+
+/// A person at a terminal says where the chain stands. `None` in a script.
+fn ask_for_last_block() -> Option<Result<Checkpoint>> {
     progress(
         "If any node or archive holds a later block, resuming replaces that block and its payments",
     );
-    if !can_ask() {
-        return Ok(shown);
-    }
-    progress("Enter the highest block that the other operators have confirmed, as HEIGHT:HASH:");
-    let line = io::stdin().lines().next().transpose()?.unwrap_or_default();
-    parse_block(line.trim()).map_err(|cause| failure(BAD_INPUT, cause))
+    can_ask().then(|| {
+        progress(
+            "Enter the highest block that the other operators have confirmed, as HEIGHT:HASH:",
+        );
+        let line = io::stdin().lines().next().transpose()?.unwrap_or_default();
+        parse_block(line.trim()).map_err(|cause| failure(BAD_INPUT, cause))
+    })
 }

@@ -70,7 +70,7 @@ impl OperatorClient {
         self.author_from(&view, &Keyring(stored.collect()))?;
         // On disk first: the chain must never hold a key that a crash could have lost.
         let file = self.generate(&view, scheme)?;
-        // The operator may have no right to data/. A node that votes lists the key by itself.
+        // The operator may have no right to data/. Only a vacant seat needs the list.
         let _ = KnownKeys::beside(&self.home.data_dir()).add(&[file.secret.public().fingerprint()]);
         // The key stays whatever the answer: whoever has the signed registration can still submit it.
         let outcome = self.send_registration(view, &file).await?;

@@ -114,3 +114,30 @@ fn a_signer_and_its_node_are_upgraded_from_release_0_3_in_either_order() {
         }
     }
 }
+
+#[test]
+#[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
+fn a_raise_to_version_5_waits_until_a_signer_of_release_0_3_is_upgraded() {
+    let old = std::env::var("KEYTURN_RELEASE_0_3").unwrap();
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    let protocol_version = Some(keyturn_crypto::ProtocolVersion::V4);
+    let net = sandbox.stopped_network(&keyturn::localnet::Init { protocol_version, ..quick(1) });
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    let mut old_signer = sandbox.command(&old);
+    old_signer.args(["signer", "--dir", "signer"]);
+    let old_signer = Signer::start(&sandbox, old_signer, port);
+    crate::signer::move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    let proposal = crate::operators::pass(&sandbox, 0..1, "--protocol-version 5");
+    let log = || fs::read_to_string(net.process(0).log).unwrap();
+    until("its report is due", || log().contains("needs a newer signer"));
+    wait_blocks(&net, 0, 2 * net.home(0).genesis().unwrap().epoch_blocks);
+    let status = || crate::history::status(&net.node(0).unwrap());
+    assert_eq!(status().unwrap().committee, 0);
+
+    drop(old_signer);
+    let _signer = Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    until("it holds its seat", || status().and_then(|it| it.seat).is_some_and(|seat| seat.own));
+    let node = &net.network.validators[0].api;
+    sandbox.ok(&format!("schedule wait --node {node} --proposal {proposal}"));
+}

@@ -193,7 +193,7 @@ impl Node {
             let tenure = Tenure::start(Some(renewal), &mut log, &mut recovered);
             guarding = tenure.expect("memory can be written").guarding();
             let Recovered { lost, fresh_keys, is_unused_copy: is_copy, .. } = recovered;
-            (self.disk.lost, unused) = (lost, Unused { fresh_keys, is_copy, is_original: false });
+            (self.disk.lost, unused) = (lost, Unused { fresh_keys, is_copy });
         }
         self.core =
             Core::new(Start { guarding, unused, ..world.start(self.disk.votes, self.disk.lost) });

@@ -156,6 +156,39 @@ fn no_number_of_starts_in_a_halt_costs_a_validator_its_seat() {
 }
 
 #[test]
+fn no_number_of_claims_in_a_halt_costs_a_validator_its_seat() {
+    let mut network = seated(3);
+    network.run_until(network.height() + 2);
+    network.kill([0, 3]);
+    for _ in 0..90 {
+        network.start(3);
+        // Long enough to claim, and too short to find the stall.
+        network.run_for(Duration::from_millis(280));
+        network.kill(3);
+    }
+    network.start(3);
+    network.wait_for(|network| {
+        assert!(!is(network, 3, Standing::HeldBack));
+        network.holds_seat(3)
+    });
+}
+
+#[test]
+fn a_validator_that_the_quorum_needs_moves_into_a_signer_with_no_operator() {
+    let mut network = seated(5);
+    network.run_until(network.height() + 2);
+    network.kill([0, 3]);
+    network.add_standby(3);
+    network.start(3);
+    network.kill(3);
+    network.start(3);
+    network.wait_for(|network| {
+        assert!(!network.status(3).record_lost);
+        network.holds_seat(3)
+    });
+}
+
+#[test]
 fn a_validator_whose_claims_are_kept_out_votes_after_twenty_blocks() {
     let mut network = seated(4);
     network.impose(Rule::lose(3, ALL).only(|message| {

@@ -13,7 +13,6 @@ mod serve;
 mod timeline;
 mod upkeep;
 mod usage;
-mod vouching;
 mod watch;
 mod workers;
 

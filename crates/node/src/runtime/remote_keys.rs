@@ -152,7 +152,7 @@ impl RemoteKeys {
             .context("cannot write the signing record")?;
         if keys.tenure.guarding() != Guarding::None && recovered.ids.is_none() {
             tracing::warn!(
-                "upgrade the signer: on protocol version 5 it could neither claim a seat nor accept a committee"
+                "upgrade the signer: until then this validator is not ready for protocol version 5"
             );
         }
         keys.inherit_addresses();
@@ -168,11 +168,6 @@ impl RemoteKeys {
 
     pub fn strange(&self) -> Vec<Hash> {
         self.lease.strange().to_vec()
-    }
-
-    /// Not while the signer has yet to hear that its guard is in doubt.
-    pub fn vouch_for(&self, keys: Vec<Hash>) -> Result<()> {
-        if self.trouble.is_some() { Ok(()) } else { self.lease.vouch_for(keys) }
     }
 
     fn inherit_addresses(&self) {

@@ -11,19 +11,17 @@ use anyhow::Result;
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Hash, Keyring};
 use keyturn_files::KeyFiles;
-use keyturn_protocol::executor::Shared;
-use keyturn_protocol::{Input, Standing, Status, wiring};
+use keyturn_protocol::{Input, Standing, wiring};
 use keyturn_signer::{Credential, Guarding, Lease, Restart};
 use keyturn_storage::{Log, Recovered};
-use keyturn_store::SigningRecord;
+use keyturn_store::{KnownKeys, SigningRecord};
 use parking_lot::RwLock;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use super::inbox::{Command, Inbox};
+use super::inbox::Command;
 use super::post::Post;
 use super::reload::Reload;
 use super::remote_keys::{LeaseTerm, RemoteKeys, restart};
-use super::vouching::{self, Vouching};
 use crate::{Handle, Home, HomeError};
 
 /// Listing a small directory this often costs microseconds, and unlike change notifications it
@@ -35,7 +33,7 @@ pub struct Watch {
     signals: UnixStream,
     is_stopping: Arc<AtomicBool>,
     files: KeyFiles,
-    vouching: Vouching,
+    known: KnownKeys,
     /// Takes the place of the files, if the home names a signer.
     remote: Option<RemoteKeys>,
     /// The inode of the signing record that this process writes to.
@@ -64,7 +62,7 @@ impl Watch {
             signals,
             is_stopping,
             files: KeyFiles::new(home.keys()?),
-            vouching: Vouching::new(&home.data_dir()),
+            known: KnownKeys::beside(&home.data_dir()),
             remote: None,
             record: None,
             usable: Arc::default(),
@@ -143,40 +141,17 @@ impl Watch {
     pub fn strange_keys(&self) -> Vec<Hash> {
         match &self.remote {
             Some(remote) => remote.strange(),
-            None => self.vouching.strange(fingerprints(&self.keyring())),
-        }
-    }
-
-    /// Lists those of the `strange` keys that are found to be at work nowhere else.
-    fn vouch(
-        &mut self,
-        strange: &[Hash],
-        (validator, status, ledger): (ValidatorId, &Status, &Shared),
-        inbox: &Inbox,
-    ) -> Result<()> {
-        // This thread renews the lease, so it waits for no block.
-        let Some(applied) = ledger.try_read() else { return Ok(()) };
-        let Some(governance) = applied.as_ref().map(|it| it.state.governance()) else {
-            return Ok(());
-        };
-        let node = (validator, &status.standing, &self.keyring());
-        let claimed = vouching::claimed(strange, node, governance);
-        let height = governance.height().min(status.open_height.back(1));
-        drop(applied);
-        let Some(keys) = self.vouching.look(&claimed, height, inbox) else { return Ok(()) };
-        match &self.remote {
-            Some(remote) => remote.vouch_for(keys),
-            None => Ok(self.vouching.list.add(&keys)?),
+            None => self.known.strange(fingerprints(&self.keyring())),
         }
     }
 
     fn log_strange(&self, keys: &[Hash]) {
         let list = match self.remote {
             Some(_) => "its signer's signing.keys".to_owned(),
-            None => self.vouching.list.0.display().to_string(),
+            None => self.known.0.display().to_string(),
         };
         for key in keys {
-            tracing::warn!("{list} lacks the key {key:.16}, so that may have signed elsewhere");
+            tracing::warn!("{list} lacks the key {key}, so that may have signed elsewhere");
         }
     }
 
@@ -205,7 +180,7 @@ impl Watch {
     }
 
     pub fn run(mut self, mut reload: Reload, node: &Handle, post: &Post) -> Result<()> {
-        let Handle { store, view, ledger, archive, inbox, .. } = node;
+        let Handle { store, view, archive, inbox, .. } = node;
         let (mut last_error, mut last_pledged) = (None, fingerprints(&self.keyring()));
         let (mut was_held_back, mut strange) = (false, self.strange_keys());
         loop {
@@ -244,11 +219,6 @@ impl Watch {
                     tracing::warn!(error, "ignoring a key file");
                     last_error = error;
                 }
-            }
-            if let Some(validator) = reload.in_force().validator
-                && let Err(error) = self.vouch(&strange, (validator, &status, ledger), inbox)
-            {
-                tracing::warn!(%error, "cannot list the keys");
             }
             let is_held_back = status.standing == Standing::HeldBack;
             if !std::mem::replace(&mut was_held_back, is_held_back) && is_held_back {

@@ -361,7 +361,7 @@ impl Executor {
         let report = |id| self.reporter.report(governance, id, keyring, *newest_version);
         if let Some((id, control)) = validator.zip(validator.and_then(report)) {
             let seat = if governance.seats_anew(id) { NextSeat::New } else { NextSeat::Kept };
-            out(Output::Done(Done::Offer(control, seat)));
+            out(Output::Done(Done::Offer(control, seat, governance.coming_version())));
         }
         if let Some(summons) =
             validator.and_then(|id| governance.summons(id, keyring, *newest_version))

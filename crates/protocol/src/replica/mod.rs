@@ -229,11 +229,7 @@ impl Replica {
             }
         }
         let (signer, record_lost, ids) = (Arc::new(keyring), record.lost, record.ids);
-        let unused = Unused {
-            fresh_keys: record.fresh_keys,
-            is_copy: record.is_unused_copy,
-            is_original: record.is_unused_original,
-        };
+        let unused = Unused { fresh_keys: record.fresh_keys, is_copy: record.is_unused_copy };
         let start =
             Start { validator: me, signer, nonce, signed, record_lost, unused, guarding, ids };
         let mut core = Core::new(start);
@@ -597,17 +593,28 @@ impl Replica {
             (Done::Forgeries(peer, _) | Done::ControlFlood(peer), _) if Some(peer) == cx.me => {}
             (Done::Forgeries(peer, senders), _) => self.suspects.add(peer, senders),
             (Done::ControlFlood(peer), _) => cx.convict(peer),
-            (Done::Offer(Control { request: Request::Ready(report), .. }, seat), _)
+            (Done::Offer(Control { request: Request::Ready(_), .. }, _, version), _)
+                if version.has(keyturn_crypto::Rule::Seats) && cx.core.seat_id().is_none() =>
+            {
+                tracing::warn!(
+                    "this node does not report ready, since protocol version {version} needs a \
+                     newer signer"
+                );
+            }
+            (Done::Offer(Control { request: Request::Ready(report), .. }, seat, _), _)
                 if !cx.core.can_pledge(seat, &report.keys) =>
             {
                 let (standing, record_lost) = (cx.core.standing(), cx.core.is_record_lost());
                 tracing::warn!(
                     ?standing,
                     record_lost,
-                    "this node does not report ready, since it could not vote at the activation"
+                    keys = ?Vec::from_iter(report.keys.iter().map(ToString::to_string)),
+                    "this node does not report ready, since it could not vote at the activation. \
+                     If it votes now, its signing.keys lacks a new key: add that only if it has \
+                     been on no other machine"
                 );
             }
-            (Done::Offer(control, _), _) => self.offer_own(control),
+            (Done::Offer(control, ..), _) => self.offer_own(control),
             (Done::Summons(summons), _) => self.answer_candidate(&summons),
             (Done::Drafted { height, round, batches }, Some(rounds))
                 if height == rounds.vote_set.height =>

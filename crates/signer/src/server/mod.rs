@@ -24,7 +24,6 @@ use crate::guard::Guard;
 use crate::link::{self, Addresses, Doubts, KEPT_PADDING, Link, Listed, Reply, Request};
 use crate::mirror::Mirrored;
 use crate::store::store_of_signer;
-use crate::strange_keys::StrangeKeys;
 use crate::token::Token;
 use crate::{Coverage, Credential, Erased, KeyStore, Role, TokenSettings, policy};
 
@@ -44,7 +43,8 @@ pub struct Server {
     /// Whether another file that the next start needs is gone or damaged.
     cannot_restart: AtomicBool,
     faults: Mutex<Faults>,
-    strange: StrangeKeys,
+    /// Those that were not made here. A renewal of the lease must not wait for the disk.
+    strange: RwLock<Vec<Hash>>,
     /// Locked while anything is signed for a node, so that no two are ever served at once.
     arbiter: Mutex<Arbiter<Mirrored>>,
     /// What the last node that was served has left for the next.
@@ -96,7 +96,7 @@ impl Server {
         let arbiter = Arbiter::new(Duration::ZERO, Guard::open(dir)?, last_served(dir)?);
         fingerprints.write(dir)?;
         Ok(Self {
-            strange: StrangeKeys::open(dir)?,
+            strange: strange_among(&keys, dir).into(),
             dir: dir.to_owned(),
             credentials,
             keys: keys.into(),
@@ -201,19 +201,13 @@ impl Server {
             Request::SignShown { keys, message, grounds } => {
                 self.sign(id, role, &keys, (&message, &grounds))
             }
-            Request::VouchFor(keys) => {
-                self.arbiter.lock().require_holder(id)?;
-                let mut strange = self.doubts().strange;
-                strange.retain(|key| keys.contains(key));
-                self.strange.on_vouched(strange)?;
-                Ok(Reply::Noted)
-            }
+            Request::VouchFor(_) => Ok(Reply::Noted),
             Request::GenerateFrom(scheme, least) => {
                 scheme.entry().context("this signer's build does not know the scheme")?;
                 self.change_keys(role, |store| {
                     let (is_first, key) =
                         (store.list()?.is_empty(), store.generate_from(scheme, least)?);
-                    self.strange.on_made(key.secret.public().fingerprint())?;
+                    KnownKeys::beside(&self.dir).add(&[key.secret.public().fingerprint()])?;
                     self.arbiter.lock().on_new_key(key.secret.public(), is_first)?;
                     Ok(Reply::Added(listed(&key)))
                 })
@@ -300,8 +294,7 @@ impl Server {
     }
 
     fn doubts(&self) -> Doubts {
-        let keys = self.keys.read().clone();
-        Doubts { lost: self.lost_keys(), strange: self.strange.among(&keys) }
+        Doubts { lost: self.lost_keys(), strange: self.strange.read().clone() }
     }
 
     /// A node is shown only the keys that sign, so that it knows when it cannot vote.
@@ -323,9 +316,13 @@ impl Server {
         let stored = store.list().context(
             "cannot read its keys. Move a damaged file away; after a new passphrase, restart it",
         )?;
-        let mut keys = self.keys.write();
+        let mut keys = self.keys.read().clone();
         keys.retain(|key| stored.iter().all(|it| it.secret.public() != key.secret.public()));
         keys.extend(stored.iter().cloned());
+        // First, so that no node is shown a strange key as a known one.
+        let strange = strange_among(&keys, &self.dir);
+        *self.strange.write() = strange;
+        *self.keys.write() = keys;
         Ok(stored)
     }
 
@@ -346,6 +343,10 @@ impl Server {
         Fingerprints::of(&self.dir, &keys)?.write(&self.dir)?;
         Ok(reply)
     }
+}
+
+fn strange_among(keys: &[KeyFile], dir: &Path) -> Vec<Hash> {
+    KnownKeys::beside(dir).strange(keys.iter().map(|key| key.secret.public().fingerprint()))
 }
 
 fn listed(key: &KeyFile) -> Listed {

@@ -315,7 +315,7 @@ fn the_empty_record_of_an_earlier_release_counts_only_at_the_first_block() {
     remove_label(&data);
     for _ in 0..2 {
         let recovered = reopen(data.path());
-        assert!(recovered.lost && recovered.is_unused_copy && recovered.is_unused_original);
+        assert!(recovered.lost && recovered.is_unused_copy);
     }
 }
 

@@ -9,85 +9,88 @@
 mod keys;
 
 use keyturn_chain::{Height, ValidatorId, Vote};
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, PublicKey};
 
+use self::keys::Provenance;
 use super::seating::Seating;
 use super::survey::Survey;
-use super::{Findings, PastVotes, Scene};
+use super::{Findings, Scene};
 use crate::guard::OwnVotes;
 use crate::voting::OpenHeight;
-use crate::{Guarding, Report, Standing, Start, Unused};
+use crate::{Guarding, Report, Standing, Start};
 
-/// What a stall, or the knowledge of its votes, has done for a process.
+/// What a stall has done for a process.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Resumption {
     None,
     HeldBack,
     Resumed {
-        by_operator: bool,
+        /// The height at which its operator resumed it, unless it has resumed by itself.
+        by_operator: Option<Height>,
         /// It was on the word of a superseded committee, which holds for that height alone.
         for_handover: bool,
     },
 }
 
+/// What a process has seen of another one with its keys.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Rival {
+    None,
+    /// Rule R4: one has answered, under this committee, that it votes.
+    Answered(Hash),
+    /// Rule R2: one has voted where no earlier process can have.
+    Voted,
+}
+
+/// Where a process's keys are.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Custody {
+    Files,
+    /// In a signer that has not given it the seat's keys yet.
+    Signer,
+    /// The signer has, and serves no other process while this one runs.
+    Served,
+}
+
 #[derive(Debug, Clone)]
 pub struct Vacancy {
     resumption: Resumption,
-    /// The height at which its operator resumed it, if it is a quorum by itself.
-    resumed_alone_at: Option<Height>,
+    rival: Rival,
+    custody: Custody,
+    pub provenance: Provenance,
     /// Whether a quorum has gone on to [`Survey::silent_from`], and heard no later vote.
     key_is_silent: bool,
     /// The lowest height from which its record is known to lack none of this validator's votes.
     knows_from: Option<Height>,
-    has_signer: bool,
-    unused: Unused,
-    /// Its record may lack votes that were signed with only these keys.
-    pub strange_keys: Vec<Hash>,
-    /// Whether its record was lost at the start, as that of a home's copy is.
-    began_lost: bool,
-    /// Whether it has been seated with keys that may have signed elsewhere.
-    has_foreign_keys: bool,
-    was_seated: bool,
-    twin: bool,
-    /// The committee under which a voting process of this same validator has answered this one.
-    rival_in: Option<Hash>,
+    /// Whether its record is lost only since it is a copy of one that had never held a vote.
+    is_unused_copy: bool,
 }
 
 impl Vacancy {
-    pub fn new(Start { guarding, unused, record_lost, .. }: &Start) -> Self {
-        let has_signer = *guarding != Guarding::None;
+    pub fn new(Start { guarding, unused, .. }: &Start) -> Self {
         Self {
             resumption: Resumption::None,
-            resumed_alone_at: None,
+            rival: Rival::None,
+            custody: if *guarding == Guarding::None { Custody::Files } else { Custody::Signer },
+            provenance: Provenance { fresh: unused.fresh_keys.clone(), strange: Vec::new() },
             key_is_silent: false,
             knows_from: match *guarding {
                 Guarding::Whole => Some(Height::GENESIS),
                 Guarding::WholeFrom(from) => Some(from),
                 Guarding::None | Guarding::Partial | Guarding::Intact => None,
             },
-            has_signer,
-            began_lost: *record_lost && (has_signer || !unused.is_original),
-            unused: unused.clone(),
-            strange_keys: Vec::new(),
-            has_foreign_keys: false,
-            was_seated: false,
-            twin: false,
-            rival_in: None,
+            is_unused_copy: unused.is_copy,
         }
     }
 
     pub fn standing(&self, survey: &Survey, open: Height) -> Standing {
         match survey.fresh_from {
-            _ if self.has_copy() => Standing::Twin,
+            _ if self.rival != Rival::None => Standing::Twin,
             _ if self.has_resumed() || self.is_settled(survey, open) => Standing::Voting,
             _ if self.resumption == Resumption::HeldBack => Standing::HeldBack,
             Some(_) if self.knows_from.is_none() => Standing::Waiting(survey.silent_from()),
             _ => Standing::CatchingUp,
         }
-    }
-
-    fn has_copy(&self) -> bool {
-        self.twin || self.rival_in.is_some()
     }
 
     fn has_resumed(&self) -> bool {
@@ -99,19 +102,16 @@ impl Vacancy {
             && (self.key_is_silent || self.has_resumed())
     }
 
-    pub fn past_votes(&self, survey: &Survey, open: Height) -> PastVotes {
+    pub fn settled_from(&self, survey: &Survey, open: Height) -> Option<Height> {
         // A signer is told at once, since its standby checks for itself that it has reached the height.
-        let is_due = self.is_settled(survey, open) || self.has_signer;
-        PastVotes {
-            settled_from: survey.fresh_from.filter(|_| is_due && !self.has_copy()),
-            were_lacking: self.has_foreign_keys,
-        }
+        let is_due = self.is_settled(survey, open) || self.custody != Custody::Files;
+        survey.fresh_from.filter(|_| is_due && self.rival == Rival::None)
     }
 
     pub fn awaits(&self, peer: ValidatorId, survey: &Survey, open: Height) -> bool {
         let votes_from = |height| survey.votes_from(peer, height);
         match survey.fresh_from {
-            _ if self.twin || self.is_settled(survey, open) => false,
+            _ if self.rival == Rival::Voted || self.is_settled(survey, open) => false,
             _ if survey.stalled => true,
             None => !votes_from(Height::GENESIS),
             Some(_) if self.key_is_silent || self.has_resumed() => false,
@@ -125,7 +125,53 @@ impl Vacancy {
         if !matches!(self.resumption, Resumption::Resumed { for_handover: false, .. }) {
             self.resumption = Resumption::None;
         }
-        self.rival_in.take_if(|committee| *committee != open.committee().hash());
+        if matches!(self.rival, Rival::Answered(under) if under != open.committee().hash()) {
+            self.rival = Rival::None;
+        }
+    }
+
+    /// Rule R11. A process that could not sign has been silent, so a copy may have begun.
+    /// `has_new_keys` says that the open height's committee has replaced all keys of its validator.
+    pub fn on_seating(
+        &mut self,
+        before: Option<Seating>,
+        has_new_keys: bool,
+        found: &mut Findings,
+        Scene { open, own, actions }: &mut Scene<'_>,
+    ) {
+        // A seat that it has only replayed says nothing of the next.
+        if before == Some(Seating::Seated)
+            && self.standing(&found.survey, open.height) == Standing::Voting
+        {
+            self.provenance.fresh.clear();
+        }
+        let seat = found.member(open).filter(|_| found.is_seated());
+        let keys = seat.map(|it| Vec::from_iter(it.keys.iter().map(PublicKey::fingerprint)));
+        let are_foreign = keys.is_some_and(|keys| self.provenance.seat(&keys, open, own));
+        if are_foreign {
+            // Its ids stay, since no other machine has signed under those.
+            found.has_foreign_keys = true;
+            own.mark_lost(true, actions);
+            self.on_doubt();
+        }
+        let is_same = before.is_none() || before == found.seating;
+        let is_outage = self.custody == Custody::Served
+            && ![before, found.seating].contains(&Some(Seating::Unseated));
+        // What a thief or a copy signed with the old keys is over.
+        let is_rid_of_rival = has_new_keys && found.is_seated() && self.rival != Rival::None;
+        if are_foreign || is_rid_of_rival || !(is_same || is_outage) {
+            self.start_anew(&mut found.survey);
+        }
+        if self.custody == Custody::Signer && found.is_seated() {
+            self.custody = Custody::Served;
+        }
+    }
+
+    /// Forgets all that answers have shown, as a restart does.
+    fn start_anew(&mut self, survey: &mut Survey) {
+        (survey.fresh_from, survey.last_shown, survey.stalled) = (None, None, false);
+        (self.rival, self.knows_from) = (Rival::None, None);
+        self.ask_again(survey);
     }
 
     pub fn on_moving(&mut self) {
@@ -146,8 +192,8 @@ impl Vacancy {
 
     /// Its record may lack votes, so it no longer votes on the strength of that.
     fn on_doubt(&mut self) {
-        (self.knows_from, self.unused.is_copy) = (None, false);
-        if matches!(self.resumption, Resumption::Resumed { by_operator: false, .. }) {
+        (self.knows_from, self.is_unused_copy) = (None, false);
+        if matches!(self.resumption, Resumption::Resumed { by_operator: None, .. }) {
             self.resumption = Resumption::None;
         }
     }
@@ -165,13 +211,11 @@ impl Vacancy {
 
     pub fn on_resume(&mut self, survey: &mut Survey, open: &OpenHeight) {
         if self.resumption == Resumption::HeldBack {
-            self.resume(true, survey, open);
-            let is_alone = survey.has_quorum(open, survey.me(), |_| false);
-            self.resumed_alone_at = is_alone.then_some(open.height);
+            self.resume(Some(open.height), survey, open);
         }
     }
 
-    fn resume(&mut self, by_operator: bool, survey: &mut Survey, open: &OpenHeight) {
+    fn resume(&mut self, by_operator: Option<Height>, survey: &mut Survey, open: &OpenHeight) {
         let for_handover = survey.is_superseded(open.height);
         self.resumption = Resumption::Resumed { by_operator, for_handover };
         survey.stalled = false;
@@ -180,7 +224,9 @@ impl Vacancy {
     /// Rule R4: the one that was there first goes on.
     pub fn on_rival(&mut self, report: &Report, found: &mut Findings, scene: &mut Scene<'_>) {
         if self.standing(&found.survey, scene.open.height) != Standing::Voting {
-            self.rival_in = Some(report.committee);
+            if self.rival != Rival::Voted {
+                self.rival = Rival::Answered(report.committee);
+            }
             self.doubt(found, scene);
         }
     }
@@ -190,15 +236,14 @@ impl Vacancy {
         self.doubt(found, scene);
         found.last_lacked = found.last_lacked.max(Some(vote.statement.height));
         if found.survey.is_by_a_twin(vote.statement.height) {
-            self.twin = true;
-        } else if found.seating == Some(Seating::Seated) {
+            self.rival = Rival::Voted;
+        } else if found.is_seated() {
             scene.own.adopt(vote, scene.actions);
         }
     }
 
     pub fn conclude(&mut self, found: &mut Findings, scene: &mut Scene<'_>) {
-        let (survey, open) = (&mut found.survey, scene.open);
-        let is_seated = found.seating == Some(Seating::Seated);
+        let (is_seated, survey, open) = (found.is_seated(), &mut found.survey, scene.open);
         if survey.is_superseded(open.height) {
             // Rule R8: nothing that outlasts this height may rest on such a committee's word.
             return self.resume_in_stall(survey, open, scene.own);
@@ -217,19 +262,35 @@ impl Vacancy {
                 survey.vouch_as_voter(open);
             }
         }
-        // Rule R7. The others may never be a quorum without this node. Once it has resumed with a
-        // lost record it counts as faulty anyway, so its own weight can stand in that quorum.
-        let passed_at = || survey.unreached_height(open, survey.me(), self.resumed_alone_at);
-        let has_passed = || self.has_resumed() && passed_at().is_some_and(|at| open.height >= at);
-        // A copy that ran beside this process may have signed at the height of R3, or above it.
+        // Rule R7. A copy that ran beside this process may have signed at the height of R3, or above it.
         let is_past_lacked = Some(open.height) > found.last_lacked;
         if scene.own.is_lost()
             && is_past_lacked
             && is_seated
-            && !self.has_copy()
-            && (self.is_settled(survey, open.height) || has_passed())
+            && self.rival == Rival::None
+            && (self.is_settled(survey, open.height) || self.has_passed(survey, open))
         {
             scene.own.mark_lost(false, scene.actions);
+        }
+    }
+
+    /// Rule R3 for a process that its operator has resumed. The others may never be a quorum without it,
+    /// and a mark that stayed would hold it back after every power cut. It counts as faulty anyway, so its
+    /// own weight can stand in that quorum.
+    fn has_passed(&self, survey: &Survey, open: &OpenHeight) -> bool {
+        let Resumption::Resumed { by_operator, .. } = self.resumption else { return false };
+        let alone_at = by_operator.filter(|_| survey.has_quorum(open, survey.me(), |_| false));
+        survey.unreached_height(open, survey.me(), alone_at).is_some_and(|at| open.height >= at)
+    }
+
+    /// Rule R12. Homes are often made in one place and copied to their machines.
+    fn trust_first_start(&self, survey: &Survey, Scene { open, own, actions }: &mut Scene<'_>) {
+        if self.is_unused_copy
+            && own.is_empty()
+            && open.height == Height::GENESIS.next()
+            && survey.has_stalled(open, own)
+        {
+            own.mark_lost(false, actions);
         }
     }
 
@@ -240,7 +301,7 @@ impl Vacancy {
             && survey.has_quorum(open, survey.me(), |report| report.voting || survey.caught_up)
         {
             survey.caught_up = true;
-            self.resume(false, survey, open);
+            self.resume(None, survey, open);
         }
     }
 
@@ -252,7 +313,7 @@ impl Vacancy {
             if own.is_lost() {
                 self.resumption = Resumption::HeldBack;
             } else {
-                self.resume(false, survey, open);
+                self.resume(None, survey, open);
             }
         }
     }

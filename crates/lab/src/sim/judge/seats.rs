@@ -82,7 +82,9 @@ impl SeatBook {
         for member in &new.members {
             let before = old.member(member.id).filter(|it| it.keys.suite() == Some(old.suite));
             let mut old_keys = before.iter().flat_map(|it| it.keys.iter());
-            let could_claim = old_keys.any(|key| member.keys.iter().any(|kept| kept == key));
+            let has_replaced = old_keys
+                .any(|key| member.keys.iter().any(|it| it.scheme == key.scheme && it != key));
+            let could_claim = before.is_some() && !has_replaced;
             if let Some(&Some(id)) = ids.get(&member.id)
                 && !could_claim
                 && self.id_at(member.id, new.first_height) != Some(id)

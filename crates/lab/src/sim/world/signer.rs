@@ -10,7 +10,9 @@ use std::time::Duration;
 use keyturn_chain::SeatId;
 use keyturn_crypto::{Custodian, Keyring, PublicKey, SecretKey, Signer, Unsigned};
 use keyturn_protocol::Recovered;
-use keyturn_signer::{Arbiter, Claim, Coverage, ProcessId, Renewal, Served, Tenure, Verdict};
+use keyturn_signer::{
+    Arbiter, Claim, Coverage, GuardLog, Label, ProcessId, Renewal, Served, Tenure, Verdict,
+};
 use parking_lot::Mutex;
 
 use super::{Simulation, trace};
@@ -104,7 +106,12 @@ impl Simulation {
         let standby = self.add_machine(validator, keys.clone());
         trace!(self, Story, "m{standby} stands by for m{machine}");
         self.machines[standby].disk = disk;
-        let guard = MemoryLog::unused().open_for_signer(self.new_id());
+        let mut record = MemoryLog::unused();
+        if self.machines[machine].disk.log.held.votes().next().is_some() {
+            let label = Label { coverage: Coverage::SinceMade, ..Label::default() };
+            record.set_label(&label).expect("memory can be written");
+        }
+        let guard = record.open_for_signer(self.new_id());
         let (arbiter, none) = (Arbiter::new(self.now, guard, None), Group::default());
         let signer = RemoteSigner {
             arbiter,
@@ -169,12 +176,12 @@ impl Simulation {
         (signer.arbiter, signer.served) = (Arbiter::new(self.now, guard, Some(last)), served);
     }
 
-    /// The starts of the guard that signs for `machine`, since its record was made or copied.
+    /// The starts of `machine` and then those of any signer of it, since each record was made or copied.
     pub(super) fn starts_of(&self, machine: usize) -> Vec<SeatId> {
-        match &self.machines[machine].signer {
-            Some(signer) => signer.lock().arbiter.guard().record().starts.clone(),
-            None => self.machines[machine].disk.log.starts.clone(),
-        }
+        let host = &self.machines[machine];
+        let signers =
+            host.signer.iter().flat_map(|it| it.lock().arbiter.guard().record().starts.clone());
+        host.disk.log.starts.iter().copied().chain(signers).collect()
     }
 
     /// Whether the signer of `machine` was started from a copy, and has not yet signed beyond it.
