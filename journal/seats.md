@@ -66,15 +66,16 @@ Versions 1 to 4 must stay safe, survive a power cut with no operator, and be abl
 | `Coverage` beside the node's mark | They describe two files. A standby has only the guard to go by, and 0.3's nodes read it |
 | Both the record's fresh keys and `signing.keys` | One list was the first plan. But an empty guard beside an old node's record would then vouch for an old key, which has signed that record's last vote |
 
-## Three halts with intact disks
+## Four needless halts
 
-Each was found by reading, and then shown by a test.
+The first three were found by reading, and the last by a test that had run on version 4 until then.
 
 | Halt | Cause | Change |
 |---|---|---|
 | A needed validator moves its keys into a signer | The node dropped its record's ids, and the signer had never had them | The node keeps them. Moving them into the signer was the first idea, but its guard lacks the votes under them, and a standby would have signed there |
 | A replacement on a new machine keeps one key of a hybrid pair | The handover installed an id only if all keys were new, and the new machine had lacked a key to claim with | One replaced key is enough |
 | A needed validator starts and claims over 64 times in one halt | The first of those claims applied, and its id had been dropped | After 32 open offers, each further one waits for a new block. An offer lives for 20 |
+| A resumed node commits a block with the claim of the dead process before it | `resume` covered one id | It covers the next too, if the node helped to commit that block and the new owner lets the next height stall. Signing on at once would have put it beside an original that has come back |
 
 `resume` in a script took the node's own last block for the chain's. With half of the disks lost and the only holder of the later blocks down, that replaced those blocks. Always demanding `--at` would have broken scripts in the common case of one lost disk,
 where nothing can be lost. So it is demanded only where a quorum may have committed without any of the validators that vote now.

@@ -24,6 +24,9 @@ pub enum Stage {
     HeldBack,
     /// Its operator has let it use the stranger's id. It signs, and claims.
     Adopted,
+    /// It had adopted an id, and the last block has named another stranger's. That may be the claim of
+    /// the process before it, which is dead, so its operator's word holds again if this height stalls.
+    Overtaken,
     /// It has seen another process vote. It does nothing until the committee changes.
     Rivalled,
     /// It has held the seat and lost it. It does nothing until its validator has new keys.
@@ -67,9 +70,11 @@ impl Stage {
             // Rule S7.
             (Holding | Displaced, Named(Title::Strange)) | (Holding, Lacking) => Displaced,
             (Rivalled, Named(Title::Strange)) => self,
-            (Inheriting | Resumed | ResumedForHandover | Watching | HeldBack | Adopted, Rival) => {
-                Rivalled
-            }
+            (
+                Inheriting | Resumed | ResumedForHandover | Watching | HeldBack | Adopted
+                | Overtaken,
+                Rival,
+            ) => Rivalled,
             // Rule S2. A claim of an earlier start may apply after this one has resumed.
             (Resumed, Named(Title::Earlier)) => Resumed,
             (Inheriting, Stalled { is_superseded: false }) => Resumed,
@@ -79,8 +84,11 @@ impl Stage {
             (Inheriting | Resumed | ResumedForHandover, Lacking) => Watching,
             // Rule S4.
             (Watching, Stalled { .. }) => HeldBack,
-            (HeldBack, Resume) => Adopted,
-            (HeldBack, Moving) | (Adopted, LeftBehind) => Watching,
+            (HeldBack, Resume) | (Overtaken, Stalled { .. }) => Adopted,
+            (Adopted, Named(Title::Strange)) => Overtaken,
+            (HeldBack, Moving) | (Adopted, LeftBehind) | (Overtaken, LeftBehind | Opened) => {
+                Watching
+            }
             // Rule S1.
             (_, Named(title)) | (Rivalled, NewCommittee(title)) => Self::first(title),
             _ => self,
@@ -96,6 +104,7 @@ impl Stage {
             Self::Inheriting
             | Self::Watching
             | Self::HeldBack
+            | Self::Overtaken
             | Self::Rivalled
             | Self::Displaced => None,
         }

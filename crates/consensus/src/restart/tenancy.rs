@@ -1,7 +1,7 @@
 //! Finds the events of the [seat rule](super::seat) in the chain and in peers' answers, and says when a
 //! process claims.
 
-use keyturn_chain::{Height, Occupant, ValidatorId, Vote};
+use keyturn_chain::{Ballot, Height, Occupant, ValidatorId, Vote};
 
 use super::seat::{Event, Stage};
 use super::survey::{SILENT_HEIGHTS, Survey};
@@ -84,6 +84,11 @@ impl Tenancy {
         if !is_superseded {
             survey.find_fresh_height(open);
         }
+        // A machine that its validator has left only replays the block that moved the seat.
+        let is_commit = |vote: &Vote| matches!(vote.statement.ballot, Ballot::Commit(_));
+        if self.stage == Stage::Overtaken && !own.at(since.back(1)).any(is_commit) {
+            self.on(Event::LeftBehind);
+        }
         let claims = is_seated && !is_superseded && self.may_claim(survey, open);
         self.claims_since = claims.then(|| self.claims_since.unwrap_or(open.height));
         if survey.has_stalled(open, own) || self.is_overdue(survey, open) {
@@ -115,9 +120,11 @@ impl Tenancy {
                 survey.fresh_from.is_some()
                     && survey.has_quorum(open, None, |it| it.voting && it.open_height >= from)
             }
-            Stage::Holding | Stage::ResumedForHandover | Stage::Rivalled | Stage::Displaced => {
-                false
-            }
+            Stage::Holding
+            | Stage::ResumedForHandover
+            | Stage::Overtaken
+            | Stage::Rivalled
+            | Stage::Displaced => false,
         }
     }
 
@@ -142,7 +149,7 @@ impl Tenancy {
     /// Whether its record may lack votes of the named id.
     pub fn is_strange(&self) -> bool {
         use Stage::*;
-        matches!(self.stage, Watching | HeldBack | Adopted | Rivalled | Displaced)
+        matches!(self.stage, Watching | HeldBack | Adopted | Overtaken | Rivalled | Displaced)
     }
 
     pub fn standing(&self, survey: &Survey) -> Standing {
@@ -151,6 +158,7 @@ impl Tenancy {
             Holding | Resumed | ResumedForHandover | Adopted => Standing::Voting,
             Inheriting | Watching if survey.caught_up || self.claims() => Standing::Claiming,
             Inheriting | Watching => Standing::CatchingUp,
+            Overtaken => Standing::Claiming,
             HeldBack => Standing::HeldBack,
             Rivalled | Displaced => Standing::Twin,
         }

@@ -7,7 +7,9 @@ use keyturn_node::Home;
 
 use crate::history::{new_home, start_home, status, stop_home};
 use crate::operators::pass;
-use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
+use crate::support::{
+    Sandbox, height, quick, reason, start_until_voting, until, version_4, wait_blocks,
+};
 
 const OLD: &str = "net/node3";
 const NEW: &str = "new";
@@ -15,7 +17,7 @@ const REPLACE: &str = "--replace-keys keys.json --min-ready 1";
 
 /// The home `maker` has made keys for validator 3, whose node still votes with its old ones.
 fn with_new_keys(sandbox: &Sandbox, maker: &str) -> Localnet {
-    let net = sandbox.network(&quick(4));
+    let net = sandbox.network(&version_4(quick(4)));
     let peers = Vec::from_iter(net.network.validators[..3].iter().map(|it| it.p2p.clone()));
     new_home(sandbox, "new", &peers, "");
     let path = sandbox.path("new/config.toml");

@@ -84,6 +84,23 @@ fn a_copy_that_starts_in_a_halt_is_held_back() {
 }
 
 #[test]
+fn one_resume_is_enough_though_a_claim_of_the_dead_process_then_applies() {
+    let mut network = seated(1);
+    network.kill([0, 3]);
+    network.start(3);
+    network.run_for(seconds(1));
+    network.kill(3);
+    let copy = network.copy_home(3);
+    network.start(copy);
+    network.resume_once_held_back(copy);
+    network.wait_until_voting(copy);
+    network.wait_for(|network| {
+        assert!(!is(network, copy, Standing::HeldBack));
+        network.holds_seat(copy)
+    });
+}
+
+#[test]
 fn of_two_copies_that_start_together_with_no_link_only_one_signs() {
     for seed in 0..10 {
         let mut network = seated(seed);
