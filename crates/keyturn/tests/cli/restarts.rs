@@ -137,9 +137,13 @@ fn two_of_four_with_empty_disks_are_held_back_until_an_operator_resumes_them() {
         assert_eq!(too_early()["error"]["code"], "refused");
         let is_held = |index| reason(net, index).is_some_and(|it| it.starts_with("held back"));
         until("both are held back", || is_held(2) && is_held(3));
-        assert_eq!(sandbox.ok("resume --home net/node2")["voting"], true);
+        // For all that a script knows, validator 1 has later blocks.
+        assert!(sandbox.fails("refused", "resume --home net/node2").contains("--at"));
+        let last = crate::history::status(&net.node(0).unwrap()).unwrap();
+        let resume = format!("resume --at {}:{} --home net/node", last.height, last.hash);
+        assert_eq!(sandbox.ok(&format!("{resume}2"))["voting"], true);
         assert!(is_held(3));
-        assert_eq!(sandbox.ok("resume --home net/node3")["voting"], true);
+        assert_eq!(sandbox.ok(&format!("{resume}3"))["voting"], true);
         wait_blocks(net, 0, 3);
     });
 }

@@ -124,17 +124,3 @@ fn one_resume_takes_a_wiped_validator_through_an_activation() {
     until("the suite is hybrid", || is_hybrid(&net));
     wait_blocks(&net, 0, 5);
 }
-
-#[test]
-fn a_script_must_name_the_last_block_if_validators_that_are_down_may_hold_later_ones() {
-    let sandbox = Sandbox::new();
-    let net = seated(&sandbox);
-    net.kill(&[0]).unwrap();
-    wait_blocks(&net, 1, 5);
-    net.kill(&[1, 2, 3]).unwrap();
-    (2..4).for_each(|node| fs::remove_dir_all(net.home(node).data_dir()).unwrap());
-    net.start(&[0, 2, 3]).unwrap();
-    until("it is held back", || says(&net, 2, "held back"));
-    assert!(sandbox.fails("refused", "resume --home net/node2").contains("--at"));
-    assert!(says(&net, 2, "held back"));
-}

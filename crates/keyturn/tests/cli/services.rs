@@ -128,7 +128,12 @@ fn a_raise_to_version_5_waits_until_a_signer_of_release_0_3_is_upgraded() {
     let old_signer = Signer::start(&sandbox, old_signer, port);
     crate::signer::move_key(&sandbox);
     block_on(net.up()).unwrap();
-    let proposal = crate::operators::pass(&sandbox, 0..1, "--protocol-version 5");
+    let propose = "schedule propose --home net/node0 --protocol-version 5";
+    let proposed = crate::signer::operating(&sandbox, propose).output().unwrap().stdout;
+    let proposed: serde_json::Value = serde_json::from_slice(&proposed).unwrap();
+    let proposal = proposed["proposal"].as_str().unwrap_or_else(|| panic!("{proposed}"));
+    let approve = format!("schedule approve --home net/node0 --proposal {proposal}");
+    succeed(crate::signer::operating(&sandbox, &approve));
     let log = || fs::read_to_string(net.process(0).log).unwrap();
     until("its report is due", || log().contains("needs a newer signer"));
     wait_blocks(&net, 0, 2 * net.home(0).genesis().unwrap().epoch_blocks);

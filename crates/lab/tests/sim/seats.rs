@@ -180,8 +180,9 @@ fn no_number_of_claims_in_a_halt_costs_a_validator_its_seat() {
     for _ in 0..90 {
         network.start(3);
         // Long enough to claim, and too short to find the stall.
-        network.run_for(Duration::from_millis(280));
+        network.run_for(Duration::from_millis(1500));
         network.kill(3);
+        network.run_for(seconds(1));
     }
     network.start(3);
     network.wait_for(|network| {
