@@ -279,7 +279,8 @@ impl Core {
 
     /// Whether its record may lack votes: it is marked as lost, or the seat is a stranger's.
     pub fn is_record_lost(&self) -> bool {
-        self.own.is_lost() || self.restart.is_stranger()
+        // An id from before its last vote is one that it only replays.
+        self.own.is_lost() || (self.restart.is_stranger() && !self.is_below_own_vote())
     }
 
     /// Whether more than two thirds of the weight has vouched for a height that this node holds,

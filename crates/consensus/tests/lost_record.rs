@@ -5,7 +5,7 @@ mod common;
 use std::sync::Arc;
 
 use common::{Process, key, schedule};
-use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
+use keyturn_chain::{Ballot, Height, Occupant, Round, SeatId, Statement, ValidatorId, Vote};
 use keyturn_consensus::{Core, Guarding, Input, Report, Standing, Start, Unused};
 use keyturn_crypto::{Keyring, Signer};
 
@@ -87,4 +87,17 @@ fn a_process_that_resumed_by_itself_stops_once_a_peer_shows_a_vote_that_it_lacks
     process.hear(2, false, false, vec![process.skip_by_a_copy()]);
     process.stall([(0, false), (1, false)]);
     assert_eq!(process.core.standing(), Standing::HeldBack);
+}
+
+#[test]
+fn a_strangers_id_from_before_its_last_vote_does_not_make_a_record_lost() {
+    let skip = Statement { height: OPEN + 2, round: Round(0), ballot: Ballot::Skip };
+    let signed = vec![common::vote(&schedule(4), common::ME, skip)];
+    let mut process = Process::start(OPEN, |start| start.signed = signed);
+    let stranger = Some(Occupant { id: SeatId([7; 16]), since: OPEN });
+    let is_lost = [1, 2].map(|later| {
+        process.core.step(Input::Open(OPEN + later, schedule(4), stranger));
+        process.core.is_record_lost()
+    });
+    assert_eq!(is_lost, [false, true]);
 }

@@ -15,7 +15,7 @@ use keyturn_chain::{Height, Member, Occupant, SeatId, ValidatorId};
 use keyturn_crypto::{Hash, Rule};
 
 pub use self::answer::{Answer, Inquiry, Report, VerifiedAnswer};
-use self::seat::Event;
+use self::seat::{Event, Stage};
 use self::seating::Seating;
 pub use self::survey::SILENT_HEIGHTS;
 use self::survey::Survey;
@@ -100,6 +100,14 @@ enum Regime {
 }
 
 impl Regime {
+    /// Whether it signs on its operator's word.
+    fn is_overruled(&self) -> bool {
+        match self {
+            Self::Vacant(vacancy) => vacancy.is_overruled(),
+            Self::Named(tenancy) => matches!(tenancy.warrant(), Some(Warrant::Adopted(_))),
+        }
+    }
+
     fn doubt(&mut self, found: &mut Findings, scene: &mut Scene<'_>) {
         match self {
             Self::Vacant(vacancy) => vacancy.doubt(found, scene),
@@ -157,7 +165,11 @@ impl Restart {
                 }
             }
             (regime, Some(occupant)) => {
-                *regime = Regime::Named(Tenancy::new(occupant, found.title(occupant.id)));
+                let stage = match regime.is_overruled() {
+                    true => Stage::Adopted.after(Event::Named(found.title(occupant.id))),
+                    false => Stage::first(found.title(occupant.id)),
+                };
+                *regime = Regime::Named(Tenancy::new(occupant, stage));
             }
         }
     }

@@ -22,8 +22,8 @@ pub struct Tenancy {
 }
 
 impl Tenancy {
-    pub fn new(occupant: Occupant, title: Title) -> Self {
-        Self { occupant, stage: Stage::first(title), claims_since: None }
+    pub fn new(occupant: Occupant, stage: Stage) -> Self {
+        Self { occupant, stage, claims_since: None }
     }
 
     pub fn on(&mut self, event: Event) {

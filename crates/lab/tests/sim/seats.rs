@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyturn_chain::Height;
 use keyturn_chain::control::Change;
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
-use keyturn_lab::sim::{Kind, Rule, Setup, Simulation};
+use keyturn_lab::sim::{Kind, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::{Consensus, Message, Standing};
 
 use crate::{ALL, running_with, seconds};
@@ -88,8 +88,23 @@ fn one_resume_is_enough_though_a_claim_of_the_dead_process_then_applies() {
     let mut network = seated(1);
     network.kill([0, 3]);
     network.start(3);
+    resume_a_copy_once_it_has_claimed(network);
+}
+
+#[test]
+fn one_resume_is_enough_though_the_dead_process_then_gets_a_vacant_seat() {
+    let setup = Setup { version: ProtocolVersion::V5, ..Setup::new(4) };
+    let mut network = Simulation::found(Seed(1), setup);
+    network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Prepare]));
+    network.start(1..4);
+    network.wait_until_voting(3);
+    resume_a_copy_once_it_has_claimed(network);
+}
+
+fn resume_a_copy_once_it_has_claimed(mut network: Simulation) {
     network.run_for(seconds(1));
     network.kill(3);
+    network.heal();
     let copy = network.copy_home(3);
     network.start(copy);
     network.resume_once_held_back(copy);

@@ -97,6 +97,11 @@ impl Vacancy {
         matches!(self.resumption, Resumption::Resumed { .. })
     }
 
+    pub fn is_overruled(&self) -> bool {
+        matches!(self.resumption, Resumption::Resumed { by_operator: Some(_), .. })
+            && self.rival == Rival::None
+    }
+
     pub fn is_settled(&self, survey: &Survey, open: Height) -> bool {
         survey.fresh_from.is_some_and(|from| open >= from)
             && (self.key_is_silent || self.has_resumed())
