@@ -105,13 +105,14 @@ fn resume_a_copy_once_it_has_claimed(mut network: Simulation) {
     network.run_for(seconds(1));
     network.kill(3);
     network.heal();
-    let copy = network.copy_home(3);
-    network.start(copy);
-    network.resume_once_held_back(copy);
-    network.wait_until_voting(copy);
+    network.back_up(3);
+    network.copy_back(3);
+    network.start(3);
+    network.resume_once_held_back(3);
+    network.wait_until_voting(3);
     network.wait_for(|network| {
-        assert!(!is(network, copy, Standing::HeldBack));
-        network.holds_seat(copy)
+        assert!(!is(network, 3, Standing::HeldBack));
+        network.holds_seat(3)
     });
 }
 
