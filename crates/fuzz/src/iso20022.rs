@@ -1,0 +1,40 @@
+//! A pacs.008 is refused, or gives one status for each transaction, whatever text it holds. No
+//! reference is paid twice in it, and its encoding changes nothing.
+
+use std::collections::HashSet;
+
+use keyturn_chain::Action;
+use keyturn_iso20022::{Currency, Directory, Ending, Message, Scheme, Status};
+
+pub fn check(input: &[u8]) {
+    let Ok(message) = Message::parse(input) else { return };
+    if let Ok(text) = str::from_utf8(input) {
+        let wide = [0xfeff].into_iter().chain(text.trim_start_matches('\u{feff}').encode_utf16());
+        let wide = Vec::from_iter(wide.flat_map(u16::to_le_bytes));
+        assert_eq!(Message::parse(&wide).as_ref(), Ok(&message), "the encoding matters");
+    }
+    let (currency, mut directory) =
+        (&Currency::new("EUR", None).expect("it is one"), Directory::default());
+    directory.insert("BBBBFRPP", "ab".repeat(32).parse().expect("it is an id")).expect("it is new");
+    for latest_created in [None, Some(u64::MAX)] {
+        let now = "2027-01-05T00:00Z[UTC]".parse().expect("it is a time");
+        let plan = Scheme { currency, directory: &directory, now, latest_created }.plan(&message);
+        let (mut seen, mut paid) =
+            (HashSet::new(), plan.iter().flatten().filter(|it| it.action != Action::Cancel));
+        assert!(paid.all(|it| seen.insert(it.reference)), "a reference is paid twice");
+        let statuses = Vec::from_iter(plan.into_iter().map(|planned| match planned {
+            Ok(instruction) => instruction.status(Ending::TooOld),
+            Err(fault) => Status::Rejected(fault, None),
+        }));
+        assert_eq!(message.report(&statuses, 0, 0).matches("<TxSts>").count(), statuses.len());
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let plain = include_str!("../../iso20022/tests/iso20022/transfer.xml");
+    let more = "<CtrlSum>12.5</CtrlSum><InstdAgt/><SttlmTmReq><FrTm>10:00:00Z</FrTm></SttlmTmReq>";
+    let rich =
+        plain.replace("<ChrgBr>SLEV</ChrgBr>", more).replace("INV", "&lt;&#65;<![CDATA[&]]>");
+    let supplement = format!("{more}</GrpHdr><SplmtryData><a/></SplmtryData>");
+    [plain, &rich, &plain.replace("</GrpHdr>", &supplement)].map(Vec::from).into()
+}

@@ -1,0 +1,44 @@
+//! A pacs.008, and the checks that need nothing but the message.
+
+use crate::money::Decimal;
+use crate::report::{Code, Fault};
+use crate::scan::{Fields, Scanned, scan};
+use crate::{Error, Result};
+
+/// A customer credit transfer of any version, bare or in an envelope.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Message(pub(crate) Scanned);
+
+impl Message {
+    pub fn parse(bytes: &[u8]) -> Result<Self> {
+        let scanned = scan(bytes)?;
+        match ["MsgId", "NbOfTxs"].into_iter().find(|it| scanned.header.get(it).is_none()) {
+            Some(missing) => Err(Error::new(format_args!("GrpHdr has no {missing}"))),
+            None => Ok(Self(scanned)),
+        }
+    }
+
+    /// Whether the group header's count and sums are those of the transactions.
+    pub(crate) fn check_totals(&self) -> Result<(), Fault> {
+        let Scanned { header, transactions, .. } = &self.0;
+        let count = transactions.len();
+        if header.get("NbOfTxs").and_then(|it| it.parse().ok()) != Some(count) {
+            return Err(Code::WrongCount.because(format_args!("NbOfTxs should be {count}")));
+        }
+        let add =
+            |sum: Decimal, it: &Fields| sum.checked_add(Decimal::parse(it.get("IntrBkSttlmAmt")?)?);
+        let sum = transactions.iter().try_fold(Decimal::default(), add);
+        for name in ["CtrlSum", "TtlIntrBkSttlmAmt"] {
+            if header.get(name).is_some_and(|it| sum.is_none() || Decimal::parse(it) != sum) {
+                return Err(
+                    Code::WrongSum.because(format_args!("the amounts do not add up to {name}"))
+                );
+            }
+        }
+        let has_total = header.get("TtlIntrBkSttlmAmt").is_some();
+        if has_total && transactions.iter().any(|it| it.currency != header.currency) {
+            return Err(Code::WrongCurrency.because("not all amounts are in the total's currency"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,88 @@
+mod planning;
+mod reading;
+mod schemas;
+
+use keyturn_chain::{AccountId, Action, Amount, Height, Outcome, TransferId};
+use keyturn_iso20022::{
+    Currency, Directory, Ending, Fault, Instruction, Message, Proved, Scheme, Status,
+};
+
+const TRANSFER: &str = include_str!("transfer.xml");
+const UETR: &str = "<UETR>3f2b8c1e-7a45-4d09-9b6e-000000000001</UETR>";
+
+fn account(byte: u8) -> AccountId {
+    format!("{byte:02x}").repeat(32).parse().unwrap()
+}
+
+fn pay(to: u8, amount: u64) -> Action {
+    Action::Pay { receiver: account(to), amount: Amount(amount) }
+}
+
+fn proved(outcome: Outcome) -> Proved {
+    Proved { id: TransferId([7; 32]), height: Height(u64::MAX), outcome }
+}
+
+#[track_caller]
+fn edited(old: &str, new: &str) -> String {
+    assert!(TRANSFER.contains(old), "{old}");
+    TRANSFER.replace(old, new)
+}
+
+/// The one transaction of [`TRANSFER`].
+fn transaction() -> &'static str {
+    &TRANSFER[TRANSFER.find("<CdtTrfTxInf>").unwrap()..TRANSFER.find("</FIToFI").unwrap()]
+}
+
+struct Bank {
+    currency: Currency,
+    directory: Directory,
+    latest_created: Option<u64>,
+}
+
+impl Bank {
+    /// The agents have the accounts 1, 2 and so on.
+    fn new(currency: &str, agents: &[&str]) -> Self {
+        let mut directory = Directory::default();
+        (1..).zip(agents).for_each(|(byte, it)| directory.insert(it, account(byte)).unwrap());
+        Self { currency: Currency::new(currency, None).unwrap(), directory, latest_created: None }
+    }
+
+    fn usual() -> Self {
+        Self::new("EUR", &["BBBBFRPPXXX", "021000021"])
+    }
+
+    /// It is 5 January 2027 in its zone, and still the day before in UTC.
+    fn plan(&self, text: &str) -> Vec<Result<Instruction, Fault>> {
+        let Self { currency, directory, latest_created } = self;
+        let now = "2027-01-05T08:00+11:00[+11:00]".parse().unwrap();
+        let scheme = Scheme { currency, directory, now, latest_created: *latest_created };
+        scheme.plan(&Message::parse(text.as_bytes()).unwrap())
+    }
+
+    fn only(&self, text: &str) -> Instruction {
+        self.plan(text).remove(0).unwrap()
+    }
+
+    /// The statuses on a chain that takes each instruction.
+    fn statuses(&self, text: &str) -> Vec<Status> {
+        let status = |planned: Result<Instruction, Fault>| match planned {
+            Ok(it) if it.action == Action::Cancel => {
+                it.status(Ending::Own(proved(Outcome::Rejected(keyturn_chain::Reason::Cancelled))))
+            }
+            Ok(it) => it.status(Ending::Own(proved(Outcome::Settled))),
+            Err(fault) => Status::Rejected(fault, None),
+        };
+        self.plan(text).into_iter().map(status).collect()
+    }
+
+    fn codes(&self, text: &str) -> Vec<&'static str> {
+        self.statuses(text).iter().map(code).collect()
+    }
+}
+
+fn code(status: &Status) -> &'static str {
+    match status {
+        Status::Settled(_) => "ACSC",
+        Status::Rejected(fault, _) => fault.code,
+    }
+}

@@ -1,0 +1,33 @@
+# ISO 20022: a rejection that stays true
+
+**The problem.** A bank's core system sends pacs.008, and refunds its customer when the answer is `RJCT`. It also sends the same transaction again after any doubt, perhaps to another copy of the gateway.
+The gateway keeps no state, and that copy may have another directory or another date. So its own checks say nothing of whether the transaction is paid.
+
+## What `RJCT` rests on
+
+| Option | Verdict |
+|---|---|
+| Reject on the gateway's own checks | It rejects a paid transaction whose agent has since left the directory |
+| Look the reference up first | An earlier order may still be on its way. Only a statement proves absence, and that grows with the account. And a replay pays a future-dated transaction after its refund |
+| Cancel the reference, and report the first outcome | Chosen. It costs one signed order, and the answer is proved and final. A corrected transaction needs a new UETR |
+
+Three refusals have no order, since none could name the transaction: it has no UETR or `TxId`, or for a dated account its `AccptncDtTm` is missing or far ahead.
+
+## The same transaction, or another under its UETR
+
+Five public samples share one UETR and one amount, and one of them pays another agent. That one must be rejected. A resend whose agent now has another account must not be.
+On the chain the two look alike: the same reference and amount, and another receiver.
+
+| Option | Verdict |
+|---|---|
+| Compare only the amounts | It reports that sample as settled, though its agent got nothing |
+| Ask whether the first receiver belongs to another agent | It fails when an agent moves from one sponsor to another |
+| Put a hash of the message in the memo | `MsgId` changes on a resend |
+| Put the currency, amount and agent in the memo | Chosen. It takes about 25 bytes, and tells a sponsor whom the money is for |
+
+## Reading
+
+- **One pass, and no tree.** Generated types would cover one version each, and the ten samples have three, in four kinds of envelope. A tree of a 16 MiB message could hold four million empty elements. The scanner keeps 21 paths, and refuses a path that comes twice.
+- **The namespace is checked on the body's children.** One sample has the body itself in its envelope's namespace.
+- **A branch's BIC does not fall back to its head office.** That seemed convenient, but separate banks can share the first eight letters.
+- **An instructed agent that is unknown does not fall back to the creditor's agent,** which would pay a bank that gets no message.
