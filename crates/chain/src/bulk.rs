@@ -101,6 +101,15 @@ impl Order {
         }
     }
 
+    /// The reference and the details of the member at `index`.
+    #[inline]
+    pub fn label(&self, index: usize) -> (Reference, &Details) {
+        match index.checked_sub(1).map(|at| &self.rest()[at]) {
+            None => (self.reference, &self.details),
+            Some(payment) => (payment.reference, &payment.details),
+        }
+    }
+
     /// The reference of each member.
     #[inline]
     pub fn references(&self) -> impl Iterator<Item = Reference> + Clone {

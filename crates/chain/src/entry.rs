@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AccountId, Action, Amount, Body, Details, Height, Order, Outcome, Posting, Reference, Transfer,
-    TransferId,
+    AccountId, Action, Amount, Body, Details, Height, Order, Outcome, Place, Posting, Reference,
+    Transfer, TransferId,
 };
 
 /// The account's part in a transfer.
@@ -36,6 +36,14 @@ pub enum Role {
     Canceller,
 }
 
+impl Role {
+    /// Whether the entry is of the account's own order. Only such an entry shows a used reference.
+    #[inline]
+    pub fn is_senders(self) -> bool {
+        self != Self::Receiver
+    }
+}
+
 /// A sender gets an entry for every outcome, and a receiver for a settled one. So a payment to
 /// oneself gives two.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -56,7 +64,7 @@ pub struct Entry {
 }
 
 impl Entry {
-    const DOMAIN: Domain = Domain::new("keyturn/1/entry");
+    pub const DOMAIN: Domain = Domain::new("keyturn/1/entry");
 
     /// The entries of one transfer with their accounts, the sender's first. Their balances are zero,
     /// since only the account knows them.
@@ -66,40 +74,36 @@ impl Entry {
         (transfer, order): (TransferId, &Order),
         outcome: Outcome,
     ) -> impl Iterator<Item = (AccountId, Self)> + use<> {
-        let sent = Self::of_sender(height, position, (transfer, order), outcome);
-        let received = sent.of_receiver(order.sender).map(|entry| (sent.counterparty, entry));
-        std::iter::once((order.sender, sent)).chain(received)
+        let entry = |(account, role)| {
+            let (place, listed) = (Place { height, position }, (transfer, order, 0));
+            (account, Self::of_member(place, listed, outcome, role, Amount(0)))
+        };
+        order.parties(outcome).map(|party| party.map(entry)).into_iter().flatten()
     }
 
-    /// The first of [`Self::of_transfer`].
+    /// The entry with `role` for the member at `index` of `order`, whose id is `transfer`.
     #[inline]
-    pub fn of_sender(
-        height: Height,
-        position: u32,
-        (transfer, order): (TransferId, &Order),
+    pub fn of_member(
+        Place { height, position }: Place,
+        (transfer, order, index): (TransferId, &Order, usize),
         outcome: Outcome,
+        role: Role,
+        balance: Amount,
     ) -> Self {
-        let (role, counterparty, amount) = order.effect();
-        let (reference, details, balance) = (order.reference, order.details.clone(), Amount(0));
+        let ((reference, details), (other, amount)) = (order.label(index), order.aim(index));
+        let counterparty = if role.is_senders() { other } else { order.sender };
         Self {
             height,
             position,
             transfer,
             reference,
-            details,
+            details: details.clone(),
             role,
             counterparty,
             amount,
             outcome,
             balance,
         }
-    }
-
-    /// The entry that goes with this one of `sender`, if money has moved.
-    #[inline]
-    pub fn of_receiver(&self, sender: AccountId) -> Option<Self> {
-        let has_moved = self.outcome == Outcome::Settled && self.role != Role::Rekeyer;
-        has_moved.then(|| Self { role: Role::Receiver, counterparty: sender, ..self.clone() })
     }
 
     /// The entries that the block at `height` gives `account`, in order.
@@ -120,7 +124,7 @@ impl Entry {
     ) -> Vec<Self> {
         let mut entries = Vec::new();
         for (position, (Transfer { order, .. }, outcome)) in (first..=u32::MAX).zip(transfers) {
-            if order.sender == *account || order.effect().1 == *account {
+            if order.accounts().any(|named| named == *account) {
                 let both = Self::of_transfer(height, position, (order.id(), order), *outcome);
                 entries.extend(both.filter(|(owner, _)| owner == account).map(|(_, entry)| entry));
             }
@@ -154,11 +158,6 @@ impl Entry {
     pub fn hash_after(&self, before: &Hash) -> Hash {
         Hash::of(Self::DOMAIN, &(before, self))
     }
-
-    /// [`Self::hash_after`] of each, faster than one by one.
-    pub fn hashes_after<'a>(each: impl Iterator<Item = (&'a Hash, &'a Self)>) -> Vec<Hash> {
-        Hash::of_each(Self::DOMAIN, each)
-    }
 }
 
 impl Posting {
@@ -173,16 +172,46 @@ impl Order {
     /// bulk, they are those of its first member.
     #[inline]
     pub fn effect(&self) -> (Role, AccountId, Amount) {
+        let (other, amount) = self.aim(0);
+        (self.role(0), other, amount)
+    }
+
+    /// The sender's role in the member at `index`.
+    #[inline]
+    pub fn role(&self, _index: usize) -> Role {
         match &self.action {
-            Action::Pay { receiver, amount } | Action::Bulk { receiver, amount, .. } => {
-                (Role::Payer, *receiver, *amount)
-            }
-            Action::Open { keys, amount, kind } => {
-                (Role::Opener, AccountId::of_kind(*kind, keys), *amount)
-            }
-            Action::Rekey { .. } | Action::Claim { .. } => (Role::Rekeyer, self.sender, Amount(0)),
-            Action::Cancel => (Role::Canceller, self.sender, Amount(0)),
+            Action::Pay { .. } | Action::Bulk { .. } => Role::Payer,
+            Action::Open { .. } => Role::Opener,
+            Action::Rekey { .. } | Action::Claim { .. } => Role::Rekeyer,
+            Action::Cancel => Role::Canceller,
         }
+    }
+
+    /// The counterparty and the amount in the sender's entry for the member at `index`.
+    #[inline]
+    fn aim(&self, index: usize) -> (AccountId, Amount) {
+        if let Some((receiver, amount)) = self.pays(index) {
+            return (*receiver, amount);
+        }
+        match &self.action {
+            Action::Open { keys, amount, kind } => (AccountId::of_kind(*kind, keys), *amount),
+            _ => (self.sender, Amount(0)),
+        }
+    }
+
+    /// Every account to which it can give an entry, perhaps twice. It must be no bulk.
+    pub fn accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
+        self.parties(Outcome::Settled).into_iter().flatten().map(|(account, _)| account)
+    }
+
+    /// Who gets an entry if it has `outcome`, in order.
+    fn parties(&self, outcome: Outcome) -> [Option<(AccountId, Role)>; 2] {
+        let second = match self.action {
+            _ if matches!(outcome, Outcome::Rejected(_)) => None,
+            Action::Pay { .. } | Action::Bulk { .. } | Action::Open { .. } => Some(Role::Receiver),
+            Action::Rekey { .. } | Action::Claim { .. } | Action::Cancel => None,
+        };
+        [Some((self.sender, self.role(0))), second.map(|role| (self.aim(0).0, role))]
     }
 }
 

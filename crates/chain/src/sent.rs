@@ -47,7 +47,7 @@ impl Sent {
 }
 
 impl SentOrder {
-    const DOMAIN: Domain = Domain::new("keyturn/1/sent");
+    pub const DOMAIN: Domain = Domain::new("keyturn/1/sent");
 
     /// `None` if the entry is a receiver's.
     #[inline]
@@ -58,10 +58,5 @@ impl SentOrder {
     /// The running hash after this order.
     pub fn hash_after(&self, before: &Hash) -> Hash {
         Hash::of(Self::DOMAIN, &(before, self))
-    }
-
-    /// [`Self::hash_after`] of each, faster than one by one.
-    pub fn hashes_after<'a>(each: impl Iterator<Item = (&'a Hash, &'a Self)>) -> Vec<Hash> {
-        Hash::of_each(Self::DOMAIN, each)
     }
 }

@@ -5,20 +5,17 @@ use std::sync::Arc;
 use keyturn_chain::control::{Control, Ruling};
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
-    Body, Committee, Contents, EpochCursor, Header, LogEntry, Posting, Round, StateSummary,
-    StoredHeader, TransferId, Tree,
+    Body, Committee, Contents, EpochCursor, Header, LogEntry, Round, StateSummary, StoredHeader,
+    TransferId, Tree,
 };
 use keyturn_crypto::{Hash, Rule};
 use keyturn_governance::Governance;
 
 use crate::clock::Clock;
 use crate::listing::Listing;
-use crate::rules::Rules;
-use crate::settle::{Form, Settled, references_of};
+use crate::settle::{Form, Trace, Writes};
 use crate::simulation::{self, ExecutionKey};
-use crate::{
-    Log, Mismatch, PreVerified, State, Verifying, accounts, entries, parallel, references, trees,
-};
+use crate::{Log, Mismatch, PreVerified, State, Verifying, accounts, parallel, references, trees};
 
 /// A block that has been executed, and has not yet changed the state.
 #[derive(Debug, Clone)]
@@ -36,24 +33,36 @@ pub struct Execution {
 
 /// All that a block changes.
 #[derive(Debug, Clone)]
-pub(crate) struct Transition {
-    from: Hash,
-    round: Round,
-    committee: Hash,
-    summary: StateSummary,
-    accounts: accounts::Change,
+pub(crate) struct Changes {
+    pub accounts: accounts::Change,
     references: references::Change,
     log: Option<Log>,
     governance: Governance,
     clock: Clock,
 }
 
-pub(crate) struct Results {
+/// A block's changes, with the hashes of the state that they give.
+#[derive(Debug, Clone)]
+pub(crate) struct Transition {
+    from: Hash,
+    round: Round,
+    committee: Hash,
+    summary: StateSummary,
+    patch: accounts::Patch,
+    changes: Changes,
+}
+
+/// What a block has beside its transfers.
+pub(crate) struct Setting<'a> {
+    pub round: Round,
+    pub clock_ms: u64,
+    pub controls: Vec<&'a Control>,
+}
+
+pub(crate) struct Results<T> {
     pub controls: Vec<(Control, Ruling)>,
-    pub ids: Vec<TransferId>,
-    pub logged: Vec<LogEntry>,
-    pub postings: Vec<Posting>,
-    pub transition: Transition,
+    pub trace: Trace,
+    pub effect: T,
 }
 
 impl Execution {
@@ -68,12 +77,12 @@ impl Execution {
     }
 
     pub fn time_ms(&self) -> u64 {
-        self.transition.clock.time_ms()
+        self.transition.changes.clock.time_ms()
     }
 
     /// The committee of the height after the block's.
     pub fn next_committee(&self) -> &Arc<Committee> {
-        self.transition.governance.committee()
+        self.transition.changes.governance.committee()
     }
 
     /// The block's header, after the headers that led to `cursor`.
@@ -153,12 +162,13 @@ impl State {
         let offered = || batches.iter().flat_map(PreVerified::transfers);
         let cleared: Vec<_> = batches.iter().map(PreVerified::cleared).collect();
         let orders = offered().map(|(transfer, _)| &transfer.order);
-        let (outcomes, settled) = self.settle(Form::Signed, orders, &cleared);
+        let (outcomes, writes) = self.settle(Form::Signed, orders, &cleared);
         let controls = batches.iter().flat_map(|pre_verified| &pre_verified.batch().controls);
         let (version, count) = (self.committee().version, outcomes.len());
         let conclude = || {
-            let results = self.conclude(round, clock_ms, controls.collect(), settled);
-            (trees::tree(&results.postings), results)
+            let results =
+                self.conclude(Setting { round, clock_ms, controls: controls.collect() }, writes);
+            (trees::tree(&results.trace.postings), results)
         };
         let list = || {
             let listing = Listing::new(version, offered(), &outcomes);
@@ -166,7 +176,8 @@ impl State {
         };
         let ((posting_tree, results), (paths, witness_tree, listing)) =
             parallel::join(count, conclude, list);
-        let Results { controls, ids, logged, postings, transition } = results;
+        let Results { controls, trace: Trace { postings, ids, logged }, effect: transition } =
+            results;
         let Listing { transfers, witnesses, .. } = listing;
         let body =
             Body { clock_ms, batches: batches_hash, witnesses, controls, transfers, postings };
@@ -193,8 +204,9 @@ impl State {
             return execution;
         }
         (Arc::make_mut(body).clock_ms, contents.clock_ms) = (clock_ms, clock_ms);
-        transition.clock = self.clock.after(self.committee(), self.height().next(), clock_ms);
-        transition.summary.clock = transition.clock.digest();
+        transition.changes.clock =
+            self.clock.after(self.committee(), self.height().next(), clock_ms);
+        transition.summary.clock = transition.changes.clock.digest();
         execution
     }
 
@@ -203,69 +215,79 @@ impl State {
     /// # Panics
     /// If the block was executed on another state.
     pub fn apply(&mut self, execution: Execution) {
-        let Transition { from, summary, accounts, references, log, governance, clock, .. } =
-            execution.transition;
+        let Transition { from, summary, patch, changes, .. } = execution.transition;
         assert_eq!(from, self.root(), "an execution applies to the state that made it");
-        let supply = self.accounts.supply();
-        let (apply, hold) =
-            (|| self.accounts.apply(accounts), || self.references.apply(references));
-        parallel::join(execution.body.transfers.len(), apply, hold);
-        assert_eq!(supply, self.accounts.supply(), "the supply never changes");
-        (self.summary, self.log, self.governance, self.clock) = (summary, log, governance, clock);
+        self.write(changes, Some(patch), execution.body.transfers.len());
+        self.summary = summary;
     }
 
-    /// All that a block does once its transfers are settled.
-    pub(crate) fn conclude(
+    /// Takes in the `changes` by a block of this many `transfers`. Of the summary it sets only the height.
+    pub(crate) fn write(
+        &mut self,
+        changes: Changes,
+        patch: Option<accounts::Patch>,
+        transfers: usize,
+    ) {
+        let Changes { accounts, references, log, governance, clock } = changes;
+        let supply = self.accounts.supply();
+        let (apply, hold) =
+            (|| self.accounts.apply(accounts, patch), || self.references.apply(references));
+        parallel::join(transfers, apply, hold);
+        assert_eq!(supply, self.accounts.supply(), "the supply never changes");
+        self.summary.height = self.height().next();
+        (self.log, self.governance, self.clock) = (log, governance, clock);
+    }
+
+    /// All that a block changes, given the `writes` of its transfers. It does some work `beside` that.
+    pub(crate) fn changes<T: Send>(
         &self,
-        round: Round,
-        clock_ms: u64,
-        controls: Vec<&Control>,
-        Settled { decided, mut touched, quotas }: Settled<'_>,
-    ) -> Results {
-        if let Some(hooks) = simulation::hooks() {
-            (hooks.count_payments)(decided.len());
-        }
-        let rules @ Rules { height, .. } = Rules::of(self);
+        Setting { round, clock_ms, controls }: Setting<'_>,
+        Writes { records, used, quotas, trace }: Writes,
+        beside: impl FnOnce(&accounts::Change) -> T + Send,
+    ) -> Results<(Changes, T)> {
+        let height = self.height().next();
         let change_accounts = || {
-            entries::post(&rules, None, &decided, &mut touched);
-            let posting = |slot: &u32| touched.records[*slot as usize].1.posting;
-            let postings = parallel::map(&touched.posted, posting);
-            let converts = self.governance.has(Rule::ShortLeaves);
-            (postings, self.accounts.change(touched.into_posted(), converts))
+            let change = self.accounts.change(records, self.governance.has(Rule::ShortLeaves));
+            (beside(&change), change)
         };
         let change_references = || {
-            let ids = decided.iter().map(|it| it.member.cleared.id).collect();
-            let (used, logged) = references_of(&decided, &rules);
-            let references = self.references.change(height, self.window_blocks, &used);
-            (ids, references, self.log_after(&logged), logged)
+            (
+                self.references.change(height, self.window_blocks, &used),
+                self.log_after(&trace.logged),
+            )
         };
-        let ((postings, accounts), (ids, references, log, logged)) =
-            parallel::join(decided.len(), change_accounts, change_references);
+        let ((done, accounts), (references, log)) =
+            parallel::join(used.len(), change_accounts, change_references);
         let mut governance = self.governance.clone();
         governance.keep_quotas(quotas);
         let controls = governance.run(round, controls);
-        let clock = self.clock.after(self.committee(), self.height().next(), clock_ms);
+        let clock = self.clock.after(self.committee(), height, clock_ms);
+        let changes = Changes { accounts, references, log, governance, clock };
+        Results { controls, trace, effect: (changes, done) }
+    }
+
+    /// [`Self::changes`], with the hashes of the state that they give.
+    pub(crate) fn conclude(&self, setting: Setting<'_>, writes: Writes) -> Results<Transition> {
+        if let Some(hooks) = simulation::hooks() {
+            (hooks.count_payments)(writes.used.len());
+        }
+        let round = setting.round;
+        let Results { controls, trace, effect: (changes, patch) } =
+            self.changes(setting, writes, |change| self.accounts.hash(change));
         let summary = StateSummary {
-            log: log.as_ref().map(Log::summary),
-            height,
-            accounts: accounts.tree(),
-            key_widths: accounts.widths.digest(),
-            references: references.span.digest(),
-            governance: governance.digest(),
-            clock: clock.digest(),
+            log: changes.log.as_ref().map(Log::summary),
+            height: self.height().next(),
+            accounts: patch.tree(),
+            key_widths: changes.accounts.widths.digest(),
+            references: changes.references.span.digest(),
+            governance: changes.governance.digest(),
+            clock: changes.clock.digest(),
         };
         let (from, committee) = (self.root(), self.committee().hash());
-        let transition = Transition {
-            from,
-            round,
-            committee,
-            summary,
-            accounts,
-            references,
-            log,
-            governance,
-            clock,
-        };
-        Results { controls, ids, logged, postings, transition }
+        Results {
+            controls,
+            trace,
+            effect: Transition { from, round, committee, summary, patch, changes },
+        }
     }
 }

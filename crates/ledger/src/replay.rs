@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
-    Action, Body, Contents, Header, Order, Outcome, Reason, Transfer, Tree, Witnesses,
+    Action, Body, Contents, Header, Order, Outcome, Reason, Round, Transfer, Tree, Witnesses,
 };
 use keyturn_crypto::Rule;
 
 use crate::clear::Judged;
-use crate::execute::Results;
+use crate::execute::{Results, Setting, Transition};
 use crate::gate::{Gated, Sender};
 use crate::listing::Listing;
 use crate::lookup::Used;
-use crate::settle::{Form, Settled};
+use crate::settle::{Form, RunningHashes, Writes};
 use crate::verify::{Verdict, Verifier};
 use crate::{Answer, Execution, Query, State, trees};
 
@@ -108,8 +108,8 @@ impl State {
     ) -> Result<Execution, Mismatch> {
         let hashed = Hashed::new(body.into());
         let body = self.check_form(header, &hashed)?;
-        let (outcomes, results) = self.settle_listed(body, |it| self.conclude_as(header, body, it));
-        check_outcomes(body, &outcomes)?;
+        let (verdict, writes) = self.settle_listed(body, RunningHashes::Computed);
+        let results = verdict.map(|()| self.conclude(Setting::of(header.round, body), writes))?;
         compare(header, hashed, results)
     }
 
@@ -150,9 +150,7 @@ impl State {
         let fresh = verifier.verify(signed.iter().zip(unverified), 1);
         let proved =
             fresh.into_iter().zip(verdicts).map(|(new, old)| new.or(old)?.proved_if_signed());
-        let (outcomes, results) = self.rerun((Form::Signed, &transfers), &gated, proved, |it| {
-            self.conclude_as(header, body, it)
-        });
+        let (outcomes, writes) = self.rerun((Form::Signed, &transfers), &gated, proved);
         let offered = signed.iter().map(|transfer| (transfer, None));
         let listing = Listing::new(self.committee().version, offered, &outcomes);
         for (position, (transfer, recorded)) in body.transfers.iter().enumerate() {
@@ -164,6 +162,8 @@ impl State {
         if listing.witnesses != body.witnesses {
             return Err(Mismatch::Listing);
         }
+        check_postings(body, &writes)?;
+        let results = self.conclude(Setting::of(header.round, body), writes);
         compare(header, hashed, results)
     }
 
@@ -183,31 +183,28 @@ impl State {
         is_right.then_some(&**body).ok_or(Mismatch::Listing)
     }
 
-    /// Settles the transfers that `body` lists, with their signatures taken for valid.
-    pub(crate) fn settle_listed<T>(
+    /// Settles the transfers that `body` lists, with their signatures taken for valid, and says whether
+    /// that gives its outcomes and postings.
+    pub(crate) fn settle_listed(
         &self,
         body: &Body,
-        then: impl FnOnce(Settled<'_>) -> T,
-    ) -> (Vec<Option<Outcome>>, T) {
+        hashes: RunningHashes,
+    ) -> (Result<(), Mismatch>, Writes) {
         let transfers: Vec<_> = body.transfers.iter().map(|(transfer, _)| transfer).collect();
         let proved =
             body.transfers.iter().map(|(_, it)| Some(*it != Outcome::Rejected(Reason::BadProof)));
-        self.rerun((Form::Listed, &transfers), &self.gate(&transfers), proved, then)
-    }
-
-    fn conclude_as(&self, header: &Header, body: &Body, settled: Settled<'_>) -> Results {
-        let controls = body.controls.iter().map(|(control, _)| control).collect();
-        self.conclude(header.round, body.clock_ms, controls, settled)
+        let (outcomes, writes) =
+            self.rerun((Form::Listed(body, hashes), &transfers), &self.gate(&transfers), proved);
+        (check_outcomes(body, &outcomes).and(check_postings(body, &writes)), writes)
     }
 
     /// `gated` and [`proved`](Judged::proved) have an item for each of `transfers`.
-    fn rerun<T>(
+    fn rerun(
         &self,
-        (form, transfers): (Form, &[&Transfer]),
+        (form, transfers): (Form<'_>, &[&Transfer]),
         gated: &[Gated],
         proved: impl Iterator<Item = Option<bool>>,
-        then: impl FnOnce(Settled<'_>) -> T,
-    ) -> (Vec<Option<Outcome>>, T) {
+    ) -> (Vec<Option<Outcome>>, Writes) {
         let orders = transfers.iter().map(|transfer| &transfer.order);
         let mut cleared = vec![None; orders.clone().map(Order::member_count).sum()];
         let each = orders.clone().zip(gated).zip(proved);
@@ -215,13 +212,23 @@ impl State {
             each.map(|((order, gated), proved)| Judged { order, gated, proved }),
             cleared.iter_mut(),
         );
-        let (outcomes, settled) = self.settle(form, orders, &[&cleared]);
-        (outcomes, then(settled))
+        self.settle(form, orders, &[&cleared])
     }
 }
 
+impl<'a> Setting<'a> {
+    pub fn of(round: Round, body: &'a Body) -> Self {
+        let controls = body.controls.iter().map(|(control, _)| control).collect();
+        Self { round, clock_ms: body.clock_ms, controls }
+    }
+}
+
+fn check_postings(body: &Body, writes: &Writes) -> Result<(), Mismatch> {
+    if writes.trace.postings == body.postings { Ok(()) } else { Err(Mismatch::Postings) }
+}
+
 /// `outcomes` are those that settlement has given to the transfers that `body` lists.
-pub(crate) fn check_outcomes(body: &Body, outcomes: &[Option<Outcome>]) -> Result<(), Mismatch> {
+fn check_outcomes(body: &Body, outcomes: &[Option<Outcome>]) -> Result<(), Mismatch> {
     for (position, ((_, recorded), outcome)) in body.transfers.iter().zip(outcomes).enumerate() {
         if outcome.ok_or(Mismatch::Dropped(position))? != *recorded {
             return Err(Mismatch::Outcome(position));
@@ -230,22 +237,23 @@ pub(crate) fn check_outcomes(body: &Body, outcomes: &[Option<Outcome>]) -> Resul
     Ok(())
 }
 
-/// Checks all that is left once the transfers have their recorded outcomes.
-fn compare(header: &Header, hashed: Hashed, results: Results) -> Result<Execution, Mismatch> {
+/// Checks all that is left once the transfers have their recorded outcomes and postings.
+fn compare(
+    header: &Header,
+    hashed: Hashed,
+    results: Results<Transition>,
+) -> Result<Execution, Mismatch> {
     let Hashed { body, contents, paths } = hashed;
     if results.controls != body.controls {
         return Err(Mismatch::Controls);
-    }
-    if results.postings != body.postings {
-        return Err(Mismatch::Postings);
     }
     let execution = Execution {
         body,
         contents,
         paths: Arc::new(paths),
-        ids: Arc::new(results.ids),
-        logged: Arc::new(results.logged),
-        transition: results.transition,
+        ids: Arc::new(results.trace.ids),
+        logged: Arc::new(results.trace.logged),
+        transition: results.effect,
     };
     execution.check(header).map(|()| execution)
 }

@@ -82,6 +82,11 @@ impl State {
         }
     }
 
+    pub(crate) fn summarize_again(&mut self) {
+        let Self { accounts, references, log, governance, clock, summary, .. } = self;
+        *summary = summarize(summary.height, accounts, references, log.as_ref(), governance, clock);
+    }
+
     /// The height of the last block that was applied.
     pub fn height(&self) -> Height {
         self.summary.height
@@ -140,7 +145,7 @@ impl State {
     }
 }
 
-pub(crate) fn summarize(
+fn summarize(
     height: Height,
     accounts: &Accounts,
     references: &References,

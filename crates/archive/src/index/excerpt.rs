@@ -29,7 +29,7 @@ impl Excerpt {
             let (order, len) = (&listed.0.order, length(listed));
             from_end += len;
             let own = Self { position: position as u32, from_end, len };
-            for account in [order.sender, order.effect().1] {
+            for account in order.accounts() {
                 let later: &mut Self = each.entry(account).or_insert(own);
                 *later = Self { len: later.len + (from_end - later.from_end), ..own };
             }

@@ -24,8 +24,8 @@ use keyturn_chain::{AccountId, Amount, Tree};
 use keyturn_crypto::Hash;
 pub(crate) use pages::Pages;
 pub(crate) use record::{Leaf, Record};
-pub(crate) use tree::{GROUP_ACCOUNTS, Subtree, group_roots};
-use tree::{Group, Patch, group_of};
+pub(crate) use tree::{GROUP_ACCOUNTS, Patch, Subtree, group_roots};
+use tree::{Group, group_of};
 pub(crate) use widths::{ACCOUNT_OVERHEAD_BYTES, KeyWidths, STRETCH_ACCOUNTS};
 pub(crate) use written::Written;
 
@@ -54,13 +54,15 @@ pub(crate) struct Accounts {
 pub(crate) struct Change {
     /// In order of number.
     records: Vec<(u32, Record)>,
-    patch: Patch,
+    /// Those whose leaves take the short form.
+    converted: Vec<u32>,
     pub widths: KeyWidths,
 }
 
 impl Change {
-    pub fn tree(&self) -> Tree {
-        self.patch.tree()
+    /// The accounts whose leaves change.
+    pub fn numbers(&self) -> impl Iterator<Item = u32> {
+        self.records.iter().map(|(number, _)| *number).chain(self.converted.iter().copied())
     }
 }
 
@@ -81,18 +83,25 @@ impl Accounts {
         Ok(Self { records, tree, widths, holdings, written: Written::default(), numbers })
     }
 
-    /// Replaces or adds a record, and leaves the tree to [`Self::repair`].
-    pub fn overwrite(&mut self, number: u32, record: Record) {
-        write(
-            &mut self.records,
-            &mut self.numbers,
-            (&mut self.holdings, &mut self.written),
-            number,
-            record,
-        );
+    /// A subtree at a time, which stays in the cache.
+    pub fn hash_whole_tree(&mut self) {
+        const LEVELS: usize = 10;
+        let Self { records, tree, widths, .. } = self;
+        let groups = records.len().div_ceil(GROUP_ACCOUNTS) as usize;
+        tree.resize(groups);
+        for first in (0..groups).step_by(1 << LEVELS) {
+            let (some, number) =
+                (first..groups.min(first + (1 << LEVELS)), first as u32 * GROUP_ACCOUNTS);
+            let end = records.len().min(number.saturating_add(GROUP_ACCOUNTS << LEVELS));
+            let leaves = (number..end)
+                .map(|at| widths.leaf(at, records.get(at).expect("it is below the end")));
+            tree.level_mut(0)[some.clone()].copy_from_slice(&group_roots(leaves));
+            tree.rehash(some, 0..LEVELS);
+        }
+        tree.rehash(0..groups, LEVELS..usize::MAX);
     }
 
-    /// Catches up with [`Self::overwrite`] of `numbers`, which are in order.
+    /// Brings the tree up to date with the accounts at `numbers`, which are in order.
     pub fn repair(&mut self, numbers: &[u32]) {
         let size = self.records.len();
         let mut groups: Vec<_> = numbers.iter().map(|number| number / GROUP_ACCOUNTS).collect();
@@ -152,21 +161,26 @@ impl Accounts {
     pub fn change(&self, records: Vec<(u32, Record)>, converts: bool) -> Change {
         let mut widths = self.widths.clone();
         records.iter().for_each(|(number, record)| widths.note(*number, &record.keys));
+        let stretch = if converts { widths.convert_next() } else { 0..0 };
+        Change { records, converted: self.with_long_keys(stretch).collect(), widths }
+    }
+
+    /// What a change does to the tree.
+    pub fn hash(&self, Change { records, converted, widths }: &Change) -> Patch {
         let size = self.records.len().max(records.last().map_or(0, |(last, _)| last + 1));
         let groups = records.chunk_by(|a, b| group_of(a) == group_of(b));
         let mut groups: Vec<_> = groups.map(|new| (group_of(&new[0]), new)).collect();
-        if converts {
-            let converted = self.with_long_keys(widths.convert_next());
-            groups.extend(converted.map(|number| (number / GROUP_ACCOUNTS, &[][..])));
+        if !converted.is_empty() {
+            groups.extend(converted.iter().map(|number| (number / GROUP_ACCOUNTS, &[][..])));
             // The sort is stable, so a group that stays has its new records.
             groups.sort_by_key(|(group, _)| *group);
             groups.dedup_by_key(|(group, _)| *group);
         }
-        Change { patch: self.patch(&groups, size, &widths), records, widths }
+        self.patch(&groups, size, widths)
     }
 
     /// Those of `numbers` whose leaves a conversion changes.
-    pub fn with_long_keys(&self, numbers: Range<u32>) -> impl Iterator<Item = u32> {
+    fn with_long_keys(&self, numbers: Range<u32>) -> impl Iterator<Item = u32> {
         let existing = numbers.start..numbers.end.min(self.records.len());
         existing.filter(|&number| matches!(self.record(number).keys, AccountKeys::Long(..)))
     }
@@ -194,7 +208,8 @@ impl Accounts {
         tree::path(&self.tree, &self.records, &self.widths, number)
     }
 
-    pub fn apply(&mut self, Change { records: new, patch, widths }: Change) {
+    /// With no `patch`, it leaves the tree to [`Self::repair`].
+    pub fn apply(&mut self, Change { records: new, widths, .. }: Change, patch: Option<Patch>) {
         let Self { records, tree, holdings, written, numbers, .. } = self;
         let count = new.len();
         let replace = || {
@@ -209,7 +224,7 @@ impl Accounts {
                 }
             }
         };
-        parallel::join(count, replace, || patch.apply(tree));
+        parallel::join(count, replace, || patch.into_iter().for_each(|it| it.apply(tree)));
         self.widths = widths;
     }
 }

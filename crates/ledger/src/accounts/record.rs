@@ -63,16 +63,15 @@ impl Record {
     /// Brings it into the cache. A loop that does only this lets the processor overlap its misses.
     #[inline]
     pub fn warm(&self) {
-        self.warm_hashes();
-        std::hint::black_box(self.keys.identity().0);
+        self.warm_hash();
+        std::hint::black_box(self.standing);
+        std::hint::black_box((self.posting.account.0[0], self.keys.identity().0));
     }
 
-    /// The same of the parts that an entry changes.
+    /// The same of the running hash of its entries.
     #[inline]
-    pub fn warm_hashes(&self) {
-        std::hint::black_box(self.standing);
-        let Posting { account, entries, entries_hash, .. } = &self.posting;
-        std::hint::black_box([account.0[0], entries_hash.0[31], *entries as u8]);
+    pub fn warm_hash(&self) {
+        std::hint::black_box([self.posting.entries_hash.0[0], self.posting.entries_hash.0[31]]);
     }
 
     pub fn expand(&self) -> Account {

@@ -6,7 +6,7 @@ use keyturn_chain::control::{
     Author, Change, Control, Notice, Proposal, Request, UnsignedNotice, Word,
 };
 use keyturn_chain::{
-    AccountId, AccountKind, Action, Amount, Body, Details, Founder, Genesis, Header, Height,
+    AccountId, AccountKind, Action, Amount, Body, Details, Entry, Founder, Genesis, Header, Height,
     History, Life, LogEntry, Order, Outcome, Payment, Reference, Rekeying, Round, Transfer,
     ValidatorId, Weight, decode, encode,
 };
@@ -208,6 +208,7 @@ impl Bank {
     pub fn apply(&mut self, header: Header, execution: Execution) {
         let body = execution.body.clone();
         let logged = execution.logged.clone();
+        self.check_entries(header.height, &body);
         self.state.apply(execution);
         assert_eq!(self.state.logged_by(header.height, &body), *logged);
         self.index.add(header.height, &logged);
@@ -215,6 +216,17 @@ impl Bank {
         assert_eq!(self.state.root(), header.state);
         self.history.push(header.hash());
         self.blocks.push((header, body));
+    }
+
+    /// The entries that a reader derives from `body` lead each account to its posting.
+    fn check_entries(&self, height: Height, body: &Body) {
+        for posting in body.postings.iter().take(16) {
+            let before = self.state.account(&posting.account).map(|it| it.posting.entries_hash);
+            let entries = Entry::of_account(&posting.account, height, body);
+            let hash =
+                entries.iter().fold(before.unwrap_or_default(), |hash, it| it.hash_after(&hash));
+            assert_eq!(hash, posting.entries_hash, "{entries:?}");
+        }
     }
 
     /// Has the one validator pass `change`, and returns the first height at which it holds.

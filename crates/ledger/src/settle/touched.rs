@@ -1,7 +1,7 @@
 //! The accounts that a block works on.
 
 use hashbrown::HashMap;
-use keyturn_chain::{AccountId, Amount};
+use keyturn_chain::{AccountId, Amount, Posting, Role};
 
 use crate::accounts::{Accounts, Record};
 use crate::parallel;
@@ -15,6 +15,12 @@ pub struct Touched<'a> {
     pub tallies: Vec<Tally>,
     /// The slots of those that have got entries, in order of first entry.
     pub posted: Vec<u32>,
+    /// The block's entries, in order.
+    pub lines: Vec<Line>,
+    /// That of the transfer whose entries come next.
+    pub position: u32,
+    /// How many accounts there are by now.
+    pub accounts: u32,
     expected: Ranks,
     /// Those of new accounts, and of the few others that were not expected.
     other_slots: HashMap<u32, u32>,
@@ -30,6 +36,15 @@ pub struct Tally {
     pub undated: u32,
 }
 
+/// What an entry has beyond its transfer and outcome.
+#[derive(Clone, Copy)]
+pub struct Line {
+    pub slot: u32,
+    pub position: u32,
+    pub role: Role,
+    pub balance: Amount,
+}
+
 impl Tally {
     fn of((_, record): &(u32, Record)) -> Self {
         Self { balance: record.posting.balance, entries: 0, undated: 0 }
@@ -37,15 +52,26 @@ impl Tally {
 }
 
 impl<'a> Touched<'a> {
-    /// `expected` are the numbers of the accounts that the block will most likely touch.
-    pub fn new(before: &'a Accounts, expected: impl Iterator<Item = u32>) -> Self {
+    /// `expected` are the numbers of the accounts that the block will most likely touch, with
+    /// about this many `entries`.
+    pub fn new(before: &'a Accounts, expected: impl Iterator<Item = u32>, entries: usize) -> Self {
         let expected = Ranks::new(expected, before.records.len());
         let mut numbers = Vec::with_capacity(expected.len);
         expected.numbers().for_each(|number| numbers.push(number));
         let records = parallel::map(&numbers, |&number| (number, before.record(number).clone()));
         let (tallies, posted) =
             (parallel::map(&records, Tally::of), Vec::with_capacity(expected.len));
-        Self { before, records, tallies, posted, expected, other_slots: HashMap::new() }
+        Self {
+            before,
+            records,
+            tallies,
+            posted,
+            lines: Vec::with_capacity(entries),
+            position: 0,
+            accounts: before.records.len(),
+            expected,
+            other_slots: HashMap::new(),
+        }
     }
 
     /// The slot of the account `number`, if that was expected.
@@ -59,14 +85,28 @@ impl<'a> Touched<'a> {
         &self.records[slot as usize].1.posting.account
     }
 
+    #[inline]
+    pub fn tally(&self, slot: u32) -> &Tally {
+        &self.tallies[slot as usize]
+    }
+
+    pub fn record_mut(&mut self, slot: u32) -> &mut Record {
+        &mut self.records[slot as usize].1
+    }
+
     /// The slot of any account that is open by now.
     pub fn slot(&mut self, number: u32) -> u32 {
         let known = self.expected.rank(number).or_else(|| self.other_slots.get(&number).copied());
         known.unwrap_or_else(|| self.add(number, self.before.record(number).clone()))
     }
 
-    /// Gives a slot to an account that has none.
-    pub fn add(&mut self, number: u32, record: Record) -> u32 {
+    /// Adds a new account, and gives its slot.
+    pub fn open(&mut self, record: Record) -> u32 {
+        self.accounts += 1;
+        self.add(self.accounts - 1, record)
+    }
+
+    fn add(&mut self, number: u32, record: Record) -> u32 {
         let (slot, numbered) = (self.records.len() as u32, (number, record));
         self.other_slots.insert(number, slot);
         self.tallies.push(Tally::of(&numbered));
@@ -74,19 +114,23 @@ impl<'a> Touched<'a> {
         slot
     }
 
-    /// Counts an entry of the account at `slot`, and gives its balance.
+    /// Gives the account at `slot` an entry, which leaves it with `balance`.
     #[inline]
-    pub fn count_entry(&mut self, slot: u32) -> &mut Amount {
+    pub fn enter(&mut self, slot: u32, role: Role, balance: Amount) {
         let tally = &mut self.tallies[slot as usize];
         if tally.entries == 0 {
             self.posted.push(slot);
         }
-        tally.entries += 1;
-        &mut tally.balance
+        (tally.entries, tally.balance) = (tally.entries + 1, balance);
+        self.lines.push(Line { slot, position: self.position, role, balance });
+    }
+
+    pub fn postings(&self) -> Vec<Posting> {
+        parallel::map(&self.posted, |slot| self.records[*slot as usize].1.posting)
     }
 
     /// Those that have got entries, in order of number.
-    pub fn into_posted(self) -> Vec<(u32, Record)> {
+    pub fn into_changed(self) -> Vec<(u32, Record)> {
         let (mut records, mut tallies) = (self.records, self.tallies.iter());
         if self.posted.len() < records.len() {
             records.retain(|_| tallies.next().is_some_and(|tally| tally.entries > 0));

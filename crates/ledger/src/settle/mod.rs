@@ -1,0 +1,97 @@
+//! Settlement: the one function from a state and a block's orders to their outcomes and writes.
+//!
+//! An outcome depends on those before it, so one thread decides them all, and does nothing else.
+//! Fetching the accounts comes before that, and hashing their entries after, on every core.
+
+mod early;
+mod entries;
+mod keys;
+mod members;
+mod running;
+mod settlement;
+mod touched;
+
+use keyturn_chain::{Body, LogEntry, LogKey, Order, Outcome, Posting, TransferId};
+use keyturn_crypto::Rule;
+use keyturn_governance::Quotas;
+
+use self::settlement::{Decided, Settlement};
+use crate::accounts::Record;
+use crate::clear::Cleared;
+use crate::rules::Rules;
+use crate::{State, parallel};
+
+/// What a block's orders are given as.
+#[derive(Clone, Copy)]
+pub enum Form<'a> {
+    Signed,
+    /// As a committed body lists them, which does not show where one bulk ends.
+    Listed(&'a Body, RunningHashes),
+}
+
+/// Where the running hashes of the accounts' entries come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RunningHashes {
+    Computed,
+    /// From the body's postings.
+    Trusted,
+}
+
+/// All that a block's orders change.
+pub struct Writes {
+    /// The accounts that have changed, in order of number.
+    pub records: Vec<(u32, Record)>,
+    /// The references that are used, in order.
+    pub used: Vec<LogKey>,
+    pub quotas: Quotas,
+    pub trace: Trace,
+}
+
+/// What a block's orders leave outside the state.
+pub struct Trace {
+    /// In order of the accounts' first entries.
+    pub postings: Vec<Posting>,
+    /// Of each transfer that the body lists.
+    pub ids: Vec<TransferId>,
+    pub logged: Vec<LogEntry>,
+}
+
+impl State {
+    /// Settles a block's `orders`. The lists in `cleared`, joined, have a place for each member, and
+    /// so have the outcomes: `None` if it is not cleared, repeats one of this block, or finds no room.
+    pub(crate) fn settle<'a>(
+        &'a self,
+        form: Form<'a>,
+        orders: impl Iterator<Item = &'a Order>,
+        cleared: &[&'a [Option<Cleared>]],
+    ) -> (Vec<Option<Outcome>>, Writes) {
+        let (members, touched) = members::fetch(&self.accounts, orders, cleared);
+        let mut settlement = Settlement::new(self, form, touched, members.len());
+        settlement.take(&members);
+        let Settlement { rules, decided, mut touched, quotas, .. } = settlement;
+
+        let post = || {
+            entries::post(&rules, form, &decided, &mut touched);
+            (touched.postings(), touched.into_changed())
+        };
+        let list = || {
+            let mut outcomes = vec![None; cleared.iter().map(|some| some.len()).sum()];
+            decided.iter().for_each(|it| outcomes[it.member.place as usize] = Some(it.outcome));
+            let each = decided.iter().map(|it| (it.member.cleared.id, it.member.cleared.held));
+            (outcomes, each.unzip(), logged(&decided, &rules))
+        };
+        let ((postings, records), (outcomes, (ids, used), logged)) =
+            parallel::join(decided.len(), post, list);
+        (outcomes, Writes { records, used, quotas, trace: Trace { postings, ids, logged } })
+    }
+}
+
+fn logged(decided: &[Decided<'_>], rules: &Rules<'_>) -> Vec<LogEntry> {
+    let decided = if rules.has(Rule::LastingReferences) { decided } else { &[] };
+    let mut entries = Vec::with_capacity(decided.len());
+    entries.extend((0..).zip(decided).filter_map(|(position, &Decided { member, outcome })| {
+        let Cleared { id: transfer, held: key, log_room, .. } = *member.cleared;
+        log_room.map(|_| LogEntry { key, height: rules.height, position, transfer, outcome })
+    }));
+    entries
+}

@@ -1,0 +1,163 @@
+//! Gives a block's members their outcomes, one after the other.
+
+use hashbrown::{HashMap, HashSet};
+use keyturn_chain::{AccountId, Action, Amount, Outcome, Reason, Role};
+use keyturn_governance::Quotas;
+
+use super::Form;
+use super::early::LongOrder;
+use super::members::Member;
+use super::touched::Touched;
+use crate::State;
+use crate::accounts::Accounts;
+use crate::rules::Rules;
+
+/// A member with its outcome.
+pub struct Decided<'a> {
+    pub member: &'a Member<'a>,
+    pub outcome: Outcome,
+}
+
+/// Unless it is a rejection, the order has had all its effects and entries. A rejected one has had none.
+pub type Decision = Result<Outcome, Reason>;
+
+#[inline]
+pub fn require(holds: bool, reason: Reason) -> Result<(), Reason> {
+    if holds { Ok(()) } else { Err(reason) }
+}
+
+/// The accounts and references as the block's transfers so far leave them.
+pub struct Settlement<'a> {
+    pub before: &'a Accounts,
+    pub rules: Rules<'a>,
+    pub form: Form<'a>,
+    pub touched: Touched<'a>,
+    /// The numbers of the accounts that orders have opened.
+    pub opened: HashMap<AccountId, u32>,
+    pub quotas: Quotas,
+    /// The slots of the accounts that have claimed new keys.
+    pub claimed: HashSet<u32>,
+    pub long_order: Option<LongOrder>,
+    /// In the order of the body.
+    pub decided: Vec<Decided<'a>>,
+    /// How many of those have no `created`.
+    pub undated: usize,
+    /// Whether each reference has got an outcome, by its [first claimant](Member::first_claimant).
+    pub is_used: Vec<bool>,
+}
+
+impl<'a> Settlement<'a> {
+    pub fn new(state: &'a State, form: Form<'a>, touched: Touched<'a>, members: usize) -> Self {
+        Self {
+            before: &state.accounts,
+            rules: Rules::of(state),
+            form,
+            touched,
+            opened: HashMap::new(),
+            quotas: state.governance.quotas(),
+            claimed: HashSet::new(),
+            long_order: None,
+            decided: Vec::with_capacity(members),
+            undated: 0,
+            is_used: vec![false; members],
+        }
+    }
+
+    pub fn take(&mut self, members: &'a [Member<'a>]) {
+        for member in members {
+            if self.is_in_turn(member) && self.has_room_for(member) && self.is_new(member) {
+                let decision = self.decide(member);
+                self.record(member, decision);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn is_new(&self, member: &Member<'_>) -> bool {
+        !self.is_used[member.first_claimant as usize]
+    }
+
+    #[inline]
+    fn has_room_for(&self, member: &Member<'_>) -> bool {
+        let is_within_its_kind = match member.whole.action {
+            Action::Open { .. } => self.opened.len() < self.rules.max_openings,
+            Action::Claim { .. } => !self.claimed.contains(&member.sender),
+            _ => true,
+        };
+        let fits_the_log = member.cleared.log_room.is_none_or(|room| {
+            self.undated < self.rules.max_logged && self.touched.tally(member.sender).undated < room
+        });
+        is_within_its_kind && fits_the_log && self.decided.len() < self.rules.max_outcomes
+    }
+
+    #[inline]
+    pub fn record(&mut self, member: &'a Member<'a>, decision: Decision) {
+        self.is_used[member.first_claimant as usize] = true;
+        if member.cleared.log_room.is_some() {
+            self.touched.tallies[member.sender as usize].undated += 1;
+            self.undated += 1;
+        }
+        if decision.is_err() {
+            self.note(member.sender, member.whole.role(member.index as usize));
+        }
+        self.decided.push(Decided { member, outcome: decision.unwrap_or_else(Outcome::Rejected) });
+        self.touched.position += 1;
+    }
+
+    #[inline]
+    fn decide(&mut self, member: &Member<'_>) -> Decision {
+        match &member.whole.action {
+            Action::Pay { .. } | Action::Bulk { .. } => self.pay(member),
+            Action::Open { keys, amount, kind } => self.open(member, (keys, *kind), *amount),
+            Action::Rekey { keys, .. } => self.rekey(member, keys),
+            Action::Claim { keys, .. } => self.claim(member, keys),
+            Action::Cancel => Err(Reason::Cancelled),
+        }
+    }
+
+    #[inline]
+    pub fn pay(&mut self, member: &Member<'_>) -> Decision {
+        let (receiver, amount) = member.pays().expect("it is a payment");
+        let receiver = self.payee(member, receiver, amount)?;
+        self.debit(member.sender, Role::Payer, amount)?;
+        self.credit(receiver, Role::Receiver, amount);
+        Ok(Outcome::Settled)
+    }
+
+    /// The slot of `receiver`, if nothing but the sender's funds can keep `amount` from going there.
+    #[inline]
+    pub fn payee(
+        &mut self,
+        member: &Member<'_>,
+        receiver: &AccountId,
+        amount: Amount,
+    ) -> Result<u32, Reason> {
+        require(amount.0 > 0, Reason::ZeroAmount)?;
+        member.receiver.or_else(|| self.find(receiver)).ok_or(Reason::UnknownReceiver)
+    }
+
+    /// The slot of any account that is open by now.
+    pub fn find(&mut self, id: &AccountId) -> Option<u32> {
+        let number = self.before.number(id).or_else(|| self.opened.get(id).copied());
+        number.map(|number| self.touched.slot(number))
+    }
+
+    /// Takes `amount` from a balance, with an entry, or changes nothing.
+    #[inline]
+    pub fn debit(&mut self, slot: u32, role: Role, amount: Amount) -> Result<(), Reason> {
+        let left = self.touched.tally(slot).balance.0.checked_sub(amount.0);
+        self.touched.enter(slot, role, Amount(left.ok_or(Reason::InsufficientFunds)?));
+        Ok(())
+    }
+
+    /// A supply fits an amount, so no balance overflows.
+    #[inline]
+    pub fn credit(&mut self, slot: u32, role: Role, amount: Amount) {
+        self.touched.enter(slot, role, Amount(self.touched.tally(slot).balance.0 + amount.0));
+    }
+
+    /// Makes an entry that changes no balance.
+    pub fn note(&mut self, slot: u32, role: Role) {
+        self.credit(slot, role, Amount(0));
+    }
+}
