@@ -22,7 +22,6 @@ use prometheus_client::registry::{Metric, Registry};
 
 use super::App;
 use crate::Counters;
-use crate::Memory;
 
 const DELAY_BUCKETS_S: [f64; 12] =
     [0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 1.0, 2.0, 5.0];
@@ -98,7 +97,7 @@ impl Metrics {
         scrape.network(app);
         scrape.mesh(&app.handle.counters);
         scrape.api(app);
-        scrape.process();
+        keyturn_serve::process::add_usage(&mut scrape.0);
         if let Ok(governance) = app.reader.ledger(|ledger| ledger.state.governance().clone()) {
             scrape.committee(&governance);
             scrape.proposal(app, &governance.view());
@@ -353,16 +352,6 @@ impl Scrape {
         self.counter("log_syncs", "Syncs of the signing record", &counters.log_syncs);
         let seconds = ConstCounter::new(counters.log_sync_micros.load(Relaxed) as f64 / 1e6);
         self.0.register("log_sync_seconds", "The time that those syncs took", seconds);
-    }
-
-    fn process(&mut self) {
-        let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-        let seconds = ConstCounter::new(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
-        self.0.register("cpu_seconds", "Processor time used by all threads", seconds);
-        if let Some(Memory { resident_bytes, peak_bytes }) = Memory::of_this_process() {
-            self.gauge("resident_bytes", "Memory in use", resident_bytes);
-            self.gauge("peak_resident_bytes", "The most memory in use since the start", peak_bytes);
-        }
     }
 
     fn api(&mut self, app: &App) {

@@ -1,16 +1,13 @@
 //! The HTTP API.
 
-mod connections;
 mod currency;
 mod extract;
 mod feed;
 mod gaps;
-mod held_body;
 mod metrics;
 mod milestones;
 mod network;
 mod routes;
-mod server;
 mod status;
 
 use std::net::TcpListener;
@@ -19,12 +16,12 @@ use std::time::Instant;
 
 use keyturn_crypto::Hash;
 use keyturn_mesh::descriptors::Descriptors;
+use keyturn_serve::{Connections, server};
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::unbounded_channel;
 
-use self::connections::Connections;
 use self::feed::Seen;
 use self::metrics::Metrics;
 use crate::Handle;
@@ -87,13 +84,13 @@ pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> an
         // A flood of clients cannot take the operator's connections.
         let operators = async {
             let Some(admin) = admin else { return std::future::pending().await };
-            server::run(admin, everything, Connections::new(descriptors.operators)).await
+            server::run(admin, None, everything, Connections::new(descriptors.operators)).await
         };
         // Biased, so that receipts go out before new work is taken in.
         tokio::select! {
             biased;
             () = feed::follow(&app) => Ok(()),
-            failed = server::run(api, public, app.connections.clone()) => Ok(failed?),
+            failed = server::run(api, None, public, app.connections.clone()) => Ok(failed?),
             failed = operators => Ok(failed?),
         }
     })

@@ -48,6 +48,7 @@ pub struct Reader {
     turn: Turn,
 }
 
+/// Held during a slow read, so that connections take turns however many requests each has.
 pub type Turn = Arc<Turns>;
 
 #[derive(Debug)]

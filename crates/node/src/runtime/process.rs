@@ -5,7 +5,6 @@ use std::{panic, thread};
 
 use anyhow::{Context, Result};
 use keyturn_ledger::Scratch;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::inbox::{Command, Inbox};
 use crate::priority::Priority;
@@ -26,11 +25,7 @@ pub fn prepare(workers: usize) -> Result<()> {
     }));
     // With this signal caught, a limit on file sizes is a failed write like any other.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, std::sync::Arc::default())?;
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let current = Some(maximum.unwrap_or(u64::MAX).min(65_536));
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
+    keyturn_serve::process::raise_open_files();
     keyturn_accelerator::install();
     let pool = rayon::ThreadPoolBuilder::new().num_threads(workers);
     Ok(pool.thread_name(|index| format!("worker-{index}")).build_global()?)

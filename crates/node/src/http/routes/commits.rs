@@ -17,6 +17,7 @@ use keyturn_api::{
     frames, paths,
 };
 use keyturn_chain::{Header, Height, encode};
+use keyturn_serve::Connection;
 use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 use parking_lot::Mutex;
@@ -25,7 +26,6 @@ use tokio::time::Instant;
 
 use super::blocks::{block_record, decode_evidence};
 use crate::http::App;
-use crate::http::connections::Connection;
 use crate::http::extract::{Answer, Form, Query, streamed};
 use crate::reader::Reader;
 

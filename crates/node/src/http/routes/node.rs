@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Json;
 use axum::extract::State;
 use axum::http::header::{CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
 use axum::response::{Html, IntoResponse, Response};
-use axum::{Extension, Json};
 use keyturn_api::{ErrorCode, Health, NetworkStatus, Status, paths};
 use keyturn_chain::Genesis;
 use keyturn_mempool::admission::Admission;
-use utoipa::openapi::OpenApi;
 
 use crate::http::App;
 use crate::http::extract::{Answer, typed};
@@ -46,12 +45,6 @@ pub async fn genesis(State(app): State<Arc<App>>) -> Json<Arc<Genesis>> {
     Json(app.handle.genesis.clone())
 }
 
-/// Passes while the process is alive.
-#[utoipa::path(get, path = paths::HEALTH, tag = "node", responses((status = OK, body = Health)))]
-pub async fn health() -> Json<Health> {
-    Json(Health { ok: true })
-}
-
 /// Passes while the node is caught up, sees commits, and gets its transfers into them.
 #[utoipa::path(get, path = paths::READY, tag = "node", responses((status = OK, body = Health)))]
 pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
@@ -71,13 +64,7 @@ pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
 /// Metrics in Prometheus's text format.
 #[utoipa::path(get, path = paths::METRICS, tag = "node", responses((status = OK, body = String)))]
 pub async fn metrics(State(app): State<Arc<App>>) -> Response {
-    typed("text/plain; version=0.0.4; charset=utf-8", app.metrics.render(&app))
-}
-
-/// This description.
-#[utoipa::path(get, path = paths::OPENAPI, tag = "node", responses((status = OK, body = Object)))]
-pub async fn openapi(Extension(description): Extension<Arc<OpenApi>>) -> Json<Arc<OpenApi>> {
-    Json(description)
+    typed(keyturn_serve::process::METRICS_TEXT, app.metrics.render(&app))
 }
 
 /// The migration page.

@@ -19,6 +19,7 @@ use keyturn_chain::{AccountId, Action, Height, Order, Reference, Transfer, Trans
 use keyturn_storage::receipt_at;
 use tokio::sync::mpsc::unbounded_channel;
 
+use crate::admission::Client;
 use crate::http::App;
 use crate::http::extract::{
     Answer, Form, HeldBlocks, Path, Payload, Query, failed, malformed, streamed,
@@ -47,7 +48,9 @@ pub async fn submit(
     Query(query): Query<SubmissionQuery>,
     payload: Payload,
 ) -> Answer {
-    let room = app.admission.look(|admission| admission.require_room(payload.connection.client));
+    let room = app
+        .admission
+        .look(|admission| admission.require_room(Client::at(payload.connection.address)));
     app.require_caught_up()?;
     room.map_err(|error| app.blame_disk(error))?;
     match payload.form {
@@ -75,7 +78,7 @@ fn submit_binary(
     let transfers = transfers.into_iter().map(with_index).collect();
     // No more than one frame a payment goes in, and the connection is charged for each.
     let (frames, mut unsent) = unbounded_channel();
-    let client = connection.client;
+    let client = Client::at(connection.address);
     app.admission.submit(client, transfers, move |reply| {
         let Some(room) = connection.reserve(FRAME_COPIES * reply.quoted_bytes()) else { return };
         let bytes = match joins_proofs {
@@ -125,7 +128,7 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
     require_at_most(MAX_JSON_PAYMENTS, "payments in JSON", parsed.len())?;
     let (sender, mut progress) = unbounded_channel();
     let connection = payload.connection.clone();
-    app.admission.submit(connection.client, transfers, move |reply| {
+    app.admission.submit(Client::at(connection.address), transfers, move |reply| {
         if let Some(room) = connection.reserve(JSON_COPIES * reply.quoted_bytes()) {
             drop(sender.send((reply.with_paths(), room)));
         }

@@ -65,13 +65,12 @@ mod tests {
 
     use super::super::connections::Connections;
     use super::*;
-    use crate::admission::Client;
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_reader_gets_a_long_answer_whole_and_holds_it_until_the_end() {
         const LENGTH: usize = 16 << 20;
         let all = Connections::new(1);
-        let connection = all.accept(Client::at([192, 0, 2, 1].into()));
+        let connection = all.accept([192, 0, 2, 1].into());
         let request = connection.open_request(0);
         let mut body = HeldBody::new(vec![7; LENGTH].into(), connection.clone(), request);
         assert_eq!(body.size_hint().exact(), Some(LENGTH as u64));

@@ -1,4 +1,4 @@
-//! Accepts connections and speaks HTTP/1.1 and h2c on them.
+//! Accepts connections and speaks HTTP/1.1 and HTTP/2 on them.
 
 use std::io;
 use std::sync::Arc;
@@ -14,10 +14,10 @@ use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use keyturn_api::limits::MAX_REQUEST_BYTES;
 use tokio::net::{TcpListener, TcpStream};
+pub use tokio_rustls::TlsAcceptor;
 
 use super::connections::{Connection, Connections};
 use super::held_body::HeldBody;
-use crate::admission::Client;
 
 const MAX_HEAD_BYTES: u32 = 16 << 10;
 /// About what a field of a head takes in memory, besides its text.
@@ -30,6 +30,7 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(10);
 /// Ends only if the listener cannot be used at all.
 pub async fn run(
     listener: std::net::TcpListener,
+    tls: Option<TlsAcceptor>,
     router: Router,
     connections: Arc<Connections>,
 ) -> io::Result<()> {
@@ -52,11 +53,25 @@ pub async fn run(
         if configure(&socket).is_err() {
             continue;
         }
-        let connection = connections.accept(Client::at(address.ip()));
-        let (builder, router) = (builder.clone(), router.clone());
+        let connection = connections.accept(address.ip());
+        let (builder, router, tls) = (builder.clone(), router.clone(), tls.clone());
         tokio::spawn(async move {
             let service = service_fn(|request| answer(&router, connection.clone(), request));
-            connection.supervise(builder.serve_connection(TokioIo::new(socket), service)).await;
+            match tls {
+                None => {
+                    connection
+                        .supervise(builder.serve_connection(TokioIo::new(socket), service))
+                        .await
+                }
+                Some(tls) => {
+                    // Boxed, so that a plain connection's task has no room for it.
+                    let serve = Box::pin(async {
+                        let socket = TokioIo::new(tls.accept(socket).await?);
+                        builder.serve_connection(socket, service).await
+                    });
+                    connection.supervise(serve).await;
+                }
+            }
             drop(permit);
         });
     }

@@ -3,12 +3,14 @@
 //! When a bound is reached, the connection that is most to blame is closed. Refusing newcomers
 //! instead would let one stalled client lock all others out.
 
+use std::any::Any;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::future::poll_fn;
+use std::net::IpAddr;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -17,9 +19,6 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
-
-use crate::admission::Client;
-use crate::reader::Turn;
 
 /// Requests that are being read or served, and answers that have not been written yet.
 const MAX_HELD_BYTES: usize = 96 << 20;
@@ -43,6 +42,7 @@ const SHAREABLE_BYTES: usize = 4 << 10;
 
 pub struct Connections {
     most: usize,
+    most_bytes: usize,
     /// One for each socket, which an evicted connection keeps until its task has closed it.
     sockets: Arc<Semaphore>,
     starts: Arc<Semaphore>,
@@ -64,15 +64,15 @@ struct SharedBlocks {
 
 impl SharedBlocks {
     /// What the connections' charges may add up to.
-    fn bound(&self) -> usize {
+    fn bound(&self, most_bytes: usize) -> usize {
         let longest = self.holders.last_key_value().map_or(0, |((length, _), _)| *length);
-        MAX_HELD_BYTES + self.repeated_bytes + longest.saturating_sub(LONGEST_COUNTS_FOR)
+        most_bytes + self.repeated_bytes + longest.saturating_sub(LONGEST_COUNTS_FOR)
     }
 }
 
 pub struct Connection {
     id: u64,
-    pub client: Client,
+    pub address: IpAddr,
     all: Arc<Connections>,
     held: AtomicUsize,
     /// How many requests are open, and the most that have been.
@@ -81,8 +81,7 @@ pub struct Connection {
     active_at: Mutex<Instant>,
     evict: Notify,
     starts: Arc<Semaphore>,
-    /// Held during a slow read, so that connections take turns however many requests each has.
-    pub turn: Turn,
+    state: OnceLock<Arc<dyn Any + Send + Sync>>,
 }
 
 /// Bytes that count against a connection until this is dropped.
@@ -101,11 +100,16 @@ struct Charged {
 
 impl Connections {
     pub fn new(most: usize) -> Arc<Self> {
+        Self::holding(most, MAX_HELD_BYTES)
+    }
+
+    /// As [`Self::new`], with another bound on the bytes in flight.
+    pub fn holding(most: usize, most_bytes: usize) -> Arc<Self> {
         let (shared, open, held, accepted, evicted) = Default::default();
         // The one more is for the newcomer that takes another's place.
         let sockets = Arc::new(Semaphore::new(most + 1));
         let starts = Arc::new(Semaphore::new(ALL_STARTS_A_ROUND));
-        Arc::new(Self { most, sockets, starts, shared, open, held, accepted, evicted })
+        Arc::new(Self { most, most_bytes, sockets, starts, shared, open, held, accepted, evicted })
     }
 
     /// Waits until one more socket may be opened. Keep the permit until that is closed.
@@ -113,14 +117,14 @@ impl Connections {
         self.sockets.clone().acquire_owned().await.expect("it is never closed")
     }
 
-    pub fn accept(self: &Arc<Self>, client: Client) -> Arc<Connection> {
+    pub fn accept(self: &Arc<Self>, address: IpAddr) -> Arc<Connection> {
         let mut open = self.open.lock();
         if open.len() >= self.most {
             self.evict(&mut open, |connection| Reverse(*connection.active_at.lock()));
         }
         let connection = Arc::new(Connection {
             id: self.accepted.inc(),
-            client,
+            address,
             all: self.clone(),
             held: AtomicUsize::new(0),
             requests: AtomicUsize::new(0),
@@ -128,7 +132,7 @@ impl Connections {
             active_at: Mutex::new(Instant::now()),
             evict: Notify::new(),
             starts: Arc::new(Semaphore::new(STARTS_A_ROUND)),
-            turn: Turn::default(),
+            state: OnceLock::new(),
         });
         open.insert(connection.id, connection.clone());
         connection
@@ -149,12 +153,12 @@ impl Connections {
 
     fn make_room(&self) {
         // The total still counts connections that are closing, so it only tells when to look.
-        if self.held_bytes() <= MAX_HELD_BYTES {
+        if self.held_bytes() <= self.most_bytes {
             return;
         }
         let mut open = self.open.lock();
         let held = |connection: &Arc<Connection>| connection.held.load(Relaxed);
-        let most = self.shared.lock().bound();
+        let most = self.shared.lock().bound(self.most_bytes);
         while open.values().map(held).sum::<usize>() > most {
             // Of two that read one long block, the first gets to its end.
             self.evict(&mut open, |connection| (held(connection), connection.id));
@@ -175,6 +179,12 @@ impl Connections {
 }
 
 impl Connection {
+    /// What the routes keep for this connection. All of one server's routes name the same type.
+    pub fn state<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
+        let state = self.state.get_or_init(|| Arc::<T>::default()).clone();
+        state.downcast().expect("a server has one type of state")
+    }
+
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
         let mut charge = Charge { connection: self.clone(), bytes: 0 };
         charge.add(bytes);
@@ -324,8 +334,8 @@ mod tests {
 
     const MAX_CONNECTIONS: usize = 100;
 
-    fn client() -> Client {
-        Client::at([192, 0, 2, 1].into())
+    fn client() -> IpAddr {
+        [192, 0, 2, 1].into()
     }
 
     fn is_closed(connection: &Connection) -> bool {

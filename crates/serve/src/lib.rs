@@ -1,0 +1,11 @@
+//! The HTTP server of a node or a gateway. It bounds what callers can make the process hold, and gives
+//! every error one form.
+
+mod connections;
+pub mod extract;
+mod held_body;
+pub mod process;
+pub mod routes;
+pub mod server;
+
+pub use connections::{Charge, Connection, Connections};
