@@ -86,6 +86,8 @@ pub enum Error {
     NoStatement,
     #[error("the nodes were too busy to take it, and it is no longer sent")]
     Withdrawn,
+    #[error("too many payments are waiting, so this one was not taken; send it again")]
+    Busy,
     #[error(
         "the proof would be longer than 1 GiB, which no verifier reads; give a recent checkpoint"
     )]
@@ -102,6 +104,9 @@ pub enum Error {
     File(#[from] FileError),
     #[error("cannot sign for the sender: {0}")]
     MissingKey(String),
+    /// A token has failed to sign.
+    #[error("{0}")]
+    Unsigned(String),
     #[error(transparent)]
     Distrust(#[from] Distrust),
 }
@@ -125,7 +130,7 @@ impl Error {
 
     /// Whether the same request may succeed later or elsewhere.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unreachable { .. } | Self::Mixed { .. } | Self::Withdrawn)
+        matches!(self, Self::Unreachable { .. } | Self::Mixed { .. } | Self::Withdrawn | Self::Busy)
             || self.api_code().is_some_and(ErrorCode::is_transient)
     }
 
@@ -228,7 +233,7 @@ impl Error {
             Self::SinceAboveTip { .. } | Self::File(_) | Self::MissingKey(_) => 4,
             Self::Expired { .. } | Self::SignedBefore { .. } | Self::OtherCursor => 4,
             Self::Voided | Self::NotYet { .. } | Self::Repeats | Self::Withdrawn => 4,
-            Self::TooOld | Self::Unfit(_) | Self::NoStatement => 4,
+            Self::TooOld | Self::Unfit(_) | Self::NoStatement | Self::Busy | Self::Unsigned(_) => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
             Self::Mixed { wrong, .. } => wrong.gravity(),
             Self::LoneDenial { cause, .. } => cause.gravity(),
@@ -252,7 +257,8 @@ impl Error {
             Self::Unreachable { .. } | Self::LoneDenial { .. } => "unreachable",
             Self::Unauthorized { .. } => "unauthorized",
             Self::Repeats => "conflict",
-            Self::Withdrawn => "busy",
+            Self::Withdrawn | Self::Busy => "busy",
+            Self::Unsigned(_) => "unsigned",
             Self::BadAnswer { .. } => "bad_answer",
             Self::Mixed { transient, is_lone: true, .. } => return transient.code(),
             Self::Mixed { wrong, .. } => return wrong.code(),

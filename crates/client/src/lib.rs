@@ -3,6 +3,7 @@
 //! - [`Node`] is one node's HTTP API, typed and unverified.
 //! - [`Light`] asks any of several nodes, and believes only what it can verify.
 //! - [`Client`] submits transfers with failover, and answers with verified receipts.
+//! - [`Teller`] gathers many callers' payments from one account into bulks.
 //! - [`Wallet`] keeps an account's keys, and the list of its orders from before protocol version 5.
 //!
 //! # Example
@@ -34,7 +35,7 @@ pub use light::{
     Commits, Cursor, Incoming, Light, Lookup, Notice, Options, Standing, Statement, Survey,
 };
 pub use past::{Attempt, EarlierOrders, History, Point, ProvedState, Record, Search, Signed};
-pub use pay::{Attempts, Drawn, NextPayment, Paid, Payer, Payment, Payments};
+pub use pay::{Attempts, Counts, Drawn, NextPayment, Paid, Payer, Payment, Payments, Teller};
 pub use reference::ReferenceText;
 pub use submit::{Answer, Client, Pending, Statistics};
 pub use wallet::{AccountFile, RESTART, Wallet, require_unreplaced};

@@ -1,6 +1,8 @@
 //! Wallets: an account's id and private keys in one directory.
 
+use std::fmt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use futures_util::future::try_join_all;
 use itertools::Itertools;
@@ -11,6 +13,7 @@ use keyturn_files::{FileError, KeyDir, Purpose, files, holds_keys, parse_key_nam
 use serde::{Deserialize, Serialize};
 use tokio::time::{Duration, Instant, sleep};
 
+use crate::light::off_thread;
 use crate::{Error, Light, Payer, Result, Search, Signed};
 
 const ACCOUNT_FILE: &str = "account.json";
@@ -85,6 +88,17 @@ impl AccountFile {
 pub struct Wallet {
     pub id: AccountId,
     directory: PathBuf,
+    custody: Option<Custody>,
+}
+
+/// Lists a wallet's keys that are not in files.
+#[derive(Clone)]
+struct Custody(Arc<dyn Fn() -> Result<Keyring, String> + Send + Sync>);
+
+impl fmt::Debug for Custody {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Custody")
+    }
 }
 
 impl Wallet {
@@ -118,13 +132,21 @@ impl Wallet {
         let id = AccountId::of_kind(kind, &keys);
         let file = AccountFile { format: Format, id, keys, dated: kind == AccountKind::Dated };
         files::create_json(&path, &file).map_err(FileError::at(&path))?;
-        Ok(Self { id, directory: directory.to_owned() })
+        Ok(Self { id, directory: directory.to_owned(), custody: None })
     }
 
     /// Reads no private key yet.
     pub fn open(directory: &Path) -> Result<Self> {
         let id = AccountFile::read(&directory.join(ACCOUNT_FILE))?.id;
-        Ok(Self { id, directory: directory.to_owned() })
+        Ok(Self { id, directory: directory.to_owned(), custody: None })
+    }
+
+    /// Takes its keys from `list`, as for those in a PKCS#11 token.
+    pub fn with_keys(
+        self,
+        list: impl Fn() -> Result<Keyring, String> + Send + Sync + 'static,
+    ) -> Self {
+        Self { custody: Some(Custody(Arc::new(list))), ..self }
     }
 
     /// The path of its [`AccountFile`].
@@ -134,6 +156,9 @@ impl Wallet {
 
     /// Every private key that it holds.
     pub fn keyring(&self) -> Result<Keyring> {
+        if let Some(Custody(list)) = &self.custody {
+            return list().map_err(Error::Unsigned);
+        }
         if !self.directory.join("keys").exists() {
             require_sole(&AccountFile::read(&self.directory)?.keys)?;
         }
@@ -144,8 +169,10 @@ impl Wallet {
     /// The account with its current keys. A key file with a flipped bit may read as another key, so
     /// the error names every file.
     pub async fn payer(&self, light: &Light) -> Result<Payer> {
-        let payer = Payer::with_current_keys(light, self.id, &self.keyring()?).await;
-        let Err(Error::MissingKey(cause)) = payer else { return payer };
+        let wallet = self.clone();
+        let keyring = off_thread(move || wallet.keyring()).await?;
+        let payer = Payer::with_current_keys(light, self.id, &keyring).await;
+        let (Err(Error::MissingKey(cause)), None) = (&payer, &self.custody) else { return payer };
         let paths = key_dir(&self.directory)?.paths()?;
         let held = paths.iter().map(|path| path.display()).join(", ");
         Err(Error::MissingKey(format!("{cause}. These files hold other keys: [{held}]")))
@@ -265,7 +292,7 @@ fn require_sole(owner: &Owner) -> Result<&Keys> {
 
 fn key_dir(wallet: &Path) -> Result<KeyDir> {
     if wallet.join("token.json").exists() && !wallet.join("keys").exists() {
-        let cause = "the wallet's keys are in a token; pay with `keyturn payment`";
+        let cause = "the wallet's keys are in a token, which `Wallet::with_keys` must list";
         return Err(Error::MissingKey(cause.to_owned()));
     }
     Ok(KeyDir::from_environment(wallet.join("keys"))?)

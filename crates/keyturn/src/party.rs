@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use keyturn_chain::{AccountId, Height};
-use keyturn_client::{AccountFile, Light, NextPayment, Payer, Search, Wallet};
+use keyturn_client::{AccountFile, Client, Light, NextPayment, Payer, Search, Teller, Wallet};
 use keyturn_crypto::{Keyring, Signer};
 use keyturn_files::files::directory_of;
 use keyturn_payments::Error;
 
-use crate::failure::{BAD_INPUT, Result, failure};
+use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::source::Roots;
 
 /// A directory with one of these is a wallet.
@@ -58,14 +58,14 @@ impl Party {
         match self {
             Self::Id(_) => Err(failure(BAD_INPUT, "an id cannot sign; give the sender's wallet")),
             Self::Test(index) => Ok(Keyring(test_signer(roots, *index)?.secrets().to_vec())),
-            Self::Path(wallet) => Ok(Wallet::open(wallet)?.keyring()?),
+            Self::Path(wallet) => Ok(open_wallet(wallet)?.keyring()?),
         }
     }
 
     /// The account with its current keys.
     pub async fn payer(&self, roots: &Roots, light: &Light) -> Result<Payer> {
         if let Self::Path(wallet) = self {
-            return Ok(Wallet::open(wallet)?.payer(light).await.map_err(Error::of_sender)?);
+            return Ok(open_wallet(wallet)?.payer(light).await.map_err(Error::of_sender)?);
         }
         let keyring = self.keyring(roots)?;
         let payer = Payer::with_current_keys(light, self.id(roots)?, &keyring).await;
@@ -76,10 +76,19 @@ impl Party {
     pub async fn next_payment(&self, roots: &Roots, light: &Light) -> Result<NextPayment> {
         match self {
             Self::Path(wallet) => {
-                Ok(Wallet::open(wallet)?.next_payment(light).await.map_err(Error::of_sender)?)
+                Ok(open_wallet(wallet)?.next_payment(light).await.map_err(Error::of_sender)?)
             }
             _ => Ok(NextPayment::new(light, self.payer(roots, light).await?)),
         }
+    }
+
+    /// As [`Self::payer`], for many payments that come singly.
+    pub async fn teller(&self, roots: &Roots, client: &Client) -> Result<Teller> {
+        let teller = match self {
+            Self::Path(wallet) => Teller::open(client, open_wallet(wallet)?).await,
+            _ => Teller::of_payer(client, self.payer(roots, client.light()).await?).await,
+        };
+        Ok(teller.map_err(Error::of_sender)?)
     }
 
     /// A search of what it has sent.
@@ -105,6 +114,16 @@ impl Party {
             _ => None,
         }
     }
+}
+
+/// The wallet at `path`, with the keys of its token if it has one.
+pub fn open_wallet(path: &Path) -> Result<Wallet> {
+    let wallet = Wallet::open(path)?;
+    if !path.join("token.json").exists() {
+        return Ok(wallet);
+    }
+    let token = keyturn_signer::local_store(path).code(BAD_INPUT)?;
+    Ok(wallet.with_keys(move || token.keyring().map_err(|error| format!("{error:#}"))))
 }
 
 /// Another user's record may be closed to this one, and what this one writes there to its owner.

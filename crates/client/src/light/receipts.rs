@@ -68,10 +68,10 @@ impl Light {
         let wanted = Wanted::new(references.iter().map(|&reference| (reference, 0)));
         let part = Extent::Since(search.since, search.after);
         let first = search.wallet.as_deref().map_or(part, |it| Extent::Whole(Some(it)));
-        let mut found = self.search(sender, &wanted, first, through).await;
+        let mut found = self.search(sender, None, &wanted, first, through).await;
         let may_skip = search.wallet.is_some() && search.since > Height::GENESIS;
         if may_skip && found.as_ref().is_err_and(Error::is_pruned) {
-            found = self.search(sender, &wanted, part, through).await;
+            found = self.search(sender, None, &wanted, part, through).await;
         }
         let (mut later, mut entries) = (Ok(Vec::new()), Vec::new());
         if let Some(state) = self.sender(sender).await? {

@@ -125,6 +125,15 @@ impl Wallet {
 }
 
 impl Light {
+    /// Makes the list of `sender`, unless its `wallet` or this machine has it.
+    pub(crate) async fn list_earlier_orders(
+        &self,
+        sender: &Sender,
+        wallet: Option<&Path>,
+    ) -> Result<()> {
+        self.earlier_orders(sender, &Wanted::new([].into_iter()), wallet).await.map(drop)
+    }
+
     /// The wanted orders of `sender` from before protocol version 5. If its `wallet`, or else this
     /// machine, has no intact list, it makes one.
     pub(super) async fn earlier_orders(

@@ -171,15 +171,16 @@ impl Light {
     }
 
     /// All that `sender` sent under the `wanted` references, at least up to the height `to`, in order.
-    /// It leaves out what came under protocol version 5.
+    /// It leaves out what came under protocol version 5. Any `state` of the sender saves a request.
     pub(crate) async fn search(
         &self,
         sender: AccountId,
+        state: Option<&Sender>,
         wanted: &Wanted,
         extent: Extent<'_>,
         to: Height,
     ) -> Result<Vec<Sent>> {
-        let mut found = self.unlogged(sender, wanted, extent, to).await?;
+        let mut found = self.unlogged(sender, state, wanted, extent, to).await?;
         found.sort_unstable_by_key(|sent| (sent.record.id, Reverse(sent.record.height)));
         found.dedup_by_key(|sent| sent.record.id);
         self.prove_heights(sender, &mut found).await;
@@ -217,24 +218,26 @@ impl Light {
         }
         let to = self.end_of_search(Height::GENESIS).await?;
         let wanted = Wanted { sorted: Vec::new(), expired_by: Some(self.end_of_early_orders()) };
-        let early = self.unlogged(sender, &wanted, extent, to).await?;
+        let early = self.unlogged(sender, None, &wanted, extent, to).await?;
         Ok(early.iter().map(|sent| sent.reference).collect())
     }
 
     async fn unlogged(
         &self,
         sender: AccountId,
+        state: Option<&Sender>,
         wanted: &Wanted,
         extent: Extent<'_>,
         to: Height,
     ) -> Result<Vec<Sent>> {
-        let Some(state) = self.sender(sender).await? else {
+        let fresh = if state.is_none() { self.sender(sender).await? } else { None };
+        let Some(state) = state.or(fresh.as_ref()) else {
             return self.scan(sender, wanted, extent, to).await;
         };
         match extent {
-            Extent::Whole(wallet) => self.earlier_orders(&state, wanted, wallet).await,
+            Extent::Whole(wallet) => self.earlier_orders(state, wanted, wallet).await,
             Extent::Since(since, _) if since >= state.log_since => Ok(Vec::new()),
-            Extent::Since(..) => self.scan_before_log(&state, wanted, extent).await,
+            Extent::Since(..) => self.scan_before_log(state, wanted, extent).await,
         }
     }
 

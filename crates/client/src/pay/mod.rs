@@ -5,6 +5,7 @@ mod logged;
 mod next;
 mod signed;
 mod tally;
+mod teller;
 mod turn;
 
 use std::collections::{HashSet, VecDeque};
@@ -13,14 +14,17 @@ use std::ops::RangeInclusive;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Action, Details, Height, Order, Receipt, Reference};
-use keyturn_crypto::{Rule, Signer};
+use keyturn_chain::{AccountId, Action, Details, Height, Order, Receipt, Reference, Transfer};
+use keyturn_crypto::{Hash, Rule, Signer, try_signing};
 
 use self::flow::Flow;
 use self::logged::{Proof, Spellings};
 pub use self::next::{Drawn, NextPayment};
 use self::tally::{Tally, Unused};
+pub(crate) use self::teller::Tellers;
+pub use self::teller::{Counts, Teller};
 use self::turn::Slot;
+use crate::light::off_thread;
 use crate::past::Sent;
 use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search};
 
@@ -32,6 +36,15 @@ const IN_FLIGHT: usize = 16_384;
 pub struct Payer {
     pub account: AccountId,
     pub signer: Signer,
+}
+
+impl Payer {
+    /// Signs on another thread, since a token can take long.
+    async fn sign(&self, network: Hash, orders: Vec<Order>) -> Result<Vec<Transfer>> {
+        let signer = self.signer.clone();
+        let sign = move || orders.into_iter().map(|order| order.sign(&network, &signer)).collect();
+        off_thread(|| try_signing(sign)).await.map_err(|cause| Error::Unsigned(cause.to_string()))
+    }
 }
 
 /// What an account orders. All attempts at it have the same reference.
@@ -129,6 +142,9 @@ impl Client {
     ///
     /// Dropping the future sends nothing more. Each payment that `on_result` has not seen is then in
     /// doubt, and the same call finishes it.
+    ///
+    /// From protocol version 5, calls with one payment and no `since` share a [`Teller`]. Their bulk is
+    /// sent for as long as any of them waits.
     pub async fn pay(
         &self,
         payer: &Payer,
@@ -136,6 +152,13 @@ impl Client {
         since: Option<Height>,
         mut on_result: impl FnMut(&Paid),
     ) -> Result<Vec<Paid>> {
+        if let ([payment], None, true) = (payments, since, self.light().has_log()) {
+            match self.teller_of(payer).pay(payment.clone()).await {
+                // With no list of earlier orders, the log may still have its outcome.
+                Err(error) if error.is_pruned() => {}
+                paid => return paid.inspect(on_result).map(|paid| vec![paid]),
+            }
+        }
         let search = since.map(Search::since);
         let payments = Payments { list: payments, former: &[], search: search.as_ref() };
         self.pay_all(payer, payments, |_, paid| on_result(paid)).await
@@ -189,18 +212,19 @@ impl Client {
         if !tally.is_looked_up {
             tally.ask_the_log(Spellings::Former, &mut on_result).await?;
         }
-        self.sign_and_send(payer, tally, unused, slot, on_result).await
+        self.sign_and_send(payer, &mut tally, unused, &slot, &mut on_result).await?;
+        Ok(tally.finish())
     }
 
     /// Signs and sends the payments that `tally` has open, until each has an outcome.
     async fn sign_and_send(
         &self,
         payer: &Payer,
-        mut tally: Tally<'_>,
+        tally: &mut Tally<'_>,
         mut unused: Unused,
-        slot: Slot,
-        mut on_result: impl FnMut(usize, &Paid),
-    ) -> Result<Vec<Paid>> {
+        slot: &Slot,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
         let (light, window) = (self.light(), self.light().genesis().window_blocks);
         let payments = tally.payments;
         if let Some(signed) = payments.search.and_then(|search| search.signed(light.network()))
@@ -216,7 +240,7 @@ impl Client {
             // New attempts need most of a window to live in, and so a newer proof of absence.
             let is_old = light.height().since(unused.through()) > window / 4;
             if std::mem::take(&mut may_be_too_old) || (is_old && !unsent.is_empty()) {
-                unused = tally.search_on(unused, light.height(), &mut on_result).await?;
+                unused = tally.search_on(unused, light.height(), on_result).await?;
             }
             while attempts.len() + Order::MAX_MEMBERS <= IN_FLIGHT
                 && flow.has_room()
@@ -228,10 +252,7 @@ impl Client {
                 let open = places.iter().map(|&at| &payments.list[at]);
                 let last_valid = slot.last_valid(light.last_valid(unused.through()));
                 let orders = Payment::orders(open, payer.account, last_valid, light.bulk_size());
-                let signed = orders.into_iter().map(|it| it.sign(&light.network(), &payer.signer));
-                let signed: Vec<_> = signed.collect();
-                // Signing takes long, and a caller that gave up meanwhile must have nothing more sent.
-                tokio::task::yield_now().await;
+                let signed = payer.sign(light.network(), orders).await?;
                 let mut pending = Vec::new();
                 for transfer in signed {
                     let bytes = flow.open(&transfer);
@@ -247,14 +268,14 @@ impl Client {
             let Some((place, bytes, ending)) = attempts.next().await else { break };
             flow.close(bytes, self.copied());
             match tally.paid(place, ending) {
-                Some(paid) => tally.note(place, paid, &mut on_result),
+                Some(paid) => tally.note(place, paid, on_result),
                 None => {
                     may_be_too_old = tally.is_dated() && tally.is_open(place);
                     unsent.push_back(place);
                 }
             }
         }
-        Ok(tally.finish())
+        Ok(())
     }
 }
 

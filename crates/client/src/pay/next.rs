@@ -94,8 +94,8 @@ impl NextPayment {
         let unused = tally.skip_search(reference, self.height).await?;
         let client = Client::start_briefly(self.light.clone());
         let slot = Slot::take(&self.light);
-        let mut paid = client.sign_and_send(&self.payer, tally, unused, slot, |_, _| ()).await?;
-        Ok(paid.remove(0))
+        client.sign_and_send(&self.payer, &mut tally, unused, &slot, &mut |_, _| ()).await?;
+        Ok(tally.finish().remove(0))
     }
 
     fn search(&self, since: Height) -> Search {

@@ -130,10 +130,13 @@ impl<'a> Tally<'a> {
             Some(height) => height,
             None => light.end_of_search(since).await?,
         };
-        self.learn_state().await?;
+        if self.state.is_none() {
+            self.learn_state().await?;
+        }
         self.require_fit()?;
         if let Some(state) = &self.state {
-            (through, self.unsearched_through) = (state.height, Some(state.height));
+            through = through.max(state.height);
+            self.unsearched_through = Some(through);
         }
         let mut unused = Unused { through };
         let mut started = Instant::now();
@@ -225,7 +228,8 @@ impl<'a> Tally<'a> {
             self.wanted.extend(columns(self.light.early_references_in(self.sender, extent).await?));
             self.columns.take_if(|_| to >= self.light.end_of_early_orders());
         }
-        let found = self.light.search(self.sender, &self.wanted, extent, to).await?;
+        let found =
+            self.light.search(self.sender, self.state.as_ref(), &self.wanted, extent, to).await?;
         self.judge_all(found, on_result).await
     }
 

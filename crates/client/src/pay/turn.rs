@@ -48,6 +48,7 @@ impl Drop for Turn {
 }
 
 /// The remainder that all of one run's last valid heights leave. It is held until it is dropped.
+#[derive(Debug)]
 pub(super) struct Slot {
     number: u64,
     count: u64,

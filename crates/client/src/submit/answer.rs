@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use keyturn_api::ErrorCode;
 use keyturn_chain::{LogProof, Receipt, Transfer};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -39,6 +40,8 @@ struct Waiting {
     senders: Vec<Option<oneshot::Sender<Answer>>>,
     open: usize,
     last_error: Option<Box<Error>>,
+    /// The payments that the last error was for. It was for all if there are none.
+    failed: Vec<usize>,
     is_withdrawn: bool,
 }
 
@@ -47,7 +50,13 @@ impl Submitted {
         let open = transfer.order.member_count();
         let channels = std::iter::repeat_with(oneshot::channel).take(open);
         let (senders, receivers) = channels.map(|(to, from)| (Some(to), from)).unzip();
-        let waiting = Mutex::new(Waiting { senders, open, last_error: None, is_withdrawn: false });
+        let waiting = Mutex::new(Waiting {
+            senders,
+            open,
+            last_error: None,
+            failed: Vec::new(),
+            is_withdrawn: false,
+        });
         (Arc::new(Self { transfer, waiting }), receivers)
     }
 
@@ -62,13 +71,24 @@ impl Submitted {
         waiting.open == 0
     }
 
-    pub fn note_error(&self, error: &Error) {
-        self.waiting.lock().last_error = Some(error.clone().into());
+    /// Notes an error for the payments `members`, or for all if there are none.
+    pub fn note_error(&self, error: &Error, members: Vec<usize>) {
+        let mut waiting = self.waiting.lock();
+        (waiting.last_error, waiting.failed) = (Some(error.clone().into()), members);
     }
 
-    /// Answers each payment that still waits with the last error.
+    /// Answers each payment that still waits. Those that the last error was not for are only `stale`.
     pub fn refuse(&self) {
-        let error = self.waiting.lock().last_error.clone().expect("a refusal follows an error");
+        let mut error =
+            *self.waiting.lock().last_error.clone().expect("a refusal follows an error");
+        let failed = std::mem::take(&mut self.waiting.lock().failed);
+        for &member in &failed {
+            self.finish(member, Some(Answer::Refused(error.clone())));
+        }
+        if let (Error::Api { error, .. }, false) = (&mut error, failed.is_empty()) {
+            *error =
+                ErrorCode::Stale.because(format!("another payment of its bulk failed: {error}"));
+        }
         self.refuse_with(&error);
     }
 

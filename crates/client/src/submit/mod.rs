@@ -20,7 +20,8 @@ use self::answer::Submitted;
 pub use self::answer::{Answer, Pending};
 use self::request::Request;
 use crate::failover::{Failover, Failure, Output, Reach, Size};
-use crate::{Error, Light};
+use crate::pay::Tellers;
+use crate::{Error, Light, Payer, Teller};
 
 /// How often reads learn what submission has seen of the nodes.
 const SHARING_PERIOD: Duration = Duration::from_millis(100);
@@ -30,11 +31,12 @@ const BRIEF_BLOCKS: u32 = 3;
 /// Submits transfers through many nodes, and answers with verified receipts.
 ///
 /// It keeps connections warm, probes nodes that are down, and follows the commit stream, until it
-/// is dropped.
-#[derive(Debug)]
+/// and its clones are dropped.
+#[derive(Debug, Clone)]
 pub struct Client {
     driver: Arc<Driver>,
-    _tasks: JoinSet<()>,
+    tellers: Arc<Tellers>,
+    _tasks: Arc<JoinSet<()>>,
 }
 
 /// What failover has done so far.
@@ -75,6 +77,10 @@ impl Client {
         self.statistics().copied
     }
 
+    pub(crate) fn teller_of(&self, payer: &Payer) -> Teller {
+        self.tellers.of(self, payer)
+    }
+
     /// Starts its tasks on the current Tokio runtime.
     pub fn start(light: Light) -> Self {
         Self::launch(light, Streams::AtOnce)
@@ -108,7 +114,7 @@ impl Client {
             }
             feed::run(&own).await;
         });
-        Self { driver, _tasks: tasks }
+        Self { driver, tellers: Arc::default(), _tasks: tasks.into() }
     }
 
     pub fn light(&self) -> &Light {

@@ -183,7 +183,7 @@ impl Request {
             let (mut returned, mut partly_taken) = (Vec::new(), Vec::new());
             for members in payments.chunk_by(|one, next| one.0 == next.0) {
                 let (ticket, submitted, _) = members[0];
-                submitted.note_error(&error);
+                submitted.note_error(&error, members.iter().map(|it| it.2).collect());
                 // One signature covers a bulk, so a node that has taken any member can commit all.
                 let is_part = members.len() < submitted.transfer.order.member_count();
                 match code {
@@ -203,7 +203,7 @@ impl Request {
 
     fn fail(&self, error: &Error) -> Failure {
         for (ticket, submitted) in &self.tickets {
-            submitted.note_error(error);
+            submitted.note_error(error, Vec::new());
             if error.is_conflict() {
                 submitted.refuse();
                 self.driver.failover.lock().close(*ticket);

@@ -30,6 +30,8 @@ mod rotation;
 mod sent_record;
 #[cfg(feature = "protocol-2")]
 mod signing;
+#[cfg(feature = "protocol-2")]
+mod teller;
 mod two_networks;
 #[cfg(feature = "protocol-2")]
 mod verdicts;

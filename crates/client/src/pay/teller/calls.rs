@@ -1,0 +1,151 @@
+//! The calls that wait at a teller. Each reference has at most one payment under way.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
+
+use keyturn_chain::Reference;
+use tokio::sync::oneshot;
+
+use crate::{Error, Paid, Payment, Result};
+
+/// About three seconds of 10,000 payments a second.
+const MAX_CALLS: usize = 32_768;
+
+/// What a [`Teller`](crate::Teller) has to do, and has done.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Counts {
+    /// The calls that have no answer yet.
+    pub waiting: usize,
+    /// How often it has gathered payments to send them together.
+    pub bulks: u64,
+}
+
+/// A payment, and the other references that it may have been made under.
+pub(super) type Job = (Payment, Vec<Reference>);
+
+#[derive(Debug)]
+struct Call {
+    job: Job,
+    reply: oneshot::Sender<Result<Paid>>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Calls {
+    /// Each reference that is queued or under way, with its calls from the oldest.
+    open: HashMap<Reference, Vec<Call>>,
+    queue: VecDeque<Reference>,
+    pub counts: Counts,
+}
+
+impl Calls {
+    pub fn add(&mut self, job: Job) -> Result<oneshot::Receiver<Result<Paid>>> {
+        if self.counts.waiting >= MAX_CALLS {
+            return Err(Error::Busy);
+        }
+        self.counts.waiting += 1;
+        let (reply, answer) = oneshot::channel();
+        match self.open.entry(job.0.reference) {
+            Entry::Occupied(calls) => calls.into_mut().push(Call { job, reply }),
+            Entry::Vacant(place) => {
+                self.queue.push_back(*place.key());
+                place.insert(vec![Call { job, reply }]);
+            }
+        }
+        Ok(answer)
+    }
+
+    pub fn queued(&self) -> usize {
+        self.queue.len()
+    }
+
+    /// The oldest queued payments that someone still waits for. Each is then under way until it is
+    /// answered or abandoned.
+    pub fn take(&mut self, most: usize) -> Vec<Job> {
+        let mut jobs = Vec::new();
+        while jobs.len() < most
+            && let Some(reference) = self.queue.pop_front()
+        {
+            if !self.abandon(&[reference]) {
+                jobs.push(self.open[&reference][0].job.clone());
+            }
+        }
+        self.counts.bulks += u64::from(!jobs.is_empty());
+        jobs
+    }
+
+    /// Answers the calls for `payment`. Those for another under its reference are queued, since only
+    /// the chain can tell them of a conflict.
+    pub fn answer(&mut self, payment: &Payment, mut result: Result<Paid>) {
+        let mut calls = self.open.remove(&payment.reference).expect("it is under way");
+        for Call { reply, .. } in calls.extract_if(.., |call| call.job.0 == *payment) {
+            self.counts.waiting -= 1;
+            if let (Ok(()), Ok(Paid::Now(record))) = (reply.send(result.clone()), &result) {
+                result = Ok(Paid::Before(*record));
+            }
+        }
+        if !calls.is_empty() {
+            self.open.insert(payment.reference, calls);
+            self.queue.push_back(payment.reference);
+        }
+    }
+
+    /// Forgets the calls for these open references that were given up. If that is all of them, it
+    /// forgets the references too, and says so.
+    pub fn abandon(&mut self, references: &[Reference]) -> bool {
+        let mut is_wanted = false;
+        for reference in references {
+            let calls = self.open.get_mut(reference).expect("it is open");
+            self.counts.waiting -= calls.extract_if(.., |call| call.reply.is_closed()).count();
+            is_wanted |= !calls.is_empty();
+        }
+        if !is_wanted {
+            references.iter().for_each(|reference| drop(self.open.remove(reference)));
+        }
+        !is_wanted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyturn_chain::{AccountId, Action, Amount, Height, Outcome, TransferId};
+
+    use super::*;
+    use crate::Record;
+
+    fn job(reference: u128, amount: u64) -> Job {
+        let action = Action::Pay { receiver: AccountId::default(), amount: Amount(amount) };
+        (Payment::new(Reference(reference.to_le_bytes()), action), Vec::new())
+    }
+
+    #[test]
+    fn calls_for_one_payment_share_it_and_a_rival_goes_only_after_it() {
+        let mut calls = Calls::default();
+        let [gone, mut first, mut rival] = [5, 5, 6].map(|it| calls.add(job(1, it)).unwrap());
+        assert_eq!(calls.take(9), [job(1, 5)]);
+        let mut late = calls.add(job(1, 5)).unwrap();
+        assert_eq!(calls.take(9), []);
+        drop(gone);
+        let record =
+            Record { id: TransferId::default(), height: Height(1), outcome: Outcome::Settled };
+        calls.answer(&job(1, 5).0, Ok(Paid::Now(record)));
+        assert_eq!(first.try_recv(), Ok(Ok(Paid::Now(record))));
+        assert_eq!(late.try_recv(), Ok(Ok(Paid::Before(record))));
+        assert!(rival.try_recv().is_err());
+        assert_eq!(calls.take(9), [job(1, 6)]);
+        assert_eq!(calls.counts, Counts { waiting: 1, bulks: 2 });
+    }
+
+    #[test]
+    fn it_is_busy_at_its_limit_and_calls_that_are_given_up_make_room_and_are_not_sent() {
+        let mut calls = Calls::default();
+        let add = |reference| calls.add(job(reference, 1)).unwrap();
+        let mut answers = Vec::from_iter((0..MAX_CALLS as u128).map(add));
+        assert_eq!(calls.add(job(0, 1)).unwrap_err(), Error::Busy);
+        let under_way = Vec::from_iter(calls.take(3).iter().map(|it| it.0.reference));
+        answers.truncate(1);
+        assert!(!calls.abandon(&under_way) && calls.take(9).is_empty());
+        assert_eq!(calls.counts.waiting, 1);
+        answers.clear();
+        assert!(calls.abandon(&under_way) && calls.open.is_empty());
+    }
+}

@@ -1,0 +1,250 @@
+//! A teller's work: cutting the queue into bulks, and seeing each through.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, UNIX_EPOCH};
+
+use keyturn_api::ErrorCode;
+use keyturn_chain::{AccountId, AccountKind, Height, Order, Reference};
+use parking_lot::Mutex;
+use tokio::sync::{Mutex as Turn, Notify, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::calls::{Calls, Counts, Job};
+use super::pace::Pace;
+use crate::log::Sender;
+use crate::pay::logged::require_fit;
+use crate::pay::tally::Tally;
+use crate::pay::turn::Slot;
+use crate::{Client, Error, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet};
+
+/// How often a bulk with no answer checks that someone still waits for it.
+const WANTED_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct Desk {
+    pub account: AccountId,
+    client: Client,
+    wallet: Option<Wallet>,
+    search: Search,
+    slot: Slot,
+    /// Held while the keys are read again.
+    payer: Turn<Payer>,
+    /// The account in some block of protocol version 5. Its kind and its earlier orders never change.
+    sender: OnceLock<Sender>,
+    learning: Turn<()>,
+    calls: Mutex<Calls>,
+    /// Signals that the queue has its first payment, or a whole bulk.
+    has_work: Notify,
+    pace: Mutex<Pace>,
+    start: Instant,
+}
+
+/// Payments that are under way together.
+struct Bulk<'a> {
+    desk: &'a Desk,
+    payments: Payments<'a>,
+    /// Which of them have had no answer.
+    is_open: Mutex<Vec<bool>>,
+    left: Duration,
+}
+
+impl Desk {
+    pub fn new(client: Client, payer: Payer, wallet: Option<Wallet>) -> Self {
+        Self {
+            account: payer.account,
+            search: wallet.as_ref().map(|it| it.search(Height::GENESIS)).unwrap_or_default(),
+            slot: Slot::take(client.light()),
+            payer: Turn::new(payer),
+            sender: OnceLock::new(),
+            learning: Turn::default(),
+            calls: Mutex::default(),
+            has_work: Notify::new(),
+            pace: Mutex::default(),
+            start: Instant::now(),
+            client,
+            wallet,
+        }
+    }
+
+    pub fn light(&self) -> &Light {
+        self.client.light()
+    }
+
+    pub fn counts(&self) -> Counts {
+        self.calls.lock().counts
+    }
+
+    /// `None` before protocol version 5. The first call after that lists the account's earlier orders.
+    pub async fn sender(&self) -> Result<Option<Sender>> {
+        let (light, _turn) = (self.light(), self.learning.lock().await);
+        if self.sender.get().is_none()
+            && let Some(sender) = light.sender(self.account).await?
+        {
+            light.list_earlier_orders(&sender, self.search.wallet.as_deref()).await?;
+            self.sender.get_or_init(|| sender);
+        }
+        Ok(self.sender.get().cloned())
+    }
+
+    pub fn may_have_earlier_orders(&self) -> bool {
+        self.sender.get().is_none_or(|sender| sender.account.sent().count > 0)
+    }
+
+    /// Queues a call.
+    pub fn take(
+        &self,
+        payment: Payment,
+        former: Vec<Reference>,
+    ) -> Result<oneshot::Receiver<Result<Paid>>> {
+        self.change_calls(|calls| calls.add((payment, former)))
+    }
+
+    fn change_calls<T>(&self, change: impl FnOnce(&mut Calls) -> T) -> T {
+        let mut calls = self.calls.lock();
+        let (before, result) = (calls.queued(), change(&mut calls));
+        if calls.queued() > before && [1, Order::MAX_MEMBERS].contains(&calls.queued()) {
+            self.has_work.notify_one();
+        }
+        result
+    }
+
+    /// Sends what is queued, for ever.
+    pub async fn gather(self: Arc<Self>) {
+        let (light, mut bulks) = (self.light(), JoinSet::new());
+        loop {
+            let queued = self.calls.lock().queued();
+            let due = self.start + self.pace.lock().next(light.block_time());
+            // Before version 5, each list takes a search of all the account's orders.
+            let (most, has_room) = if light.has_log() {
+                (Order::MAX_MEMBERS, true)
+            } else {
+                (queued, bulks.is_empty())
+            };
+            let may_send = has_room && queued > 0;
+            if may_send && (queued >= most || due <= Instant::now()) {
+                let jobs = self.calls.lock().take(most);
+                self.pace.lock().note_leaving(self.start.elapsed());
+                bulks.spawn(self.clone().send(jobs));
+                continue;
+            }
+            tokio::select! {
+                () = self.has_work.notified() => {}
+                () = sleep_until(due), if may_send => {}
+                Some(ended) = bulks.join_next() => {
+                    if let Some(panic) = ended.err().and_then(|it| it.try_into_panic().ok()) {
+                        std::panic::resume_unwind(panic);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Answers all of `jobs`, so that none fails or holds up the others.
+    async fn send(self: Arc<Self>, mut jobs: Vec<Job>) {
+        let fail =
+            |(payment, _): &Job, error| self.change_calls(|it| it.answer(payment, Err(error)));
+        let sender = match self.sender().await {
+            Ok(sender) => sender,
+            Err(error) => return jobs.iter().for_each(|job| fail(job, error.clone())),
+        };
+        let kind: Option<AccountKind> = sender.as_ref().map(|it| it.account.standing.kind());
+        jobs.retain(|job| {
+            require_fit(kind, std::slice::from_ref(&job.0)).map_err(|it| fail(job, it)).is_ok()
+        });
+        // Such a payment may be below the floor, or too far ahead, and so gets the present state.
+        let (light, now) = (self.light(), UNIX_EPOCH.elapsed().unwrap_or_default());
+        let usual = light.block_time().mul_f64(light.genesis().window_blocks as f64 / 8.0);
+        let is_unusual = |created| Duration::from_millis(created).abs_diff(now) > usual;
+        let unusual = jobs.extract_if(.., |job| job.0.details.created.is_some_and(is_unusual));
+        let unusual = Vec::from_iter(unusual);
+        tokio::join!(self.see_through(jobs, sender), self.see_through(unusual, None));
+    }
+
+    async fn see_through(&self, jobs: Vec<Job>, sender: Option<Sender>) {
+        if jobs.is_empty() {
+            return;
+        }
+        let (mut list, mut former) = (Vec::new(), Vec::new());
+        for (place, (payment, spellings)) in (0..).zip(jobs) {
+            list.push(payment);
+            former.extend(spellings.into_iter().map(|reference| (reference, place)));
+        }
+        let bulk = Bulk {
+            desk: self,
+            payments: Payments { list: &list, former: &former, search: Some(&self.search) },
+            is_open: Mutex::new(vec![true; list.len()]),
+            left: self.start.elapsed(),
+        };
+        tokio::select! {
+            () = bulk.is_abandoned() => {}
+            paid = bulk.pay(sender) => if let Err(error) = paid {
+                (0..list.len()).for_each(|place| bulk.answer(place, Err(error.clone())));
+            },
+        }
+    }
+
+    /// Reads the keys again, unless that has just been done, and says whether they differ from `used`.
+    async fn renew_keys(&self, used: &Payer) -> Result<bool> {
+        let (mut payer, used) = (self.payer.lock().await, used.signer.keys());
+        if let Some(wallet) = self.wallet.as_ref().filter(|_| payer.signer.keys() == used) {
+            *payer = wallet.payer(self.light()).await?;
+        }
+        Ok(payer.signer.keys() != used)
+    }
+}
+
+impl Bulk<'_> {
+    async fn pay(&self, sender: Option<Sender>) -> Result<()> {
+        let Desk { client, account, slot, .. } = self.desk;
+        let is_forged = |paid: &Paid| match paid {
+            Paid::Refused(error) => error.api_code() == Some(ErrorCode::Forged),
+            _ => false,
+        };
+        let mut on_result = |place, paid: &Paid| {
+            if !is_forged(paid) {
+                self.answer(place, Ok(paid.clone()));
+            }
+        };
+        let mut tally = Tally::new(client.light(), *account, self.payments);
+        let height = sender.is_some().then(|| client.light().height());
+        tally.state = sender;
+        let unused = tally.search_all(height, &mut on_result).await?;
+        loop {
+            let payer = self.desk.payer.lock().await.clone();
+            let sent = client.sign_and_send(&payer, &mut tally, unused, slot, &mut on_result).await;
+            let doubts_keys = matches!(sent, Err(Error::Unsigned(_)))
+                || tally.results.iter().flatten().any(is_forged);
+            if !doubts_keys || !self.desk.renew_keys(&payer).await? {
+                sent?;
+                let results = tally.results.into_iter().flatten().enumerate();
+                results.for_each(|(place, paid)| self.answer(place, Ok(paid)));
+                return Ok(());
+            }
+            tally.results.iter_mut().for_each(|paid| drop(paid.take_if(|it| is_forged(it))));
+        }
+    }
+
+    /// Does nothing if the payment at `place` has had its answer.
+    fn answer(&self, place: usize, result: Result<Paid>) {
+        if !std::mem::take(&mut self.is_open.lock()[place]) {
+            return;
+        }
+        if let Ok(Paid::Now(record)) = &result {
+            self.desk.pace.lock().note_block(self.left, record.height);
+        }
+        self.desk.change_calls(|calls| calls.answer(&self.payments.list[place], result));
+    }
+
+    /// Returns once nobody waits for its open payments, which are then no longer under way.
+    async fn is_abandoned(&self) {
+        loop {
+            sleep(WANTED_PERIOD).await;
+            let flags = self.is_open.lock().clone();
+            let open = self.payments.list.iter().zip(flags).filter(|(_, is_open)| *is_open);
+            if self.desk.calls.lock().abandon(&Vec::from_iter(open.map(|it| it.0.reference))) {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Many callers' single payments from one account, gathered into bulks (journal/gathering-payments.md).
+//!
+//! Each bulk is paid as a list is by [`Client::pay_all`]. Nothing here is needed to pay only once.
+
+mod calls;
+mod desk;
+mod pace;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use keyturn_chain::{AccountId, Reference};
+use keyturn_crypto::Keys;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+
+pub use self::calls::Counts;
+use self::desk::Desk;
+use crate::{Client, Light, Paid, Payer, Payment, ReferenceText, Result, Wallet};
+
+/// Pays from one account for as long as it lives. Payments that come at about the same time share a
+/// signature and a certificate. Its clones are one teller, and any number of others may serve the
+/// same account, on any machine.
+#[derive(Debug, Clone)]
+pub struct Teller(Arc<Running>);
+
+#[derive(Debug)]
+struct Running {
+    desk: Arc<Desk>,
+    _task: JoinSet<()>,
+}
+
+/// The tellers that calls of [`Client::pay`] share while any of them waits.
+#[derive(Debug, Default)]
+pub(crate) struct Tellers(Mutex<HashMap<AccountId, (Keys, Weak<Running>)>>);
+
+impl Teller {
+    /// It fails unless the wallet can pay. After a change of the account's keys, it reads the
+    /// wallet's keys again.
+    pub async fn open(client: &Client, wallet: Wallet) -> Result<Self> {
+        let payer = wallet.payer(client.light()).await?;
+        Self::start(client, payer, Some(wallet)).ready().await
+    }
+
+    /// As [`Self::open`], for keys that are in no wallet.
+    pub async fn of_payer(client: &Client, payer: Payer) -> Result<Self> {
+        Self::start(client, payer, None).ready().await
+    }
+
+    fn start(client: &Client, payer: Payer, wallet: Option<Wallet>) -> Self {
+        let (desk, mut task) = (Arc::new(Desk::new(client.clone(), payer, wallet)), JoinSet::new());
+        task.spawn(desk.clone().gather());
+        Self(Arc::new(Running { desk, _task: task }))
+    }
+
+    async fn ready(self) -> Result<Self> {
+        self.0.desk.sender().await.map(|_| self)
+    }
+
+    /// Makes `payment` take effect at most once, and waits for as long as that takes. Of calls that
+    /// wait for the same payment, at most one gets [`Paid::Now`].
+    ///
+    /// # Errors
+    /// [`Error::Busy`](crate::Error::Busy) if 32,768 calls are waiting. After any error, or if the
+    /// future is dropped, the payment is in doubt, and the same call finishes it.
+    pub async fn pay(&self, payment: Payment) -> Result<Paid> {
+        self.call(payment, Vec::new()).await
+    }
+
+    /// As [`Self::pay`], for a payment whose reference is that of `text`. It also finds a payment from
+    /// before protocol version 5 under a [former spelling](Light::former).
+    pub async fn pay_as(&self, payment: Payment, text: &ReferenceText) -> Result<Paid> {
+        let former = self.0.desk.may_have_earlier_orders().then(|| self.light().former(text));
+        self.call(payment, former.unwrap_or_default()).await
+    }
+
+    async fn call(&self, payment: Payment, former: Vec<Reference>) -> Result<Paid> {
+        self.0.desk.take(payment, former)?.await.expect("every call that waits is answered")
+    }
+
+    pub fn account(&self) -> AccountId {
+        self.0.desk.account
+    }
+
+    pub fn light(&self) -> &Light {
+        self.0.desk.light()
+    }
+
+    pub fn counts(&self) -> Counts {
+        self.0.desk.counts()
+    }
+}
+
+impl Tellers {
+    pub fn of(&self, client: &Client, payer: &Payer) -> Teller {
+        let (keys, mut tellers) = (payer.signer.keys(), self.0.lock());
+        let same = tellers.get(&payer.account).filter(|(held, _)| *held == keys);
+        if let Some(running) = same.and_then(|(_, teller)| teller.upgrade()) {
+            return Teller(running);
+        }
+        if tellers.len() == tellers.capacity() {
+            tellers.retain(|_, (_, teller)| teller.strong_count() > 0);
+        }
+        let teller = Teller::start(client, payer.clone(), None);
+        tellers.insert(payer.account, (keys, Arc::downgrade(&teller.0)));
+        teller
+    }
+}

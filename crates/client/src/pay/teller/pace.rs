@@ -1,0 +1,99 @@
+//! When a bulk leaves that is not full. Holding a payment costs nothing unless it then misses its
+//! block, so bulks leave often around the moment at which blocks close, and seldom in between.
+//!
+//! No node says when that is. It lies between the last bulk that made one block and the first that
+//! did not (journal/gathering-payments.md).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keyturn_chain::Height;
+
+/// In block times: the pause between bulks around a block's close, and the longest elsewhere. The
+/// latter is the most that a wrong guess adds to a wait.
+const LEAST_PAUSE: f64 = 0.02;
+const MOST_PAUSE: f64 = 0.15;
+/// How far one block's close may be from where the last one's was, in block times.
+const MARGIN: f64 = 0.03;
+
+/// Times count from any fixed moment.
+#[derive(Debug, Default)]
+pub(super) struct Pace {
+    last_left: Option<Duration>,
+    /// When the first and the last bulk left that each of the two newest blocks has taken.
+    blocks: BTreeMap<Height, (Duration, Duration)>,
+}
+
+impl Pace {
+    pub fn note_leaving(&mut self, now: Duration) {
+        self.last_left = Some(now);
+    }
+
+    /// The block at `height` has taken the bulk that `left` then.
+    pub fn note_block(&mut self, left: Duration, height: Height) {
+        let (first, last) = self.blocks.entry(height).or_insert((left, left));
+        (*first, *last) = (left.min(*first), left.max(*last));
+        if self.blocks.len() > 2 {
+            self.blocks.pop_first();
+        }
+    }
+
+    /// The earliest time for the next bulk. So a payment that comes alone leaves at once.
+    pub fn next(&self, block_time: Duration) -> Duration {
+        let Some(left) = self.last_left else { return Duration::ZERO };
+        let (mut blocks, blocks_in) =
+            (self.blocks.values(), |time: Duration| time.div_duration_f64(block_time));
+        let pause = blocks.next().zip(blocks.next()).map_or(0.0, |(&(_, made), &(missed, _))| {
+            let since_start =
+                (blocks_in(left) - blocks_in(made.min(missed)) + MARGIN).rem_euclid(1.0);
+            let is_near = since_start < blocks_in(made.abs_diff(missed)) + 2.0 * MARGIN;
+            if is_near { 0.0 } else { 1.0 - since_start }
+        });
+        left + block_time.mul_f64(pause.clamp(LEAST_PAUSE, MOST_PAUSE))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// A payment comes each millisecond. Blocks close 500 ms apart, give or take 10, and are answered
+    /// 300 ms later. The 100th is `late`. Returns the bulks, and the payments that missed each block.
+    fn run(late: u64) -> (usize, Vec<u64>) {
+        let (mut pace, mut random) = (Pace::default(), StdRng::seed_from_u64(late));
+        let (mut open, mut answers) = (Vec::new(), VecDeque::new());
+        let (mut bulks, mut missed, mut close, ms) = (0, Vec::new(), 137, Duration::from_millis);
+        for now in 0..100_000 {
+            while let Some((_, left, height)) = answers.pop_front_if(|(due, _, _)| *due <= now) {
+                pace.note_block(ms(left), height);
+            }
+            if pace.next(ms(500)) <= ms(now) {
+                pace.note_leaving(ms(now));
+                open.push(now);
+                bulks += 1;
+            }
+            if now == close {
+                missed.push(now - open.last().unwrap());
+                let height = Height(missed.len() as u64);
+                answers.extend(open.drain(..).map(|left| (now + 300, left, height)));
+                close += random.random_range(490..=510) + if height.0 == 100 { late } else { 0 };
+            }
+        }
+        (bulks, missed)
+    }
+
+    #[test]
+    fn few_bulks_leave_and_few_payments_miss_their_block_wherever_its_close_moves() {
+        for late in (0..500).step_by(35) {
+            let (bulks, missed) = run(late);
+            assert!(bulks < 13 * missed.len(), "{bulks}");
+            assert!(missed.iter().all(|&count| count <= 75), "{missed:?}");
+            assert!(missed.iter().filter(|&&count| count > 10).count() <= 10, "{late}: {missed:?}");
+        }
+    }
+}

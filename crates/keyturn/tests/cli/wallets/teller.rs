@@ -1,0 +1,154 @@
+//! Single payments that many callers make at once.
+
+use std::time::UNIX_EPOCH;
+
+use futures_util::future::join_all;
+use keyturn::commands::block_on;
+use keyturn_api::ErrorCode;
+use keyturn_chain::{AccountId, Action, Amount, Outcome, Reason, Reference};
+use keyturn_client::{Client, Error, Paid, Payment, ReferenceText, Teller, Wallet};
+
+use super::{balance, with_bank};
+use crate::operators::{activation, pass};
+use crate::paying::short_window;
+use crate::support::{Sandbox, quick, version_4, wait_blocks};
+
+fn shop(sandbox: &Sandbox) -> AccountId {
+    sandbox.ok("account show test:1")["id"].as_str().unwrap().parse().unwrap()
+}
+
+fn payment(receiver: AccountId, number: u128, amount: u64) -> Payment {
+    Payment::new(Reference(number.to_be_bytes()), Action::Pay { receiver, amount: Amount(amount) })
+}
+
+async fn teller(sandbox: &Sandbox, net: &keyturn::localnet::Localnet, wallet: &str) -> Teller {
+    let wallet = Wallet::open(&sandbox.path(wallet)).unwrap();
+    Teller::open(&Client::start(sandbox.light(net)), wallet).await.unwrap()
+}
+
+fn is_settled_now(paid: &keyturn_client::Result<Paid>) -> bool {
+    matches!(paid, Ok(Paid::Now(record)) if record.outcome == Outcome::Settled)
+}
+
+#[test]
+fn two_tellers_pay_each_reference_once_in_few_bulks_and_agree_on_its_outcome() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let shop = shop(&sandbox);
+    block_on(async {
+        let tellers = [teller(&sandbox, &net, "bank").await, teller(&sandbox, &net, "bank").await];
+        let four_times = (0..2400).map(|it| tellers[it % 2].pay(payment(shop, it as u128 / 4, 1)));
+        for answers in join_all(four_times).await.chunks(4) {
+            let record = |paid: &_| match paid {
+                Ok(Paid::Now(record) | Paid::Before(record)) => *record,
+                other => panic!("{other:?}"),
+            };
+            assert!(answers.iter().all(|it| record(it) == record(&answers[0])), "{answers:?}");
+            assert!(!answers[2..].iter().any(is_settled_now), "{answers:?}");
+        }
+        assert!(tellers.iter().all(|it| it.counts().bulks < 100 && it.counts().waiting == 0));
+
+        let mut unfit = payment(shop, 601, 1);
+        unfit.details.created = Some(1);
+        let to_nobody = payment(AccountId::default(), 602, 1);
+        let mixed = [payment(shop, 600, 1), payment(shop, 600, 2), unfit, to_nobody];
+        let mixed = mixed.into_iter().chain([payment(shop, 0, 1), payment(shop, 1, 2)]);
+        let answers = join_all(mixed.map(|it| tellers[0].pay(it))).await;
+        let [Ok(Paid::Now(new)), Ok(Paid::Conflict(first)), Err(Error::Unfit(_)), rest @ ..] =
+            &answers[..]
+        else {
+            panic!("{answers:?}")
+        };
+        let [Ok(Paid::Now(lost)), Ok(Paid::Before(_)), Ok(Paid::Conflict(_))] = rest else {
+            panic!("{rest:?}")
+        };
+        assert_eq!((new, lost.outcome), (first, Outcome::Rejected(Reason::UnknownReceiver)));
+        Ok(())
+    })
+    .unwrap();
+    assert_eq!(balance(&sandbox), 399);
+}
+
+#[test]
+fn concurrent_calls_of_a_client_share_their_requests() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let (shop, wallet) = (shop(&sandbox), Wallet::open(&sandbox.path("bank")).unwrap());
+    let relay = crate::relay::Relay::new(&net.network.apis()[0], "none", crate::relay::Fault::Hang);
+    block_on(async {
+        let options = keyturn_client::Options { anchors: None, ..Default::default() };
+        let nodes = std::slice::from_ref(&relay.url);
+        let light = keyturn_client::Light::with_options(net.genesis()?, None, nodes, options)?;
+        let (payer, client) = (wallet.payer(&light).await?, Client::start(light));
+        let pay = async |number| {
+            let list = [payment(shop, number, 1)];
+            client.pay(&payer, &list, None, |_| ()).await.map(|mut paid| paid.remove(0))
+        };
+        assert!(join_all((0..1000).map(pay)).await.iter().all(is_settled_now));
+        Ok(())
+    })
+    .unwrap();
+    assert!(relay.requests("/v1/accounts|/v1/transfers").len() < 100);
+    assert_eq!(balance(&sandbox), 0);
+}
+
+#[test]
+fn a_teller_goes_on_through_the_raise_both_migrations_a_rekey_and_the_death_of_a_node() {
+    let (sandbox, net) = with_bank(&version_4(quick(4)));
+    let (shop, runtime) = (shop(&sandbox), tokio::runtime::Runtime::new().unwrap());
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"rent\"");
+    let teller = runtime.block_on(teller(&sandbox, &net, "bank"));
+    let steps: [&dyn Fn(); 6] = [
+        &|| (),
+        &|| _ = activation(&sandbox, &net, &pass(&sandbox, 0..4, "--protocol-version 5")),
+        &|| _ = sandbox.ok("localnet migrate --dir net --suite hybrid"),
+        &|| _ = sandbox.ok("account rekey bank --suite lattice"),
+        &|| _ = sandbox.ok("localnet migrate --dir net --suite lattice"),
+        &|| _ = net.kill(&[1]).unwrap(),
+    ];
+    for (number, step) in (0..).zip(steps) {
+        step();
+        let so_far = (0..10 * (number + 1)).map(|it| teller.pay(payment(shop, it, 1)));
+        let answers = runtime.block_on(join_all(so_far));
+        let (old, new) = answers.split_at(answers.len() - 10);
+        assert!(old.iter().all(|it| matches!(it, Ok(Paid::Before(_)))), "{number}: {old:?}");
+        assert!(new.iter().all(is_settled_now), "{number}: {new:?}");
+
+        let text: ReferenceText = "rent".parse().unwrap();
+        let rent = Payment { reference: text.reference(), ..payment(shop, 0, 1) };
+        let rent = runtime.block_on(teller.pay_as(rent, &text));
+        assert!(matches!(rent, Ok(Paid::Before(_))), "{number}: {rent:?}");
+    }
+    assert_eq!(balance(&sandbox), 939);
+}
+
+#[test]
+fn a_dated_payment_that_is_old_early_or_has_a_rival_fails_only_itself() {
+    let init = keyturn::localnet::Init { window_blocks: Some(100), ..short_window(1) };
+    let (sandbox, net) = with_bank(&init);
+    sandbox.ok("account new instant --dated");
+    sandbox.ok("account open instant --from bank --amount 100");
+    let (shop, runtime) = (shop(&sandbox), tokio::runtime::Runtime::new().unwrap());
+    let teller = runtime.block_on(teller(&sandbox, &net, "instant"));
+    let now = || UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let pay = |payments: &[(u128, u64)]| {
+        let pay = |&(number, created): &(u128, u64)| {
+            let mut payment = payment(shop, number, 1);
+            payment.details.created = Some(created);
+            teller.pay(payment)
+        };
+        runtime.block_on(join_all(payments.iter().map(pay)))
+    };
+    let then = now();
+    let Ok(Paid::Now(first)) = pay(&[(0, then)]).remove(0) else { panic!("it is not paid") };
+    wait_blocks(&net, 0, 20);
+    let answers = pay(&[(0, now()), (1, now())]);
+    let is_rival = matches!(answers[0], Ok(Paid::Refused(Error::Reused { .. })));
+    assert!(is_rival && is_settled_now(&answers[1]), "{answers:?}");
+
+    wait_blocks(&net, 0, 85);
+    let answers = pay(&[(2, now()), (0, then), (3, then), (4, now() + 3_600_000)]);
+    assert!(is_settled_now(&answers[0]), "{answers:?}");
+    assert_eq!(answers[1..3], [Ok(Paid::Before(first)), Ok(Paid::Refused(Error::TooOld))]);
+    let Ok(Paid::Refused(early)) = &answers[3] else { panic!("{answers:?}") };
+    assert_eq!(early.api_code(), Some(ErrorCode::CreatedAhead));
+    assert_eq!(sandbox.ok("account show instant")["balance"], "97");
+}
