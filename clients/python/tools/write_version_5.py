@@ -66,7 +66,7 @@ def posting(entries: list[bytes]) -> bytes:
 
 
 def profile(memory: bytes) -> bytes:
-    return b"\xfc" + memory + pack("<II", 5, 2)
+    return b"\xfc" + memory + pack("<IIHBQ", 5, 2, 1, 3, 30)
 
 
 def path(items: list[bytes], place: int) -> bytes:
@@ -140,9 +140,8 @@ class Cases:
         none = tree([])
         self.contents = Contents(0, ZERO, none, tree(self.items), none, witnesses=none)
         self.old_state = encode(StateSummary(HEIGHT, tree(LEAVES), ZERO, ZERO, ZERO, ZERO))
-        self.state = (
-            b"\xff" * 8 + pack("<QQ", 20, len(LOG)) + root([*LOG.values()]) + self.old_state
-        )
+        log = pack("<QQ", 20, len(LOG)) + root([*LOG.values()])
+        self.state = b"\xff" * 8 + log + ZERO + encode(none) + self.old_state
         chain.grow(HEIGHT - 1)
         self.header = chain.add(self.contents, digest("state", self.state))
         folder.case("genesis", "genesis", genesis_json(chain.genesis))

@@ -1,8 +1,8 @@
 //! Accounts and their statements.
 
 use keyturn_chain::{
-    AccountId, AccountKind, AccountProof, Amount, Entry, Header, Height, Reason, Reference, Role,
-    StatementPage, TransferId,
+    AccountId, AccountKind, AccountProof, Amount, Asset, AssetCode, AssetId, AssetsProof, Entry,
+    Header, Height, Reason, Reference, Role, StatementPage, Suspension, TransferId,
 };
 use keyturn_crypto::{Hash, Suite};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,17 @@ pub struct AccountRecord {
     /// time, in milliseconds since 1970.
     #[serde(default)]
     pub floor: Option<u64>,
+    /// The code of its asset. Null while the first asset has none.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub asset: Option<AssetCode>,
+    /// What its asset's issuer keeps it from.
+    #[serde(default)]
+    pub suspension: Suspension,
+    /// The money in its open holds, which `balance` leaves out.
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub held: Amount,
     /// The number of entries in its statement.
     pub entries: u64,
     #[schema(value_type = String)]
@@ -155,7 +166,7 @@ impl From<&Entry> for EntryRecord {
     }
 }
 
-/// All money, by the suite of the keys that hold it.
+/// All money, by the suite of the keys that hold it. Outside `assets`, the money is that of the first asset.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Supply {
     pub height: Height,
@@ -165,6 +176,47 @@ pub struct Supply {
     #[schema(value_type = String)]
     pub classical: Amount,
     pub suites: Vec<Holding>,
+    #[serde(default)]
+    pub assets: Vec<AssetRecord>,
+    /// From protocol version 5: the proof of each asset's terms and supply, and the header that it leads to.
+    #[schema(value_type = Option<String>)]
+    pub proof: Option<Encoded<AssetsProof>>,
+    #[schema(value_type = Option<String>)]
+    pub header: Option<Encoded<Header>>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AssetRecord {
+    pub id: AssetId,
+    /// Null until a proposal names the first asset, as are `decimals` and `issuer`.
+    #[schema(value_type = Option<String>)]
+    pub code: Option<AssetCode>,
+    pub decimals: Option<u8>,
+    #[schema(value_type = Option<String>)]
+    pub issuer: Option<AccountId>,
+    #[schema(value_type = String)]
+    pub supply: Amount,
+    /// Their balances include what is held, and add up to the supply.
+    pub suites: Vec<Holding>,
+}
+
+impl AssetRecord {
+    /// One for each of `assets`. `suites` gives each suite of an asset, with its accounts and money.
+    pub fn all<Suites: Iterator<Item = (Suite, u64, Amount)>>(
+        assets: Vec<Asset>,
+        suites: impl Fn(AssetId) -> Suites,
+    ) -> Vec<Self> {
+        let holding = |(suite, accounts, balance)| Holding { suite, accounts, balance };
+        let record = |(id, Asset { terms, supply })| Self {
+            id,
+            code: terms.map(|it| it.code),
+            decimals: terms.map(|it| it.decimals),
+            issuer: terms.map(|it| it.issuer),
+            supply,
+            suites: suites(id).map(holding).collect(),
+        };
+        (0..).map(AssetId).zip(assets).map(record).collect()
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

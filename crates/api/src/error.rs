@@ -80,6 +80,8 @@ pub enum ErrorCode {
     CreatedAhead,
     /// The sender has used as many lasting references as it may in this epoch.
     LastingLimit,
+    /// The issuer has stopped debits from the sender's account.
+    Suspended,
 }
 
 impl ErrorCode {
@@ -93,6 +95,7 @@ impl ErrorCode {
             | Self::UnknownSender
             | Self::Refused
             | Self::Frozen
+            | Self::Suspended
             | Self::NotGranted
             | Self::NeedsVersion3
             | Self::NeedsVersion4

@@ -1,7 +1,8 @@
 //! Submitting transfers, and their receipts.
 
 use keyturn_chain::{
-    AccountId, Action, Amount, Height, Outcome, Reason, Receipt, Reference, Transfer, TransferId,
+    AccountId, Action, Amount, Height, Outcome, Reason, Receipt, Reference, Suspension, Transfer,
+    TransferId,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -93,7 +94,7 @@ pub struct TransferSummary {
     #[schema(value_type = String)]
     pub reference: Reference,
     pub action: ActionKind,
-    /// Null for a change of keys, as is `amount`.
+    /// Who is paid, opened or suspended. Null if there is no such account, as is `amount` if there is none.
     #[schema(value_type = Option<String>)]
     pub receiver: Option<AccountId>,
     #[schema(value_type = Option<String>)]
@@ -113,6 +114,10 @@ pub enum ActionKind {
     Rekey,
     Claim,
     Cancel,
+    Issue,
+    Redeem,
+    Suspend,
+    Reinstate,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -139,12 +144,18 @@ impl TransferSummary {
             Action::Pay { receiver, amount } | Action::Bulk { receiver, amount, .. } => {
                 (ActionKind::Pay, Some(*receiver), Some(*amount))
             }
-            Action::Open { keys, amount, kind } => {
-                (ActionKind::Open, Some(AccountId::of_kind(*kind, keys)), Some(*amount))
+            Action::Open { keys, amount, kind, asset } => {
+                (ActionKind::Open, Some(AccountId::in_asset(*asset, *kind, keys)), Some(*amount))
             }
             Action::Rekey { .. } => (ActionKind::Rekey, None, None),
             Action::Claim { .. } => (ActionKind::Claim, None, None),
             Action::Cancel => (ActionKind::Cancel, None, None),
+            Action::Issue { amount } => (ActionKind::Issue, None, Some(*amount)),
+            Action::Redeem { amount } => (ActionKind::Redeem, None, Some(*amount)),
+            Action::Suspend { account, suspension: Suspension::None } => {
+                (ActionKind::Reinstate, Some(*account), None)
+            }
+            Action::Suspend { account, .. } => (ActionKind::Suspend, Some(*account), None),
         };
         let (outcome, reason) = OutcomeKind::split(outcome);
         let (id, sender, reference) = (order.id(), order.sender, order.reference);

@@ -159,6 +159,7 @@ impl Audit<'_> {
             eras,
             changes: replay.map(|replay| replay.changes.clone()),
             claims: replay.map(|replay| replay.claims.clone()),
+            assets: replay.map(Replay::assets),
             holdings: replay.map(Replay::holdings),
             range: range.map(|_| seam),
             failure,

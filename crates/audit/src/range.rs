@@ -138,7 +138,7 @@ impl Report {
         }
         (self.blocks, self.head_hash, self.head_time) =
             (later.blocks, later.head_hash, later.head_time);
-        (self.eras, self.holdings) = (later.eras, later.holdings);
+        (self.eras, self.holdings, self.assets) = (later.eras, later.holdings, later.assets);
         self.may_be_behind = later.may_be_behind;
         self.anchored |= later.anchored;
         self.certificates_checked += later.certificates_checked;

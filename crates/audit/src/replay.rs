@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use keyturn_api::Holding;
+use keyturn_api::{AssetRecord, Holding};
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::{Body, Epochs, Header, Height};
 use keyturn_ledger::{Audited, Mismatch, State, Unaudited};
@@ -68,6 +68,14 @@ impl Replay {
         let each = self.state.holdings().into_iter();
         each.map(|(suite, it)| Holding { suite, accounts: it.accounts, balance: it.money })
             .collect()
+    }
+
+    /// Each supply is that of genesis, with all that was issued and redeemed. The suites are sums over the
+    /// accounts, and every block has been checked to leave the two equal.
+    pub fn assets(&self) -> Vec<AssetRecord> {
+        let suites =
+            |id| self.state.holdings_of(id).into_iter().map(|(on, it)| (on, it.accounts, it.money));
+        AssetRecord::all(self.state.assets(), suites)
     }
 
     /// Executes the blocks below `end` of the epochs that come next.

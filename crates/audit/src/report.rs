@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use keyturn_api::Holding;
+use keyturn_api::{AssetRecord, Holding};
 use keyturn_chain::{Amount, Checkpoint, Era, Genesis, Height};
 use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
@@ -81,7 +81,7 @@ pub struct Report {
     pub network: Hash,
     pub network_name: String,
     pub epoch_blocks: u64,
-    /// All the money that there is. No block changes that.
+    /// The money of genesis. Only an issuer changes a supply, as `assets` shows.
     pub supply: Amount,
     /// The height of the head: the last block that is proved.
     pub blocks: Height,
@@ -102,8 +102,10 @@ pub struct Report {
     pub changes: Option<Vec<ApprovedChange>>,
     /// The grants of new keys that were taken up. Like `holdings`, they take a depth that executes.
     pub claims: Option<Vec<Claim>>,
-    /// The accounts and their money at the head, by suite.
+    /// The accounts at the head and their money of the first asset, by suite.
     pub holdings: Option<Vec<Holding>>,
+    /// Each asset at the head, with its supply and the accounts that hold it.
+    pub assets: Option<Vec<AssetRecord>>,
     /// Only for a range. Its counts and lists then start with the range.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub range: Option<Seam>,
@@ -140,6 +142,7 @@ impl Report {
             changes: executes.then(Vec::new),
             claims: executes.then(Vec::new),
             holdings: None,
+            assets: None,
             range: None,
             seconds: 0.0,
             failure: None,
@@ -176,9 +179,19 @@ impl fmt::Display for Report {
             let (from, to) = (date(*from_time), date(*to_time));
             writeln!(f, "  from height {from_height}: {suite}, {from} to {to}")?;
         }
-        writeln!(f, "Supply: {}", self.supply)?;
-        for Holding { suite, accounts, balance } in self.holdings.iter().flatten() {
-            writeln!(f, "  {balance} in {accounts} accounts with keys of {suite}")?;
+        if self.assets.is_none() {
+            writeln!(f, "Supply: {} at genesis", self.supply)?;
+        }
+        for AssetRecord { code, issuer, supply, suites, .. } in self.assets.iter().flatten() {
+            match code.zip(*issuer) {
+                Some((code, issuer)) => {
+                    writeln!(f, "Supply: {supply} of {code}, issued by {issuer}")?
+                }
+                None => writeln!(f, "Supply: {supply}")?,
+            }
+            for Holding { suite, accounts, balance } in suites {
+                writeln!(f, "  {balance} in {accounts} accounts with keys of {suite}")?;
+            }
         }
         self.changes.iter().flatten().try_for_each(|change| describe(f, change))?;
         for Claim { height, time, holder, keys, grants_root } in self.claims.iter().flatten() {

@@ -34,13 +34,29 @@ pub enum Role {
     Receiver,
     /// It used up one of its references. The amount is zero.
     Canceller,
+    /// It added to its own balance and to the supply.
+    Issuer,
+    /// It took from both.
+    Redeemer,
+    /// It suspended or reinstated the counterparty. The amount is zero.
+    Suspender,
+    /// The counterparty stopped its debits, its credits or both.
+    Suspended,
+    /// The counterparty lifted that.
+    Reinstated,
 }
 
 impl Role {
     /// Whether the entry is of the account's own order. Only such an entry shows a used reference.
     #[inline]
     pub fn is_senders(self) -> bool {
-        self != Self::Receiver
+        !matches!(self, Self::Receiver | Self::Suspended | Self::Reinstated)
+    }
+
+    /// Whether it takes money from the account, unless it is rejected.
+    #[inline]
+    pub fn is_debit(self) -> bool {
+        matches!(self, Self::Payer | Self::Opener | Self::Redeemer)
     }
 }
 
@@ -144,8 +160,9 @@ impl Entry {
     pub fn change(&self) -> i128 {
         match (self.outcome, self.role) {
             (Outcome::Rejected(_), _) => 0,
-            (Outcome::Settled, Role::Receiver) => self.amount.0.into(),
-            (Outcome::Settled, _) => -i128::from(self.amount.0),
+            (_, Role::Receiver | Role::Issuer) => self.amount.0.into(),
+            (_, role) if role.is_debit() => -i128::from(self.amount.0),
+            _ => 0,
         }
     }
 
@@ -184,6 +201,9 @@ impl Order {
             Action::Open { .. } => Role::Opener,
             Action::Rekey { .. } | Action::Claim { .. } => Role::Rekeyer,
             Action::Cancel => Role::Canceller,
+            Action::Issue { .. } => Role::Issuer,
+            Action::Redeem { .. } => Role::Redeemer,
+            Action::Suspend { .. } => Role::Suspender,
         }
     }
 
@@ -194,7 +214,11 @@ impl Order {
             return (*receiver, amount);
         }
         match &self.action {
-            Action::Open { keys, amount, kind } => (AccountId::of_kind(*kind, keys), *amount),
+            Action::Open { keys, amount, kind, asset } => {
+                (AccountId::in_asset(*asset, *kind, keys), *amount)
+            }
+            Action::Issue { amount } | Action::Redeem { amount } => (self.sender, *amount),
+            Action::Suspend { account, .. } => (*account, Amount(0)),
             _ => (self.sender, Amount(0)),
         }
     }
@@ -209,7 +233,12 @@ impl Order {
         let second = match self.action {
             _ if matches!(outcome, Outcome::Rejected(_)) => None,
             Action::Pay { .. } | Action::Bulk { .. } | Action::Open { .. } => Some(Role::Receiver),
-            Action::Rekey { .. } | Action::Claim { .. } | Action::Cancel => None,
+            Action::Suspend { suspension, .. } => Some(suspension.role()),
+            Action::Rekey { .. }
+            | Action::Claim { .. }
+            | Action::Cancel
+            | Action::Issue { .. }
+            | Action::Redeem { .. } => None,
         };
         [Some((self.sender, self.role(0))), second.map(|role| (self.aim(0).0, role))]
     }

@@ -70,7 +70,7 @@ impl Form {
     fn write_action(self, action: &Action, writer: &mut impl Write) -> io::Result<()> {
         match action {
             Action::Pay { receiver, amount } => (0_u8, receiver, amount).serialize(writer),
-            Action::Open { keys, amount, kind } => {
+            Action::Open { keys, amount, kind, asset: None } => {
                 (1_u8, keys, amount).serialize(writer)?;
                 self.write_added(kind, writer)
             }
@@ -81,6 +81,14 @@ impl Form {
             }
             Action::Claim { keys, grant } => (4_u8, keys, grant).serialize(writer),
             Action::Cancel => 5_u8.serialize(writer),
+            Action::Open { keys, amount, kind, asset: Some(code) } => {
+                (6_u8, keys, amount, kind, code).serialize(writer)
+            }
+            Action::Issue { amount } => (7_u8, amount).serialize(writer),
+            Action::Redeem { amount } => (8_u8, amount).serialize(writer),
+            Action::Suspend { account, suspension } => {
+                (9_u8, account, suspension).serialize(writer)
+            }
         }
     }
 
@@ -90,7 +98,7 @@ impl Form {
             0 => Action::Pay { receiver: read(reader)?, amount: read(reader)? },
             1 => {
                 let (keys, amount) = read(reader)?;
-                Action::Open { keys, amount, kind: self.read_added(reader)? }
+                Action::Open { keys, amount, kind: self.read_added(reader)?, asset: None }
             }
             2 => Action::Rekey { keys: read(reader)?, proof: read(reader)? },
             3 => {
@@ -99,7 +107,15 @@ impl Form {
                 Action::Bulk { receiver, amount, rest }
             }
             4 => Action::Claim { keys: read(reader)?, grant: read(reader)? },
-            5 if self == Self::V5 => Action::Cancel,
+            _ if self == Self::Early => return Err(invalid("the order's action is unknown")),
+            5 => Action::Cancel,
+            6 => {
+                let (keys, amount, kind, code) = read(reader)?;
+                Action::Open { keys, amount, kind, asset: Some(code) }
+            }
+            7 => Action::Issue { amount: read(reader)? },
+            8 => Action::Redeem { amount: read(reader)? },
+            9 => Action::Suspend { account: read(reader)?, suspension: read(reader)? },
             _ => return Err(invalid("the order's action is unknown")),
         })
     }
@@ -110,9 +126,12 @@ impl Order {
     pub(crate) fn form(&self) -> Form {
         match &self.action {
             _ if self.life == Life::Long || !self.details.is_none() => Form::V5,
-            Action::Cancel | Action::Open { kind: AccountKind::Dated, .. } => Form::V5,
+            Action::Pay { .. }
+            | Action::Open { kind: AccountKind::Lasting, asset: None, .. }
+            | Action::Rekey { .. }
+            | Action::Claim { .. } => Form::Early,
             Action::Bulk { rest, .. } => Form::of(rest.iter()),
-            _ => Form::Early,
+            _ => Form::V5,
         }
     }
 }

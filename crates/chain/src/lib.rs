@@ -3,6 +3,7 @@
 //! [`Schedule`] is the one function from a height to its committee, and the only source of a
 //! [`Verified`] vote, certificate or header.
 
+mod asset;
 mod body;
 mod bulk;
 mod certificate;
@@ -42,6 +43,9 @@ mod units;
 mod vote;
 mod witness;
 
+pub use asset::{
+    Asset, AssetCode, AssetId, AssetTerms, AssetsProof, BadAssetCode, NewAsset, Suspension,
+};
 pub use body::{Body, Contents, Place, Posting, Tree};
 pub use bulk::Payment;
 pub use certificate::Certificate;
@@ -70,7 +74,7 @@ pub use schedule::{Era, Schedule, Verified};
 pub use seat::{Occupant, SeatId};
 pub use sent::{Sent, SentOrder};
 pub use standing::{AccountKind, EpochCount, Memory, Profile, Standing};
-pub use state::{Account, AccountProof, ShortAccount, StateSummary};
+pub use state::{Account, AccountProof, BooksSummary, ShortAccount, StateSummary};
 pub use time::format_time;
 pub use transfer::{
     AccountId, Action, Order, Outcome, Reason, Reference, Rekeying, Transfer, TransferId,

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash};
 
-use crate::{Entry, Height, Outcome, Posting, Reference, Role, TransferId};
+use crate::{Entry, Height, Outcome, Posting, Reference, TransferId};
 
 /// An account's commitment to its own orders, which others' payments do not change. Protocol
 /// version 5 freezes it.
@@ -52,7 +52,7 @@ impl SentOrder {
     /// `None` if the entry is a receiver's.
     #[inline]
     pub fn of(&Entry { transfer, reference, outcome, role, .. }: &Entry) -> Option<Self> {
-        (role != Role::Receiver).then_some(Self { transfer, reference, outcome })
+        role.is_senders().then_some(Self { transfer, reference, outcome })
     }
 
     /// The running hash after this order.

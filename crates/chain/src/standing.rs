@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Floor, Posting, Sent};
+use crate::{Amount, AssetId, Floor, Posting, Sent, Suspension};
 
 /// Fixed when an account is opened, and part of its id.
 #[derive(
@@ -46,6 +46,10 @@ pub enum Standing {
 pub struct Profile {
     pub memory: Memory,
     pub logged: EpochCount,
+    pub asset: AssetId,
+    pub suspension: Suspension,
+    /// The money in its open holds, which its balance leaves out.
+    pub held: Amount,
 }
 
 /// What an account's leaf remembers of its past orders.
@@ -81,12 +85,18 @@ impl EpochCount {
 
 impl Profile {
     /// That of an account which has just been opened.
-    pub fn new(kind: AccountKind) -> Self {
+    pub fn new(kind: AccountKind, asset: AssetId) -> Self {
         let memory = match kind {
             AccountKind::Lasting => Memory::Lasting { earlier: None },
             AccountKind::Dated => Memory::Dated(Floor::default()),
         };
-        Self { memory, logged: EpochCount::default() }
+        Self {
+            memory,
+            logged: EpochCount::default(),
+            asset,
+            suspension: Suspension::None,
+            held: Amount(0),
+        }
     }
 }
 
@@ -98,6 +108,22 @@ impl Standing {
     #[inline]
     pub fn kind(&self) -> AccountKind {
         if self.floor().is_some() { AccountKind::Dated } else { AccountKind::Lasting }
+    }
+
+    #[inline]
+    pub fn asset(&self) -> AssetId {
+        if let Self::V5(profile) = self { profile.asset } else { AssetId::FIRST }
+    }
+
+    #[inline]
+    pub fn suspension(&self) -> Suspension {
+        if let Self::V5(profile) = self { profile.suspension } else { Suspension::None }
+    }
+
+    /// The money in the account's open holds.
+    #[inline]
+    pub fn held(&self) -> Amount {
+        if let Self::V5(profile) = self { profile.held } else { Amount(0) }
     }
 
     /// `None` unless the account is dated.
@@ -132,7 +158,10 @@ impl Standing {
             return *profile;
         }
         let earlier = Some(self.sent(posting)).filter(|sent| sent.count > 0);
-        Profile { memory: Memory::Lasting { earlier }, logged: EpochCount::default() }
+        Profile {
+            memory: Memory::Lasting { earlier },
+            ..Profile::new(AccountKind::Lasting, AssetId::FIRST)
+        }
     }
 
     /// Reads a standing and the field after it, since only that field's start shows that there is none.

@@ -71,6 +71,8 @@ impl BorshSerialize for ShortAccount<'_> {
 pub struct StateSummary {
     /// `None` until a block of protocol version 5 has been executed.
     pub log: Option<LogSummary>,
+    /// A state has them exactly if it has a log.
+    pub books: Option<BooksSummary>,
     pub height: Height,
     /// Every account, in order of opening.
     pub accounts: Tree,
@@ -85,19 +87,29 @@ pub struct StateSummary {
     pub clock: Hash,
 }
 
+/// The money that a state of protocol version 5 counts outside its accounts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BooksSummary {
+    /// The [digest](crate::Asset::digest) of all assets with their supplies.
+    pub assets: Hash,
+    /// The slots of the open holds.
+    pub holds: Tree,
+}
+
 impl BorshSerialize for StateSummary {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { log, height, accounts, key_widths, references, governance, clock } = self;
-        write_marked(writer, Self::LOG_MARK, log.as_ref())?;
+        let Self { log, books, height, accounts, key_widths, references, governance, clock } = self;
+        write_marked(writer, Self::LOG_MARK, log.zip(*books))?;
         (height, accounts, key_widths, references, governance, clock).serialize(writer)
     }
 }
 
 impl BorshDeserialize for StateSummary {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (log, (height, accounts, key_widths, references, governance, clock)) =
+        let (marked, (height, accounts, key_widths, references, governance, clock)) =
             read_marked(reader, Self::LOG_MARK)?;
-        Ok(Self { log, height, accounts, key_widths, references, governance, clock })
+        let (log, books) = Option::unzip(marked);
+        Ok(Self { log, books, height, accounts, key_widths, references, governance, clock })
     }
 }
 

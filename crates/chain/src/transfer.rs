@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use crate::control::GrantPath;
 use crate::forms::Form;
 use crate::long::life_blocks;
-use crate::{AccountKind, Amount, Details, Height, Life, Payment};
+use crate::{AccountKind, Amount, AssetCode, Details, Height, Life, Payment, Suspension};
 
 hex_bytes!(
     /// Names an account. It comes from the account's first keys, and outlives them.
@@ -51,6 +51,15 @@ impl AccountId {
         };
         Self(Hash::of(domain, first_keys).0)
     }
+
+    /// It covers the asset for the same reason. `None` is the first asset, whether or not that has a code.
+    pub fn in_asset(asset: Option<AssetCode>, kind: AccountKind, first_keys: &Owner) -> Self {
+        const DOMAIN: Domain = Domain::new("keyturn/1/asset-account");
+        match asset {
+            None => Self::of_kind(kind, first_keys),
+            Some(code) => Self(Hash::of(DOMAIN, &(code, kind, first_keys)).0),
+        }
+    }
 }
 
 impl TransferId {
@@ -86,6 +95,8 @@ pub enum Action {
         keys: Owner,
         amount: Amount,
         kind: AccountKind,
+        /// That of the sender's own asset, or `None` for the first asset.
+        asset: Option<AssetCode>,
     },
     /// Replaces the sender's keys from the next block on. `proof` is the new keys' [`Rekeying`].
     Rekey {
@@ -107,12 +118,25 @@ pub enum Action {
     /// Uses up the reference, so that no other order with it takes effect. Its outcome is always the
     /// rejection [`Reason::Cancelled`], which nobody can mistake for a payment.
     Cancel,
+    /// The issuer adds to its own balance, and so to its asset's supply.
+    Issue {
+        amount: Amount,
+    },
+    /// The reverse.
+    Redeem {
+        amount: Amount,
+    },
+    /// The issuer sets what an account of its asset is kept from, from the next block on.
+    Suspend {
+        account: AccountId,
+        suspension: Suspension,
+    },
 }
 
 impl Action {
     /// Opens a lasting account.
     pub fn open(keys: impl Into<Owner>, amount: Amount) -> Self {
-        Self::Open { keys: keys.into(), amount, kind: AccountKind::Lasting }
+        Self::Open { keys: keys.into(), amount, kind: AccountKind::Lasting, asset: None }
     }
 
     /// The keys that it gives to an account.
@@ -129,8 +153,16 @@ impl Action {
     pub fn new_keys(&self) -> Option<&Owner> {
         match self {
             Self::Rekey { keys, .. } | Self::Claim { keys, .. } => Some(keys),
-            Self::Pay { .. } | Self::Open { .. } | Self::Bulk { .. } | Self::Cancel => None,
+            _ => None,
         }
+    }
+
+    /// Whether it enters the log, and has no `created`, in a dated account too. So no floor can keep a
+    /// stolen key in force, or stop an issuer.
+    #[inline]
+    pub fn is_always_lasting(&self) -> bool {
+        self.new_keys().is_some()
+            || matches!(self, Self::Issue { .. } | Self::Redeem { .. } | Self::Suspend { .. })
     }
 }
 
@@ -337,4 +369,12 @@ pub enum Reason {
     NoQuota,
     #[error("the sender has cancelled the reference")]
     Cancelled,
+    #[error("the two accounts are of different assets")]
+    WrongAsset,
+    #[error("the sender is not the issuer of its asset")]
+    NotTheIssuer,
+    #[error("the asset's supply would be above the largest amount")]
+    SupplyOverflow,
+    #[error("the issuer has stopped credits to the receiver's account")]
+    ReceiverSuspended,
 }

@@ -53,6 +53,8 @@ pub enum Rule {
     Lineage,
     /// A block's time is its proposer's clock, or its parent's time if that is later.
     ProposerTime,
+    /// There are several assets with issuers, and suspensions, holds and atomic bulks.
+    Clearing,
 }
 
 impl Rule {
@@ -80,6 +82,7 @@ impl Rule {
             | Self::Seats
             | Self::AcceptedHandovers
             | Self::Lineage
+            | Self::Clearing
             | Self::ProposerTime => ProtocolVersion::V5,
         }
     }

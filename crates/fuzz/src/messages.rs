@@ -54,8 +54,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let first = Payment::new(Reference([3; 16]), sender, Amount(1));
     let bulk =
         Order::bulk(sender, Height(9), &[first.clone(), Payment { details, ..first }]).unwrap();
-    let open =
-        Action::Open { keys: keys().keys().into(), amount: Amount(1), kind: AccountKind::Dated };
+    let open = Action::Open {
+        keys: keys().keys().into(),
+        amount: Amount(1),
+        kind: AccountKind::Dated,
+        asset: None,
+    };
     let [open, cancel] = [(4, open), (5, Action::Cancel)]
         .map(|(byte, action)| Order::new(sender, Reference([byte; 16]), Height(9), action));
     let orders = [order, Order { life: Life::Long, ..bulk }, open, cancel];

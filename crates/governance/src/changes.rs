@@ -30,6 +30,8 @@ impl Governance {
             Change::Keys(replacement) => self.check_replacement(replacement),
             Change::Grants(tree) => require(*tree != self.grants(), Refusal::NoChange),
             Change::SetTimeBack(_) => Ok(()),
+            Change::NameAsset(terms) => self.check_naming(terms),
+            Change::NewAsset(new) => self.check_new_asset(new),
             Change::Parameters(parameters) => self.check_parameters(change, parameters),
         }
     }

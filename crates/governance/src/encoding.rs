@@ -8,6 +8,7 @@ use keyturn_chain::{Epochs, LastingLimits};
 use keyturn_crypto::{Domain, Hash, Rule};
 
 use crate::Governance;
+use crate::cached::Cached;
 
 /// Each of these stands in place of the epoch's length, and announces what comes before the real
 /// one. A state so keeps the bytes of an earlier protocol version for as long as it can.
@@ -39,6 +40,7 @@ impl Governance {
             bench,
             policy,
             seats,
+            assets,
         } = self;
         let committees = (committee.hash(), successor.as_ref().map(|next| next.hash()));
         let parts = [records.hash(), agenda.hash(), used_keys.hash(), bench.hash()];
@@ -47,7 +49,14 @@ impl Governance {
         if self.has_form_5() {
             return Hash::of(
                 Domain::new("keyturn/1/governance-5"),
-                &(fields, policy, seats.hash(), candidacy.as_ref().map(|it| it.hash()), lasting),
+                &(
+                    fields,
+                    policy,
+                    seats.hash(),
+                    candidacy.as_ref().map(|it| it.hash()),
+                    lasting,
+                    assets.hash(),
+                ),
             );
         }
         let domain = Domain::new("keyturn/1/governance");
@@ -62,7 +71,7 @@ impl BorshSerialize for Governance {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.network.serialize(writer)?;
         if self.has_form_5() {
-            (VERSION_5, &self.policy, &self.seats, &self.candidacy, self.lasting)
+            (VERSION_5, &self.policy, &self.seats, &self.candidacy, self.lasting, &self.assets)
                 .serialize(writer)?;
         } else if let Some(policy) = &self.policy {
             (HAS_POLICY, policy).serialize(writer)?;
@@ -76,9 +85,9 @@ impl BorshDeserialize for Governance {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (network, form) = read(reader)?;
         let (mut policy, mut seats, mut candidacy) = Default::default();
-        let mut lasting = LastingLimits::FIRST;
+        let (mut lasting, mut assets) = (LastingLimits::FIRST, Cached::new(vec![None]));
         match form {
-            VERSION_5 => (policy, seats, candidacy, lasting) = read(reader)?,
+            VERSION_5 => (policy, seats, candidacy, lasting, assets) = read(reader)?,
             HAS_POLICY => policy = Some(read(reader)?),
             _ => {}
         }
@@ -90,6 +99,7 @@ impl BorshDeserialize for Governance {
             lasting,
             policy,
             seats,
+            assets,
             height: read(reader)?,
             committee: read(reader)?,
             successor: read(reader)?,

@@ -1,6 +1,7 @@
 //! The part of the state that decides committees and leaders. It reads no clock, and does no I/O.
 
 mod agenda;
+mod assets;
 mod cached;
 mod candidacy;
 mod changes;
@@ -27,7 +28,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use dead_end::DeadEnd;
 use keyturn_chain::control::{BlockSettings, Change, Control, Dropped, Refusal, Request, Ruling};
-use keyturn_chain::{Committee, Epochs, Genesis, Height, LastingLimits, Round, ValidatorId};
+use keyturn_chain::{
+    AssetTerms, Committee, Epochs, Genesis, Height, LastingLimits, Round, ValidatorId,
+};
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, PublicKey, Rule, Scheme};
 pub use late_keys::ErasedClaim;
 pub use leaders::{Leaders, Succession};
@@ -65,6 +68,7 @@ pub struct Governance {
     policy: Option<Cached<Policy>>,
     lasting: LastingLimits,
     seats: Cached<Seats>,
+    assets: Cached<Vec<Option<AssetTerms>>>,
 }
 
 /// What the rules take from genesis.
@@ -117,6 +121,7 @@ impl Governance {
             policy: None,
             lasting: LastingLimits::FIRST,
             seats: Cached::default(),
+            assets: Cached::new(vec![None]),
             committee,
         }
     }

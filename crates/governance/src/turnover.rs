@@ -142,6 +142,7 @@ impl Governance {
         if let Some(slot) = self.agenda.locked() {
             self.policy = self.policy_after(slot.change());
             self.lasting = self.parameters_after(Some(slot.change())).2;
+            self.set_assets(&slot.motion.proposal.clone().change);
         }
         let dropped =
             |scheme| self.committee.suite.contains(scheme) && !next.suite.contains(scheme);

@@ -22,10 +22,9 @@ const SIGNER_CHECK: Duration = micros(100);
 pub fn of_transfer(transfer: &Transfer) -> Duration {
     let signatures = micros(6) + Duration::from_nanos(20 * transfer.signatures.0.len() as u64);
     match transfer.order.action {
-        Action::Pay { .. } | Action::Cancel => signatures,
-        Action::Bulk { ref rest, .. } => signatures + micros(rest.len() as u64),
         Action::Open { .. } | Action::Claim { .. } => signatures + micros(20),
         Action::Rekey { .. } => signatures + SIGNER_CHECK,
+        _ => signatures + micros(transfer.order.member_count() as u64 - 1),
     }
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use keyturn_chain::control::{Control, Ruling};
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
-    Body, Committee, Contents, EpochCursor, Header, LogEntry, Round, StateSummary, StoredHeader,
-    TransferId, Tree,
+    Amount, Body, Committee, Contents, EpochCursor, Header, LogEntry, Round, StateSummary,
+    StoredHeader, TransferId, Tree,
 };
 use keyturn_crypto::{Hash, Rule};
 use keyturn_governance::Governance;
@@ -15,7 +15,9 @@ use crate::clock::Clock;
 use crate::listing::Listing;
 use crate::settle::{Form, Trace, Writes};
 use crate::simulation::{self, ExecutionKey};
-use crate::{Log, Mismatch, PreVerified, State, Verifying, accounts, parallel, references, trees};
+use crate::{
+    Log, Mismatch, PreVerified, State, Verifying, accounts, assets, parallel, references, trees,
+};
 
 /// A block that has been executed, and has not yet changed the state.
 #[derive(Debug, Clone)]
@@ -37,6 +39,7 @@ pub(crate) struct Changes {
     pub accounts: accounts::Change,
     references: references::Change,
     log: Option<Log>,
+    supplies: Vec<Amount>,
     governance: Governance,
     clock: Clock,
 }
@@ -228,21 +231,24 @@ impl State {
         patch: Option<accounts::Patch>,
         transfers: usize,
     ) {
-        let Changes { accounts, references, log, governance, clock } = changes;
-        let supply = self.accounts.supply();
+        let Changes { accounts, references, log, supplies, governance, clock } = changes;
         let (apply, hold) =
             (|| self.accounts.apply(accounts, patch), || self.references.apply(references));
         parallel::join(transfers, apply, hold);
-        assert_eq!(supply, self.accounts.supply(), "the supply never changes");
+        assert_eq!(
+            supplies,
+            self.accounts.holdings.supplies(),
+            "only an issuer makes or destroys money"
+        );
         self.summary.height = self.height().next();
-        (self.log, self.governance, self.clock) = (log, governance, clock);
+        (self.log, self.supplies, self.governance, self.clock) = (log, supplies, governance, clock);
     }
 
     /// All that a block changes, given the `writes` of its transfers. It does some work `beside` that.
     pub(crate) fn changes<T: Send>(
         &self,
         Setting { round, clock_ms, controls }: Setting<'_>,
-        Writes { records, used, quotas, trace }: Writes,
+        Writes { records, used, quotas, supplies, trace }: Writes,
         beside: impl FnOnce(&accounts::Change) -> T + Send,
     ) -> Results<(Changes, T)> {
         let height = self.height().next();
@@ -262,7 +268,7 @@ impl State {
         governance.keep_quotas(quotas);
         let controls = governance.run(round, controls);
         let clock = self.clock.after(self.committee(), height, clock_ms);
-        let changes = Changes { accounts, references, log, governance, clock };
+        let changes = Changes { accounts, references, log, supplies, governance, clock };
         Results { controls, trace, effect: (changes, done) }
     }
 
@@ -276,6 +282,13 @@ impl State {
             self.changes(setting, writes, |change| self.accounts.hash(change));
         let summary = StateSummary {
             log: changes.log.as_ref().map(Log::summary),
+            books: changes.log.as_ref().map(|_| {
+                assets::books(
+                    &changes.governance,
+                    &changes.supplies,
+                    keyturn_chain::Tree::of::<u8>(&[]),
+                )
+            }),
             height: self.height().next(),
             accounts: patch.tree(),
             key_widths: changes.accounts.widths.digest(),

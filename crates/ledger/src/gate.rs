@@ -92,7 +92,8 @@ impl State {
             let sender = sender.map(|keys| Sender { number, keys, log_room });
             let members = (0..).zip(order.names()).zip(&mut places);
             let dropped = members.filter_map(|((at, (_, created)), place)| {
-                let refused = || rules.check_member(order, created, &account.standing).err();
+                let refused =
+                    || rules.check_member((order, at as usize), created, &account.standing).err();
                 let refused = || sender.is_ok().then(refused)?.map(Admissibility::Refused);
                 Some((at, place.map(Admissibility::Repeat).or_else(refused)?))
             });

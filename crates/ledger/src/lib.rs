@@ -6,6 +6,7 @@
 
 mod accounts;
 mod admit;
+mod assets;
 mod batch;
 mod block;
 mod clear;

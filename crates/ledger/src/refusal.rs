@@ -18,8 +18,8 @@ pub enum Refusal {
     )]
     NeedsVersion4,
     #[error(
-        "memos, dated accounts, cancellations and long orders without `after` need protocol version 5, \
-         which the network has not activated"
+        "memos, dated accounts, cancellations, assets, holds, atomic bulks and long orders without \
+         `after` need protocol version 5, which the network has not activated"
     )]
     NeedsVersion5,
     #[error("protocol version 5 takes no order with an `after`: draft and sign the payment again")]
@@ -51,6 +51,9 @@ pub enum Refusal {
     TooFarAhead { last_valid: Height, most: Height },
     #[error("the sender's account is frozen, since it has no post-quantum key")]
     Frozen,
+    /// The same bytes can take effect once the account is reinstated.
+    #[error("the issuer has stopped debits from the sender's account")]
+    Suspended,
     #[error("the account is not frozen, or no proposal in force grants it these keys")]
     NotGranted,
     /// Only admission refuses this. A block would drop that member and publish it, still signed.

@@ -114,16 +114,15 @@ impl<'a> Rules<'a> {
         self.max_logged_by_account.saturating_sub(account.logged_in(self.epoch))
     }
 
-    /// Checks a member of `order` whose reference is free against the kind of its `sender`.
+    /// Checks the member at `index` of `order`, whose reference is free, against the standing of its `sender`.
     #[inline]
     pub fn check_member(
         &self,
-        order: &Order,
+        (order, index): (&Order, usize),
         created: Option<u64>,
         sender: &Standing,
     ) -> Result<(), Refusal> {
-        // A change of keys is lasting in every account, so no floor can keep a stolen key in force.
-        let floor = sender.floor().filter(|_| order.action.new_keys().is_none());
+        let floor = sender.floor().filter(|_| !order.action.is_always_lasting());
         match (created, floor.map(|floor| floor.at(self.height))) {
             (None, Some(_)) => Err(Refusal::NeedsCreated),
             (Some(_), None) => Err(Refusal::NotDated),
@@ -131,6 +130,9 @@ impl<'a> Rules<'a> {
             (Some(created), Some(floor)) if created <= floor => Err(Refusal::TooOld { floor }),
             (Some(created), _) if created > self.latest_created => {
                 Err(Refusal::CreatedAhead { most: self.latest_created })
+            }
+            _ if sender.suspension().stops_debits() && order.role(index).is_debit() => {
+                Err(Refusal::Suspended)
             }
             _ => Ok(()),
         }

@@ -1,6 +1,5 @@
 //! The state after a block.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keyturn_chain::control::Request;
@@ -8,14 +7,14 @@ use keyturn_chain::{
     Account, AccountId, AccountProof, Amount, Committee, Epochs, Genesis, Height, Reference,
     StateSummary,
 };
-use keyturn_crypto::{Hash, Keys, Suite};
+use keyturn_crypto::{Hash, Keys};
 use keyturn_governance::{Governance, Leaders, Overbooked};
 
 use crate::accounts::Accounts;
 use crate::clock::Clock;
 use crate::references::References;
 use crate::verify::Verifier;
-use crate::{AllocationError, Holding, Log, Place};
+use crate::{AllocationError, Log, Place, assets};
 
 /// All that affects the verdicts of later blocks.
 #[derive(Debug, Clone)]
@@ -27,6 +26,8 @@ pub struct State {
     pub(crate) accounts: Accounts,
     pub(crate) references: References,
     pub(crate) log: Option<Log>,
+    /// Of each asset.
+    pub(crate) supplies: Vec<Amount>,
     pub(crate) governance: Governance,
     pub(crate) clock: Clock,
     /// No part of the state: it only saves work.
@@ -73,6 +74,7 @@ impl State {
             window_blocks,
             epochs: genesis.epochs(),
             summary,
+            supplies: accounts.holdings.supplies(),
             accounts,
             references,
             log,
@@ -138,11 +140,6 @@ impl State {
     pub fn overbooks(&self, request: &Request) -> Option<Overbooked> {
         self.governance.overbooks(request, self.accounts.records.len())
     }
-
-    /// The accounts and money on each suite that has any accounts.
-    pub fn holdings(&self) -> BTreeMap<Suite, Holding> {
-        self.accounts.holdings.by_suite()
-    }
 }
 
 fn summarize(
@@ -155,6 +152,13 @@ fn summarize(
 ) -> StateSummary {
     StateSummary {
         log: log.map(Log::summary),
+        books: log.map(|_| {
+            assets::books(
+                governance,
+                &accounts.holdings.supplies(),
+                keyturn_chain::Tree::of::<u8>(&[]),
+            )
+        }),
         height,
         accounts: accounts.summary(),
         key_widths: accounts.widths.digest(),

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use itertools::Itertools;
-use keyturn_chain::{AccountId, Height, Outcome, Reference, Role};
+use keyturn_chain::{AccountId, Height, Outcome, Reference};
 use keyturn_client::{Light, Paid};
 
 use crate::{Notice, Notify, Payroll, Result};
@@ -47,7 +47,7 @@ pub(crate) async fn find(
                 page => page?,
             };
             let lost = page.entries.iter().filter(|it| {
-                it.role != Role::Receiver
+                it.role.is_senders()
                     && it.outcome == Outcome::Settled
                     && runs.contains(&it.transfer.last_valid())
                     && !own.contains(&it.reference)

@@ -33,10 +33,14 @@ class Posting:
 
 @dataclass(frozen=True)
 class LogSummary:
+    """All that a state has from protocol version 5 on."""
+
     since: U64
     """The first height of protocol version 5."""
     size: U64
     root: Hash
+    assets: Hash
+    holds: Tree
 
 
 @dataclass(frozen=True)

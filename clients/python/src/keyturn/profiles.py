@@ -1,8 +1,9 @@
 """What the chain remembers of an account's past orders, from protocol version 5."""
 
 from dataclasses import dataclass
+from enum import IntEnum
 
-from .encoding import U32, U64
+from .encoding import U16, U32, U64
 from .sent import Sent
 
 
@@ -30,8 +31,21 @@ class Lasting:
     """The sent record as version 5 found it, unless that was empty."""
 
 
+class Suspension(IntEnum):
+    """What an issuer keeps an account from."""
+
+    NONE = 0
+    DEBITS = 1
+    CREDITS = 2
+    BOTH = 3
+
+
 @dataclass(frozen=True)
 class Profile:
     memory: Lasting | Floor
     logged_epoch: U32
     logged: U32
+    asset: U16
+    suspension: Suspension
+    held: U64
+    """The money in the account's open holds, which its balance leaves out."""

@@ -30,6 +30,7 @@ LASTING_CODES = frozenset(
         "too_old",
         "created_ahead",
         "lasting_limit",
+        "suspended",
         "too_large",
         "unauthorized",
         "wrong_network",

@@ -11,7 +11,7 @@ use keyturn_crypto::{
 use serde::{Deserialize, Serialize};
 
 use super::{ClassicalAccounts, Parameter};
-use crate::{Epochs, Height, Tree, ValidatorId, Weight};
+use crate::{AssetTerms, Epochs, Height, NewAsset, Tree, ValidatorId, Weight};
 
 hex_bytes!(
     /// The hash of a proposal, its proposer and the sequence number that opened it.
@@ -58,6 +58,9 @@ pub enum Change {
     Parameters(Vec<Parameter>),
     /// Lets the block at its activation have a time as early as this, in milliseconds since 1970.
     SetTimeBack(u64),
+    /// Gives the asset with this code another issuer, or else gives the first asset its terms.
+    NameAsset(AssetTerms),
+    NewAsset(NewAsset),
 }
 
 impl Change {
@@ -70,6 +73,7 @@ impl Change {
             Self::SuiteWithWindow(..) => Rule::LateKeyWindow.since(),
             Self::Grants(_) => Rule::Grants.since(),
             Self::SetTimeBack(_) => Rule::ProposerTime.since(),
+            Self::NameAsset(_) | Self::NewAsset(_) => Rule::Clearing.since(),
             Self::Parameters(all) => {
                 all.iter().map(Parameter::since).fold(Rule::Parameters.since(), Ord::max)
             }

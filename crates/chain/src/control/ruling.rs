@@ -98,6 +98,15 @@ pub enum Refusal {
     BadParameter,
     #[error("the block time and the block's size at most double or halve at a time")]
     TooLargeAStep,
+    #[error(
+        "an asset has at most 18 decimals, which never change, there are at most 1,024 assets, and \
+         an issuer needs keys with which an account may be opened"
+    )]
+    BadAsset,
+    #[error("an asset already has this code")]
+    AssetExists,
+    #[error("no asset has this code, and the first asset has another")]
+    UnknownAsset,
     #[error("it would lower the total weight to under 4: first add a validator, or raise a weight")]
     TooLittleWeight,
 }

@@ -11,7 +11,7 @@ pub use super::prospect::{ClassicalEffect, Prospect};
 use super::{
     AccountRules, BlockSettings, Change, ClassicalAccounts, Parameter, ProposalId, Refusal, Share,
 };
-use crate::{Height, LastingLimits, Tree, ValidatorId, Weight};
+use crate::{AssetTerms, Height, LastingLimits, Tree, ValidatorId, Weight};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GovernanceView {
@@ -373,6 +373,8 @@ pub enum Summary {
     Grants(Tree),
     Parameters(Vec<Parameter>),
     SetTimeBack(u64),
+    NameAsset(AssetTerms),
+    NewAsset(AssetTerms),
 }
 
 impl Change {
@@ -390,6 +392,8 @@ impl Change {
             Self::Keys(new) => Summary::Keys(new.validator, new.keys.fingerprint()),
             Self::SuiteWithWindow(suite, epochs) => Summary::SuiteWithWindow(*suite, *epochs),
             Self::SetTimeBack(time_ms) => Summary::SetTimeBack(*time_ms),
+            Self::NameAsset(terms) => Summary::NameAsset(*terms),
+            Self::NewAsset(new) => Summary::NewAsset(new.terms()),
             Self::Grants(tree) => Summary::Grants(*tree),
             Self::Parameters(parameters) => Summary::Parameters(parameters.clone()),
         }
@@ -408,6 +412,8 @@ impl fmt::Display for Summary {
             Self::SetTimeBack(time_ms) => {
                 write!(f, "let the time fall back as far as {}", crate::format_time(*time_ms))
             }
+            Self::NameAsset(terms) => write!(f, "name the asset {terms}"),
+            Self::NewAsset(terms) => write!(f, "add the asset {terms}"),
             Self::Grants(Tree { size, root }) => {
                 write!(f, "grant new keys by the list of {size} with the root {root}")
             }

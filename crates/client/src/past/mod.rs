@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{
-    AccountId, Entry, Height, LogEntry, Outcome, Receipt, Reference, Role, SentOrder, TransferId,
+    AccountId, Entry, Height, LogEntry, Outcome, Receipt, Reference, SentOrder, TransferId,
 };
 use keyturn_crypto::Hash;
 use tokio::time::sleep;
@@ -96,7 +96,7 @@ pub(crate) struct Sent {
 impl Sent {
     pub fn of(entry: &Entry) -> Option<Self> {
         let record = Record { id: entry.transfer, height: entry.height, outcome: entry.outcome };
-        (entry.role != Role::Receiver).then_some(Self { reference: entry.reference, record })
+        entry.role.is_senders().then_some(Self { reference: entry.reference, record })
     }
 
     pub fn logged(entry: &LogEntry) -> Self {

@@ -41,7 +41,7 @@ pub(super) fn require_fit(kind: Option<AccountKind>, payments: &[Payment]) -> Re
     let misfit = |Payment { action, details, .. }: &Payment| {
         let is_new = !details.is_none()
             || matches!(action, Action::Cancel | Action::Open { kind: AccountKind::Dated, .. });
-        match (details.created, kind == Some(AccountKind::Dated) && action.new_keys().is_none()) {
+        match (details.created, kind == Some(AccountKind::Dated) && !action.is_always_lasting()) {
             _ if matches!(action, Action::Bulk { .. }) => Some("a payment cannot be a bulk"),
             _ if is_new && kind.is_none() => Some(
                 "a memo, a creation time, a cancellation or a dated account needs protocol \

@@ -2,6 +2,7 @@
 
 mod acceptance;
 mod activation;
+mod assets;
 mod chain;
 mod dead_ends;
 mod forecasts;

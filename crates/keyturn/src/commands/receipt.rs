@@ -389,6 +389,12 @@ fn describe_order(order: Order, record @ &Record { id, .. }: &Record) -> (Value,
             format!("to         {other}\namount     {amount}")
         }
         Action::Cancel => "cancels    its reference".to_owned(),
+        Action::Issue { .. } => format!("issues     {amount}"),
+        Action::Redeem { .. } => format!("redeems    {amount}"),
+        Action::Suspend { suspension: keyturn_chain::Suspension::None, .. } => {
+            format!("reinstates {other}")
+        }
+        Action::Suspend { .. } => format!("suspends   {other}"),
         Action::Open { .. } => format!("opens      {other}\namount     {amount}"),
         Action::Rekey { keys, .. } | Action::Claim { keys, .. } => {
             format!(

@@ -29,8 +29,13 @@ pub(super) async fn open(
             let (funder, keys) =
                 (accounts.signer(index), accounts.signer_of_suite(index, suite).keys().into());
             let (sender, reference) = (AccountId::of(&funder.keys()), Reference(rand::random()));
-            Order::new(sender, reference, last_valid, Action::Open { keys, amount, kind })
-                .sign(&network, &funder)
+            Order::new(
+                sender,
+                reference,
+                last_valid,
+                Action::Open { keys, amount, kind, asset: None },
+            )
+            .sign(&network, &funder)
         };
         let indexes = first..accounts.count.min(first + ACCOUNTS_AT_ONCE);
         let submit = |index| client.submit(sign(index), None);

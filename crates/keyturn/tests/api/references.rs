@@ -262,8 +262,10 @@ async fn a_dated_repeat_below_the_floor_gets_its_receipt_until_that_is_pruned() 
     let net = Net::up(&pruning(1)).await;
     let (kind, keys) = (AccountKind::Dated, net.accounts.signer(6).keys().into());
     let sender = AccountId::of_kind(kind, &keys);
-    let opening =
-        Order { action: Action::Open { keys, amount: Amount(50), kind }, ..net.order(0, 1, 1, 1) };
+    let opening = Order {
+        action: Action::Open { keys, amount: Amount(50), kind, asset: None },
+        ..net.order(0, 1, 1, 1)
+    };
     send(&net, 0, &net.sign(0, long(&opening, 0))).await.ok();
     let account = async || {
         let path = format!("{}?stale=true", fill(paths::ACCOUNT, sender));

@@ -20,7 +20,7 @@ pub(crate) use key_store::exceeds_memory;
 pub use key_store::{Scratch, spill_keys_to};
 pub(crate) use keys::{AccountKeys, Loaded};
 use keyturn_chain::merkle::Levels;
-use keyturn_chain::{AccountId, Amount, Tree};
+use keyturn_chain::{AccountId, Amount, AssetId, Tree};
 use keyturn_crypto::Hash;
 pub(crate) use pages::Pages;
 pub(crate) use record::{Leaf, Record};
@@ -74,7 +74,9 @@ impl Accounts {
         let (mut holdings, mut supply) = (Holdings::default(), 0_u128);
         let ids = records.iter().map(|record| {
             holdings.count_in(record);
-            supply += u128::from(record.posting.balance.0);
+            if record.standing.asset() == AssetId::FIRST {
+                supply += u128::from(record.posting.balance.0);
+            }
             key(&record.posting.account)
         });
         let numbers = Index::new(ids.zip(0..), records.len(), |one, other| id(one) == id(other));
@@ -152,8 +154,9 @@ impl Accounts {
         Tree { size: self.records.len(), root: self.tree.root() }
     }
 
+    /// That of the first asset.
     pub fn supply(&self) -> Amount {
-        Amount(self.holdings.by_suite().values().map(|holding| holding.money.0).sum())
+        self.holdings.supplies()[0]
     }
 
     /// The change that gives accounts these `records`, which are in order. New ones follow the old

@@ -14,8 +14,8 @@ const ACCOUNTS_AN_ASIDE: usize = 8;
 
 type Page = [Record; PAGE_ACCOUNTS];
 
-// With its reference counts a page must fit 6 KiB, or the allocator rounds it up by a sixth.
-const _: () = assert!(size_of::<Page>() + 2 * size_of::<usize>() <= 6144);
+// With its reference counts a page must fit 7 KiB, or the allocator rounds it up by a seventh.
+const _: () = assert!(size_of::<Page>() + 2 * size_of::<usize>() <= 7168);
 
 /// Records in pages that clones share.
 ///

@@ -1,6 +1,8 @@
 //! The orders that open an account, or give one new keys.
 
-use keyturn_chain::{AccountId, AccountKind, Amount, Outcome, Profile, Reason, Role, Standing};
+use keyturn_chain::{
+    AccountId, AccountKind, Amount, AssetCode, AssetId, Outcome, Profile, Reason, Role, Standing,
+};
 use keyturn_crypto::{Owner, Rule};
 
 use super::members::Member;
@@ -11,11 +13,14 @@ impl Settlement<'_> {
     pub fn open(
         &mut self,
         member: &Member<'_>,
-        (keys, kind): (&Owner, AccountKind),
+        (keys, kind, code): (&Owner, AccountKind, Option<AssetCode>),
         amount: Amount,
     ) -> Decision {
+        let asset = self.touched.tally(member.sender).asset;
+        let terms = self.governance.asset_terms(asset).filter(|_| asset != AssetId::FIRST);
+        require(code == terms.map(|terms| terms.code), Reason::WrongAsset)?;
         require(self.rules.lets_open(&member.whole.sender), Reason::NotAnOpener)?;
-        let (id, keys) = (AccountId::of_kind(kind, keys), self.usable(keys)?);
+        let (id, keys) = (AccountId::in_asset(code, kind, keys), self.usable(keys)?);
         require(self.rules.is_open_to(keys.suite()), Reason::ClassicalClosed)?;
         require(self.find(&id).is_none(), Reason::AccountExists)?;
         let (opener, number) = (member.cleared.held.sender, self.touched.accounts);
@@ -27,7 +32,7 @@ impl Settlement<'_> {
         self.opened.insert(id, number);
         let mut record = Record::new(id, keys, Amount(0));
         if self.rules.has(Rule::LastingReferences) {
-            record.standing = Standing::V5(Profile::new(kind));
+            record.standing = Standing::V5(Profile::new(kind, asset));
         }
         let slot = self.touched.open(record);
         self.credit(slot, Role::Receiver, amount);

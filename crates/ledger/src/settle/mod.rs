@@ -5,13 +5,14 @@
 
 mod early;
 mod entries;
+mod issuing;
 mod keys;
 mod members;
 mod running;
 mod settlement;
 mod touched;
 
-use keyturn_chain::{Body, LogEntry, LogKey, Order, Outcome, Posting, TransferId};
+use keyturn_chain::{Amount, Body, LogEntry, LogKey, Order, Outcome, Posting, TransferId};
 use keyturn_crypto::Rule;
 use keyturn_governance::Quotas;
 
@@ -44,6 +45,7 @@ pub struct Writes {
     /// The references that are used, in order.
     pub used: Vec<LogKey>,
     pub quotas: Quotas,
+    pub supplies: Vec<Amount>,
     pub trace: Trace,
 }
 
@@ -68,7 +70,8 @@ impl State {
         let (members, touched) = members::fetch(&self.accounts, orders, cleared);
         let mut settlement = Settlement::new(self, form, touched, members.len());
         settlement.take(&members);
-        let Settlement { rules, decided, mut touched, quotas, .. } = settlement;
+        settlement.add_new_asset();
+        let Settlement { rules, decided, mut touched, quotas, supplies, .. } = settlement;
 
         let post = || {
             entries::post(&rules, form, &decided, &mut touched);
@@ -82,7 +85,10 @@ impl State {
         };
         let ((postings, records), (outcomes, (ids, used), logged)) =
             parallel::join(decided.len(), post, list);
-        (outcomes, Writes { records, used, quotas, trace: Trace { postings, ids, logged } })
+        (
+            outcomes,
+            Writes { records, used, quotas, supplies, trace: Trace { postings, ids, logged } },
+        )
     }
 }
 

@@ -2,7 +2,7 @@
 
 use hashbrown::{HashMap, HashSet};
 use keyturn_chain::{AccountId, Action, Amount, Outcome, Reason, Role};
-use keyturn_governance::Quotas;
+use keyturn_governance::{Governance, Quotas};
 
 use super::Form;
 use super::early::LongOrder;
@@ -29,12 +29,14 @@ pub fn require(holds: bool, reason: Reason) -> Result<(), Reason> {
 /// The accounts and references as the block's transfers so far leave them.
 pub struct Settlement<'a> {
     pub before: &'a Accounts,
+    pub governance: &'a Governance,
     pub rules: Rules<'a>,
     pub form: Form<'a>,
     pub touched: Touched<'a>,
     /// The numbers of the accounts that orders have opened.
     pub opened: HashMap<AccountId, u32>,
     pub quotas: Quotas,
+    pub supplies: Vec<Amount>,
     /// The slots of the accounts that have claimed new keys.
     pub claimed: HashSet<u32>,
     pub long_order: Option<LongOrder>,
@@ -50,11 +52,13 @@ impl<'a> Settlement<'a> {
     pub fn new(state: &'a State, form: Form<'a>, touched: Touched<'a>, members: usize) -> Self {
         Self {
             before: &state.accounts,
+            governance: &state.governance,
             rules: Rules::of(state),
             form,
             touched,
             opened: HashMap::new(),
             quotas: state.governance.quotas(),
+            supplies: state.supplies.clone(),
             claimed: HashSet::new(),
             long_order: None,
             decided: Vec::with_capacity(members),
@@ -108,10 +112,15 @@ impl<'a> Settlement<'a> {
     fn decide(&mut self, member: &Member<'_>) -> Decision {
         match &member.whole.action {
             Action::Pay { .. } | Action::Bulk { .. } => self.pay(member),
-            Action::Open { keys, amount, kind } => self.open(member, (keys, *kind), *amount),
+            Action::Open { keys, amount, kind, asset } => {
+                self.open(member, (keys, *kind, *asset), *amount)
+            }
             Action::Rekey { keys, .. } => self.rekey(member, keys),
             Action::Claim { keys, .. } => self.claim(member, keys),
             Action::Cancel => Err(Reason::Cancelled),
+            Action::Issue { amount } => self.issue(member, *amount),
+            Action::Redeem { amount } => self.redeem(member, *amount),
+            Action::Suspend { account, suspension } => self.suspend(member, account, *suspension),
         }
     }
 
@@ -133,7 +142,12 @@ impl<'a> Settlement<'a> {
         amount: Amount,
     ) -> Result<u32, Reason> {
         require(amount.0 > 0, Reason::ZeroAmount)?;
-        member.receiver.or_else(|| self.find(receiver)).ok_or(Reason::UnknownReceiver)
+        let slot =
+            member.receiver.or_else(|| self.find(receiver)).ok_or(Reason::UnknownReceiver)?;
+        let (from, to) = (self.touched.tally(member.sender), self.touched.tally(slot));
+        require(from.asset == to.asset, Reason::WrongAsset)?;
+        require(!to.suspension.stops_credits(), Reason::ReceiverSuspended)?;
+        Ok(slot)
     }
 
     /// The slot of any account that is open by now.

@@ -1,7 +1,7 @@
 //! The accounts that a block works on.
 
 use hashbrown::HashMap;
-use keyturn_chain::{AccountId, Amount, Posting, Role};
+use keyturn_chain::{AccountId, Amount, AssetId, Posting, Role, Suspension};
 
 use crate::accounts::{Accounts, Record};
 use crate::parallel;
@@ -9,7 +9,7 @@ use crate::parallel;
 /// Copies of accounts, each in a *slot*. The expected ones come first, in order of number.
 pub struct Touched<'a> {
     before: &'a Accounts,
-    /// With their numbers. Settlement changes their keys, and leaves their postings for later.
+    /// With their numbers. Settlement changes their keys and profiles, and leaves their postings for later.
     pub records: Vec<(u32, Record)>,
     /// One for each record. They are kept apart, so that they stay in the cache.
     pub tallies: Vec<Tally>,
@@ -34,6 +34,9 @@ pub struct Tally {
     pub entries: u32,
     /// Its own orders with no `created` that have outcomes in this block.
     pub undated: u32,
+    pub asset: AssetId,
+    /// The one from before the block.
+    pub suspension: Suspension,
 }
 
 /// What an entry has beyond its transfer and outcome.
@@ -47,7 +50,8 @@ pub struct Line {
 
 impl Tally {
     fn of((_, record): &(u32, Record)) -> Self {
-        Self { balance: record.posting.balance, entries: 0, undated: 0 }
+        let (asset, suspension) = (record.standing.asset(), record.standing.suspension());
+        Self { balance: record.posting.balance, entries: 0, undated: 0, asset, suspension }
     }
 }
 
@@ -129,11 +133,14 @@ impl<'a> Touched<'a> {
         parallel::map(&self.posted, |slot| self.records[*slot as usize].1.posting)
     }
 
-    /// Those that have got entries, in order of number.
+    /// Those that are new or have got entries, in order of number.
     pub fn into_changed(self) -> Vec<(u32, Record)> {
         let (mut records, mut tallies) = (self.records, self.tallies.iter());
         if self.posted.len() < records.len() {
-            records.retain(|_| tallies.next().is_some_and(|tally| tally.entries > 0));
+            records.retain(|(number, _)| {
+                tallies.next().is_some_and(|tally| tally.entries > 0)
+                    || *number >= self.before.records.len()
+            });
         }
         if !self.other_slots.is_empty() {
             // This sort takes one pass over what is in order already.

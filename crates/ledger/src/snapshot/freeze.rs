@@ -49,7 +49,7 @@ impl State {
         let chunks = accounts.widths.chunks(count);
         let manifest = Manifest {
             format: Format,
-            point: Point { log: self.log.clone(), height: self.height() },
+            point: Point::of(self),
             accounts: count,
             key_widths: accounts.widths.clone(),
             subtrees: chunks.map(|chunk| chunk.root_in(&accounts.tree)).collect(),

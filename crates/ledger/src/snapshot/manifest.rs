@@ -6,18 +6,19 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{
-    Format, Genesis, Header, Height, StateSummary, Tree, decode, merkle, read_marked, write_marked,
+    Amount, Format, Genesis, Header, Height, StateSummary, Tree, decode, merkle, read_marked,
+    write_marked,
 };
 use keyturn_crypto::Hash;
 use keyturn_governance::Governance;
 
 use super::SnapshotError;
-use crate::Log;
 use crate::accounts::{
     KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_root, exceeds_memory,
 };
 use crate::clock::Clock;
 use crate::references::{MAX_RUN, RunDigest, Span};
+use crate::{Log, State, assets};
 use keyturn_governance::KeyChunk;
 
 /// A state has exactly one manifest, so any peer's chunks fit any other peer's manifest.
@@ -39,19 +40,39 @@ pub struct Manifest {
 #[derive(Debug, Clone)]
 pub(super) struct Point {
     pub log: Option<Log>,
+    /// They are empty if there is no log.
+    pub books: Books,
     pub height: Height,
+}
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Books {
+    pub supplies: Vec<Amount>,
+}
+
+impl Point {
+    pub fn of(state: &State) -> Self {
+        let books = state.log().map(|_| Books { supplies: state.supplies.clone() });
+        Self { log: state.log.clone(), books: books.unwrap_or_default(), height: state.height() }
+    }
 }
 
 impl BorshSerialize for Point {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        write_marked(writer, StateSummary::LOG_MARK, self.log.as_ref())?;
+        write_marked(
+            writer,
+            StateSummary::LOG_MARK,
+            self.log.as_ref().map(|log| (log, &self.books)),
+        )?;
         self.height.serialize(writer)
     }
 }
 
 impl BorshDeserialize for Point {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        read_marked(reader, StateSummary::LOG_MARK).map(|(log, height)| Self { log, height })
+        let (marked, height) = read_marked(reader, StateSummary::LOG_MARK)?;
+        let (log, books) = Option::unzip(marked);
+        Ok(Self { log, books: books.unwrap_or_default(), height })
     }
 }
 
@@ -150,6 +171,13 @@ impl Manifest {
         let root = merkle::root(stretches.map(|of| merkle::root(subtrees.by_ref().take(of.len()))));
         Some(StateSummary {
             log: self.log().map(Log::summary),
+            books: self.log().map(|_| {
+                assets::books(
+                    &self.governance,
+                    &self.point.books.supplies,
+                    keyturn_chain::Tree::of::<u8>(&[]),
+                )
+            }),
             height: self.height(),
             accounts: Tree { size: self.accounts, root },
             key_widths: self.key_widths.digest(),
@@ -161,7 +189,7 @@ impl Manifest {
 }
 
 fn is_of_genesis(summary: &StateSummary, genesis: &Genesis) -> bool {
-    let StateSummary { log, height, accounts, key_widths, references, governance, clock } =
+    let StateSummary { log, height, accounts, key_widths, references, governance, clock, .. } =
         *summary;
     height == Height::GENESIS
         && log.is_none()

@@ -128,7 +128,7 @@ impl Restore {
         }
         let Self { genesis, manifest, mut tree, accounts, references, keys, .. } = self;
         let Manifest {
-            point: Point { log, height },
+            point: Point { log, books, height },
             key_widths,
             released,
             clock,
@@ -143,7 +143,8 @@ impl Restore {
         accounts.into_iter().filter_map(|(_, part)| part).for_each(|part| records.append(part));
         let mut accounts = Accounts::new(records, tree, key_widths)?;
         accounts.written = written;
-        if accounts.supply() != genesis.accounts.supply {
+        let supplies = if log.is_some() { books.supplies } else { vec![genesis.accounts.supply] };
+        if accounts.holdings.supplies() != supplies {
             return Err(AllocationError::NotOfGenesis.into());
         }
         let runs = references.into_iter().filter_map(|(_, runs)| runs).flatten().collect();

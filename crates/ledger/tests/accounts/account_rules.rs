@@ -62,7 +62,7 @@ fn from_version_3_a_rekey_never_lowers_strength() {
 #[test]
 fn from_version_3_no_account_gets_the_key_for_which_anyone_can_sign() {
     let keys = PublicKey { scheme: Scheme::ML_DSA_65, bytes: vec![0; 1952] }.into();
-    let action = Action::Open { keys, amount: Amount(1), kind: Default::default() };
+    let action = Action::Open { keys, amount: Amount(1), kind: Default::default(), asset: None };
     for (mut bank, outcome) in [(Bank::new(1), Settled), (bank(), Rejected(Reason::BadKeys))] {
         assert_eq!(bank.commit(&[bank.transfer(0, 1, action.clone())]), [outcome]);
     }

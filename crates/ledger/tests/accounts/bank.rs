@@ -59,6 +59,7 @@ pub fn open_dated(who: u32, amount: u64) -> Action {
         keys: signer(who).keys().into(),
         amount: Amount(amount),
         kind: AccountKind::Dated,
+        asset: None,
     }
 }
 

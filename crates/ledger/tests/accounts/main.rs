@@ -1,6 +1,7 @@
 //! Transfers, statements and snapshots, through the ledger's public interface.
 
 mod account_rules;
+mod assets;
 mod bank;
 mod bulks;
 mod conversion;

@@ -81,7 +81,7 @@ impl Model {
                 self.people[sender].keys = keys.clone();
                 return Ok(());
             }
-            Action::Bulk { .. } | Action::Claim { .. } | Action::Cancel => {
+            _ => {
                 unreachable!("no member is one")
             }
         };

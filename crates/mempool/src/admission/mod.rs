@@ -293,6 +293,7 @@ fn explain(refusal: &Refusal) -> ApiError {
         Refusal::CreatedAhead { .. } => ErrorCode::CreatedAhead,
         Refusal::LastingLimit => ErrorCode::LastingLimit,
         Refusal::OutOfTurn => ErrorCode::OutOfTurn,
+        Refusal::Suspended => ErrorCode::Suspended,
         Refusal::Frozen => ErrorCode::Frozen,
         Refusal::NotGranted => ErrorCode::NotGranted,
         Refusal::OutlivesHold { .. } => ErrorCode::Stale,

@@ -428,7 +428,8 @@ impl Waiting {
         if self.attempts.is_empty() {
             return None;
         }
-        let (mut found, rekeyed) = (Vec::new(), block.body.rekeyed().collect::<HashSet<_>>());
+        let (mut found, changed) =
+            (Vec::new(), block.body.rekeyed_or_suspended().collect::<HashSet<_>>());
         let (mut displaced, mut front) = (HashSet::new(), None);
         for (position, listed) in (0..).zip(&block.body.transfers) {
             let order = &listed.0.order;
@@ -456,7 +457,7 @@ impl Waiting {
                 || has_expired
                 || displaced.contains(&id)
                 || may_be_void
-                || rekeyed.contains(&order.sender)
+                || changed.contains(&order.sender)
         });
         front
     }

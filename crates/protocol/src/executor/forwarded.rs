@@ -242,6 +242,7 @@ impl Spent {
                     | Refusal::LastingLimit
                     | Refusal::OutOfTurn
                     | Refusal::Frozen
+                    | Refusal::Suspended
                     | Refusal::NotGranted,
                 ) => early.push(transfer),
                 Admissibility::Refused(_) | Admissibility::Repeat(_) => {}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use keyturn_chain::control::Holder;
-use keyturn_chain::{AccountId, Action, Amount, Entry, Height, Outcome, Reference, Rekeying};
+use keyturn_chain::{AccountId, Action, Entry, Height, Outcome, Reference, Rekeying, Role};
 use keyturn_client::{
     AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, RESTART, Record, Wallet,
 };
@@ -259,8 +259,8 @@ async fn keys_after(light: &Light, sender: AccountId, rekey: &Record) -> Result<
 
 /// Whether the statement shows that no change of keys followed `rekey` in its block.
 async fn has_outlasted_its_block(light: &Light, sender: AccountId, rekey: &Record) -> bool {
-    let may_be_rekey = |it: &&Entry| it.outcome == Outcome::Settled && it.amount == Amount(0);
+    let is_rekey = |it: &&Entry| it.outcome == Outcome::Settled && it.role == Role::Rekeyer;
     light.statement(sender, rekey.height, rekey.height).await.is_ok_and(|block| {
-        block.entries.iter().rfind(may_be_rekey).is_some_and(|last| last.transfer == rekey.id)
+        block.entries.iter().rfind(is_rekey).is_some_and(|last| last.transfer == rekey.id)
     })
 }

@@ -138,7 +138,11 @@ impl Open {
                 Ok(checked?)
             })?;
         }
-        self.sending.run(&self.source, &self.from, Action::Open { keys, amount: self.amount, kind })
+        self.sending.run(
+            &self.source,
+            &self.from,
+            Action::Open { keys, amount: self.amount, kind, asset: None },
+        )
     }
 }
 

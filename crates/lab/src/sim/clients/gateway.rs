@@ -75,6 +75,7 @@ impl Simulation {
                 keys,
                 amount: Amount(rng.number(0..=200)),
                 kind: AccountKind::Dated,
+                asset: None,
             };
             return (owner, Order::new(sender, fresh, last_valid, open));
         } else if owner == dated && rng.percent(3) {

@@ -130,7 +130,7 @@ impl Books {
                     && self.accounts.contains_key(&receiver);
                 settles && self.pay(order.sender, receiver, amount)
             }
-            Action::Open { keys, amount, kind } => {
+            Action::Open { keys, amount, kind, asset: None } => {
                 let id = AccountId::of_kind(*kind, keys);
                 let is_allowed = rules.is_none_or(|rules| {
                     rules.openers.as_ref().is_none_or(|openers| openers.contains(&order.sender))
@@ -154,7 +154,7 @@ impl Books {
                 }
                 settles
             }
-            Action::Bulk { .. } | Action::Cancel => false,
+            _ => false,
         }
     }
 

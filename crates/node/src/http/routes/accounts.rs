@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use keyturn_api::{
-    AccountRecord, ApiError, Encoded, ErrorCode, Holding, Standings, StandingsQuery, StateQuery,
-    Supply, paths,
+    AccountRecord, ApiError, AssetRecord, Encoded, ErrorCode, Holding, Standings, StandingsQuery,
+    StateQuery, Supply, paths,
 };
 use keyturn_chain::control::ClassicalAccounts;
 use keyturn_chain::{AccountId, AccountProof, Amount, Header};
@@ -33,6 +33,8 @@ pub async fn account(
     let (proof, header) = prove(&reader, &id)?;
     let suite = proof.account.keys.suite().expect("every account has keys");
     let classical = reader.ledger(|ledger| ledger.state.governance().account_rules().classical)?;
+    let standing = proof.account.standing;
+    let terms = reader.ledger(|at| at.state.governance().asset_terms(standing.asset()).copied())?;
     Ok(Json(AccountRecord {
         id,
         balance: proof.account.posting.balance,
@@ -42,6 +44,9 @@ pub async fn account(
         frozen: is_frozen(classical, suite),
         kind: proof.account.standing.kind(),
         floor: proof.account.standing.floor().map(|floor| floor.at(proof.state.height.next())),
+        asset: terms.map(|terms| terms.code),
+        suspension: standing.suspension(),
+        held: standing.held(),
         entries: proof.account.posting.entries,
         proof: Encoded(proof),
         header: header.map(Encoded),
@@ -100,7 +105,13 @@ pub async fn supply(
 ) -> Answer<Json<Supply>> {
     let reader = blocks.accepting(query.stale).await?;
     app.require_current(query.stale).await?;
-    let (height, holdings) = reader.ledger(|at| (at.height, at.state.holdings()))?;
+    let (height, holdings, assets, proved) = reader.ledger(|at| {
+        let suites =
+            |id| at.state.holdings_of(id).into_iter().map(|(on, it)| (on, it.accounts, it.money));
+        let proved = at.state.prove_assets().map(Encoded).zip(at.header.clone().map(Encoded));
+        (at.height, at.state.holdings(), AssetRecord::all(at.state.assets(), suites), proved)
+    })?;
+    let (proof, header) = proved.unzip();
     let suites: Vec<_> = (holdings.into_iter())
         .map(|(suite, held)| Holding { suite, accounts: held.accounts, balance: held.money })
         .collect();
@@ -108,5 +119,5 @@ pub async fn supply(
         Amount(suites.iter().filter(counts).map(|holding| holding.balance.0).sum())
     };
     let (total, classical) = (sum(|_| true), sum(|holding| holding.suite.strength() == 0));
-    Ok(Json(Supply { height, total, classical, suites }))
+    Ok(Json(Supply { height, total, classical, suites, assets, proof, header }))
 }
