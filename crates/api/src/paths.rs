@@ -32,6 +32,7 @@ pub const STATEMENT: &str = "/v1/accounts/{id}/statement";
 /// [`SentQuery`](crate::SentQuery) gives a [`SentPage`](crate::SentPage), in either form.
 pub const SENT: &str = "/v1/accounts/{id}/sent";
 /// [`Supply`](crate::Supply).
+pub const HOLD: &str = "/v1/holds/{id}";
 pub const SUPPLY: &str = "/v1/supply";
 
 /// [`BlockRecord`](crate::BlockRecord).

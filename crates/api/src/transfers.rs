@@ -7,7 +7,7 @@ use keyturn_chain::{
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, DetailsRecord, Encoded, LogRecord};
+use crate::{ApiError, DetailsRecord, Encoded, HoldName, LogRecord};
 
 /// Signed transfers, each as the hex of its encoding. Give exactly one of the two fields.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -102,6 +102,9 @@ pub struct TransferSummary {
     pub outcome: OutcomeKind,
     /// Why it was rejected, such as `insufficient_funds`.
     pub reason: Option<Reason>,
+    /// The hold that it ends, whose receiver and amount are given above.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold: Option<HoldName>,
     #[serde(flatten)]
     pub details: DetailsRecord,
 }
@@ -118,6 +121,10 @@ pub enum ActionKind {
     Redeem,
     Suspend,
     Reinstate,
+    Hold,
+    Accept,
+    Decline,
+    Expire,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -125,6 +132,11 @@ pub enum ActionKind {
 pub enum OutcomeKind {
     Settled,
     Rejected,
+    /// The money is reserved, and nobody is paid yet.
+    Held,
+    /// These two have given held money back.
+    Declined,
+    Expired,
 }
 
 impl OutcomeKind {
@@ -133,6 +145,9 @@ impl OutcomeKind {
         match outcome {
             Outcome::Settled => (Self::Settled, None),
             Outcome::Rejected(reason) => (Self::Rejected, Some(reason)),
+            Outcome::Held => (Self::Held, None),
+            Outcome::Declined => (Self::Declined, None),
+            Outcome::Expired => (Self::Expired, None),
         }
     }
 }
@@ -156,11 +171,19 @@ impl TransferSummary {
                 (ActionKind::Reinstate, Some(*account), None)
             }
             Action::Suspend { account, .. } => (ActionKind::Suspend, Some(*account), None),
+            Action::Hold { receiver, amount, .. } => {
+                (ActionKind::Hold, Some(*receiver), Some(*amount))
+            }
+            Action::Accept(it) => (ActionKind::Accept, Some(it.receiver), Some(it.amount)),
+            Action::Decline(it) => (ActionKind::Decline, Some(it.receiver), Some(it.amount)),
+            Action::Expire(it) => (ActionKind::Expire, Some(it.receiver), Some(it.amount)),
         };
         let (outcome, reason) = OutcomeKind::split(outcome);
         let (id, sender, reference) = (order.id(), order.sender, order.reference);
         let details = (&order.details).into();
-        Self { id, sender, reference, action, receiver, amount, outcome, reason, details }
+        let hold =
+            order.pledge(0).map(|it| HoldName { sender: it.sender, reference: it.reference });
+        Self { id, sender, reference, action, receiver, amount, outcome, reason, hold, details }
     }
 }
 

@@ -31,7 +31,8 @@ pub struct Body {
     pub batches: Hash,
     pub witnesses: Witnesses,
     pub controls: Vec<(Control, Ruling)>,
-    /// From protocol version 3 each is [bare](Transfer::bare), and a bulk stands as its members.
+    /// From protocol version 3 each is [bare](Transfer::bare), and a bulk stands as its members. The
+    /// expiries of holds come last.
     pub transfers: Vec<(Transfer, Outcome)>,
     /// One for each account that got an entry, in order of first entry.
     pub postings: Vec<Posting>,
@@ -84,6 +85,16 @@ impl Tree {
 }
 
 impl Body {
+    /// The listed transfers that accounts have ordered, which are all but the expiries.
+    pub fn ordered(&self) -> &[(Transfer, Outcome)] {
+        let last = self.transfers.iter().rposition(|(_, outcome)| *outcome != Outcome::Expired);
+        &self.transfers[..last.map_or(0, |last| last + 1)]
+    }
+
+    pub fn expiries(&self) -> &[(Transfer, Outcome)] {
+        &self.transfers[self.ordered().len()..]
+    }
+
     /// The accounts that get new keys, and so void the verdicts on what their old ones signed.
     pub fn rekeyed(&self) -> impl Iterator<Item = AccountId> {
         let settled = self.transfers.iter().filter(|(_, outcome)| *outcome == Outcome::Settled);

@@ -1,6 +1,6 @@
 //! Bulks: many payments of one sender under one signature.
 
-use crate::{AccountId, Action, Amount, Details, Height, Order, Reference};
+use crate::{AccountId, Action, Amount, Details, Height, Order, Pledge, Reference};
 
 /// One member of a bulk, less the sender and the last valid height that all share.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -98,6 +98,17 @@ impl Order {
             }
             (0, _) => None,
             _ => self.rest().get(index - 1).map(|payment| (&payment.receiver, payment.amount)),
+        }
+    }
+
+    /// The hold that the member at `index` ends, if it ends one.
+    #[inline]
+    pub fn pledge(&self, _index: usize) -> Option<&Pledge> {
+        match &self.action {
+            Action::Accept(pledge) | Action::Decline(pledge) | Action::Expire(pledge) => {
+                Some(pledge)
+            }
+            _ => None,
         }
     }
 

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AccountId, Action, Amount, Body, Details, Height, Order, Outcome, Place, Posting, Reference,
-    Transfer, TransferId,
+    AccountId, Action, Amount, Body, Details, Height, Hold, Order, Outcome, Place, Posting,
+    Reference, Transfer, TransferId,
 };
 
 /// The account's part in a transfer.
@@ -44,24 +44,35 @@ pub enum Role {
     Suspended,
     /// The counterparty lifted that.
     Reinstated,
+    /// It made a hold for the counterparty, which takes the amount from its balance.
+    Reserver,
+    /// It accepted or declined a hold whose receiver is the counterparty. Other entries move the money.
+    Ender,
+    /// Its hold with this reference has ended. The amount is back, unless that has settled.
+    Debtor,
+    /// The counterparty has made a hold for it, or that has ended unpaid.
+    Creditor,
 }
 
 impl Role {
     /// Whether the entry is of the account's own order. Only such an entry shows a used reference.
     #[inline]
     pub fn is_senders(self) -> bool {
-        !matches!(self, Self::Receiver | Self::Suspended | Self::Reinstated)
+        !matches!(
+            self,
+            Self::Receiver | Self::Suspended | Self::Reinstated | Self::Debtor | Self::Creditor
+        )
     }
 
     /// Whether it takes money from the account, unless it is rejected.
     #[inline]
     pub fn is_debit(self) -> bool {
-        matches!(self, Self::Payer | Self::Opener | Self::Redeemer)
+        matches!(self, Self::Payer | Self::Opener | Self::Redeemer | Self::Reserver)
     }
 }
 
-/// A sender gets an entry for every outcome, and a receiver for a settled one. So a payment to
-/// oneself gives two.
+/// A sender gets an entry for every outcome, and each other party unless that is a rejection. So a
+/// payment to oneself gives two.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Entry {
     pub height: Height,
@@ -72,7 +83,7 @@ pub struct Entry {
     pub details: Details,
     pub role: Role,
     pub counterparty: AccountId,
-    /// As ordered. It moved only if the transfer settled.
+    /// As ordered. [`Self::change`] says what it did to the balance.
     pub amount: Amount,
     pub outcome: Outcome,
     /// The account's balance after this entry.
@@ -107,7 +118,12 @@ impl Entry {
         balance: Amount,
     ) -> Self {
         let ((reference, details), (other, amount)) = (order.label(index), order.aim(index));
-        let counterparty = if role.is_senders() { other } else { order.sender };
+        let (reference, counterparty) = match order.pledge(index) {
+            _ if role.is_senders() => (reference, other),
+            None => (reference, order.sender),
+            Some(pledge) if role == Role::Debtor => (pledge.reference, pledge.receiver),
+            Some(pledge) => (pledge.reference, pledge.sender),
+        };
         Self {
             height,
             position,
@@ -159,8 +175,8 @@ impl Entry {
     /// What the entry added to the balance.
     pub fn change(&self) -> i128 {
         match (self.outcome, self.role) {
-            (Outcome::Rejected(_), _) => 0,
-            (_, Role::Receiver | Role::Issuer) => self.amount.0.into(),
+            (Outcome::Rejected(_), _) | (Outcome::Settled, Role::Debtor) => 0,
+            (_, Role::Receiver | Role::Issuer | Role::Debtor) => self.amount.0.into(),
             (_, role) if role.is_debit() => -i128::from(self.amount.0),
             _ => 0,
         }
@@ -204,6 +220,8 @@ impl Order {
             Action::Issue { .. } => Role::Issuer,
             Action::Redeem { .. } => Role::Redeemer,
             Action::Suspend { .. } => Role::Suspender,
+            Action::Hold { .. } => Role::Reserver,
+            Action::Accept(_) | Action::Decline(_) | Action::Expire(_) => Role::Ender,
         }
     }
 
@@ -219,28 +237,32 @@ impl Order {
             }
             Action::Issue { amount } | Action::Redeem { amount } => (self.sender, *amount),
             Action::Suspend { account, .. } => (*account, Amount(0)),
-            _ => (self.sender, Amount(0)),
+            Action::Hold { receiver, amount, .. } => (*receiver, *amount),
+            _ => self.pledge(index).map_or((self.sender, Amount(0)), |it| (it.receiver, it.amount)),
         }
     }
 
     /// Every account to which it can give an entry, perhaps twice. It must be no bulk.
     pub fn accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
-        self.parties(Outcome::Settled).into_iter().flatten().map(|(account, _)| account)
+        let named = self.parties(Outcome::Settled).into_iter().flatten();
+        named.map(|(account, _)| account).filter(|account| *account != Hold::CHAIN)
     }
 
     /// Who gets an entry if it has `outcome`, in order.
-    fn parties(&self, outcome: Outcome) -> [Option<(AccountId, Role)>; 2] {
-        let second = match self.action {
-            _ if matches!(outcome, Outcome::Rejected(_)) => None,
-            Action::Pay { .. } | Action::Bulk { .. } | Action::Open { .. } => Some(Role::Receiver),
-            Action::Suspend { suspension, .. } => Some(suspension.role()),
+    fn parties(&self, outcome: Outcome) -> [Option<(AccountId, Role)>; 3] {
+        let own = (outcome != Outcome::Expired).then(|| (self.sender, self.role(0)));
+        let other = match self.action {
+            _ if outcome.is_rejected() => return [own, None, None],
             Action::Rekey { .. }
             | Action::Claim { .. }
             | Action::Cancel
             | Action::Issue { .. }
             | Action::Redeem { .. } => None,
+            Action::Suspend { suspension, .. } => Some(suspension.role()),
+            _ => Some(if outcome == Outcome::Settled { Role::Receiver } else { Role::Creditor }),
         };
-        [Some((self.sender, self.role(0))), second.map(|role| (self.aim(0).0, role))]
+        let debtor = self.pledge(0).map(|pledge| (pledge.sender, Role::Debtor));
+        [own, debtor, other.map(|role| (self.aim(0).0, role))]
     }
 }
 

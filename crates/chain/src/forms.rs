@@ -89,6 +89,12 @@ impl Form {
             Action::Suspend { account, suspension } => {
                 (9_u8, account, suspension).serialize(writer)
             }
+            Action::Hold { receiver, amount, blocks, terms } => {
+                (10_u8, receiver, amount, blocks, terms).serialize(writer)
+            }
+            Action::Accept(pledge) => (11_u8, pledge).serialize(writer),
+            Action::Decline(pledge) => (12_u8, pledge).serialize(writer),
+            Action::Expire(pledge) => (13_u8, pledge).serialize(writer),
         }
     }
 
@@ -116,6 +122,13 @@ impl Form {
             7 => Action::Issue { amount: read(reader)? },
             8 => Action::Redeem { amount: read(reader)? },
             9 => Action::Suspend { account: read(reader)?, suspension: read(reader)? },
+            10 => {
+                let (receiver, amount, blocks, terms) = read(reader)?;
+                Action::Hold { receiver, amount, blocks, terms }
+            }
+            11 => Action::Accept(read(reader)?),
+            12 => Action::Decline(read(reader)?),
+            13 => Action::Expire(read(reader)?),
             _ => return Err(invalid("the order's action is unknown")),
         })
     }

@@ -84,10 +84,7 @@ impl LogEntry {
 impl BorshSerialize for LogEntry {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let outcome = match self.outcome {
-            Outcome::Settled => 0,
-            Outcome::Rejected(reason) => 1 + reason as u8,
-        };
+        let outcome = self.outcome.to_byte();
         (&self.key, self.height, self.position, &self.transfer, outcome).serialize(writer)
     }
 }
@@ -96,10 +93,7 @@ impl BorshDeserialize for LogEntry {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (key, height, position, transfer) = BorshDeserialize::deserialize_reader(reader)?;
-        let outcome = match u8::deserialize_reader(reader)?.checked_sub(1) {
-            None => Outcome::Settled,
-            Some(reason) => Outcome::Rejected(Reason::try_from_slice(&[reason])?),
-        };
+        let outcome = Outcome::from_byte(u8::deserialize_reader(reader)?)?;
         Ok(Self { key, height, position, transfer, outcome })
     }
 }

@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use crate::control::GrantPath;
 use crate::forms::Form;
 use crate::long::life_blocks;
-use crate::{AccountKind, Amount, AssetCode, Details, Height, Life, Payment, Suspension};
+use crate::{AccountKind, Amount, AssetCode, Details, Height, Life, Payment, Pledge, Suspension};
 
 hex_bytes!(
     /// Names an account. It comes from the account's first keys, and outlives them.
@@ -131,6 +131,21 @@ pub enum Action {
         account: AccountId,
         suspension: Suspension,
     },
+    /// Reserves `amount` for `receiver`, for so many `blocks` after the one that takes it. It names no
+    /// height, so that a later attempt is the same payment.
+    Hold {
+        receiver: AccountId,
+        amount: Amount,
+        blocks: u32,
+        /// With the digest of some terms, only an atomic bulk that has them can accept it.
+        terms: Option<Arc<Hash>>,
+    },
+    /// Pays a hold to its receiver.
+    Accept(Arc<Pledge>),
+    /// The receiver gives a hold back to its sender.
+    Decline(Arc<Pledge>),
+    /// The chain does so. It is rejected from any account.
+    Expire(Arc<Pledge>),
 }
 
 impl Action {
@@ -325,6 +340,40 @@ impl Transfer {
 pub enum Outcome {
     Settled,
     Rejected(Reason),
+    /// The money is reserved, and nobody is paid yet.
+    Held,
+    /// These two have given held money back.
+    Declined,
+    Expired,
+}
+
+impl Outcome {
+    pub fn is_rejected(self) -> bool {
+        matches!(self, Self::Rejected(_))
+    }
+
+    /// Its form in the log. Those of holds count down from the top, so that reasons can be added.
+    #[inline]
+    pub fn to_byte(self) -> u8 {
+        match self {
+            Self::Settled => 0,
+            Self::Rejected(reason) => 1 + reason as u8,
+            Self::Held => 255,
+            Self::Declined => 254,
+            Self::Expired => 253,
+        }
+    }
+
+    /// No log has an expiry.
+    #[inline]
+    pub fn from_byte(byte: u8) -> io::Result<Self> {
+        match byte {
+            0 => Ok(Self::Settled),
+            255 => Ok(Self::Held),
+            254 => Ok(Self::Declined),
+            _ => Reason::try_from_slice(&[byte - 1]).map(Self::Rejected),
+        }
+    }
 }
 
 #[derive(
@@ -377,4 +426,18 @@ pub enum Reason {
     SupplyOverflow,
     #[error("the issuer has stopped credits to the receiver's account")]
     ReceiverSuspended,
+    #[error("a hold lasts for at least one block, and at most 512 windows")]
+    BadDuration,
+    #[error("an open hold of the sender has the same reference")]
+    HoldExists,
+    #[error("the sender has its share of the open holds")]
+    TooManyHolds,
+    #[error("no such hold is open")]
+    NoSuchHold,
+    #[error("only a hold's receiver can accept or decline it")]
+    NotTheReceiver,
+    #[error("the issuer has stopped debits from the account that made the hold")]
+    PayerSuspended,
+    #[error("the hold is bound to terms, and only an atomic bulk that has them can accept it")]
+    WrongTerms,
 }

@@ -93,7 +93,7 @@ impl Body {
     /// The transfers as they were signed, bulks included. `None` if the witnesses are pruned, or do
     /// not fit the listed transfers. Only executing them shows that they give this body.
     pub fn signed_transfers(&self) -> Option<Vec<Transfer>> {
-        let listed = self.transfers.iter().map(|(transfer, _)| transfer);
+        let listed = self.ordered().iter().map(|(transfer, _)| transfer);
         match &self.witnesses {
             Witnesses::Inline => Some(listed.cloned().collect()),
             Witnesses::Kept(witnesses) => {

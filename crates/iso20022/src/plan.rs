@@ -189,6 +189,9 @@ impl Instruction {
             Ending::Own(proved) | Ending::Other(proved, _) => match proved.outcome {
                 Outcome::Settled => return Status::Settled(proved),
                 Outcome::Rejected(reason) => (Some(proved), refusal(reason, &ending)),
+                Outcome::Held | Outcome::Declined | Outcome::Expired => {
+                    (Some(proved), Code::Duplicate.because("a hold has used its UETR or TxId"))
+                }
             },
         };
         Status::Rejected(self.fault.clone().unwrap_or(cause), proved)

@@ -16,7 +16,8 @@ use crate::listing::Listing;
 use crate::settle::{Form, Trace, Writes};
 use crate::simulation::{self, ExecutionKey};
 use crate::{
-    Log, Mismatch, PreVerified, State, Verifying, accounts, assets, parallel, references, trees,
+    Log, Mismatch, PreVerified, State, Verifying, accounts, assets, holds, parallel, references,
+    trees,
 };
 
 /// A block that has been executed, and has not yet changed the state.
@@ -40,6 +41,7 @@ pub(crate) struct Changes {
     references: references::Change,
     log: Option<Log>,
     supplies: Vec<Amount>,
+    holds: holds::Change,
     governance: Governance,
     clock: Clock,
 }
@@ -165,7 +167,8 @@ impl State {
         let offered = || batches.iter().flat_map(PreVerified::transfers);
         let cleared: Vec<_> = batches.iter().map(PreVerified::cleared).collect();
         let orders = offered().map(|(transfer, _)| &transfer.order);
-        let (outcomes, writes) = self.settle(Form::Signed, orders, &cleared);
+        let (outcomes, mut writes) = self.settle(Form::Signed, orders, &cleared);
+        let expiries = std::mem::take(&mut writes.trace.expiries);
         let controls = batches.iter().flat_map(|pre_verified| &pre_verified.batch().controls);
         let (version, count) = (self.committee().version, outcomes.len());
         let conclude = || {
@@ -174,12 +177,13 @@ impl State {
             (trees::tree(&results.trace.postings), results)
         };
         let list = || {
-            let listing = Listing::new(version, offered(), &outcomes);
+            let mut listing = Listing::new(version, offered(), &outcomes);
+            listing.transfers.extend(expiries);
             (trees::levels(&listing.transfers), listing.witness_tree(), listing)
         };
         let ((posting_tree, results), (paths, witness_tree, listing)) =
             parallel::join(count, conclude, list);
-        let Results { controls, trace: Trace { postings, ids, logged }, effect: transition } =
+        let Results { controls, trace: Trace { postings, ids, logged, .. }, effect: transition } =
             results;
         let Listing { transfers, witnesses, .. } = listing;
         let body =
@@ -231,7 +235,7 @@ impl State {
         patch: Option<accounts::Patch>,
         transfers: usize,
     ) {
-        let Changes { accounts, references, log, supplies, governance, clock } = changes;
+        let Changes { accounts, references, log, supplies, holds, governance, clock } = changes;
         let (apply, hold) =
             (|| self.accounts.apply(accounts, patch), || self.references.apply(references));
         parallel::join(transfers, apply, hold);
@@ -240,6 +244,7 @@ impl State {
             self.accounts.holdings.supplies(),
             "only an issuer makes or destroys money"
         );
+        self.holds.apply(holds);
         self.summary.height = self.height().next();
         (self.log, self.supplies, self.governance, self.clock) = (log, supplies, governance, clock);
     }
@@ -248,7 +253,7 @@ impl State {
     pub(crate) fn changes<T: Send>(
         &self,
         Setting { round, clock_ms, controls }: Setting<'_>,
-        Writes { records, used, quotas, supplies, trace }: Writes,
+        Writes { records, used, quotas, supplies, holds, trace }: Writes,
         beside: impl FnOnce(&accounts::Change) -> T + Send,
     ) -> Results<(Changes, T)> {
         let height = self.height().next();
@@ -264,11 +269,12 @@ impl State {
         };
         let ((done, accounts), (references, log)) =
             parallel::join(used.len(), change_accounts, change_references);
+        let holds = self.holds.change(holds);
         let mut governance = self.governance.clone();
         governance.keep_quotas(quotas);
         let controls = governance.run(round, controls);
         let clock = self.clock.after(self.committee(), height, clock_ms);
-        let changes = Changes { accounts, references, log, supplies, governance, clock };
+        let changes = Changes { accounts, references, log, supplies, holds, governance, clock };
         Results { controls, trace, effect: (changes, done) }
     }
 
@@ -283,11 +289,7 @@ impl State {
         let summary = StateSummary {
             log: changes.log.as_ref().map(Log::summary),
             books: changes.log.as_ref().map(|_| {
-                assets::books(
-                    &changes.governance,
-                    &changes.supplies,
-                    keyturn_chain::Tree::of::<u8>(&[]),
-                )
+                assets::books(&changes.governance, &changes.supplies, changes.holds.slots.tree())
             }),
             height: self.height().next(),
             accounts: patch.tree(),

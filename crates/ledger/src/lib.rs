@@ -15,6 +15,7 @@ pub mod cost;
 mod deferred;
 mod execute;
 mod gate;
+mod holds;
 mod index;
 mod listing;
 mod log;

@@ -30,6 +30,8 @@ pub enum Mismatch {
     Pruned,
     #[error("the control messages have other rulings than the block records")]
     Controls,
+    #[error("other holds expire than the block records")]
+    Expiries,
     #[error("the transfers give other postings than the block records")]
     Postings,
     #[error("execution gives another {0} than the header has")]
@@ -153,7 +155,7 @@ impl State {
         let (outcomes, writes) = self.rerun((Form::Signed, &transfers), &gated, proved);
         let offered = signed.iter().map(|transfer| (transfer, None));
         let listing = Listing::new(self.committee().version, offered, &outcomes);
-        for (position, (transfer, recorded)) in body.transfers.iter().enumerate() {
+        for (position, (transfer, recorded)) in body.ordered().iter().enumerate() {
             let found = listing.transfers.get(position).filter(|(found, _)| found == transfer);
             if found.ok_or(Mismatch::Dropped(position))?.1 != *recorded {
                 return Err(Mismatch::Outcome(position));
@@ -162,7 +164,7 @@ impl State {
         if listing.witnesses != body.witnesses {
             return Err(Mismatch::Listing);
         }
-        check_postings(body, &writes)?;
+        check_trace(body, &writes)?;
         let results = self.conclude(Setting::of(header.round, body), writes);
         compare(header, hashed, results)
     }
@@ -190,12 +192,12 @@ impl State {
         body: &Body,
         hashes: RunningHashes,
     ) -> (Result<(), Mismatch>, Writes) {
-        let transfers: Vec<_> = body.transfers.iter().map(|(transfer, _)| transfer).collect();
+        let transfers: Vec<_> = body.ordered().iter().map(|(transfer, _)| transfer).collect();
         let proved =
             body.transfers.iter().map(|(_, it)| Some(*it != Outcome::Rejected(Reason::BadProof)));
         let (outcomes, writes) =
             self.rerun((Form::Listed(body, hashes), &transfers), &self.gate(&transfers), proved);
-        (check_outcomes(body, &outcomes).and(check_postings(body, &writes)), writes)
+        (check_outcomes(body, &outcomes).and(check_trace(body, &writes)), writes)
     }
 
     /// `gated` and [`proved`](Judged::proved) have an item for each of `transfers`.
@@ -223,7 +225,10 @@ impl<'a> Setting<'a> {
     }
 }
 
-fn check_postings(body: &Body, writes: &Writes) -> Result<(), Mismatch> {
+fn check_trace(body: &Body, writes: &Writes) -> Result<(), Mismatch> {
+    if writes.trace.expiries != body.expiries() {
+        return Err(Mismatch::Expiries);
+    }
     if writes.trace.postings == body.postings { Ok(()) } else { Err(Mismatch::Postings) }
 }
 

@@ -12,6 +12,7 @@ use keyturn_governance::{Governance, Leaders, Overbooked};
 
 use crate::accounts::Accounts;
 use crate::clock::Clock;
+use crate::holds::Holds;
 use crate::references::References;
 use crate::verify::Verifier;
 use crate::{AllocationError, Log, Place, assets};
@@ -28,6 +29,7 @@ pub struct State {
     pub(crate) log: Option<Log>,
     /// Of each asset.
     pub(crate) supplies: Vec<Amount>,
+    pub(crate) holds: Holds,
     pub(crate) governance: Governance,
     pub(crate) clock: Clock,
     /// No part of the state: it only saves work.
@@ -50,7 +52,7 @@ impl State {
         Ok(Self::assemble(
             genesis,
             Height::GENESIS,
-            accounts,
+            (accounts, Holds::default()),
             (references, None),
             governance,
             clock,
@@ -60,13 +62,14 @@ impl State {
     pub(crate) fn assemble(
         genesis: &Genesis,
         height: Height,
-        accounts: Accounts,
+        (accounts, holds): (Accounts, Holds),
         (references, log): (References, Option<Log>),
         governance: Governance,
         clock: Clock,
     ) -> Self {
         let governance = governance.on(genesis);
-        let summary = summarize(height, &accounts, &references, log.as_ref(), &governance, &clock);
+        let summary =
+            summarize(height, (&accounts, &holds), &references, log.as_ref(), &governance, &clock);
         let (network, window_blocks) = (genesis.hash(), genesis.window_blocks);
         let verifier = Arc::new(Verifier::for_node(network));
         Self {
@@ -78,6 +81,7 @@ impl State {
             accounts,
             references,
             log,
+            holds,
             governance,
             clock,
             verifier,
@@ -85,8 +89,15 @@ impl State {
     }
 
     pub(crate) fn summarize_again(&mut self) {
-        let Self { accounts, references, log, governance, clock, summary, .. } = self;
-        *summary = summarize(summary.height, accounts, references, log.as_ref(), governance, clock);
+        let Self { accounts, holds, references, log, governance, clock, summary, .. } = self;
+        *summary = summarize(
+            summary.height,
+            (accounts, holds),
+            references,
+            log.as_ref(),
+            governance,
+            clock,
+        );
     }
 
     /// The height of the last block that was applied.
@@ -144,7 +155,7 @@ impl State {
 
 fn summarize(
     height: Height,
-    accounts: &Accounts,
+    (accounts, holds): (&Accounts, &Holds),
     references: &References,
     log: Option<&Log>,
     governance: &Governance,
@@ -152,13 +163,8 @@ fn summarize(
 ) -> StateSummary {
     StateSummary {
         log: log.map(Log::summary),
-        books: log.map(|_| {
-            assets::books(
-                governance,
-                &accounts.holdings.supplies(),
-                keyturn_chain::Tree::of::<u8>(&[]),
-            )
-        }),
+        books: log
+            .map(|_| assets::books(governance, &accounts.holdings.supplies(), holds.slots.tree())),
         height,
         accounts: accounts.summary(),
         key_widths: accounts.widths.digest(),

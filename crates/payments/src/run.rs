@@ -220,6 +220,9 @@ pub fn judge(paid: &Paid) -> (&'static str, Option<String>) {
     match paid {
         Paid::Now(record) | Paid::Before(record) => match record.outcome {
             Outcome::Settled => ("settled", None),
+            Outcome::Held => ("held", None),
+            Outcome::Declined => ("declined", None),
+            Outcome::Expired => ("expired", None),
             Outcome::Rejected(reason) => ("rejected", Some(reason.to_string())),
         },
         Paid::Conflict(Record { id, outcome: Outcome::Rejected(Reason::Cancelled), .. }) => {

@@ -103,6 +103,9 @@ impl Folder {
                 let fate = match proof.fate_of(&order).ok_or("it says nothing of the order")? {
                     Fate::Own(Outcome::Settled) => "settled",
                     Fate::Own(Outcome::Rejected(_)) => "rejected",
+                    Fate::Own(Outcome::Held) => "held",
+                    Fate::Own(Outcome::Declined) => "declined",
+                    Fate::Own(Outcome::Expired) => "expired",
                     Fate::Cancelled => "cancelled",
                     Fate::Conflict => "conflict",
                 };

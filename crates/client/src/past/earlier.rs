@@ -39,18 +39,12 @@ impl Item for Listed {
 
 impl Listed {
     fn of(&Sent { reference, record }: &Sent) -> Self {
-        let outcome = match record.outcome {
-            Outcome::Settled => 0,
-            Outcome::Rejected(reason) => 1 + reason as u8,
-        };
+        let outcome = record.outcome.to_byte();
         Self { reference, transfer: record.id, height: record.height, outcome }
     }
 
     fn outcome(&self) -> Option<Outcome> {
-        match self.outcome.checked_sub(1) {
-            None => Some(Outcome::Settled),
-            Some(reason) => borsh::from_slice(&[reason]).ok().map(Outcome::Rejected),
-        }
+        Outcome::from_byte(self.outcome).ok()
     }
 }
 

@@ -389,6 +389,13 @@ fn describe_order(order: Order, record @ &Record { id, .. }: &Record) -> (Value,
             format!("to         {other}\namount     {amount}")
         }
         Action::Cancel => "cancels    its reference".to_owned(),
+        Action::Hold { .. } => format!("holds for  {other}\namount     {amount}"),
+        Action::Accept(it) | Action::Decline(it) | Action::Expire(it) => {
+            format!(
+                "hold of    {}\nheld under {}\nheld for   {other}\namount     {amount}",
+                it.sender, it.reference
+            )
+        }
         Action::Issue { .. } => format!("issues     {amount}"),
         Action::Redeem { .. } => format!("redeems    {amount}"),
         Action::Suspend { suspension: keyturn_chain::Suspension::None, .. } => {
@@ -425,6 +432,9 @@ fn describe_outcome(record: &Record) -> String {
 fn outcome_in_block(outcome: Outcome, height: Height) -> String {
     match outcome {
         Outcome::Settled => format!("settled in block {height}"),
+        Outcome::Held => format!("held in block {height}, which pays nobody yet"),
+        Outcome::Declined => format!("declined in block {height}, so the held money is back"),
+        Outcome::Expired => format!("expired in block {height}, so the held money is back"),
         Outcome::Rejected(reason) => format!("rejected in block {height}: {reason}"),
     }
 }

@@ -4,7 +4,6 @@
 use keyturn_chain::SentOrder;
 use keyturn_crypto::Hash;
 
-use super::Form;
 use super::entries::Share;
 use super::members::Member;
 use super::running::{Chain, Unhashed};
@@ -35,7 +34,7 @@ impl Settlement<'_> {
         }
         let is_void = self.touched.tally(member.sender).undated > 0;
         let has_room = member.whole.member_count() <= self.rules.max_outcomes - self.decided.len();
-        let is_taken = matches!(self.form, Form::Listed(..)) || (has_room && !is_void);
+        let is_taken = self.form.is_listed() || (has_room && !is_void);
         self.long_order = Some(LongOrder { first, is_taken });
         is_taken
     }

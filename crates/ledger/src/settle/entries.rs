@@ -1,6 +1,6 @@
 //! Brings the accounts up to date with a block's entries. Each core takes a share of the accounts.
 
-use keyturn_chain::{Entry, Height, Memory, Place};
+use keyturn_chain::{Entry, Height, Memory, Order, Outcome, Place, TransferId};
 use keyturn_crypto::{Domain, Hash, Rule};
 
 use super::running::{Chain, Unhashed};
@@ -21,7 +21,12 @@ pub struct Share<'a> {
     tallies: &'a [Tally],
 }
 
-pub fn post(rules: &Rules<'_>, form: Form<'_>, decided: &[Decided<'_>], touched: &mut Touched<'_>) {
+pub fn post(
+    rules: &Rules<'_>,
+    form: Form<'_>,
+    (decided, expired): (&[Decided<'_>], &[(TransferId, &Order)]),
+    touched: &mut Touched<'_>,
+) {
     let Touched { records, tallies, posted, lines, .. } = touched;
     let trusted = match form {
         Form::Listed(body, RunningHashes::Trusted) => Some(&body.postings),
@@ -38,7 +43,7 @@ pub fn post(rules: &Rules<'_>, form: Form<'_>, decided: &[Decided<'_>], touched:
             posting.entries += u64::from(tally.entries);
         }
         if trusted.is_none() {
-            share.hash(Entries { height: rules.height, decided, lines });
+            share.hash(Entries { height: rules.height, decided, expired, lines });
         }
     });
     for (&slot, posting) in posted.iter().zip(trusted.into_iter().flatten()) {
@@ -118,6 +123,7 @@ impl Share<'_> {
 struct Entries<'a> {
     height: Height,
     decided: &'a [Decided<'a>],
+    expired: &'a [(TransferId, &'a Order)],
     lines: &'a [Line],
 }
 
@@ -133,8 +139,15 @@ impl Chain for Entries<'_> {
     #[inline]
     fn item(&self, link: u32) -> Entry {
         let Line { position, role, balance, .. } = self.lines[link as usize];
-        let Decided { member, outcome } = self.decided[position as usize];
-        let listed = (member.cleared.id, member.whole, member.index as usize);
+        let (listed, outcome) = match self.decided.get(position as usize) {
+            Some(&Decided { member, outcome }) => {
+                ((member.cleared.id, member.whole, member.index as usize), outcome)
+            }
+            None => {
+                let (id, order) = self.expired[position as usize - self.decided.len()];
+                ((id, order, 0), Outcome::Expired)
+            }
+        };
         Entry::of_member(Place { height: self.height, position }, listed, outcome, role, balance)
     }
 }

@@ -5,6 +5,7 @@
 
 mod early;
 mod entries;
+mod holding;
 mod issuing;
 mod keys;
 mod members;
@@ -12,7 +13,11 @@ mod running;
 mod settlement;
 mod touched;
 
-use keyturn_chain::{Amount, Body, LogEntry, LogKey, Order, Outcome, Posting, TransferId};
+use std::collections::BTreeMap;
+
+use keyturn_chain::{
+    Amount, Body, Hold, LogEntry, LogKey, Order, Outcome, Posting, Reason, Transfer, TransferId,
+};
 use keyturn_crypto::Rule;
 use keyturn_governance::Quotas;
 
@@ -28,6 +33,22 @@ pub enum Form<'a> {
     Signed,
     /// As a committed body lists them, which does not show where one bulk ends.
     Listed(&'a Body, RunningHashes),
+}
+
+impl Form<'_> {
+    fn is_listed(self) -> bool {
+        matches!(self, Self::Listed(..))
+    }
+
+    /// Fails if the body lists, for the member at `place`, a rejection that only its witness can explain.
+    #[inline]
+    fn witnessed(self, place: u32) -> Result<(), Reason> {
+        let Self::Listed(body, _) = self else { return Ok(()) };
+        match body.transfers[place as usize].1 {
+            Outcome::Rejected(reason @ Reason::WrongTerms) => Err(reason),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Where the running hashes of the accounts' entries come from.
@@ -46,6 +67,8 @@ pub struct Writes {
     pub used: Vec<LogKey>,
     pub quotas: Quotas,
     pub supplies: Vec<Amount>,
+    /// The slots of holds that have changed.
+    pub holds: BTreeMap<u32, Option<Hold>>,
     pub trace: Trace,
 }
 
@@ -56,6 +79,7 @@ pub struct Trace {
     /// Of each transfer that the body lists.
     pub ids: Vec<TransferId>,
     pub logged: Vec<LogEntry>,
+    pub expiries: Vec<(Transfer, Outcome)>,
 }
 
 impl State {
@@ -70,25 +94,27 @@ impl State {
         let (members, touched) = members::fetch(&self.accounts, orders, cleared);
         let mut settlement = Settlement::new(self, form, touched, members.len());
         settlement.take(&members);
+        let expiries = settlement.expire();
+        let expired = expiries.iter().map(|(transfer, _)| &transfer.order);
+        let expired = Vec::from_iter(Order::ids(expired.clone()).zip(expired));
         settlement.add_new_asset();
-        let Settlement { rules, decided, mut touched, quotas, supplies, .. } = settlement;
+        let Settlement { rules, decided, mut touched, quotas, supplies, holds, .. } = settlement;
 
         let post = || {
-            entries::post(&rules, form, &decided, &mut touched);
+            entries::post(&rules, form, (&decided, &expired), &mut touched);
             (touched.postings(), touched.into_changed())
         };
         let list = || {
             let mut outcomes = vec![None; cleared.iter().map(|some| some.len()).sum()];
             decided.iter().for_each(|it| outcomes[it.member.place as usize] = Some(it.outcome));
             let each = decided.iter().map(|it| (it.member.cleared.id, it.member.cleared.held));
-            (outcomes, each.unzip(), logged(&decided, &rules))
+            (outcomes, each.collect::<(Vec<_>, _)>(), logged(&decided, &rules))
         };
-        let ((postings, records), (outcomes, (ids, used), logged)) =
+        let ((postings, records), (outcomes, (mut ids, used), logged)) =
             parallel::join(decided.len(), post, list);
-        (
-            outcomes,
-            Writes { records, used, quotas, supplies, trace: Trace { postings, ids, logged } },
-        )
+        ids.extend(expired.into_iter().map(|(id, _)| id));
+        let trace = Trace { postings, ids, logged, expiries };
+        (outcomes, Writes { records, used, quotas, supplies, holds: holds.written, trace })
     }
 }
 

@@ -10,6 +10,7 @@ use super::members::Member;
 use super::touched::Touched;
 use crate::State;
 use crate::accounts::Accounts;
+use crate::holds::Pending;
 use crate::rules::Rules;
 
 /// A member with its outcome.
@@ -37,6 +38,7 @@ pub struct Settlement<'a> {
     pub opened: HashMap<AccountId, u32>,
     pub quotas: Quotas,
     pub supplies: Vec<Amount>,
+    pub holds: Pending<'a>,
     /// The slots of the accounts that have claimed new keys.
     pub claimed: HashSet<u32>,
     pub long_order: Option<LongOrder>,
@@ -59,6 +61,7 @@ impl<'a> Settlement<'a> {
             opened: HashMap::new(),
             quotas: state.governance.quotas(),
             supplies: state.supplies.clone(),
+            holds: Pending::new(&state.holds),
             claimed: HashSet::new(),
             long_order: None,
             decided: Vec::with_capacity(members),
@@ -110,6 +113,7 @@ impl<'a> Settlement<'a> {
 
     #[inline]
     fn decide(&mut self, member: &Member<'_>) -> Decision {
+        self.form.witnessed(member.place)?;
         match &member.whole.action {
             Action::Pay { .. } | Action::Bulk { .. } => self.pay(member),
             Action::Open { keys, amount, kind, asset } => {
@@ -121,6 +125,10 @@ impl<'a> Settlement<'a> {
             Action::Issue { amount } => self.issue(member, *amount),
             Action::Redeem { amount } => self.redeem(member, *amount),
             Action::Suspend { account, suspension } => self.suspend(member, account, *suspension),
+            Action::Hold { .. } => self.hold(member),
+            Action::Accept(pledge) => self.accept(member, pledge, None),
+            Action::Decline(pledge) => self.decline(member, pledge),
+            Action::Expire(_) => Err(Reason::NotTheReceiver),
         }
     }
 

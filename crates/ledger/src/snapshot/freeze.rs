@@ -1,12 +1,13 @@
 //! Taking a snapshot.
 
-use keyturn_chain::{Format, LogKey, encode};
+use keyturn_chain::{Format, Hold, LogKey, encode};
 use keyturn_crypto::Hash;
 
 use super::manifest::Point;
 use super::{Manifest, encode_accounts, encode_sized};
 use crate::State;
 use crate::accounts::{Pages, Written};
+use crate::holds::Slots;
 use crate::references::Run;
 
 /// A state as it was at one height. It shares its memory with the live state, which copies each page
@@ -16,6 +17,7 @@ pub struct Frozen {
     pub(super) manifest: Manifest,
     pub(super) records: Pages,
     pub(super) runs: Vec<Run>,
+    pub(super) holds: Slots,
     pub(super) written: Written,
 }
 
@@ -33,9 +35,10 @@ impl State {
         const ACCOUNT_BYTES: u64 = 121;
         let references = u64::from(self.references.count()) * size_of::<LogKey>() as u64;
         let keys = u64::from(self.governance.used_keys.count()) * size_of::<Hash>() as u64;
+        let holds = u64::from(self.holds.open()) * size_of::<Hold>() as u64;
         let accounts = u64::from(self.accounts.records.len()) * ACCOUNT_BYTES;
         let long_key_bytes = self.accounts.holdings.long_key_bytes;
-        StateSize { bytes: accounts + long_key_bytes + references + keys, long_key_bytes }
+        StateSize { bytes: accounts + long_key_bytes + references + keys + holds, long_key_bytes }
     }
 
     /// Takes note that a full snapshot of it is written, from which later increments start.
@@ -63,6 +66,7 @@ impl State {
             manifest,
             records: accounts.records.clone(),
             runs,
+            holds: self.holds.slots.clone(),
             written: accounts.written.clone(),
         }
     }
@@ -80,7 +84,7 @@ impl Frozen {
 
     /// The chunks in order, each of about 1 MiB at most. Each is encoded when it is asked for.
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
-        let Self { manifest, records, runs, .. } = self;
+        let Self { manifest, records, runs, holds, .. } = self;
         let lengths = manifest.account_chunks().map(|chunk| chunk.accounts.len() as u32);
         let accounts = records.split(lengths.collect::<Vec<_>>().into_iter());
         let references = manifest.run_chunks().into_iter().map(move |chunk| {
@@ -89,6 +93,6 @@ impl Frozen {
         let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
         let accounts = accounts
             .map(|records| encode_accounts(&Vec::from_iter(records.iter()), |it| Some(&it.keys)));
-        accounts.chain(references).chain(keys)
+        accounts.chain(references).chain(keys).chain(holds.into_chunks())
     }
 }

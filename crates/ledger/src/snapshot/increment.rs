@@ -51,7 +51,7 @@ impl Frozen {
     /// The increment over the snapshot of height `base`: the manifest, and a part for each chunk.
     /// The state must have [begun its increment](crate::State::begin_increment) there.
     pub fn into_increment(self, base: Height) -> impl Iterator<Item = Vec<u8>> + Send {
-        let Self { manifest, records, runs, written } = self;
+        let Self { manifest, records, runs, holds, written } = self;
         let chunks: Vec<_> = manifest.account_chunks().map(|chunk| chunk.accounts).collect();
         let lengths: Vec<_> = chunks.iter().map(|numbers| numbers.len() as u32).collect();
         let accounts =
@@ -69,7 +69,11 @@ impl Frozen {
             encode_sized(&newer.map(|run| &*run.held).collect::<Vec<_>>())
         });
         let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
-        iter::once(encode(&manifest)).chain(accounts).chain(references).chain(keys)
+        iter::once(encode(&manifest))
+            .chain(accounts)
+            .chain(references)
+            .chain(keys)
+            .chain(holds.into_chunks())
     }
 }
 

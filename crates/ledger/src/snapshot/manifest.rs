@@ -17,6 +17,7 @@ use crate::accounts::{
     KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_root, exceeds_memory,
 };
 use crate::clock::Clock;
+use crate::holds::SlotChunks;
 use crate::references::{MAX_RUN, RunDigest, Span};
 use crate::{Log, State, assets};
 use keyturn_governance::KeyChunk;
@@ -48,11 +49,15 @@ pub(super) struct Point {
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Books {
     pub supplies: Vec<Amount>,
+    pub holds: SlotChunks,
 }
 
 impl Point {
     pub fn of(state: &State) -> Self {
-        let books = state.log().map(|_| Books { supplies: state.supplies.clone() });
+        let books = state.log().map(|_| Books {
+            supplies: state.supplies.clone(),
+            holds: state.holds.slots.outline(),
+        });
         Self { log: state.log.clone(), books: books.unwrap_or_default(), height: state.height() }
     }
 }
@@ -109,9 +114,12 @@ impl Manifest {
         exceeds_memory(self.key_widths.converted_key_bytes(self.accounts))
     }
 
-    /// How many chunks there are: of accounts, then of references, then of used keys.
+    /// How many chunks there are: of accounts, of references, of used keys and of holds, in this order.
     pub fn chunks(&self) -> u32 {
-        (self.subtrees.len() + self.run_chunks().len() + self.key_chunks().len()) as u32
+        (self.subtrees.len()
+            + self.run_chunks().len()
+            + self.key_chunks().len()
+            + self.point.books.holds.count()) as u32
     }
 
     pub(super) fn account_chunks(&self) -> impl Iterator<Item = Subtree> {
@@ -169,15 +177,12 @@ impl Manifest {
         let mut subtrees = self.subtrees.iter().copied();
         let stretches = chunks.chunk_by(|a, b| stretch(a) == stretch(b));
         let root = merkle::root(stretches.map(|of| merkle::root(subtrees.by_ref().take(of.len()))));
+        let holds = self.point.books.holds.tree()?;
         Some(StateSummary {
             log: self.log().map(Log::summary),
-            books: self.log().map(|_| {
-                assets::books(
-                    &self.governance,
-                    &self.point.books.supplies,
-                    keyturn_chain::Tree::of::<u8>(&[]),
-                )
-            }),
+            books: self
+                .log()
+                .map(|_| assets::books(&self.governance, &self.point.books.supplies, holds)),
             height: self.height(),
             accounts: Tree { size: self.accounts, root },
             key_widths: self.key_widths.digest(),

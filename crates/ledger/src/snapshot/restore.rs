@@ -11,6 +11,7 @@ use keyturn_governance::{KeyChunk, UsedKeys};
 use super::manifest::Point;
 use super::{ListReader, Manifest, Part, PartFile, SnapshotError};
 use crate::accounts::{Accounts, GROUP_ACCOUNTS, Pages, Subtree, Written, group_roots};
+use crate::holds::{Holds, Page};
 use crate::references::{References, Run};
 use crate::{AllocationError, Redo, State};
 
@@ -23,6 +24,7 @@ pub struct Restore {
     accounts: Vec<(Subtree, Option<Pages>)>,
     references: Vec<(Range<usize>, Option<Vec<Run>>)>,
     keys: Vec<(KeyChunk, Option<UsedKeys>)>,
+    holds: Vec<Option<Vec<Arc<Page>>>>,
     checks_accounts: bool,
 }
 
@@ -41,6 +43,7 @@ impl Restore {
         let keys = manifest.key_chunks().into_iter().map(|chunk| (chunk, None)).collect();
         Ok(Self {
             genesis: genesis.clone(),
+            holds: vec![None; manifest.point.books.holds.count()],
             manifest,
             tree,
             accounts,
@@ -66,6 +69,7 @@ impl Restore {
         let references = self.references.iter().map(|(_, runs)| runs.is_none());
         let lacks =
             accounts.chain(references).chain(self.keys.iter().map(|(_, keys)| keys.is_none()));
+        let lacks = lacks.chain(self.holds.iter().map(Option::is_none));
         (0..).zip(lacks).filter_map(|(index, is_missing)| is_missing.then_some(index))
     }
 
@@ -91,12 +95,14 @@ impl Restore {
     ) -> Result<(), SnapshotError> {
         let first_references = self.accounts.len();
         let first_keys = first_references + self.references.len();
+        let first_holds = first_keys + self.keys.len();
         let is_right = match index as usize {
             at if at < first_references => {
                 self.add_accounts(at, Pages::decode(ListReader::new(chunk, file)?)?)
             }
             at if at < first_keys => self.add_references(at - first_references, decode(chunk)?),
-            at if at < first_keys + self.keys.len() => self.add_keys(at - first_keys, chunk)?,
+            at if at < first_holds => self.add_keys(at - first_keys, chunk)?,
+            at if at < first_holds + self.holds.len() => self.add_holds(at - first_holds, chunk),
             _ => return Err(SnapshotError::NoSuchChunk(index)),
         };
         if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index)) }
@@ -126,7 +132,7 @@ impl Restore {
         if let Some(index) = self.missing().next() {
             return Err(SnapshotError::Missing(index));
         }
-        let Self { genesis, manifest, mut tree, accounts, references, keys, .. } = self;
+        let Self { genesis, manifest, mut tree, accounts, references, keys, holds, .. } = self;
         let Manifest {
             point: Point { log, books, height },
             key_widths,
@@ -149,7 +155,15 @@ impl Restore {
         }
         let runs = references.into_iter().filter_map(|(_, runs)| runs).flatten().collect();
         let references = References::new(released, runs);
-        Ok(State::assemble(&genesis, height, accounts, (references, log), governance, clock))
+        let holds = Holds::new(holds.into_iter().flatten().flatten().collect());
+        Ok(State::assemble(
+            &genesis,
+            height,
+            (accounts, holds),
+            (references, log),
+            governance,
+            clock,
+        ))
     }
 
     /// Keeps a chunk of accounts if it is right, and says whether it is. `at` counts only such chunks.
@@ -181,6 +195,12 @@ impl Restore {
             lists.len() == digests.len() && runs.iter().map(|run| &run.digest).eq(digests);
         *kept = is_right.then_some(runs);
         is_right
+    }
+
+    fn add_holds(&mut self, at: usize, chunk: &[u8]) -> bool {
+        let kept @ None = &mut self.holds[at] else { return true };
+        *kept = self.manifest.point.books.holds.check(at, chunk);
+        kept.is_some()
     }
 
     fn add_keys(&mut self, at: usize, chunk: &[u8]) -> Result<bool, SnapshotError> {

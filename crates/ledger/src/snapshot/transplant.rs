@@ -20,13 +20,20 @@ impl State {
         assert_eq!(self.height(), Height::GENESIS, "a later state holds references");
         let (governance, clock) =
             (self.governance.transplanted(height, committee), Clock::starting_at(time_ms));
-        Self::assemble(genesis, height, self.accounts, (self.references, None), governance, clock)
+        Self::assemble(
+            genesis,
+            height,
+            (self.accounts, self.holds),
+            (self.references, None),
+            governance,
+            clock,
+        )
     }
 
     /// This transplanted state, as if the blocks before it had made the log whose tree is `frontier`.
     pub fn with_log(self, genesis: &Genesis, frontier: Frontier) -> Self {
         let (height, log) = (self.height(), Some(Log { since: Height(1), frontier }));
-        let Self { accounts, references, governance, clock, .. } = self;
-        Self::assemble(genesis, height, accounts, (references, log), governance, clock)
+        let Self { accounts, holds, references, governance, clock, .. } = self;
+        Self::assemble(genesis, height, (accounts, holds), (references, log), governance, clock)
     }
 }

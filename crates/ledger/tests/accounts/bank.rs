@@ -170,6 +170,12 @@ impl Bank {
         (execution.header(self.history.cursor()), execution)
     }
 
+    /// For transfers that are too many to sign.
+    pub fn execute_trusting(&self, batch: Arc<Batch>) -> (Header, Execution) {
+        let execution = self.state.execute_trusting(Round(0), 0, Hash::default(), &[batch.into()]);
+        (execution.header(self.history.cursor()), execution)
+    }
+
     pub fn look_up(&self, batch: &mut PreVerified) {
         if let Some(query) = batch.query(&self.state) {
             batch.take_answer(self.index.answer(query).unwrap());

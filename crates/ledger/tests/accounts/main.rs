@@ -7,6 +7,7 @@ mod bulks;
 mod conversion;
 mod dated;
 mod genesis;
+mod holds;
 mod joint;
 mod lasting;
 mod long_orders;

@@ -23,10 +23,10 @@ impl BlockShare {
     /// Takes in a block, and says whether it was full. A node may hold half of a block. After a full
     /// one it may hold only a lane's part of that, which then grows by a quarter with each block.
     pub fn adapt(&mut self, block: &Body, Census { capacity, lanes, .. }: Census) -> bool {
-        let openings = block.transfers.iter().filter(|(it, _)| is_opening(it)).count();
-        let lasting = block.transfers.iter().filter(|(it, _)| it.order.details.created.is_none());
+        let openings = block.ordered().iter().filter(|(it, _)| is_opening(it)).count();
+        let lasting = block.ordered().iter().filter(|(it, _)| it.order.details.created.is_none());
         let counts =
-            [(lasting.count(), capacity.lasting), (block.transfers.len(), capacity.outcomes)];
+            [(lasting.count(), capacity.lasting), (block.ordered().len(), capacity.outcomes)];
         let fullness =
             |&(used, limit): &(usize, usize)| ((used as u128) << u64::BITS) / limit as u128;
         let (payments, room) = counts.into_iter().max_by_key(fullness).expect("there are two");

@@ -417,7 +417,7 @@ impl Waiting {
         let Some(attempt) = self.attempts.get(&member.ticket.attempt) else { return false };
         let (own, listed) = (attempt.transfer.order.member(member.place as usize), &listed.order);
         let is_same_attempt = (own.last_valid, &own.life) == (listed.last_valid, &listed.life);
-        own.is_same_payment(listed) && (is_same_attempt || *outcome == Outcome::Settled)
+        own.is_same_payment(listed) && (is_same_attempt || !outcome.is_rejected())
     }
 
     /// Answers from the next committed block. With `new_rules`, any verdict may have changed.

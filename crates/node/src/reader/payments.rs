@@ -104,7 +104,7 @@ impl Seeker {
         };
         match listed.filter(|(_, order, _)| self.order.is_same_payment(order)) {
             Some((position, order, outcome))
-                if outcome == Outcome::Settled || order.details.created.is_some() =>
+                if !Outcome::is_rejected(outcome) || order.details.created.is_some() =>
             {
                 return Ok(Some((height, End::Decided { position })));
             }

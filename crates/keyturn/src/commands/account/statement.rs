@@ -199,6 +199,9 @@ fn write_line(to: &mut dyn Write, entry: &Entry, time: u64) -> io::Result<()> {
         .try_for_each(|(name, value)| write!(to, "  {name} {value}"))?;
     match entry.outcome {
         Outcome::Settled => writeln!(to),
+        Outcome::Held => writeln!(to, "  held"),
+        Outcome::Declined => writeln!(to, "  declined"),
+        Outcome::Expired => writeln!(to, "  expired"),
         Outcome::Rejected(reason) => writeln!(to, "  rejected: {reason}"),
     }
 }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use keyturn_api::{
-    AccountRecord, ApiError, AssetRecord, Encoded, ErrorCode, Holding, Standings, StandingsQuery,
-    StateQuery, Supply, paths,
+    AccountRecord, ApiError, AssetRecord, Encoded, ErrorCode, HoldRecord, Holding, Standings,
+    StandingsQuery, StateQuery, Supply, paths,
 };
 use keyturn_chain::control::ClassicalAccounts;
-use keyturn_chain::{AccountId, AccountProof, Amount, Header};
+use keyturn_chain::{AccountId, AccountProof, Amount, Header, TransferId};
 use keyturn_crypto::Suite;
 
 use crate::http::App;
@@ -120,4 +120,25 @@ pub async fn supply(
     };
     let (total, classical) = (sum(|_| true), sum(|holding| holding.suite.strength() == 0));
     Ok(Json(Supply { height, total, classical, suites, assets, proof, header }))
+}
+
+/// An open hold, with its proof. Its sender's statement shows how any other has ended.
+#[utoipa::path(
+    get, path = paths::HOLD, tag = "accounts",
+    params(("id" = String, Path, description = "The id of the order that made the hold."), StateQuery),
+    responses((status = OK, body = HoldRecord)),
+)]
+pub async fn hold(
+    Path(id): Path<TransferId>,
+    Query(query): Query<StateQuery>,
+    State(app): State<Arc<App>>,
+    blocks: HeldBlocks,
+) -> Answer<Json<HoldRecord>> {
+    let reader = blocks.accepting(query.stale).await?;
+    app.require_current(query.stale).await?;
+    let (height, proved) =
+        reader.ledger(|at| (at.height, at.state.prove_hold(&id).zip(at.header.clone())))?;
+    let absent = || ErrorCode::NotFound.because(format!("no hold {id} is open at {height}"));
+    let (proof, header) = proved.ok_or_else(absent)?;
+    Ok(Json(HoldRecord::new(proof, header)))
 }

@@ -60,6 +60,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::standings))
         .routes(routes!(accounts::supply))
+        .routes(routes!(accounts::hold))
         .routes(routes!(statement::statement))
         .routes(routes!(sent::sent))
         .routes(routes!(blocks::block))

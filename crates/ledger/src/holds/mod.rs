@@ -1,0 +1,112 @@
+//! The open holds (journal/clearing-ledger.md).
+
+mod pending;
+mod slots;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
+use keyturn_chain::{AccountId, Height, Hold, HoldProof, Reference, TransferId};
+pub(crate) use pending::Pending;
+pub(crate) use slots::{Page, SlotChunks, Slots};
+
+use crate::State;
+
+/// The slots, and indexes that follow from them.
+#[derive(Debug, Clone)]
+pub(crate) struct Holds {
+    pub slots: Slots,
+    indexes: Indexes,
+}
+
+#[derive(Debug, Clone, Default)]
+struct Indexes {
+    by_name: HashMap<(AccountId, Reference), u32>,
+    by_id: HashMap<TransferId, u32>,
+    /// How many each sender has, if it has any.
+    counts: HashMap<AccountId, u32>,
+    /// In the order in which they expire.
+    deadlines: BTreeSet<(Height, u32)>,
+    empty: BTreeSet<u32>,
+}
+
+/// What one block does to the holds.
+#[derive(Debug, Clone)]
+pub(crate) struct Change {
+    pub slots: Slots,
+    written: Vec<u32>,
+}
+
+impl Default for Holds {
+    fn default() -> Self {
+        Self::new(Slots::from_iter([]))
+    }
+}
+
+impl Holds {
+    pub fn new(slots: Slots) -> Self {
+        let mut indexes = Indexes::default();
+        (0..slots.count()).for_each(|slot| indexes.add(slot, slots.get(slot)));
+        Self { slots, indexes }
+    }
+
+    pub fn open(&self) -> u32 {
+        self.indexes.deadlines.len() as u32
+    }
+
+    pub fn change(&self, written: BTreeMap<u32, Option<Hold>>) -> Change {
+        Change { slots: self.slots.with(&written), written: written.into_keys().collect() }
+    }
+
+    pub fn apply(&mut self, Change { slots, written }: Change) {
+        self.indexes.empty.extend(self.slots.count()..slots.count());
+        // All go out first, since a name can have moved to another slot.
+        written.iter().for_each(|&slot| self.indexes.remove(slot, self.slots.get(slot)));
+        written.iter().for_each(|&slot| self.indexes.add(slot, slots.get(slot)));
+        self.slots = slots;
+    }
+}
+
+impl Indexes {
+    fn add(&mut self, slot: u32, hold: Option<&Hold>) {
+        let Some(hold) = hold else {
+            self.empty.insert(slot);
+            return;
+        };
+        self.by_name.insert(hold.pledge.name(), slot);
+        self.by_id.insert(hold.id, slot);
+        self.deadlines.insert((hold.until, slot));
+        *self.counts.entry(hold.pledge.sender).or_default() += 1;
+    }
+
+    fn remove(&mut self, slot: u32, hold: Option<&Hold>) {
+        let Some(hold) = hold else {
+            self.empty.remove(&slot);
+            return;
+        };
+        self.by_name.remove(&hold.pledge.name());
+        self.by_id.remove(&hold.id);
+        self.deadlines.remove(&(hold.until, slot));
+        if let Entry::Occupied(count) = self.counts.entry(hold.pledge.sender) {
+            count.replace_entry_with(|_, count| Some(count - 1).filter(|left| *left > 0));
+        }
+    }
+}
+
+impl State {
+    /// The hold that the order `id` has made, while it is open.
+    pub fn prove_hold(&self, id: &TransferId) -> Option<HoldProof> {
+        let (slots, slot) = (&self.holds.slots, *self.holds.indexes.by_id.get(id)?);
+        Some(HoldProof {
+            hold: *slots.get(slot)?,
+            slot,
+            path: slots.path(slot),
+            state: self.summary,
+        })
+    }
+
+    pub fn open_holds(&self) -> u32 {
+        self.holds.open()
+    }
+}
