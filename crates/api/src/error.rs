@@ -82,6 +82,8 @@ pub enum ErrorCode {
     LastingLimit,
     /// The issuer has stopped debits from the sender's account.
     Suspended,
+    /// Another member of the atomic bulk has a used reference or is refused.
+    BrokenBulk,
 }
 
 impl ErrorCode {
@@ -95,6 +97,7 @@ impl ErrorCode {
             | Self::UnknownSender
             | Self::Refused
             | Self::Frozen
+            | Self::BrokenBulk
             | Self::Suspended
             | Self::NotGranted
             | Self::NeedsVersion3

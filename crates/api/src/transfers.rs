@@ -164,6 +164,7 @@ impl TransferSummary {
             }
             Action::Rekey { .. } => (ActionKind::Rekey, None, None),
             Action::Claim { .. } => (ActionKind::Claim, None, None),
+            Action::Atomic { .. } => return Self::new(&Transfer::bare(order.member(0)), outcome),
             Action::Cancel => (ActionKind::Cancel, None, None),
             Action::Issue { amount } => (ActionKind::Issue, None, Some(*amount)),
             Action::Redeem { amount } => (ActionKind::Redeem, None, Some(*amount)),

@@ -1,6 +1,6 @@
 //! Bulks: many payments of one sender under one signature.
 
-use crate::{AccountId, Action, Amount, Details, Height, Order, Pledge, Reference};
+use crate::{AccountId, Action, Amount, Details, Height, Leg, Order, Pledge, Reference};
 
 /// One member of a bulk, less the sender and the last valid height that all share.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -63,25 +63,23 @@ impl Order {
 
     #[inline]
     pub fn member_count(&self) -> usize {
-        1 + self.rest().len()
+        match &self.action {
+            Action::Bulk { rest, .. } => 1 + rest.len(),
+            Action::Atomic { rest, .. } => 1 + rest.len(),
+            _ => 1,
+        }
     }
 
     /// # Panics
     /// Unless `index` is below [`Self::member_count`].
     #[inline]
     pub fn member(&self, index: usize) -> Self {
-        match (index, &self.action) {
-            (0, &Action::Bulk { receiver, amount, .. }) => {
-                self.with_action(Action::Pay { receiver, amount })
-            }
-            (0, _) => self.clone(),
-            _ => {
-                let Payment { reference, receiver, amount, details } =
-                    self.rest()[index - 1].clone();
-                let (action, life) = (Action::Pay { receiver, amount }, self.life.clone());
-                Self { reference, life, details, action, ..*self }
-            }
-        }
+        let action = match self.pays(index) {
+            Some((&receiver, amount)) => Action::Pay { receiver, amount },
+            None => self.leg(index).map_or_else(|| self.action.clone(), |leg| leg.clone().into()),
+        };
+        let (reference, details) = self.label(index);
+        Self { reference, life: self.life.clone(), details: details.clone(), action, ..*self }
     }
 
     #[inline]
@@ -92,46 +90,54 @@ impl Order {
     /// The receiver and the amount of the member at `index`, if that is a payment. This copies no order.
     #[inline]
     pub fn pays(&self, index: usize) -> Option<(&AccountId, Amount)> {
-        match (index, &self.action) {
-            (0, Action::Pay { receiver, amount } | Action::Bulk { receiver, amount, .. }) => {
+        match (index.checked_sub(1), &self.action) {
+            (None, Action::Pay { receiver, amount } | Action::Bulk { receiver, amount, .. }) => {
                 Some((receiver, *amount))
             }
-            (0, _) => None,
-            _ => self.rest().get(index - 1).map(|payment| (&payment.receiver, payment.amount)),
+            (Some(at), Action::Bulk { rest, .. }) => Some((&rest[at].receiver, rest[at].amount)),
+            _ => match self.leg(index)? {
+                Leg::Pay { receiver, amount } => Some((receiver, *amount)),
+                Leg::Accept(_) => None,
+            },
         }
     }
 
     /// The hold that the member at `index` ends, if it ends one.
     #[inline]
-    pub fn pledge(&self, _index: usize) -> Option<&Pledge> {
+    pub fn pledge(&self, index: usize) -> Option<&Pledge> {
         match &self.action {
             Action::Accept(pledge) | Action::Decline(pledge) | Action::Expire(pledge) => {
                 Some(pledge)
             }
-            _ => None,
+            _ => match self.leg(index)? {
+                Leg::Accept(pledge) => Some(pledge),
+                Leg::Pay { .. } => None,
+            },
         }
     }
 
     /// The reference and the details of the member at `index`.
     #[inline]
     pub fn label(&self, index: usize) -> (Reference, &Details) {
-        match index.checked_sub(1).map(|at| &self.rest()[at]) {
-            None => (self.reference, &self.details),
-            Some(payment) => (payment.reference, &payment.details),
+        match (index.checked_sub(1), &self.action) {
+            (None, _) => (self.reference, &self.details),
+            (Some(at), Action::Bulk { rest, .. }) => (rest[at].reference, &rest[at].details),
+            (Some(at), Action::Atomic { rest, .. }) => (rest[at].reference, &rest[at].details),
+            _ => panic!("only a bulk has a second member"),
         }
     }
 
     /// The reference of each member.
     #[inline]
     pub fn references(&self) -> impl Iterator<Item = Reference> + Clone {
-        std::iter::once(self.reference).chain(self.rest().iter().map(|payment| payment.reference))
+        (0..self.member_count()).map(|index| self.label(index).0)
     }
 
     /// The reference and the `created` of each member, which with the sender name its payment.
     #[inline]
     pub fn names(&self) -> impl Iterator<Item = (Reference, Option<u64>)> + Clone {
-        let rest = self.rest().iter().map(|payment| (payment.reference, payment.details.created));
-        std::iter::once((self.reference, self.details.created)).chain(rest)
+        let labels = (0..self.member_count()).map(|index| self.label(index));
+        labels.map(|(reference, details)| (reference, details.created))
     }
 
     /// `None` unless its action is `Pay`.
@@ -139,13 +145,5 @@ impl Order {
     pub fn payment(&self) -> Option<Payment> {
         let Action::Pay { receiver, amount } = self.action else { return None };
         Some(Payment { reference: self.reference, receiver, amount, details: self.details.clone() })
-    }
-
-    #[inline]
-    fn rest(&self) -> &[Payment] {
-        match &self.action {
-            Action::Bulk { rest, .. } => rest,
-            _ => &[],
-        }
     }
 }

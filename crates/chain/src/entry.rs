@@ -211,9 +211,10 @@ impl Order {
 
     /// The sender's role in the member at `index`.
     #[inline]
-    pub fn role(&self, _index: usize) -> Role {
+    pub fn role(&self, index: usize) -> Role {
         match &self.action {
-            Action::Pay { .. } | Action::Bulk { .. } => Role::Payer,
+            Action::Atomic { .. } if self.pledge(index).is_some() => Role::Ender,
+            Action::Pay { .. } | Action::Bulk { .. } | Action::Atomic { .. } => Role::Payer,
             Action::Open { .. } => Role::Opener,
             Action::Rekey { .. } | Action::Claim { .. } => Role::Rekeyer,
             Action::Cancel => Role::Canceller,

@@ -95,6 +95,7 @@ impl Form {
             Action::Accept(pledge) => (11_u8, pledge).serialize(writer),
             Action::Decline(pledge) => (12_u8, pledge).serialize(writer),
             Action::Expire(pledge) => (13_u8, pledge).serialize(writer),
+            Action::Atomic { leg, rest } => (14_u8, leg, rest).serialize(writer),
         }
     }
 
@@ -129,6 +130,7 @@ impl Form {
             11 => Action::Accept(read(reader)?),
             12 => Action::Decline(read(reader)?),
             13 => Action::Expire(read(reader)?),
+            14 => Action::Atomic { leg: read(reader)?, rest: read_list(reader, read)?.into() },
             _ => return Err(invalid("the order's action is unknown")),
         })
     }
@@ -187,6 +189,7 @@ impl BorshSerialize for Witness {
         match self {
             Self::Single(signatures) => (0_u8, signatures).serialize(writer),
             Self::Rekey { signatures, proof } => (1_u8, signatures, proof).serialize(writer),
+            Self::Atomic { signatures, members } => (4_u8, signatures, members).serialize(writer),
             Self::Bulk { signatures, members, dropped } => {
                 let form = Form::of(dropped.iter().map(|(_, payment)| payment));
                 let tag: u8 = if form == Form::Early { 2 } else { 3 };
@@ -207,6 +210,7 @@ impl BorshDeserialize for Witness {
             1 => return Ok(Self::Rekey { signatures: read(reader)?, proof: read(reader)? }),
             2 => Form::Early,
             3 => Form::V5,
+            4 => return Ok(Self::Atomic { signatures: read(reader)?, members: read(reader)? }),
             _ => return Err(invalid("the kind of witness is unknown")),
         };
         let (signatures, members) = read(reader)?;

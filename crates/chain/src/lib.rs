@@ -4,6 +4,7 @@
 //! [`Verified`] vote, certificate or header.
 
 mod asset;
+mod atomic;
 mod body;
 mod bulk;
 mod certificate;
@@ -47,6 +48,7 @@ mod witness;
 pub use asset::{
     Asset, AssetCode, AssetId, AssetTerms, AssetsProof, BadAssetCode, NewAsset, Suspension,
 };
+pub use atomic::{Leg, Step, Terms};
 pub use body::{Body, Contents, Place, Posting, Tree};
 pub use bulk::Payment;
 pub use certificate::Certificate;

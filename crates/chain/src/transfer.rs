@@ -14,7 +14,9 @@ use utoipa::ToSchema;
 use crate::control::GrantPath;
 use crate::forms::Form;
 use crate::long::life_blocks;
-use crate::{AccountKind, Amount, AssetCode, Details, Height, Life, Payment, Pledge, Suspension};
+use crate::{
+    AccountKind, Amount, AssetCode, Details, Height, Leg, Life, Payment, Pledge, Step, Suspension,
+};
 
 hex_bytes!(
     /// Names an account. It comes from the account's first keys, and outlives them.
@@ -146,12 +148,23 @@ pub enum Action {
     Decline(Arc<Pledge>),
     /// The chain does so. It is rejected from any account.
     Expire(Arc<Pledge>),
+    /// A bulk whose members all settle, or else move nothing.
+    Atomic {
+        leg: Leg,
+        rest: Arc<[Step]>,
+    },
 }
 
 impl Action {
     /// Opens a lasting account.
     pub fn open(keys: impl Into<Owner>, amount: Amount) -> Self {
         Self::Open { keys: keys.into(), amount, kind: AccountKind::Lasting, asset: None }
+    }
+
+    /// Whether it stands for members, and so has no id or outcome of its own.
+    #[inline]
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Bulk { .. } | Self::Atomic { .. })
     }
 
     /// The keys that it gives to an account.
@@ -440,4 +453,8 @@ pub enum Reason {
     PayerSuspended,
     #[error("the hold is bound to terms, and only an atomic bulk that has them can accept it")]
     WrongTerms,
+    #[error("another member of its atomic bulk was rejected")]
+    BulkFailed,
+    #[error("the sender's balance is too low for the whole of its atomic bulk")]
+    BulkUnfunded,
 }

@@ -30,6 +30,11 @@ pub enum Witness {
         members: u32,
         dropped: Vec<(u32, Payment)>,
     },
+    /// None of its members is ever dropped alone.
+    Atomic {
+        signatures: Signatures,
+        members: u32,
+    },
 }
 
 impl Witnesses {
@@ -52,6 +57,9 @@ impl Witness {
                 Self::Bulk { signatures, members: order.member_count() as u32, dropped }
             }
             Action::Rekey { proof, .. } => Self::Rekey { signatures, proof: proof.clone() },
+            Action::Atomic { .. } => {
+                Self::Atomic { signatures, members: order.member_count() as u32 }
+            }
             _ => Self::Single(signatures),
         }
     }
@@ -59,7 +67,8 @@ impl Witness {
     pub fn signatures(&self) -> &Signatures {
         let (Self::Single(signatures)
         | Self::Rekey { signatures, .. }
-        | Self::Bulk { signatures, .. }) = self;
+        | Self::Bulk { signatures, .. }
+        | Self::Atomic { signatures, .. }) = self;
         signatures
     }
 
@@ -72,6 +81,13 @@ impl Witness {
                 first.with_action(Action::Rekey { keys: keys.clone(), proof: proof.clone() })
             }
             (Self::Rekey { .. }, _) => return None,
+            (Self::Atomic { members, .. }, _) => {
+                let mut listed = std::iter::once(first).chain(listed);
+                let steps: Vec<_> =
+                    (0..*members).map(|_| listed.next()?.step()).collect::<Option<_>>()?;
+                let bulk = Order::atomic(first.sender, first.last_valid, &steps)?;
+                Order { life: first.life.clone(), ..bulk }
+            }
             (Self::Bulk { members, dropped, .. }, _) => {
                 let mut listed = std::iter::once(first).chain(listed);
                 let mut dropped = dropped.iter().peekable();

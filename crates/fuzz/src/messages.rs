@@ -4,8 +4,9 @@ use std::sync::{Arc, LazyLock};
 
 use keyturn_chain::control::{Author, Change, Parameter, Proposal, Request};
 use keyturn_chain::{
-    AccountId, AccountKind, Action, Amount, Ballot, Details, Founder, Genesis, Height, Life, Memo,
-    Order, Payment, Reference, Round, Statement, ValidatorId, Vote, Weight, decode, encode,
+    AccountId, AccountKind, Action, Amount, Ballot, Details, Founder, Genesis, Height, Leg, Life,
+    Memo, Order, Payment, Pledge, Reference, Round, Statement, Step, ValidatorId, Vote, Weight,
+    decode, encode,
 };
 use keyturn_crypto::{Hash, ProtocolVersion, Scheme, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, State};
@@ -62,7 +63,18 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let [open, cancel] = [(4, open), (5, Action::Cancel)]
         .map(|(byte, action)| Order::new(sender, Reference([byte; 16]), Height(9), action));
-    let orders = [order, Order { life: Life::Long, ..bulk }, open, cancel];
+    let pledge =
+        Pledge { sender, reference: Reference([6; 16]), receiver: sender, amount: Amount(2) };
+    let step = |byte, leg| Step { reference: Reference([byte; 16]), details: Details::NONE, leg };
+    let steps = [
+        step(7, Leg::Accept(pledge.into())),
+        step(8, Leg::Pay { receiver: sender, amount: Amount(1) }),
+    ];
+    let atomic = Order::atomic(sender, Height(9), &steps).unwrap();
+    let terms = atomic.terms().map(|terms| terms.digest().into());
+    let hold = Action::Hold { receiver: sender, amount: pledge.amount, blocks: 1, terms };
+    let hold = Order::new(sender, pledge.reference, Height(9), hold);
+    let orders = [order, Order { life: Life::Long, ..bulk }, open, cancel, hold, atomic];
     let change = Change::Parameters(vec![Parameter::BlockMs(250)]);
     let proposal = Proposal::new(change, genesis.epochs().start(1), genesis.epochs());
     let author = Author { network, validator, sequence: 0, suite: genesis.suite, signer: keys() };

@@ -54,12 +54,14 @@ impl Gated {
     }
 
     /// Sets which members of `order` are dropped. If all are, so is the whole: as a repeat only if each
-    /// of them is one.
+    /// of them is one. An atomic bulk is dropped with any member.
     #[inline]
     pub fn drop_members(&mut self, members: Vec<(u32, Admissibility)>, order: &Order) {
         if members.len() == order.member_count() {
             let refused = members.iter().find(|(_, why)| matches!(why, Admissibility::Refused(_)));
             self.sender = Err(refused.unwrap_or(&members[0]).1);
+        } else if !members.is_empty() && order.is_atomic() && self.sender.is_ok() {
+            self.sender = Err(Admissibility::Refused(Refusal::BrokenBulk));
         }
         self.members = members;
     }
@@ -133,6 +135,8 @@ impl State {
             Err(Refusal::TooManyPayments(order.member_count()))
         } else if is_longer_than(transfer, max_bytes) {
             Err(Refusal::TooLarge(max_bytes))
+        } else if order.is_atomic() && order.repeats_itself() {
+            Err(Refusal::RepeatsItself)
         } else if order.after().is_some_and(|after| *after != account.sent().hash) {
             Err(Refusal::OutOfTurn)
         } else if let Action::Claim { keys, grant } = &order.action {
@@ -170,8 +174,8 @@ impl State {
 
 #[inline]
 fn is_longer_than(transfer: &Transfer, max_bytes: usize) -> bool {
-    /// More than a payment takes with the longest details, even with all that its order adds.
-    const PAYMENT_BYTES: usize = 256;
+    /// More than a member without keys takes with the longest details, even with all that its order adds.
+    const PAYMENT_BYTES: usize = 320;
     let most = transfer.order.member_count() * PAYMENT_BYTES + transfer.signatures.0.len() + 8;
     let is_surely_small = transfer.order.action.keys().is_none() && most <= max_bytes;
     !is_surely_small && !borsh::object_length(transfer).is_ok_and(|len| len <= max_bytes)

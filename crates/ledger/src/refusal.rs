@@ -54,6 +54,13 @@ pub enum Refusal {
     /// The same bytes can take effect once the account is reinstated.
     #[error("the issuer has stopped debits from the sender's account")]
     Suspended,
+    /// The same bytes can take effect if that member's trouble passes.
+    #[error(
+        "another member of the atomic bulk has a used reference or is refused, so none is taken"
+    )]
+    BrokenBulk,
+    #[error("two members of the atomic bulk have the same reference, or accept the same hold")]
+    RepeatsItself,
     #[error("the account is not frozen, or no proposal in force grants it these keys")]
     NotGranted,
     /// Only admission refuses this. A block would drop that member and publish it, still signed.

@@ -176,7 +176,7 @@ impl State {
         let is_apart = self.governance.has(Rule::WitnessesApart);
         let is_listed_rightly =
             |Transfer { order: Order { action, .. }, signatures }: &Transfer| match action {
-                Action::Bulk { .. } => false,
+                _ if action.is_bulk() => false,
                 Action::Rekey { proof, .. } if is_apart && !proof.0.is_empty() => false,
                 _ => !is_apart || signatures.0.is_empty(),
             };

@@ -42,7 +42,7 @@ pub(super) fn require_fit(kind: Option<AccountKind>, payments: &[Payment]) -> Re
         let is_new = !details.is_none()
             || matches!(action, Action::Cancel | Action::Open { kind: AccountKind::Dated, .. });
         match (details.created, kind == Some(AccountKind::Dated) && !action.is_always_lasting()) {
-            _ if matches!(action, Action::Bulk { .. }) => Some("a payment cannot be a bulk"),
+            _ if action.is_bulk() => Some("a payment cannot be a bulk"),
             _ if is_new && kind.is_none() => Some(
                 "a memo, a creation time, a cancellation or a dated account needs protocol \
                      version 5, which is not in force",

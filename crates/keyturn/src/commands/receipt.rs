@@ -385,7 +385,7 @@ pub fn describe_details(details: &Details) -> impl Iterator<Item = (&'static str
 fn describe_order(order: Order, record @ &Record { id, .. }: &Record) -> (Value, String) {
     let (_, other, amount) = order.effect();
     let action = match &order.action {
-        Action::Pay { .. } | Action::Bulk { .. } => {
+        Action::Pay { .. } | Action::Bulk { .. } | Action::Atomic { .. } => {
             format!("to         {other}\namount     {amount}")
         }
         Action::Cancel => "cancels    its reference".to_owned(),

@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use hashbrown::DefaultHashBuilder;
 use hashbrown::hash_table::{self, HashTable};
-use keyturn_chain::{AccountId, Amount, Order};
+use keyturn_chain::{AccountId, Amount, Order, Pledge};
 
 use super::touched::Touched;
 use crate::accounts::Accounts;
@@ -32,6 +32,10 @@ impl<'a> Member<'a> {
     #[inline]
     pub fn pays(&self) -> Option<(&'a AccountId, Amount)> {
         self.whole.pays(self.index as usize)
+    }
+
+    pub fn pledge(&self) -> Option<&'a Pledge> {
+        self.whole.pledge(self.index as usize)
     }
 }
 

@@ -3,6 +3,7 @@
 //! An outcome depends on those before it, so one thread decides them all, and does nothing else.
 //! Fetching the accounts comes before that, and hashing their entries after, on every core.
 
+mod atomic;
 mod early;
 mod entries;
 mod holding;
@@ -44,8 +45,10 @@ impl Form<'_> {
     #[inline]
     fn witnessed(self, place: u32) -> Result<(), Reason> {
         let Self::Listed(body, _) = self else { return Ok(()) };
-        match body.transfers[place as usize].1 {
-            Outcome::Rejected(reason @ Reason::WrongTerms) => Err(reason),
+        match body.transfers.get(place as usize).map(|(_, outcome)| *outcome) {
+            Some(Outcome::Rejected(
+                reason @ (Reason::WrongTerms | Reason::BulkFailed | Reason::BulkUnfunded),
+            )) => Err(reason),
             _ => Ok(()),
         }
     }

@@ -70,11 +70,15 @@ impl<'a> Settlement<'a> {
         }
     }
 
-    pub fn take(&mut self, members: &'a [Member<'a>]) {
-        for member in members {
-            if self.is_in_turn(member) && self.has_room_for(member) && self.is_new(member) {
-                let decision = self.decide(member);
-                self.record(member, decision);
+    pub fn take(&mut self, mut members: &'a [Member<'a>]) {
+        while let Some(first) = members.first() {
+            let count = if first.whole.is_atomic() { first.whole.member_count() } else { 1 };
+            let taken = members.split_off(..count).expect("an atomic bulk is cleared whole");
+            if first.whole.is_atomic() {
+                self.take_atomic(taken);
+            } else if self.is_in_turn(first) && self.has_room_for(taken) && self.is_new(first) {
+                let decision = self.decide(first);
+                self.record(first, decision);
             }
         }
     }
@@ -84,17 +88,22 @@ impl<'a> Settlement<'a> {
         !self.is_used[member.first_claimant as usize]
     }
 
+    /// Whether the block can take all of `members`, which are of one order.
     #[inline]
-    fn has_room_for(&self, member: &Member<'_>) -> bool {
-        let is_within_its_kind = match member.whole.action {
+    pub fn has_room_for(&self, members: &[Member<'_>]) -> bool {
+        let Member { whole, sender, cleared, .. } = members[0];
+        let is_within_its_kind = match whole.action {
             Action::Open { .. } => self.opened.len() < self.rules.max_openings,
-            Action::Claim { .. } => !self.claimed.contains(&member.sender),
+            Action::Claim { .. } => !self.claimed.contains(&sender),
             _ => true,
         };
-        let fits_the_log = member.cleared.log_room.is_none_or(|room| {
-            self.undated < self.rules.max_logged && self.touched.tally(member.sender).undated < room
+        let fits_the_log = cleared.log_room.is_none_or(|room| {
+            self.undated + members.len() <= self.rules.max_logged
+                && self.touched.tally(sender).undated + members.len() as u32 <= room
         });
-        is_within_its_kind && fits_the_log && self.decided.len() < self.rules.max_outcomes
+        is_within_its_kind
+            && fits_the_log
+            && self.decided.len() + members.len() <= self.rules.max_outcomes
     }
 
     #[inline]
@@ -129,6 +138,7 @@ impl<'a> Settlement<'a> {
             Action::Accept(pledge) => self.accept(member, pledge, None),
             Action::Decline(pledge) => self.decline(member, pledge),
             Action::Expire(_) => Err(Reason::NotTheReceiver),
+            Action::Atomic { .. } => unreachable!("it is taken whole"),
         }
     }
 

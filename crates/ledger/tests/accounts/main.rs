@@ -2,6 +2,7 @@
 
 mod account_rules;
 mod assets;
+mod atomic;
 mod bank;
 mod bulks;
 mod conversion;

@@ -294,6 +294,8 @@ fn explain(refusal: &Refusal) -> ApiError {
         Refusal::LastingLimit => ErrorCode::LastingLimit,
         Refusal::OutOfTurn => ErrorCode::OutOfTurn,
         Refusal::Suspended => ErrorCode::Suspended,
+        Refusal::BrokenBulk => ErrorCode::BrokenBulk,
+        Refusal::RepeatsItself => ErrorCode::Malformed,
         Refusal::Frozen => ErrorCode::Frozen,
         Refusal::NotGranted => ErrorCode::NotGranted,
         Refusal::OutlivesHold { .. } => ErrorCode::Stale,

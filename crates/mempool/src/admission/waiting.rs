@@ -457,6 +457,7 @@ impl Waiting {
                 || has_expired
                 || displaced.contains(&id)
                 || may_be_void
+                || (order.is_atomic() && attempt.open_count < attempt.open.len())
                 || changed.contains(&order.sender)
         });
         front

@@ -242,6 +242,7 @@ impl Spent {
                     | Refusal::LastingLimit
                     | Refusal::OutOfTurn
                     | Refusal::Frozen
+                    | Refusal::BrokenBulk
                     | Refusal::Suspended
                     | Refusal::NotGranted,
                 ) => early.push(transfer),

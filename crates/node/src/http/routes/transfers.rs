@@ -15,7 +15,7 @@ use keyturn_api::{
     ApiError, BINARY, ErrorCode, LogProofs, LogRecord, Progress, Proved, Receipts, ReferenceQuery,
     Submission, SubmissionAnswer, SubmissionQuery, TransferRecord, TransferResult, paths,
 };
-use keyturn_chain::{AccountId, Action, Height, Order, Reference, Transfer, TransferId, decode};
+use keyturn_chain::{AccountId, Height, Reference, Transfer, TransferId, decode};
 use keyturn_storage::receipt_at;
 use tokio::sync::mpsc::unbounded_channel;
 
@@ -100,7 +100,7 @@ async fn submit_json(app: &App, payload: Payload) -> Answer {
         Submission { transfer: None, transfers: Some(many) } => (many, false),
         _ => return Err(malformed("the body needs exactly one of `transfer` and `transfers`")),
     };
-    let is_bulk = |it: Transfer| matches!(it.order.action, Action::Bulk { .. });
+    let is_bulk = |it: Transfer| it.order.action.is_bulk();
     let gets_no_list = is_alone && !parse(&texts[0]).is_ok_and(is_bulk);
     let mut results = settle(app, &payload, &texts).await?;
     Ok(match results.pop_if(|_| gets_no_list) {
@@ -119,7 +119,7 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
     for transfer in texts.iter().map(|text| parse(text)) {
         transfers.extend(transfer.iter().map(|transfer| (parsed.len() as u32, transfer.clone())));
         match transfer {
-            Ok(Transfer { order: order @ Order { action: Action::Bulk { .. }, .. }, .. }) => {
+            Ok(Transfer { order, .. }) if order.action.is_bulk() => {
                 parsed.extend(order.members().map(|member| Ok(Transfer::bare(member))));
             }
             other => parsed.push(other),
