@@ -56,8 +56,8 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [paying-once](paying-once.md) | The chain proves what a wallet has paid. Under protocol version 4, the [sent record](version-4.md) replaces reading the whole statement |
 | [paying-without-state](paying-without-state.md) | From protocol version 5 a client signs at once, and keeps only a list of the references from before that version |
 | [one-search-before-signing](one-search-before-signing.md) | A reference is signed only after a search of all the account's orders |
-| [payment-files](payment-files.md) | `pay` accepts only what it understands, and compares each file with the earlier ones |
-- [ISO 20022: a rejection that stays true](iso-20022.md)
+| [payment-files](payment-files.md) | `pay` accepts only what it understands, and no reference that reads as a value |
+| [iso-20022](iso-20022.md) | A transaction that cannot be paid is cancelled, so that its rejection stays true |
 | [reporting-payments](reporting-payments.md) | A report says only what is proved |
 | [read-barrier](read-barrier.md) | A quorum confirms each read of the present |
 | [current-state](current-state.md), [known-height](known-height.md) | Neither a client nor a node passes an old state off as the present one |
