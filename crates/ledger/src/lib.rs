@@ -1,5 +1,5 @@
 //! Executes Keyturn's transfers and control messages. It reads no clock, and does no I/O but through
-//! the [`Scratch`] that a node gives it for accounts' keys.
+//! the [`KeyDisk`] that a node gives it for accounts' keys.
 //!
 //! Execution is speculative: [`State::execute`] and [`State::replay`] change nothing, and give an
 //! [`Execution`] that [`State::apply`] takes once the block has committed.
@@ -36,7 +36,9 @@ mod table;
 mod trees;
 mod verify;
 
-pub use accounts::{AllocationError, Holding, Scratch, allocation, spill_keys_to};
+pub use accounts::{
+    AllocationError, Holding, KeyDisk, KeySizes, KeyStore, NamedFiles, allocation, is_disk_fault,
+};
 pub use admit::{Admissibility, Admitting};
 pub use batch::{Batch, Bundle};
 pub use block::{BatchRef, Block};
@@ -50,7 +52,5 @@ pub use pre_verify::{PreVerified, Verdicts, Verifying};
 pub use refusal::Refusal;
 pub use replay::{Audited, Mismatch, Unaudited};
 pub use rules::Capacity;
-pub use snapshot::{
-    Frozen, Manifest, Outliner, Part, PartFile, Rebuild, Restore, SnapshotError, StateSize,
-};
+pub use snapshot::{Frozen, Manifest, Rebuild, Restore, SnapshotError, StateSize, named_files};
 pub use state::State;

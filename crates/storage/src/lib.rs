@@ -27,8 +27,8 @@ use keyturn_chain::{
     TransferId, TrustAnchor,
 };
 use keyturn_crypto::Hash;
-pub use keyturn_ledger::{Outliner, Part, PartFile};
-pub use memory::{MemoryChain, MemoryLog, Pool, Traffic};
+pub use keyturn_ledger::{KeyDisk, KeySizes, KeyStore, NamedFiles, named_files};
+pub use memory::{MemoryChain, MemoryKeys, MemoryLog, Pool, Traffic};
 pub use mend::{Mended, Mending};
 pub use proofs::{KeptBlocks, Missing, Proofs, receipt_at};
 use rangemap::RangeSet;
@@ -169,6 +169,7 @@ pub trait ChainReader {
     /// The heights of the finished snapshots, rising. Genesis accounts are the one at height 0.
     fn snapshots(&self) -> Vec<Height>;
 
+    /// A part as peers and archives get it, with all of its keys.
     fn snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>>;
 
     /// The log of lasting references, which snapshots name and do not hold.
@@ -238,18 +239,27 @@ pub trait ChainWriter: ChainReader {
     fn sync(&mut self) -> io::Result<()>;
 
     /// Starts a snapshot, which replaces any other of its height once it is finished. Its header
-    /// is durable by now.
+    /// is durable by now. A download that it has overtaken is dropped.
     fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>>;
 
-    /// [`ChainReader::snapshot_part`], for a load that reads each part once and in order.
-    fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
-        Ok(self.snapshot_part(height, index)?.map(Part::from))
-    }
+    /// The files of accounts' long keys, which the parts of its snapshots and increments may name.
+    fn key_store(&self) -> Arc<KeyStore>;
 
-    /// In place of that part, its [outline](Outliner), if the store has made one.
-    fn load_snapshot_outline(&self, _height: Height, _index: u32) -> io::Result<Option<Part>> {
-        Ok(None)
-    }
+    /// A part as it was stored, for a load that reads each part once and in order.
+    fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>>;
+
+    /// The height of the download: a snapshot of which it has some parts from peers.
+    fn download(&self) -> Option<Height>;
+
+    /// A crash may have taken any part, or the keys that it names.
+    fn downloaded_part(&self, index: u32) -> io::Result<Option<Vec<u8>>>;
+
+    /// Adds a verified part, in any order. It drops the download of any other height.
+    fn put_downloaded_part(&mut self, height: Height, index: u32, part: &[u8]) -> io::Result<()>;
+
+    /// Ends the download. If it is of `height` and has so many `parts`, it becomes a snapshot as a
+    /// [draft](SnapshotDraft::finish) does. Each part was put or read since the start.
+    fn finish_download(&mut self, height: Height, parts: u32) -> io::Result<()>;
 
     /// A hint that a load has no more use for the bodies up to `height`, so that their copies in
     /// memory can make room for the state.
@@ -266,12 +276,7 @@ pub trait ChainWriter: ChainReader {
     fn draft_increment(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>>;
 
     /// As [`Self::load_snapshot_part`].
-    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Part>>;
-
-    /// As [`Self::load_snapshot_outline`].
-    fn load_increment_outline(&self, _height: Height, _index: u32) -> io::Result<Option<Part>> {
-        Ok(None)
-    }
+    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>>;
 
     fn remove_increment(&mut self, height: Height) -> io::Result<()>;
 
@@ -291,7 +296,7 @@ pub trait SnapshotDraft: Send {
     /// Adds the next part, from index 0.
     fn append(&mut self, part: &[u8]) -> io::Result<()>;
 
-    /// Makes the log of references and then the snapshot durable, and then makes that visible.
+    /// Makes the log of references, the keys that it names, and then the snapshot durable, and then makes that visible.
     fn finish(self: Box<Self>) -> io::Result<()>;
 }
 

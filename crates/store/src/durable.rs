@@ -23,6 +23,11 @@ pub(crate) fn damaged_name(path: &Path) -> PathBuf {
     names.find(|name| !name.exists()).expect("there is no end of names")
 }
 
+/// The name of a file that was set aside for a failed read, which may have been a passing fault.
+pub(crate) fn unread_name(path: &Path) -> PathBuf {
+    path.with_added_extension("unread").with_added_extension(DAMAGED)
+}
+
 /// Turns "no such file" into `None`.
 pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {

@@ -61,22 +61,12 @@ impl Place {
         cache::evict(&self.file, 0..self.end());
     }
 
-    pub fn path(&self) -> &Path {
-        self.file.path()
-    }
-
     pub fn stamp(&self) -> (u32, u32) {
         self.head.stamp()
     }
 
     pub fn payload_bytes(&self) -> u64 {
         self.head.len.into()
-    }
-
-    /// The same place on a disk that fails every read.
-    #[cfg(test)]
-    pub fn unreadable(self) -> Self {
-        Self { file: Arc::new(OpenOptions::new().write(true).open(self.path()).unwrap()), ..self }
     }
 
     fn end(&self) -> u64 {

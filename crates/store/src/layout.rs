@@ -63,6 +63,20 @@ impl Folder {
         Ok(files)
     }
 
+    /// Gives the files their names back that were set aside for a failed read, and that the disk now
+    /// reads to the end. A load checks them like any other.
+    pub fn take_back_readable(&self) -> io::Result<()> {
+        for path in self.damaged_numbers()?.into_iter().map(|number| self.path(number)) {
+            let aside = durable::unread_name(&path);
+            let read = || io::copy(&mut fs_err::File::open(&aside)?, &mut io::sink());
+            if !path.exists() && read().is_ok() {
+                tracing::info!(path = %path.display(), "a file that was set aside can be read again");
+                durable::publish(&aside, &path)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Makes the folder, and clears it of files that a crash left unfinished.
     pub fn prepare(&self) -> io::Result<()> {
         durable::create_dir(&self.dir)?;
@@ -87,6 +101,10 @@ pub(crate) const CERTIFICATES: (&str, Kind) = ("certificates", *b"cert");
 pub(crate) const SNAPSHOTS: (&str, Kind) = ("snapshots", *b"snap");
 /// The same for what changed since a snapshot.
 pub(crate) const INCREMENTS: (&str, Kind) = ("increments", *b"incr");
+/// The same for the snapshot that peers are giving. It becomes a snapshot by a new name.
+pub(crate) const DOWNLOAD: (&str, Kind) = ("download", SNAPSHOTS.1);
+/// Files with random numbers.
+pub(crate) const ACCOUNT_KEYS: (&str, Kind) = ("account-keys", *b"akey");
 /// One file.
 pub(crate) const HANDOVERS: (&str, Kind) = ("handovers", *b"hand");
 pub(crate) const SEALED: (&str, Kind) = ("sealed", *b"seal");

@@ -10,6 +10,7 @@ mod file_set;
 mod frame;
 mod frame_file;
 mod index;
+mod key_files;
 mod known_keys;
 mod label;
 mod layout;

@@ -93,7 +93,6 @@ impl Args {
     pub fn run(self) -> Result<Report> {
         progress(format_args!("making {} accounts", self.accounts));
         keyturn_accelerator::install();
-        keyturn_node::spill_keys_into(&std::env::temp_dir())?;
         let accounts = TestAccounts::new([0; 32], self.accounts.into());
         let (genesis, state, ids) =
             first_state(&accounts, self.suite, ProtocolVersion(self.protocol_version))?;

@@ -4,6 +4,7 @@
 mod catch_up;
 mod guarantees;
 mod history;
+mod key_files;
 mod largest;
 mod migration;
 

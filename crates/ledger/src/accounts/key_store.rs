@@ -1,266 +1,256 @@
-//! Where the long keys of accounts are kept: in memory up to an allowance, and the rest on disk.
+//! The files that hold accounts' long keys, which a node's snapshots name and do not repeat.
 //!
-//! Snapshots hold every key, so those that a start has no room for stay in the file that it loaded.
-//! Later ones go to a [`Scratch`], which is used as swap space is and survives no crash. Like the allocator, the store belongs to
-//! the process: states, executions and snapshots share keys, and the last owner frees their place.
+//! Keys are appended as they enter the table of accounts. No place is ever used again, and each
+//! process starts a new file, so no start has to find a torn end: a snapshot syncs the files that
+//! it names, and a start makes later keys again from the bodies. The state root proves a key's
+//! fingerprint, and that proves the key, so the files have no checksums.
+//!
+//! Changes of keys leave dead ones behind. A snapshot moves the live keys out of a file that is mostly
+//! dead, and a file goes once no state and no snapshot has a key in it (journal/key-files.md).
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use std::{fmt, io};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use keyturn_chain::{decode, encode};
-use keyturn_crypto::{Hash, Owner};
+/// Numbered files.
+pub trait KeyDisk: Debug + Send + Sync {
+    /// Those that are not set aside.
+    fn files(&self) -> io::Result<BTreeSet<u32>>;
 
-use crate::snapshot::PartFile;
+    /// Makes an empty file, under a number that no snapshot names.
+    fn create(&self) -> io::Result<u32>;
 
-/// Room on disk that only this process uses.
-pub trait Scratch: Send + Sync {
-    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    fn length(&self, file: u32) -> io::Result<u64>;
 
-    fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()>;
+    fn write_at(&self, file: u32, bytes: &[u8], offset: u32) -> io::Result<()>;
+
+    fn read_at(&self, file: u32, bytes: &mut [u8], offset: u32) -> io::Result<()>;
+
+    fn sync(&self, file: u32) -> io::Result<()>;
+
+    /// Keeps later starts from a file in which a read has failed. This process can still read it.
+    fn set_aside(&self, file: u32, cause: &io::Error);
+
+    fn remove(&self, file: u32) -> io::Result<()>;
+
+    /// For messages to the operator.
+    fn name(&self, file: u32) -> String;
 }
 
-/// How the message of a panic begins whose cause is the disk, and no bug.
-const DISK_FAULT: &str = "the disk has ";
+#[derive(Debug, Clone, Copy)]
+pub struct KeySizes {
+    /// So many bytes of keys are in memory too.
+    pub memory_bytes: u64,
+    /// A file of this length takes no more.
+    pub file_bytes: u32,
+}
 
-impl dyn Scratch {
-    /// Whether a panic with this message says that the disk has failed accounts' keys.
-    pub fn is_disk_fault(message: &str) -> bool {
-        message.starts_with(DISK_FAULT)
+impl Default for KeySizes {
+    /// Each is the keys of about 130,000 lattice accounts.
+    fn default() -> Self {
+        Self { memory_bytes: 256_000_000, file_bytes: 256 << 20 }
     }
 }
 
-const SCRATCH_NAME: &str = "a file with no name in data/";
-const REMEDY: &str = "Check the disk, and start the node again: it then loads the keys anew";
+/// The keys of a file that is this many times shorter than a full one are moved too, or each restart
+/// would leave one more file.
+const SHORT_FILE_SHARE: u32 = 64;
 
-static STORE: OnceLock<KeyStore> = OnceLock::new();
-
-/// From now on, accounts' long keys take at most `memory_bytes` of this process's memory, and the
-/// rest go to `scratch`. Without this call all stay in memory. Only the first call counts.
-pub fn spill_keys_to(scratch: impl Scratch + 'static, memory_bytes: u64) {
-    STORE.get_or_init(|| KeyStore::new(scratch, memory_bytes));
-}
-
-/// Whether keys of this many bytes are more than this process keeps in memory.
-pub fn exceeds_memory(bytes: u64) -> bool {
-    STORE.get().is_some_and(|store| bytes > store.most_memory_bytes)
-}
-
+#[derive(Debug)]
 pub struct KeyStore {
-    scratch: Box<dyn Scratch>,
-    most_memory_bytes: u64,
-    room: Mutex<Room>,
+    shelf: Arc<Shelf>,
+    files: Mutex<Files>,
 }
 
-struct Room {
-    memory_bytes: u64,
-    disk_end: u64,
-    /// The offsets of freed places, by length. A sole holder's suite has one length, so most get used again.
-    freed: BTreeMap<u32, Vec<u64>>,
+/// What a store shares with its files.
+#[derive(Debug)]
+struct Shelf {
+    disk: Arc<dyn KeyDisk>,
+    sizes: KeySizes,
+    memory_left: AtomicU64,
+}
+
+#[derive(Debug, Default)]
+struct Files {
+    known: BTreeMap<u32, Arc<KeyFile>>,
+    /// The one that is appended to, and how much of it has been synced.
+    last: Option<(Arc<KeyFile>, u64)>,
 }
 
 #[derive(Debug)]
-pub enum Stored {
-    /// In memory and not counted, since no table of accounts has them, or there is no store.
-    Passing(Owner),
-    InMemory(Owner, &'static KeyStore),
-    OnDisk {
-        store: &'static KeyStore,
-        offset: u64,
-        len: u32,
-        width: u32,
-    },
-    InSnapshot {
-        file: Arc<dyn PartFile>,
-        offset: u32,
-        len: u32,
-        width: u32,
-    },
+struct KeyFile {
+    shelf: Arc<Shelf>,
+    number: u32,
+    bytes: AtomicU64,
+    /// Of the keys that any state has there.
+    live_bytes: AtomicU64,
+    /// A later start will not find it.
+    is_lost: AtomicBool,
+}
+
+/// Where one account's keys are. It keeps their file on the disk.
+#[derive(Debug)]
+pub(crate) struct Place {
+    file: Arc<KeyFile>,
+    pub offset: u32,
+    pub len: u32,
+}
+
+/// The files that a node's snapshots name.
+#[derive(Debug, Default)]
+pub struct NamedFiles {
+    pub files: BTreeSet<u32>,
+    /// Whether a snapshot was unfinished before those were gathered. It may name any file.
+    pub may_be_more: bool,
+}
+
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl KeyStore {
-    fn new(scratch: impl Scratch + 'static, memory_bytes: u64) -> Self {
-        let room = Room { memory_bytes, disk_end: 0, freed: BTreeMap::new() };
-        Self { scratch: Box::new(scratch), most_memory_bytes: memory_bytes, room: Mutex::new(room) }
+    pub fn new(disk: Arc<dyn KeyDisk>, sizes: KeySizes) -> Arc<Self> {
+        let shelf = Shelf { disk, sizes, memory_left: sizes.memory_bytes.into() }.into();
+        Arc::new(Self { shelf, files: Mutex::default() })
     }
 
-    fn room(&self) -> MutexGuard<'_, Room> {
-        self.room.lock().unwrap_or_else(PoisonError::into_inner)
+    pub(crate) fn fits_memory(&self, bytes: u64) -> bool {
+        bytes <= self.shelf.sizes.memory_bytes
     }
 
-    fn put_in_memory(&'static self, keys: &Owner) -> Option<Stored> {
-        let mut room = self.room();
-        room.memory_bytes = room.memory_bytes.checked_sub(width(keys).into())?;
-        Some(Stored::InMemory(keys.clone(), self))
+    fn add(&self, files: &mut Files, number: u32, bytes: u64) -> Arc<KeyFile> {
+        let (shelf, (live_bytes, is_lost)) = (self.shelf.clone(), Default::default());
+        let file = Arc::new(KeyFile { shelf, number, bytes: bytes.into(), live_bytes, is_lost });
+        files.known.insert(number, file.clone());
+        file
     }
 
-    /// # Panics
-    /// If the disk fails, since the memory would otherwise grow with no bound.
-    fn put(&'static self, keys: &Owner) -> Stored {
-        if let Some(stored) = self.put_in_memory(keys) {
-            return stored;
-        }
-        let (bytes, width, mut room) = (encode(keys), width(keys), self.room());
-        let len = bytes.len() as u32;
-        let offset = room.freed.get_mut(&len).and_then(Vec::pop).unwrap_or(room.disk_end);
-        room.disk_end = room.disk_end.max(offset + u64::from(len));
-        drop(room);
-        let written = self.scratch.write_at(&bytes, offset);
-        written.unwrap_or_else(|error| {
-            panic!(
-                "{DISK_FAULT}failed to take accounts' keys into {SCRATCH_NAME}: {error}. {REMEDY}"
-            )
+    pub(crate) fn append(&self, bytes: &[u8]) -> io::Result<Place> {
+        let (Shelf { disk, sizes, .. }, files) = (&*self.shelf, &mut *lock(&self.files));
+        files.last.take_if(|(last, _)| {
+            last.bytes.load(Relaxed) >= sizes.file_bytes.into() || last.is_lost.load(Relaxed)
         });
-        Stored::OnDisk { store: self, offset, len, width }
-    }
-}
-
-impl Stored {
-    /// The place that these keys take in a table of accounts, unless they have it already.
-    #[inline]
-    pub fn lasting(&self) -> Option<Self> {
-        let Self::Passing(keys) = self else { return None };
-        Some(STORE.get()?.put(keys))
-    }
-
-    /// [`Self::lasting`], for keys whose encoding ends at the byte `end` of `file`.
-    pub fn lasting_in(&self, file: &Arc<dyn PartFile>, end: u32) -> Option<Self> {
-        let Self::Passing(keys) = self else { return None };
-        STORE.get()?.put_in_memory(keys).or_else(|| {
-            let len = borsh::object_length(keys).expect("it has a length") as u32;
-            Some(Self::InSnapshot {
-                file: file.clone(),
-                offset: end - len,
-                len,
-                width: width(keys),
-            })
-        })
-    }
-
-    pub fn width(&self) -> u32 {
-        match self {
-            Self::Passing(keys) | Self::InMemory(keys, _) => width(keys),
-            Self::OnDisk { width, .. } | Self::InSnapshot { width, .. } => *width,
+        if files.last.is_none() {
+            files.last = Some((self.add(files, disk.create()?, 0), 0));
         }
+        let (file, _) = files.last.as_ref().expect("it was just set");
+        let offset = file.bytes.load(Relaxed) as u32;
+        disk.write_at(file.number, bytes, offset)?;
+        file.bytes.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(Place::new(file.clone(), offset, bytes.len() as u32))
     }
 
-    /// # Panics
-    /// If the disk does not return the keys with this fingerprint. Going on would give valid
-    /// transfers another verdict than every other node does.
-    pub fn load(&self, fingerprint: &Hash) -> Owner {
-        match *self {
-            Self::Passing(ref keys) | Self::InMemory(ref keys, _) => keys.clone(),
-            Self::OnDisk { store, offset, len, .. } => {
-                let keys = read(len, fingerprint, |bytes| store.scratch.read_at(bytes, offset));
-                keys.unwrap_or_else(|error| stop(error, SCRATCH_NAME))
+    /// The place that a snapshot names. It fails if the file is absent or too short.
+    pub(crate) fn place(&self, number: u32, offset: u32, len: u32) -> io::Result<Place> {
+        let (disk, files) = (&self.shelf.disk, &mut *lock(&self.files));
+        let file = match files.known.get(&number) {
+            Some(file) => file.clone(),
+            None => self.add(files, number, disk.length(number)?),
+        };
+        let end = u64::from(offset) + u64::from(len);
+        if file.is_lost.load(Relaxed) || end > file.bytes.load(Relaxed) {
+            let cause = format!("{} has lost accounts' keys", disk.name(number));
+            return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+        }
+        Ok(Place::new(file, offset, len))
+    }
+
+    /// Whether a new snapshot is to name `place`, or else to append its keys again.
+    pub(crate) fn keeps(&self, Place { file, .. }: &Place) -> bool {
+        let short = u64::from(self.shelf.sizes.file_bytes / SHORT_FILE_SHARE);
+        let is_dense = file.live_bytes.load(Relaxed) >= short.max(file.bytes.load(Relaxed) / 2);
+        let is_last = || lock(&self.files).last.iter().any(|(last, _)| Arc::ptr_eq(last, file));
+        !file.is_lost.load(Relaxed) && (is_dense || is_last())
+    }
+
+    /// Makes the files durable that a snapshot names. That is finished only afterwards.
+    pub fn sync(&self, named: &BTreeSet<u32>) -> io::Result<()> {
+        named.iter().try_for_each(|&file| self.shelf.disk.sync(file))
+    }
+
+    /// Syncs if this much has been appended since it last did.
+    pub fn sync_beyond(&self, unsynced_bytes: u64) -> io::Result<()> {
+        let due = lock(&self.files).last.as_mut().and_then(|(file, synced)| {
+            *synced =
+                Some(file.bytes.load(Relaxed)).filter(|it| *it >= *synced + unsynced_bytes)?;
+            Some(file.clone())
+        });
+        due.map_or(Ok(()), |file| self.shelf.disk.sync(file.number))
+    }
+
+    /// Removes the files that no state and no snapshot needs. Returns those that snapshots name and
+    /// the disk has lost: no start can use such a snapshot.
+    pub fn tidy(
+        &self,
+        named: impl FnOnce() -> io::Result<NamedFiles>,
+    ) -> io::Result<BTreeSet<u32>> {
+        let disk = &self.shelf.disk;
+        // States are looked at first, since a file passes from a state to a snapshot.
+        let unused = {
+            let files = lock(&self.files);
+            let mut unused = disk.files()?;
+            for (number, file) in &files.known {
+                file.is_lost.fetch_or(!unused.remove(number), Relaxed);
+                unused.extend((Arc::strong_count(file) == 1).then_some(number));
             }
-            Self::InSnapshot { ref file, offset, len, .. } => {
-                let keys = read(len, fingerprint, |bytes| file.read_at(bytes, offset));
-                keys.unwrap_or_else(|error| {
-                    // Otherwise the next start would trust the same outline, and stop here again.
-                    file.check();
-                    stop(error, &file.name())
-                })
-            }
+            unused
+        };
+        let named = named()?;
+        for number in unused.difference(&named.files).filter(|_| !named.may_be_more) {
+            lock(&self.files).known.remove(number);
+            disk.remove(*number)?;
         }
+        Ok(&named.files - &disk.files()?)
     }
 }
 
-/// It fails with no error if the keys were read, and are not those of `fingerprint`.
-fn read(
-    len: u32,
-    fingerprint: &Hash,
-    fill: impl FnOnce(&mut [u8]) -> io::Result<()>,
-) -> Result<Owner, Option<io::Error>> {
-    let mut bytes = vec![0; len as usize];
-    fill(&mut bytes)?;
-    decode(&bytes).ok().filter(|it: &Owner| it.fingerprint() == *fingerprint).ok_or(None)
-}
+impl Place {
+    fn new(file: Arc<KeyFile>, offset: u32, len: u32) -> Self {
+        file.live_bytes.fetch_add(len.into(), Relaxed);
+        Self { file, offset, len }
+    }
 
-fn stop(error: Option<io::Error>, file: &str) -> ! {
-    match error {
-        Some(error) => {
-            panic!("{DISK_FAULT}failed to give an account's keys from {file}: {error}. {REMEDY}")
+    pub fn file(&self) -> u32 {
+        self.file.number
+    }
+
+    /// Fails unless `parse` takes the bytes.
+    pub fn read<T>(&self, parse: impl FnOnce(&[u8]) -> Option<T>) -> io::Result<T> {
+        let (disk, mut bytes) = (&self.file.shelf.disk, vec![0; self.len as usize]);
+        disk.read_at(self.file(), &mut bytes, self.offset)?;
+        let cause = || format!("{} is damaged at byte {}", disk.name(self.file()), self.offset);
+        parse(&bytes).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, cause()))
+    }
+
+    /// Writes `bytes` again unless it reads as those.
+    pub fn mend(&self, bytes: &[u8]) -> io::Result<()> {
+        self.read(|found| (found == bytes).then_some(()))
+            .or_else(|_| self.file.shelf.disk.write_at(self.file(), bytes, self.offset))
+    }
+
+    /// Otherwise the next start would trust the same file, and stop at the same key.
+    pub fn set_file_aside(&self, cause: &io::Error) {
+        if !self.file.is_lost.swap(true, Relaxed) {
+            self.file.shelf.disk.set_aside(self.file(), cause);
         }
-        None => panic!("{DISK_FAULT}damaged an account's keys in {file}. {REMEDY}"),
+    }
+
+    /// Takes the memory for a copy of its keys, if there is any left.
+    pub fn take_memory(&self) -> bool {
+        let take = |left: u64| left.checked_sub(self.len.into());
+        self.file.shelf.memory_left.fetch_update(Relaxed, Relaxed, take).is_ok()
+    }
+
+    pub fn give_memory_back(&self) {
+        self.file.shelf.memory_left.fetch_add(self.len.into(), Relaxed);
     }
 }
 
-impl Drop for Stored {
+impl Drop for Place {
     fn drop(&mut self) {
-        match *self {
-            Self::Passing(_) | Self::InSnapshot { .. } => {}
-            Self::InMemory(ref keys, store) => store.room().memory_bytes += u64::from(width(keys)),
-            Self::OnDisk { store, offset, len, .. } => {
-                store.room().freed.entry(len).or_default().push(offset);
-            }
-        }
-    }
-}
-
-fn width(keys: &Owner) -> u32 {
-    keys.iter().map(|key| key.bytes.len() as u32).sum()
-}
-
-impl fmt::Debug for KeyStore {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("KeyStore").finish_non_exhaustive()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use keyturn_crypto::{PublicKey, Scheme};
-
-    use super::*;
-
-    type Disk = Arc<Mutex<Vec<u8>>>;
-
-    impl Scratch for Disk {
-        fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-            let (mut disk, end) = (self.lock().unwrap(), offset as usize + bytes.len());
-            let len = disk.len().max(end);
-            disk.resize(len, 0);
-            disk[offset as usize..end].copy_from_slice(bytes);
-            Ok(())
-        }
-
-        fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-            bytes.copy_from_slice(&self.lock().unwrap()[offset as usize..][..bytes.len()]);
-            Ok(())
-        }
-    }
-
-    fn keys(fill: u8) -> Owner {
-        PublicKey { scheme: Scheme::ML_DSA_65, bytes: vec![fill; 1952] }.into()
-    }
-
-    fn store(memory_bytes: u64) -> (&'static KeyStore, Disk) {
-        let disk = Disk::default();
-        (Box::leak(Box::new(KeyStore::new(disk.clone(), memory_bytes))), disk)
-    }
-
-    #[test]
-    fn endless_rekeys_grow_neither_the_memory_nor_the_disk() {
-        let (store, disk) = store(2 * 1952);
-        let mut accounts: Vec<_> = (0..5).map(|fill| (fill, store.put(&keys(fill)))).collect();
-        for fill in 5..200 {
-            accounts[usize::from(fill) * 7 % 5] = (fill, store.put(&keys(fill)));
-            let in_memory = accounts.iter().filter(|(_, it)| matches!(it, Stored::InMemory(..)));
-            assert!(in_memory.count() <= 2);
-            for (fill, stored) in &accounts {
-                assert_eq!(stored.load(&keys(*fill).fingerprint()), keys(*fill));
-            }
-        }
-        assert_eq!(disk.lock().unwrap().len(), 4 * encode(&keys(0)).len());
-    }
-
-    #[test]
-    #[should_panic = "the disk has damaged an account's keys in a file with no name in data/. Check"]
-    fn a_damaged_key_is_never_used() {
-        let (store, disk) = store(0);
-        let stored = store.put(&keys(1));
-        disk.lock().unwrap()[100] ^= 1;
-        stored.load(&keys(1).fingerprint());
+        self.file.live_bytes.fetch_sub(self.len.into(), Relaxed);
     }
 }

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Hash, Owner, PublicKey, Scheme, Signatures, Suite};
 
-use super::key_store::Stored;
-use crate::snapshot::{KeyPlace, PartFile};
+use super::{KeyStore, LongKeys};
 
 /// They are never empty, and encode as an [`Owner`] does.
 #[derive(Debug, Clone)]
@@ -16,13 +15,6 @@ pub enum AccountKeys {
     Ed25519([u8; 32]),
     /// With the suite of the weakest holder.
     Long(Suite, Arc<LongKeys>),
-}
-
-/// These take kilobytes, and may be on disk. Only a signature check needs more than the fingerprint.
-#[derive(Debug)]
-pub struct LongKeys {
-    pub fingerprint: Hash,
-    stored: Stored,
 }
 
 /// An account's keys in memory.
@@ -38,18 +30,8 @@ impl AccountKeys {
         let first =
             keys.sole().filter(|_| suite == Suite::CLASSICAL).and_then(|it| it.iter().next());
         let inline = first.and_then(|key| key.bytes.as_slice().try_into().ok());
-        let long = || {
-            let (fingerprint, stored) = (keys.fingerprint(), Stored::Passing(keys.clone()));
-            Self::Long(suite, Arc::new(LongKeys { fingerprint, stored }))
-        };
+        let long = || Self::Long(suite, Arc::new(LongKeys::new(keys)));
         Some(inline.map_or_else(long, Self::Ed25519))
-    }
-
-    /// Keys that have not been read yet.
-    pub(crate) fn left_in(file: Arc<dyn PartFile>, place: KeyPlace) -> Self {
-        let KeyPlace { suite, fingerprint, offset, len, width, .. } = place;
-        let stored = Stored::InSnapshot { file, offset, len, width };
-        Self::Long(suite, Arc::new(LongKeys { fingerprint, stored }))
     }
 
     #[inline]
@@ -81,7 +63,7 @@ impl AccountKeys {
     pub fn width(&self) -> u32 {
         match self {
             Self::Ed25519(key) => key.len() as u32,
-            Self::Long(_, long) => long.stored.width(),
+            Self::Long(_, long) => long.width,
         }
     }
 
@@ -90,7 +72,7 @@ impl AccountKeys {
     fn load(&self) -> Loaded<'_> {
         match self {
             Self::Ed25519(key) => Loaded::Ed25519(key),
-            Self::Long(_, long) => Loaded::Whole(long.stored.load(&long.fingerprint)),
+            Self::Long(_, long) => Loaded::Whole(long.load()),
         }
     }
 
@@ -112,22 +94,11 @@ impl AccountKeys {
 
     /// Is called as they enter the table, and gives long keys their lasting place.
     #[inline]
-    pub(super) fn store(&mut self) {
-        self.move_to(Stored::lasting);
-    }
-
-    /// [`Self::store`], for keys that were decoded from `file`, where they end at the byte `end`.
-    #[inline]
-    pub(crate) fn store_or_leave_in(&mut self, file: &Arc<dyn PartFile>, end: u32) {
-        self.move_to(|stored| stored.lasting_in(file, end));
-    }
-
-    #[inline]
-    fn move_to(&mut self, place: impl FnOnce(&Stored) -> Option<Stored>) {
-        if let Self::Long(_, long) = self
-            && let Some(stored) = place(&long.stored)
+    pub(super) fn store(&mut self, store: Option<&KeyStore>) {
+        if let (Self::Long(_, long), Some(store)) = (self, store)
+            && let Some(filed) = long.filed_in(store)
         {
-            *long = Arc::new(LongKeys { fingerprint: long.fingerprint, stored });
+            *long = Arc::new(filed);
         }
     }
 }

@@ -4,6 +4,7 @@ mod allocation;
 mod holdings;
 mod key_store;
 mod keys;
+mod long_keys;
 mod pages;
 mod record;
 mod tree;
@@ -11,17 +12,19 @@ mod widths;
 mod written;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 pub(crate) use allocation::allocation_root;
 pub use allocation::{AllocationError, allocation};
 pub use holdings::Holding;
 use holdings::Holdings;
-pub(crate) use key_store::exceeds_memory;
-pub use key_store::{Scratch, spill_keys_to};
+pub use key_store::{KeyDisk, KeySizes, KeyStore, NamedFiles};
 pub(crate) use keys::{AccountKeys, Loaded};
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{AccountId, Amount, AssetId, Tree};
 use keyturn_crypto::Hash;
+pub use long_keys::is_disk_fault;
+pub(crate) use long_keys::{KeyName, LongKeys};
 pub(crate) use pages::Pages;
 pub(crate) use record::{Leaf, Record};
 pub(crate) use tree::{GROUP_ACCOUNTS, Patch, Subtree, group_roots};
@@ -46,6 +49,8 @@ pub(crate) struct Accounts {
     pub widths: KeyWidths,
     pub holdings: Holdings,
     pub written: Written,
+    /// With none, all long keys stay in memory.
+    pub key_store: Option<Arc<KeyStore>>,
     numbers: Index,
 }
 
@@ -82,7 +87,15 @@ impl Accounts {
         let numbers = Index::new(ids.zip(0..), records.len(), |one, other| id(one) == id(other));
         let numbers = numbers.map_err(|number| AllocationError::Repeated(id(number)))?;
         u64::try_from(supply).map_err(|_| AllocationError::Supply)?;
-        Ok(Self { records, tree, widths, holdings, written: Written::default(), numbers })
+        Ok(Self {
+            records,
+            tree,
+            widths,
+            holdings,
+            written: Written::default(),
+            key_store: None,
+            numbers,
+        })
     }
 
     /// A subtree at a time, which stays in the cache.
@@ -213,7 +226,7 @@ impl Accounts {
 
     /// With no `patch`, it leaves the tree to [`Self::repair`].
     pub fn apply(&mut self, Change { records: new, widths, .. }: Change, patch: Option<Patch>) {
-        let Self { records, tree, holdings, written, numbers, .. } = self;
+        let Self { records, tree, holdings, written, key_store, numbers, .. } = self;
         let count = new.len();
         let replace = || {
             let mut new = new.into_iter();
@@ -222,7 +235,8 @@ impl Accounts {
                     .iter()
                     .take(WRITTEN_AT_A_TIME)
                     .for_each(|(at, _)| records.warm_for_writing(*at));
-                for (at, record) in new.by_ref().take(WRITTEN_AT_A_TIME) {
+                for (at, mut record) in new.by_ref().take(WRITTEN_AT_A_TIME) {
+                    record.keys.store(key_store.as_deref());
                     write(records, numbers, (holdings, written), at, record);
                 }
             }

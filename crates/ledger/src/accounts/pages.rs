@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use hashbrown::HashMap;
-use keyturn_chain::Rejection;
 
-use super::{AccountKeys, Record};
-use crate::snapshot::{EndsWithKeys, ListReader};
+use super::{AccountKeys, KeyStore, Record};
+use crate::snapshot::{ListReader, SnapshotError, WithKeys};
 
 pub const PAGE_ACCOUNTS: usize = 32;
 /// At most one record in this many is set aside. Beyond that, shared pages are copied.
@@ -37,7 +36,7 @@ fn place(number: u32) -> (usize, usize) {
 impl Pages {
     /// Decodes each record straight into its page. [`Self::store_keys`] is left to the caller, who
     /// may first hash them.
-    pub fn decode(mut list: ListReader<'_>) -> Result<Self, Rejection> {
+    pub fn decode(mut list: ListReader<'_>) -> Result<Self, SnapshotError> {
         let mut all = Self { len: list.len, ..Self::default() };
         for first in (0..all.len as usize).step_by(PAGE_ACCOUNTS) {
             let mut page = Arc::new(std::array::from_fn(|_| Record::vacant()));
@@ -86,8 +85,7 @@ impl Pages {
 
     /// Replaces a record, or adds one at the end.
     #[inline]
-    pub fn set(&mut self, number: u32, mut record: Record) {
-        record.keys.store();
+    pub fn set(&mut self, number: u32, record: Record) {
         assert!(number <= self.len, "accounts are opened in order");
         let (page, slot) = place(number);
         if page == self.pages.len() {
@@ -137,9 +135,9 @@ impl Pages {
     }
 
     /// Gives the long keys of decoded records their lasting place.
-    pub fn store_keys(&mut self) {
+    pub fn store_keys(&mut self, store: Option<&KeyStore>) {
         let records = self.pages.iter_mut().flat_map(Arc::make_mut);
-        records.for_each(|record| record.keys.store());
+        records.for_each(|record| record.keys.store(store));
     }
 
     /// Cuts the array into parts of these lengths, all but the last of them whole pages. Each part
@@ -154,7 +152,7 @@ impl Pages {
     }
 }
 
-impl EndsWithKeys for Record {
+impl WithKeys for Record {
     #[inline]
     fn keys(&mut self) -> Option<&mut AccountKeys> {
         Some(&mut self.keys)
@@ -163,12 +161,7 @@ impl EndsWithKeys for Record {
 
 impl FromIterator<Record> for Pages {
     fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
-        let stored = |mut record: Record| {
-            record.keys.store();
-            record
-        };
-        let (mut records, mut all) =
-            (records.into_iter().map(stored).fuse().peekable(), Self::default());
+        let (mut records, mut all) = (records.into_iter().fuse().peekable(), Self::default());
         while records.peek().is_some() {
             let next = |_| records.next().inspect(|_| all.len += 1).unwrap_or_else(Record::vacant);
             let page = Arc::new(std::array::from_fn(next));

@@ -58,13 +58,13 @@ impl KeyWidths {
         records.into_iter().zip(first..).map(|(record, number)| self.leaf(number, record))
     }
 
-    /// The most bytes of keys that stand in the tree as their fingerprints, among `count` accounts.
-    pub fn converted_key_bytes(&self, count: u32) -> u64 {
+    /// The most bytes of long keys that `count` accounts can have.
+    pub fn long_key_bytes(&self, count: u32) -> u64 {
         let stretches = (0..count).step_by(STRETCH_ACCOUNTS as usize).zip(&self.0);
         let bytes = |(start, item): (u32, &u32)| {
             u64::from(STRETCH_ACCOUNTS.min(count - start)) * u64::from(item & !CONVERTED)
         };
-        stretches.filter(|(_, item)| *item & CONVERTED != 0).map(bytes).sum()
+        stretches.filter(|(_, item)| *item & !CONVERTED > size_of::<Hash>() as u32).map(bytes).sum()
     }
 
     pub fn digest(&self) -> Hash {

@@ -1,12 +1,15 @@
 //! Taking a snapshot.
 
+use std::io;
+use std::sync::Arc;
+
 use keyturn_chain::{Format, Hold, LogKey, encode};
 use keyturn_crypto::Hash;
 
 use super::manifest::Point;
-use super::{Manifest, encode_accounts, encode_sized};
+use super::{Manifest, encode_list, encode_sized};
 use crate::State;
-use crate::accounts::{Pages, Written};
+use crate::accounts::{AccountKeys, KeyStore, Pages, Written};
 use crate::holds::Slots;
 use crate::references::Run;
 
@@ -19,13 +22,14 @@ pub struct Frozen {
     pub(super) runs: Vec<Run>,
     pub(super) holds: Slots,
     pub(super) written: Written,
+    pub(super) key_store: Option<Arc<KeyStore>>,
 }
 
 /// About how long a state's full snapshot is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct StateSize {
     pub bytes: u64,
-    /// The part of that which is long keys. They seldom change, so increments hardly hold any.
+    /// The part of that which is long keys. A node's own snapshots only name them.
     pub long_key_bytes: u64,
 }
 
@@ -44,6 +48,22 @@ impl State {
     /// Takes note that a full snapshot of it is written, from which later increments start.
     pub fn begin_increment(&mut self) {
         self.accounts.written = Written::default();
+    }
+
+    /// The work of reading the keys that a start has left on the disk, if it may have left any. That finds
+    /// damage early, and fills the system's cache.
+    pub fn key_check(&self) -> Option<impl FnOnce() + Send + use<>> {
+        let bytes = self.accounts.widths.long_key_bytes(self.accounts.records.len());
+        self.accounts.key_store.as_ref().filter(|store| !store.fits_memory(bytes))?;
+        let records = self.accounts.records.clone();
+        Some(move || {
+            let all = Vec::from_iter(records.iter().filter_map(|record| match &record.keys {
+                AccountKeys::Long(_, long) => Some(long.clone()),
+                AccountKeys::Ed25519(_) => None,
+            }));
+            drop(records);
+            all.into_iter().for_each(|keys| drop(keys.try_load()));
+        })
     }
 
     /// Copies no account and no reference.
@@ -68,6 +88,7 @@ impl State {
             runs,
             holds: self.holds.slots.clone(),
             written: accounts.written.clone(),
+            key_store: accounts.key_store.clone(),
         }
     }
 }
@@ -77,22 +98,32 @@ impl Frozen {
         self.manifest.clone()
     }
 
-    /// The snapshot as it is stored and sent: the manifest, and then the chunks.
+    /// The snapshot as it is sent: the manifest, and then the chunks.
     pub fn into_parts(self) -> impl Iterator<Item = Vec<u8>> + Send {
         std::iter::once(encode(&self.manifest)).chain(self.into_chunks())
     }
 
     /// The chunks in order, each of about 1 MiB at most. Each is encoded when it is asked for.
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
-        let Self { manifest, records, runs, holds, .. } = self;
+        let chunks = Self { key_store: None, ..self }.into_stored_chunks();
+        chunks.map(|chunk| chunk.expect("nothing is written"))
+    }
+
+    /// [`Self::into_parts`], as a node stores them.
+    pub fn into_stored_parts(self) -> impl Iterator<Item = io::Result<Vec<u8>>> + Send {
+        std::iter::once(Ok(encode(&self.manifest))).chain(self.into_stored_chunks())
+    }
+
+    fn into_stored_chunks(self) -> impl Iterator<Item = io::Result<Vec<u8>>> + Send {
+        let Self { manifest, records, runs, holds, key_store, .. } = self;
         let lengths = manifest.account_chunks().map(|chunk| chunk.accounts.len() as u32);
         let accounts = records.split(lengths.collect::<Vec<_>>().into_iter());
         let references = manifest.run_chunks().into_iter().map(move |chunk| {
             encode_sized(&runs[chunk].iter().map(|run| &*run.held).collect::<Vec<_>>())
         });
         let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
-        let accounts = accounts
-            .map(|records| encode_accounts(&Vec::from_iter(records.iter()), |it| Some(&it.keys)));
-        accounts.chain(references).chain(keys).chain(holds.into_chunks())
+        let accounts =
+            accounts.map(move |it| encode_list(it.iter().cloned(), key_store.as_deref()));
+        accounts.chain(references.chain(keys).chain(holds.into_chunks()).map(Ok))
     }
 }

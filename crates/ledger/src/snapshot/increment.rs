@@ -5,17 +5,18 @@
 //! records and not pages, since writes scatter: a fifth of the accounts lie on nearly every page.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Genesis, Header, Height, LogKey, Posting, Standing, decode, encode};
 
 use super::{
-    EndsWithKeys, Frozen, ListReader, Manifest, Part, Restore, SnapshotError, encode_accounts,
+    Frozen, KeySource, ListReader, Manifest, Restore, SnapshotError, WithKeys, encode_list,
     encode_sized,
 };
 use crate::Redo;
-use crate::accounts::{AccountKeys, Pages, Record, Written};
+use crate::accounts::{AccountKeys, KeyStore, Pages, Record, Written};
 
 pub(super) struct Logged {
     number: u32,
@@ -41,7 +42,7 @@ impl BorshDeserialize for Logged {
     }
 }
 
-impl EndsWithKeys for Logged {
+impl WithKeys for Logged {
     fn keys(&mut self) -> Option<&mut AccountKeys> {
         self.keys.as_mut()
     }
@@ -50,8 +51,8 @@ impl EndsWithKeys for Logged {
 impl Frozen {
     /// The increment over the snapshot of height `base`: the manifest, and a part for each chunk.
     /// The state must have [begun its increment](crate::State::begin_increment) there.
-    pub fn into_increment(self, base: Height) -> impl Iterator<Item = Vec<u8>> + Send {
-        let Self { manifest, records, runs, holds, written } = self;
+    pub fn into_increment(self, base: Height) -> impl Iterator<Item = io::Result<Vec<u8>>> + Send {
+        let Self { manifest, records, runs, holds, written, key_store } = self;
         let chunks: Vec<_> = manifest.account_chunks().map(|chunk| chunk.accounts).collect();
         let lengths: Vec<_> = chunks.iter().map(|numbers| numbers.len() as u32).collect();
         let accounts =
@@ -62,18 +63,16 @@ impl Frozen {
                     let keys = written.keys.contains(number).then(|| keys.clone());
                     Logged { number, posting: *posting, standing: *standing, keys }
                 };
-                encode_accounts(&changed.map(log).collect::<Vec<_>>(), |it| it.keys.as_ref())
+                encode_list(changed.map(log), key_store.as_deref())
             });
         let references = manifest.run_chunks().into_iter().map(move |chunk| {
             let newer = runs[chunk].iter().filter(|run| run.digest.first.height > base);
             encode_sized(&newer.map(|run| &*run.held).collect::<Vec<_>>())
         });
         let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
-        iter::once(encode(&manifest))
+        iter::once(Ok(encode(&manifest)))
             .chain(accounts)
-            .chain(references)
-            .chain(keys)
-            .chain(holds.into_chunks())
+            .chain(references.chain(keys).chain(holds.into_chunks()).map(Ok))
     }
 }
 
@@ -116,6 +115,11 @@ impl Rebuild {
         })
     }
 
+    /// As [`Restore::keeping_keys_in`].
+    pub fn keeping_keys_in(self, store: Arc<KeyStore>) -> Self {
+        Self { restore: self.restore.keeping_keys_in(store), ..self }
+    }
+
     /// As [`Restore::deferring_checks`].
     pub fn deferring_checks(self) -> Self {
         Self { restore: self.restore.deferring_checks(), ..self }
@@ -133,8 +137,8 @@ impl Rebuild {
     /// Takes the increment's part for the next chunk. `read_base` gives a chunk of the base.
     pub fn add<E: From<SnapshotError>>(
         &mut self,
-        part: &Part,
-        read_base: impl Fn(u32) -> Result<Part, E>,
+        part: &[u8],
+        read_base: impl Fn(u32) -> Result<Vec<u8>, E>,
     ) -> Result<(), E> {
         let index = self.next_chunk().ok_or(SnapshotError::Manifest)?;
         let (manifest, at) = (self.restore.manifest(), index as usize);
@@ -148,10 +152,15 @@ impl Rebuild {
                 if !self.records.is_whole_pages() {
                     return Err(SnapshotError::Chunk(index).into());
                 }
-                self.records.append(records_in(&read_base(chunk)?)?);
+                self.records.append(records_in(&read_base(chunk)?, self.restore.key_source())?);
             }
             let old = self.records.take_front(count);
-            let records = overlay(old, numbers.start, log_in(part)?, &mut self.written);
+            let records = overlay(
+                old,
+                numbers.start,
+                log_in(part, self.restore.key_source())?,
+                &mut self.written,
+            );
             records.is_some_and(|records| self.restore.add_accounts(at, records))
         } else if let Some(runs) = manifest.run_chunks().get(run_chunk) {
             let digests = manifest.runs[runs.clone()].iter();
@@ -165,7 +174,7 @@ impl Rebuild {
             let lists = old.chain(decoded::<Vec<_>>(part)?).collect();
             self.restore.add_references(run_chunk, lists)
         } else {
-            return Ok(self.restore.add_part(index, part)?);
+            return Ok(self.restore.add_stored(index, part)?);
         };
         if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index).into()) }
     }
@@ -176,16 +185,16 @@ impl Rebuild {
     }
 }
 
-fn decoded<T: BorshDeserialize>(part: &Part) -> Result<T, SnapshotError> {
-    Ok(decode(&part.bytes)?)
+fn decoded<T: BorshDeserialize>(part: &[u8]) -> Result<T, SnapshotError> {
+    Ok(decode(part)?)
 }
 
-fn records_in(Part { bytes, file }: &Part) -> Result<Pages, SnapshotError> {
-    Ok(Pages::decode(ListReader::new(bytes, file.as_ref())?)?)
+fn records_in(part: &[u8], source: KeySource<'_>) -> Result<Pages, SnapshotError> {
+    Pages::decode(ListReader::new(part, source)?)
 }
 
-fn log_in(Part { bytes, file }: &Part) -> Result<Vec<Logged>, SnapshotError> {
-    let mut list = ListReader::new(bytes, file.as_ref())?;
+fn log_in(part: &[u8], source: KeySource<'_>) -> Result<Vec<Logged>, SnapshotError> {
+    let mut list = ListReader::new(part, source)?;
     let log = (0..list.len).map(|_| list.next()).collect::<Result<_, _>>()?;
     list.finish()?;
     Ok(log)

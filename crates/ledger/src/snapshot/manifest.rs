@@ -13,9 +13,7 @@ use keyturn_crypto::Hash;
 use keyturn_governance::Governance;
 
 use super::SnapshotError;
-use crate::accounts::{
-    KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_root, exceeds_memory,
-};
+use crate::accounts::{KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_root};
 use crate::clock::Clock;
 use crate::holds::SlotChunks;
 use crate::references::{MAX_RUN, RunDigest, Span};
@@ -106,12 +104,6 @@ impl Manifest {
     /// As [`State::log`](crate::State::log).
     pub fn log(&self) -> Option<&Log> {
         self.point.log.as_ref()
-    }
-
-    /// Whether its state is best loaded from [outlines](super::Outliner): the memory has no room for
-    /// all the long keys, and the state's root needs only their fingerprints.
-    pub fn suits_outlines(&self) -> bool {
-        exceeds_memory(self.key_widths.converted_key_bytes(self.accounts))
     }
 
     /// How many chunks there are: of accounts, of references, of used keys and of holds, in this order.

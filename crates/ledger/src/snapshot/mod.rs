@@ -3,7 +3,6 @@
 mod freeze;
 mod increment;
 mod manifest;
-mod outline;
 mod part;
 mod restore;
 mod transplant;
@@ -11,16 +10,14 @@ mod transplant;
 use borsh::BorshSerialize;
 pub use freeze::{Frozen, StateSize};
 pub use increment::Rebuild;
-use keyturn_chain::{Rejection, Standing};
+use keyturn_chain::Rejection;
 pub use manifest::Manifest;
-pub(crate) use outline::KeyPlace;
-pub use outline::Outliner;
-pub(crate) use part::{EndsWithKeys, ListReader};
-pub use part::{Part, PartFile};
+pub use part::named_files;
+use part::{KeySource, encode_list};
+pub(crate) use part::{ListReader, WithKeys};
 pub use restore::Restore;
 
 use crate::AllocationError;
-use crate::accounts::{ACCOUNT_OVERHEAD_BYTES, AccountKeys};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
@@ -36,24 +33,14 @@ pub enum SnapshotError {
     Missing(u32),
     #[error("the snapshot's accounts are not valid: {0}")]
     Accounts(#[from] AllocationError),
+    /// With the kind of the disk's error.
+    #[error("cannot read the keys that the snapshot names: {1}")]
+    Keys(std::io::ErrorKind, String),
 }
 
 /// Encodes a long list without growing its buffer over and over.
 pub(crate) fn encode_sized<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("it has a length"));
     value.serialize(&mut bytes).expect("a vector takes every write");
-    bytes
-}
-
-/// [`encode_sized`], for items that have `keys`. To measure their encoding would read long keys from
-/// the disk a second time.
-fn encode_accounts<T: BorshSerialize>(
-    items: &[T],
-    keys: impl Fn(&T) -> Option<&AccountKeys>,
-) -> Vec<u8> {
-    let overhead = ACCOUNT_OVERHEAD_BYTES as usize + size_of::<Standing>();
-    let about = |item| overhead + keys(item).map_or(0, AccountKeys::width) as usize;
-    let mut bytes = Vec::with_capacity(items.iter().map(about).sum());
-    items.serialize(&mut bytes).expect("a vector takes every write");
     bytes
 }

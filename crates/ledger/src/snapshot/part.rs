@@ -1,97 +1,138 @@
-//! The parts of a snapshot on a node's own disk, which can go on holding the accounts' long keys.
+//! Lists of accounts as a node stores them: with the names of long keys in place of the keys.
+//!
+//! Such a part is [`MARK`], the format's version, the names, and the usual list, in which each named
+//! item has its fingerprint where an Ed25519 key would be. A node neither sends nor accepts one. A list
+//! with no long keys is stored as it is sent.
 
-use std::borrow::Cow;
-use std::fmt::Debug;
+use std::collections::BTreeSet;
 use std::iter::Peekable;
 use std::sync::Arc;
 use std::{io, vec};
 
-use borsh::BorshDeserialize;
-use keyturn_chain::{Format, Rejection};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Format, Rejection, Standing, encode};
+use keyturn_crypto::{Hash, Suite};
 
-use super::KeyPlace;
-use super::outline::MARK;
-use crate::accounts::AccountKeys;
+use super::SnapshotError;
+use crate::accounts::{ACCOUNT_OVERHEAD_BYTES, AccountKeys, KeyName, KeyStore, LongKeys, Record};
 
-/// Reads the bytes of a part again, even after its file has been removed.
-pub trait PartFile: Debug + Send + Sync {
-    fn read_at(&self, bytes: &mut [u8], offset: u32) -> io::Result<()>;
+/// No other part starts with this.
+const MARK: [u8; 8] = [0xff; 8];
 
-    /// Reads the whole part, which also brings it into the system's cache. If it is damaged, no later
-    /// start uses its file.
-    fn check(&self) {}
-
-    /// Its file, for messages to the operator.
-    fn name(&self) -> Cow<'_, str> {
-        "a snapshot".into()
-    }
+/// The long keys of one item of a list.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Named {
+    item: u16,
+    suite: Suite,
+    name: KeyName,
 }
 
-#[derive(Debug, Clone)]
-pub struct Part {
-    /// With a file, they may be the part's [outline](super::Outliner).
-    pub bytes: Vec<u8>,
-    /// With this, keys for which the memory has no room stay there, and are not written again.
-    pub file: Option<Arc<dyn PartFile>>,
-}
-
-impl From<Vec<u8>> for Part {
-    fn from(bytes: Vec<u8>) -> Self {
-        Self { bytes, file: None }
-    }
-}
-
-/// An item of a list in a part, whose encoding ends with its keys if it has any.
-pub(crate) trait EndsWithKeys: BorshDeserialize {
+/// An item of a list in a part, which may have keys.
+pub(crate) trait WithKeys: BorshSerialize + BorshDeserialize {
     fn keys(&mut self) -> Option<&mut AccountKeys>;
+}
+
+/// The store whose files a part may name, and whether those keys are read at once.
+pub(crate) type KeySource<'a> = Option<(&'a KeyStore, bool)>;
+
+/// The files of keys that a stored part names.
+pub fn named_files(part: &[u8]) -> BTreeSet<u32> {
+    names_in(part).into_iter().flat_map(|(names, _)| names).map(|it| it.name.file).collect()
+}
+
+fn names_in(part: &[u8]) -> io::Result<(Vec<Named>, &[u8])> {
+    let Some(mut rest) = part.strip_prefix(&MARK) else { return Ok((Vec::new(), part)) };
+    let (Format, names) = BorshDeserialize::deserialize(&mut rest)?;
+    Ok((names, rest))
+}
+
+impl KeyStore {
+    /// A stored part of a full snapshot, as peers and archives get it.
+    pub fn expand(&self, part: Vec<u8>) -> io::Result<Vec<u8>> {
+        let (names, list) = names_in(&part)?;
+        if names.is_empty() {
+            return Ok(part);
+        }
+        let (records, mut names) = (Vec::<Record>::try_from_slice(list)?, names.iter().peekable());
+        let mut bytes = encode(&(records.len() as u32));
+        for (item, Record { posting, standing, keys }) in (0..).zip(records) {
+            (posting, standing).serialize(&mut bytes)?;
+            match names.next_if(|named| named.item == item) {
+                Some(named) => LongKeys::named((self, false), named.name, fingerprint_in(&keys))?
+                    .try_load()?
+                    .serialize(&mut bytes)?,
+                None => keys.serialize(&mut bytes)?,
+            }
+        }
+        Ok(bytes)
+    }
+}
+
+fn fingerprint_in(stand_in: &AccountKeys) -> Hash {
+    Hash(*stand_in.identity().1)
+}
+
+/// A list that names its long keys if they are in a `store`, and otherwise holds them.
+pub(super) fn encode_list<T: WithKeys>(
+    items: impl Iterator<Item = T>,
+    store: Option<&KeyStore>,
+) -> io::Result<Vec<u8>> {
+    let usual = ACCOUNT_OVERHEAD_BYTES as usize + size_of::<(Standing, Hash)>();
+    let mut list = Vec::with_capacity(usual * items.size_hint().0);
+    let (mut len, mut names) = (0_u32, Vec::new());
+    list.extend(len.to_le_bytes());
+    for mut item in items {
+        if let Some((store, keys)) = store.zip(item.keys())
+            && let AccountKeys::Long(suite, long) = keys
+        {
+            names.push(Named { item: len as u16, suite: *suite, name: long.name(store)? });
+            *keys = AccountKeys::Ed25519(long.fingerprint.0);
+        }
+        item.serialize(&mut list)?;
+        len += 1;
+    }
+    list[..size_of::<u32>()].copy_from_slice(&len.to_le_bytes());
+    Ok(if names.is_empty() { list } else { [encode(&(MARK, Format, names)), list].concat() })
 }
 
 /// Decodes the items of a list one at a time.
 pub(crate) struct ListReader<'a> {
     pub len: u32,
-    part_bytes: usize,
     rest: &'a [u8],
-    file: Option<&'a Arc<dyn PartFile>>,
-    /// If the list is an outline, the long keys that are yet to come.
-    places: Peekable<vec::IntoIter<KeyPlace>>,
+    source: KeySource<'a>,
+    names: Peekable<vec::IntoIter<Named>>,
     next_item: u32,
 }
 
 impl<'a> ListReader<'a> {
-    pub fn new(bytes: &'a [u8], file: Option<&'a Arc<dyn PartFile>>) -> Result<Self, Rejection> {
-        let mut rest = bytes;
-        let (mut len, mut places) = (u32::deserialize(&mut rest).map_err(malformed)?, Vec::new());
-        // What a peer sends has no file, and so must hold every key.
-        if len == MARK && file.is_some() {
-            (Format, places, len) = BorshDeserialize::deserialize(&mut rest).map_err(malformed)?;
-        }
-        let places = places.into_iter().peekable();
-        Ok(Self { len, part_bytes: bytes.len(), rest, file, places, next_item: 0 })
-    }
-
-    /// Where the next item starts.
-    pub fn offset(&self) -> u32 {
-        (self.part_bytes - self.rest.len()) as u32
+    /// What a peer sends has no `source`, and so must hold every key.
+    pub fn new(part: &'a [u8], source: KeySource<'a>) -> Result<Self, SnapshotError> {
+        let (names, mut rest) =
+            source.map_or(Ok((Vec::new(), part)), |_| names_in(part)).map_err(malformed)?;
+        let len = u32::deserialize(&mut rest).map_err(malformed)?;
+        Ok(Self { len, rest, source, names: names.into_iter().peekable(), next_item: 0 })
     }
 
     #[inline]
-    pub fn next<T: EndsWithKeys>(&mut self) -> Result<T, Rejection> {
+    pub fn next<T: WithKeys>(&mut self) -> Result<T, SnapshotError> {
         let mut item = T::deserialize(&mut self.rest).map_err(malformed)?;
-        if let Some((file, keys)) = self.file.zip(item.keys()) {
-            match self.places.next_if(|place| place.item == self.next_item) {
-                Some(place) => *keys = AccountKeys::left_in(file.clone(), place),
-                None => keys.store_or_leave_in(file, self.offset()),
-            }
+        let named = self.names.next_if(|named| u32::from(named.item) == self.next_item);
+        if let (Some(Named { suite, name, .. }), Some(source), Some(keys)) =
+            (named, self.source, item.keys())
+        {
+            let long = LongKeys::named(source, name, fingerprint_in(keys));
+            let long = long.map_err(|it| SnapshotError::Keys(it.kind(), it.to_string()))?;
+            *keys = AccountKeys::Long(suite, Arc::new(long));
         }
         self.next_item += 1;
         Ok(item)
     }
 
-    pub fn finish(self) -> Result<(), Rejection> {
+    pub fn finish(self) -> Result<(), SnapshotError> {
         if self.rest.is_empty() { Ok(()) } else { Err(malformed("bytes follow the list")) }
     }
 }
 
-fn malformed(cause: impl ToString) -> Rejection {
-    Rejection::Malformed(cause.to_string())
+fn malformed(cause: impl ToString) -> SnapshotError {
+    Rejection::Malformed(cause.to_string()).into()
 }

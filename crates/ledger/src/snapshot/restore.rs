@@ -1,5 +1,6 @@
 //! Building a state from a snapshot.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,8 +10,8 @@ use keyturn_crypto::Hash;
 use keyturn_governance::{KeyChunk, UsedKeys};
 
 use super::manifest::Point;
-use super::{ListReader, Manifest, Part, PartFile, SnapshotError};
-use crate::accounts::{Accounts, GROUP_ACCOUNTS, Pages, Subtree, Written, group_roots};
+use super::{KeySource, ListReader, Manifest, SnapshotError, encode_list};
+use crate::accounts::{Accounts, GROUP_ACCOUNTS, KeyStore, Pages, Subtree, Written, group_roots};
 use crate::holds::{Holds, Page};
 use crate::references::{References, Run};
 use crate::{AllocationError, Redo, State};
@@ -26,6 +27,8 @@ pub struct Restore {
     keys: Vec<(KeyChunk, Option<UsedKeys>)>,
     holds: Vec<Option<Vec<Arc<Page>>>>,
     checks_accounts: bool,
+    key_store: Option<Arc<KeyStore>>,
+    keys_fit_memory: bool,
 }
 
 impl Restore {
@@ -50,11 +53,20 @@ impl Restore {
             references,
             keys,
             checks_accounts: true,
+            key_store: None,
+            keys_fit_memory: true,
         })
+    }
+
+    /// Has the state keep its long keys in `store`, whose files its stored parts may name.
+    pub fn keeping_keys_in(self, store: Arc<KeyStore>) -> Self {
+        let bytes = self.manifest.key_widths.long_key_bytes(self.manifest.accounts);
+        Self { keys_fit_memory: store.fits_memory(bytes), key_store: Some(store), ..self }
     }
 
     /// Leaves the hashing of accounts to the end of [`Self::into_redo`]'s work, so that those which
     /// later bodies change are hashed only once. A wrong chunk then fails there, and is not named.
+    /// If the memory has no room for all long keys, none is read until it is used.
     pub fn deferring_checks(self) -> Self {
         Self { checks_accounts: false, ..self }
     }
@@ -79,27 +91,37 @@ impl Restore {
 
     /// Checks a chunk and keeps it. One that is already there is ignored.
     pub fn add(&mut self, index: u32, chunk: &[u8]) -> Result<(), SnapshotError> {
-        self.add_from(index, chunk, None)
+        self.add_from(index, chunk, false)
     }
 
     /// [`Self::add`], for a chunk on this node's own disk.
-    pub fn add_part(&mut self, index: u32, part: &Part) -> Result<(), SnapshotError> {
-        self.add_from(index, &part.bytes, part.file.as_ref())
+    pub fn add_stored(&mut self, index: u32, part: &[u8]) -> Result<(), SnapshotError> {
+        self.add_from(index, part, true)
     }
 
-    fn add_from(
-        &mut self,
-        index: u32,
-        chunk: &[u8],
-        file: Option<&Arc<dyn PartFile>>,
-    ) -> Result<(), SnapshotError> {
+    /// What a node stores for the `chunk` that it has just [added](Self::add).
+    pub fn to_stored(&self, index: u32, chunk: &[u8]) -> io::Result<Vec<u8>> {
+        match self.accounts.get(index as usize) {
+            Some((_, Some(records))) => {
+                encode_list(records.iter().cloned(), self.key_store.as_deref())
+            }
+            _ => Ok(chunk.to_vec()),
+        }
+    }
+
+    pub(super) fn key_source(&self) -> KeySource<'_> {
+        Some((self.key_store.as_deref()?, self.checks_accounts || self.keys_fit_memory))
+    }
+
+    fn add_from(&mut self, index: u32, chunk: &[u8], is_own: bool) -> Result<(), SnapshotError> {
         let first_references = self.accounts.len();
         let first_keys = first_references + self.references.len();
         let first_holds = first_keys + self.keys.len();
         let is_right = match index as usize {
-            at if at < first_references => {
-                self.add_accounts(at, Pages::decode(ListReader::new(chunk, file)?)?)
-            }
+            at if at < first_references => self.add_accounts(
+                at,
+                Pages::decode(ListReader::new(chunk, self.key_source().filter(|_| is_own))?)?,
+            ),
             at if at < first_keys => self.add_references(at - first_references, decode(chunk)?),
             at if at < first_holds => self.add_keys(at - first_keys, chunk)?,
             at if at < first_holds + self.holds.len() => self.add_holds(at - first_holds, chunk),
@@ -132,7 +154,9 @@ impl Restore {
         if let Some(index) = self.missing().next() {
             return Err(SnapshotError::Missing(index));
         }
-        let Self { genesis, manifest, mut tree, accounts, references, keys, holds, .. } = self;
+        let Self {
+            genesis, manifest, mut tree, accounts, references, keys, holds, key_store, ..
+        } = self;
         let Manifest {
             point: Point { log, books, height },
             key_widths,
@@ -148,7 +172,7 @@ impl Restore {
         let mut records = Pages::default();
         accounts.into_iter().filter_map(|(_, part)| part).for_each(|part| records.append(part));
         let mut accounts = Accounts::new(records, tree, key_widths)?;
-        accounts.written = written;
+        (accounts.written, accounts.key_store) = (written, key_store);
         let supplies = if log.is_some() { books.supplies } else { vec![genesis.accounts.supply] };
         if accounts.holdings.supplies() != supplies {
             return Err(AllocationError::NotOfGenesis.into());
@@ -180,7 +204,7 @@ impl Restore {
             subtree.root_in(&self.tree) == self.manifest.subtrees[at]
         };
         if is_right {
-            records.store_keys();
+            records.store_keys(self.key_store.as_deref());
             *kept = Some(records);
         }
         is_right

@@ -6,7 +6,7 @@ use keyturn_chain::control::{Change, Parameter};
 use keyturn_chain::{
     AccountId, Action, Details, Height, Life, Memo, Order, Payment, Transfer, decode,
 };
-use keyturn_ledger::{Part, PreVerified, Rebuild, Redo, SnapshotError, State};
+use keyturn_ledger::{PreVerified, Rebuild, Redo, SnapshotError, State};
 use rand::prelude::*;
 
 use crate::bank::{Bank, WINDOW, batch, dated_id, funded, id, open_dated, payment, signer};
@@ -85,11 +85,11 @@ fn draw(bank: &Bank, rng: &mut StdRng) -> Transfer {
 
 /// The tip's state, from the snapshot at `height` and an increment.
 fn rebuild(bank: &Bank, height: Height, base: &[Vec<u8>]) -> State {
-    let mut parts = bank.state.freeze().into_increment(height);
+    let mut parts = bank.state.freeze().into_increment(height).map(Result::unwrap);
     let (old, own) = (decode(&base[0]).unwrap(), decode(&parts.next().unwrap()).unwrap());
     let mut rebuild = Rebuild::new(&bank.genesis, old, own, bank.tip().unwrap()).unwrap();
-    let read = |chunk| Ok::<_, SnapshotError>(Part::from(base[1 + chunk as usize].clone()));
-    parts.for_each(|part| rebuild.add(&part.into(), read).unwrap());
+    let read = |chunk| Ok::<_, SnapshotError>(base[1 + chunk as usize].clone());
+    parts.for_each(|part| rebuild.add(&part, read).unwrap());
     rebuild.into_redo().unwrap().finish(bank.tip()).unwrap()
 }
 

@@ -3,7 +3,7 @@
 use keyturn_chain::control::Change;
 use keyturn_chain::{Entry, Height, Sent, SentOrder, Standing, encode};
 use keyturn_crypto::{Hash, ProtocolVersion, Suite};
-use keyturn_ledger::{Part, Rebuild, SnapshotError};
+use keyturn_ledger::{Rebuild, SnapshotError};
 
 use crate::bank::{Bank, funded, id, open, pay, payment, signer, signer_of};
 use crate::redo::{bodies, redo};
@@ -87,10 +87,10 @@ fn snapshots_increments_and_redo_keep_the_records_across_the_activation() {
     let (own, manifest) = (bank.state.freeze(), base.manifest());
     let mut rebuild =
         Rebuild::new(&bank.genesis, manifest, own.manifest(), bank.tip().unwrap()).unwrap();
-    let chunks = Vec::from_iter(base.into_chunks().map(Part::from));
+    let chunks = Vec::from_iter(base.into_chunks());
     for part in own.into_increment(first.height()).skip(1) {
         let read_base = |at: u32| Ok::<_, SnapshotError>(chunks[at as usize].clone());
-        rebuild.add(&part.into(), read_base).unwrap();
+        rebuild.add(&part.unwrap(), read_base).unwrap();
     }
     let states = [
         rebuild.into_redo().unwrap().finish(bank.tip()).unwrap(),

@@ -81,7 +81,6 @@ fn start_and_run(home: &Home) -> Result<()> {
         SigningRecord::open(&home.data_dir(), keeper).context("cannot open the signing record")?;
     watch.note_record();
     let probe = DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?;
-    crate::spill_keys_into(&home.data_dir()).context("cannot make a file for accounts' keys")?;
     if let Some(lease) = lease {
         watch.connect_signer(lease, &mut record, &mut recovered)?;
     }

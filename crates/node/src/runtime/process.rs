@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::{panic, thread};
 
 use anyhow::{Context, Result};
-use keyturn_ledger::Scratch;
+use keyturn_ledger::is_disk_fault;
 
 use super::inbox::{Command, Inbox};
 use crate::priority::Priority;
@@ -14,7 +14,7 @@ pub fn prepare(workers: usize) -> Result<()> {
     // A broken invariant on one thread must not leave the others answering.
     panic::set_hook(Box::new(|panic| {
         // The ledger has no way but a panic to say that the disk has failed it.
-        if let Some(fault) = panic.payload_as_str().filter(|it| <dyn Scratch>::is_disk_fault(it)) {
+        if let Some(fault) = panic.payload_as_str().filter(|it| is_disk_fault(it)) {
             tracing::error!("stopping: {fault}");
             std::process::exit(1);
         }
@@ -55,44 +55,39 @@ pub fn listen(address: SocketAddr, purpose: &str) -> Result<TcpListener> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
     use std::{env, io, process};
 
     use keyturn_chain::{AccountId, Amount, Founder, Genesis, Weight};
     use keyturn_crypto::{Scheme, SecretKey, Signer};
-    use keyturn_ledger::{State, allocation, spill_keys_to};
+    use keyturn_ledger::{KeySizes, KeyStore, Restore, State, allocation};
+    use keyturn_storage::MemoryKeys;
 
     use super::*;
 
     const IS_CHILD: &str = "KEYTURN_TEST_IS_CHILD";
 
-    /// A disk that gives back only zeros.
-    struct Blank;
-
-    impl Scratch for Blank {
-        fn write_at(&self, _: &[u8], _: u64) -> io::Result<()> {
-            Ok(())
-        }
-
-        fn read_at(&self, bytes: &mut [u8], _: u64) -> io::Result<()> {
-            bytes.fill(0);
-            Ok(())
-        }
-    }
-
     fn read_a_damaged_key() {
         tracing_subscriber::fmt().with_writer(io::stderr).init();
         prepare(1).unwrap();
-        spill_keys_to(Blank, 0);
         let signer = |scheme| Signer::from(SecretKey::from_seed(scheme, &[1; 32]));
         let founder = Founder::sign("test", "one".into(), Weight(1), &signer(Scheme::ED25519));
         let keys = signer(Scheme::ML_DSA_65).keys();
         let accounts = [(keys.clone(), Amount(1))];
         let allocation = allocation(accounts.clone()).unwrap();
         let genesis = Genesis::new("test".into(), 0, vec![founder], allocation);
-        State::genesis(&genesis, accounts).unwrap().account(&AccountId::of(&keys));
+        let (frozen, disk) =
+            (State::genesis(&genesis, accounts).unwrap().freeze(), Arc::<MemoryKeys>::default());
+        let store =
+            KeyStore::new(disk.clone(), KeySizes { memory_bytes: 0, ..KeySizes::default() });
+        let mut restore =
+            Restore::new(&genesis, frozen.manifest(), None).unwrap().keeping_keys_in(store);
+        (0..).zip(frozen.into_chunks()).for_each(|(at, chunk)| restore.add(at, &chunk).unwrap());
+        disk.harm(1, |bytes| bytes.fill(0));
+        restore.finish().unwrap().account(&AccountId::of(&keys));
     }
 
-    /// The panic hook and the store of keys belong to the process, so this runs itself in another.
+    /// The panic hook belongs to the process, so this runs itself in another.
     #[test]
     fn a_damaged_account_key_ends_the_process_with_a_remedy_and_no_word_of_a_bug() {
         if env::var_os(IS_CHILD).is_some() {
@@ -103,7 +98,7 @@ mod tests {
         let output = child.output().unwrap();
         let said = String::from_utf8(output.stderr).unwrap();
         assert_eq!(output.status.code(), Some(1), "{said}");
-        assert!(said.contains("stopping: the disk has damaged an account's keys"), "{said}");
+        assert!(said.contains("stopping: the disk has failed to give an account's keys"), "{said}");
         assert!(said.contains("start the node again") && !said.contains("bug"), "{said}");
     }
 }

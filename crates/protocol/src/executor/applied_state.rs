@@ -128,7 +128,10 @@ impl AppliedState {
                 self.loading = Some(loading);
                 Ok(())
             }
-            Ok(LoadStep::Loaded(state)) => self.show(chain, *state),
+            Ok(LoadStep::Loaded(state)) => {
+                self.snapshots.check_keys_later(&state);
+                self.show(chain, *state)
+            }
             other => other.map(drop),
         };
         match result {

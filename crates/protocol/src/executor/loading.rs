@@ -4,14 +4,10 @@
 //! No body is executed. Its recorded postings are written in, and a certified state root proves the
 //! result, as it does a snapshot's. The work goes in slices, so that peers are asked meanwhile.
 
-use std::cell::RefCell;
 use std::io;
-use std::sync::Arc;
 
 use keyturn_chain::{Body, Genesis, Header, Height, LogEntry, decode};
-use keyturn_ledger::{
-    Manifest, Part, PartFile, Rebuild, Redo, Restore, SnapshotError, State, StateSize,
-};
+use keyturn_ledger::{Rebuild, Redo, Restore, SnapshotError, State, StateSize};
 
 use super::logging::LogTip;
 use super::snapshots::{self, SinceFull, Snapshots};
@@ -27,8 +23,6 @@ pub(super) struct Loading {
     is_increment: bool,
     reach: Reach,
     stage: Stage,
-    /// The parts of which only the outlines were read.
-    unread: RefCell<Vec<Arc<dyn PartFile>>>,
     /// What the bodies have added to the log since the state was last proved.
     logged: Vec<LogEntry>,
 }
@@ -73,14 +67,7 @@ impl Loading {
             chain.storage.increment().filter(|&at| at > full && chain.can_hold_state(at));
         let (from, is_increment) = (increment.unwrap_or(full), increment.is_some());
         chain.storage.release_bodies(from);
-        Some(Self {
-            from,
-            is_increment,
-            reach,
-            stage: Stage::Manifest,
-            unread: RefCell::default(),
-            logged: Vec::new(),
-        })
+        Some(Self { from, is_increment, reach, stage: Stage::Manifest, logged: Vec::new() })
     }
 
     /// The height and the size of the state so far, if it waits for a peer's body of the next height.
@@ -149,28 +136,21 @@ impl Loading {
         let defers_checks = matches!(self.reach, Reach::Missed(_));
         let part = |height, index| required(chain.storage.load_snapshot_part(height, index), index);
         let own_part = |index| required(chain.storage.load_increment_part(from, index), index);
-        let outlines = |manifest: &Manifest| defers_checks && manifest.suits_outlines();
-        let chunk = |is_outlined: bool, height, index| {
-            let outline = is_outlined.then(|| chain.storage.load_snapshot_outline(height, index));
-            note_unread(&self.unread, outline)?.map_or_else(|| part(height, index), Ok)
-        };
-        let own_chunk = |is_outlined: bool, index| {
-            let outline = is_outlined.then(|| chain.storage.load_increment_outline(from, index));
-            note_unread(&self.unread, outline)?.map_or_else(|| own_part(index), Ok)
-        };
+        let keys = chain.storage.key_store();
         self.stage = match std::mem::replace(&mut self.stage, Stage::Manifest) {
             Stage::Manifest if self.is_increment => {
-                let since_full: SinceFull = decode(&own_part(0)?.bytes)?;
-                let base = decode(&part(since_full.base, 0)?.bytes)?;
-                let own = decode(&own_part(1)?.bytes)?;
-                let rebuild = Rebuild::new(genesis, base, own, &chain.header(from)?)?;
+                let since_full: SinceFull = decode(&own_part(0)?)?;
+                let base = decode(&part(since_full.base, 0)?)?;
+                let own = decode(&own_part(1)?)?;
+                let rebuild =
+                    Rebuild::new(genesis, base, own, &chain.header(from)?)?.keeping_keys_in(keys);
                 let rebuild = if defers_checks { rebuild.deferring_checks() } else { rebuild };
                 Stage::Increment(rebuild.into(), since_full)
             }
             Stage::Manifest => {
-                let (manifest, header) =
-                    (decode(&part(from, 0)?.bytes)?, chain.header_of_state(from)?);
-                let restore = Restore::new(genesis, manifest, header.as_ref())?;
+                let (manifest, header) = (decode(&part(from, 0)?)?, chain.header_of_state(from)?);
+                let restore =
+                    Restore::new(genesis, manifest, header.as_ref())?.keeping_keys_in(keys);
                 Stage::Chunks(
                     if defers_checks { restore.deferring_checks() } else { restore }.into(),
                 )
@@ -179,13 +159,11 @@ impl Loading {
                 let redo = restore.into_redo()?;
                 tracing::info!(height = from.0, "loaded a snapshot");
                 snapshots.resume(SinceFull::at(from));
-                snapshots.check_later(self.unread.take());
                 return Ok(self.go_on(redo.into(), chain)?);
             }
             Stage::Chunks(mut restore) => {
-                let is_outlined = outlines(restore.manifest());
                 for at in restore.missing().take(CHUNKS_A_SLICE).collect::<Vec<_>>() {
-                    restore.add_part(at, &chunk(is_outlined, from, at + 1)?)?;
+                    restore.add_stored(at, &part(from, at + 1)?)?;
                 }
                 Stage::Chunks(restore)
             }
@@ -193,15 +171,13 @@ impl Loading {
                 let redo = rebuild.into_redo()?;
                 tracing::info!(height = from.0, base = since_full.base.0, "loaded a snapshot");
                 snapshots.resume(since_full);
-                snapshots.check_later(self.unread.take());
                 return Ok(self.go_on(redo.into(), chain)?);
             }
             Stage::Increment(mut rebuild, since_full) => {
-                let is_outlined = outlines(rebuild.manifest());
                 for _ in 0..CHUNKS_A_SLICE {
                     let Some(at) = rebuild.next_chunk() else { break };
-                    let of_base = |at| chunk(is_outlined, since_full.base, at + 1);
-                    rebuild.add(&own_chunk(is_outlined, at + 2)?, of_base)?;
+                    let of_base = |at| part(since_full.base, at + 1);
+                    rebuild.add(&own_part(at + 2)?, of_base)?;
                 }
                 Stage::Increment(rebuild, since_full)
             }
@@ -294,17 +270,7 @@ impl Loading {
     }
 }
 
-/// The outline, if one was asked for and found.
-fn note_unread(
-    unread: &RefCell<Vec<Arc<dyn PartFile>>>,
-    outline: Option<io::Result<Option<Part>>>,
-) -> Result<Option<Part>, Failure> {
-    let outline = outline.transpose().map_err(damage_or_stop)?.flatten();
-    unread.borrow_mut().extend(outline.as_ref().and_then(|part| part.file.clone()));
-    Ok(outline)
-}
-
-fn required(part: io::Result<Option<Part>>, index: u32) -> Result<Part, Failure> {
+fn required(part: io::Result<Option<Vec<u8>>>, index: u32) -> Result<Vec<u8>, Failure> {
     Ok(part.map_err(damage_or_stop)?.ok_or(SnapshotError::Missing(index))?)
 }
 

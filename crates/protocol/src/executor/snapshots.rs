@@ -8,7 +8,7 @@ use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Body, Height, encode};
-use keyturn_ledger::{Frozen, PartFile, State, StateSize};
+use keyturn_ledger::{Frozen, State, StateSize};
 
 use super::{Chain, Job};
 use keyturn_storage::SnapshotDraft;
@@ -47,7 +47,7 @@ impl SinceFull {
     }
 }
 
-type Parts = Box<dyn Iterator<Item = Vec<u8>> + Send>;
+type Parts = Box<dyn Iterator<Item = io::Result<Vec<u8>>> + Send>;
 
 enum Due {
     Full(Frozen),
@@ -67,8 +67,8 @@ pub(crate) struct Snapshots {
     due: Option<(Height, Due)>,
     /// Every unfinished job holds a clone.
     writing: Arc<()>,
-    /// Parts whose keys the state relies on, and which the start has not read.
-    unread: Vec<Arc<dyn PartFile>>,
+    /// Reads the keys that a load has left on the disk.
+    key_check: Option<Job>,
 }
 
 impl Snapshots {
@@ -81,7 +81,7 @@ impl Snapshots {
             since_full,
             due: None,
             writing: Arc::default(),
-            unread: Vec::new(),
+            key_check: None,
         }
     }
 
@@ -159,8 +159,14 @@ impl Snapshots {
         (self.work, self.blocks, self.since_full) = (0, 0, since_full);
     }
 
-    pub(super) fn check_later(&mut self, unread: Vec<Arc<dyn PartFile>>) {
-        self.unread = unread;
+    pub(super) fn check_keys_later(&mut self, loaded: &State) {
+        self.key_check = loaded.key_check().map(|check| {
+            Job::new("read accounts' keys", move || {
+                check();
+                tracing::debug!("has read all accounts' keys");
+                Ok(())
+            })
+        });
     }
 
     fn is_idle(&self) -> bool {
@@ -170,23 +176,14 @@ impl Snapshots {
     /// The job for a snapshot that has fallen due. Its block must be durable. With none due, it is
     /// the job that reads what the start has not, to find damage early and to fill the system's cache.
     pub(super) fn next_job(&mut self, chain: &mut Chain) -> io::Result<Option<Job>> {
-        let Some((height, due)) = self.due.take() else {
-            let unread = std::mem::take(&mut self.unread);
-            return Ok((!unread.is_empty()).then(|| {
-                Job::new("read accounts' keys", move || {
-                    unread.iter().for_each(|part| part.check());
-                    tracing::debug!("has read all accounts' keys");
-                    Ok(())
-                })
-            }));
-        };
+        let Some((height, due)) = self.due.take() else { return Ok(self.key_check.take()) };
         let (draft, parts): (_, Parts) = match due {
             Due::Full(frozen) => {
-                (chain.storage.draft_snapshot(height)?, Box::new(frozen.into_parts()))
+                (chain.storage.draft_snapshot(height)?, Box::new(frozen.into_stored_parts()))
             }
             Due::Increment(frozen, since_full) => {
-                let parts =
-                    iter::once(encode(&since_full)).chain(frozen.into_increment(since_full.base));
+                let parts = iter::once(Ok(encode(&since_full)))
+                    .chain(frozen.into_increment(since_full.base));
                 (chain.storage.draft_increment(height)?, Box::new(parts))
             }
         };
@@ -202,12 +199,12 @@ impl Snapshots {
         &self,
         height: Height,
         mut draft: Box<dyn SnapshotDraft>,
-        mut parts: impl Iterator<Item = Vec<u8>> + Send + 'static,
+        mut parts: impl Iterator<Item = io::Result<Vec<u8>>> + Send + 'static,
     ) -> Job {
         let writing = self.writing.clone();
         Job::new("write a snapshot", move || {
             let _writing = writing;
-            parts.try_for_each(|part| draft.append(&part))?;
+            parts.try_for_each(|part| draft.append(&part?))?;
             draft.finish()?;
             tracing::debug!(height = height.0, "wrote a snapshot");
             Ok(())

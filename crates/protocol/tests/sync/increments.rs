@@ -65,9 +65,8 @@ fn an_increment_is_far_shorter_than_a_snapshot_and_a_damaged_one_costs_only_time
     let mut network = Network::with_idle_accounts(IDLE_ACCOUNTS);
     network.grow_to(70);
     let (disk, at) = (&network.node.disk, network.node.disk.increment().unwrap());
-    let parts: Vec<_> = (0..)
-        .map_while(|index| Some(disk.load_increment_part(at, index).unwrap()?.bytes))
-        .collect();
+    let parts: Vec<_> =
+        (0..).map_while(|index| disk.load_increment_part(at, index).unwrap()).collect();
     let full = network.node.with_state(|state| state.size().bytes);
     assert!(parts.iter().map(|part| part.len() as u64).sum::<u64>() < full / 100);
     for (spoilt, part) in parts.iter().enumerate().filter(|(index, _)| *index > 0) {

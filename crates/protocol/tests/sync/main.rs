@@ -7,6 +7,8 @@ mod catch_up;
 mod executor;
 mod forgers;
 mod increments;
+mod joining;
+mod key_files;
 mod network;
 mod node;
 mod passing;

@@ -1,10 +1,11 @@
 //! A chain store in memory, for tests and the simulator.
 
+mod keys;
 mod reader;
 mod references;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,9 +17,10 @@ use keyturn_chain::{
 use keyturn_crypto::Hash;
 use parking_lot::{Mutex, MutexGuard};
 
+pub use self::keys::MemoryKeys;
 use self::references::Entries;
 pub use self::references::MemoryLog;
-use crate::{Gap, Stock};
+use crate::{Gap, KeyStore, NamedFiles, Stock, named_files};
 
 /// A handle on one disk: clones share it, and [`Self::backup`] copies it.
 #[derive(Debug, Clone)]
@@ -41,14 +43,33 @@ struct Disk {
     certificates_from: Height,
     bodies: BTreeMap<Height, Arc<[u8]>>,
     stock: Stock,
-    snapshots: BTreeMap<Height, Arc<[Vec<u8>]>>,
-    increment: Option<(Height, Arc<[Vec<u8>]>)>,
+    snapshots: BTreeMap<Height, Arc<Snapshot>>,
+    increment: Option<(Height, Arc<Snapshot>)>,
+    /// Its parts by index, in the order in which they came.
+    download: Option<(Height, Vec<IndexedPart>)>,
+    keys: Arc<MemoryKeys>,
+    /// That of the running process.
+    key_store: Arc<KeyStore>,
     log: Arc<MemoryLog>,
     unsynced: Vec<Write>,
     /// How many more writes succeed, if the disk is about to fail.
     writes_left: Option<usize>,
     traffic: Traffic,
     pool: Option<Pool>,
+}
+
+type IndexedPart = (u32, Vec<u8>);
+
+#[derive(Debug)]
+struct Snapshot {
+    parts: Vec<Vec<u8>>,
+    key_files: BTreeSet<u32>,
+}
+
+impl Snapshot {
+    fn new(parts: Vec<Vec<u8>>) -> Arc<Self> {
+        Arc::new(Self { key_files: parts.iter().flat_map(|it| named_files(it)).collect(), parts })
+    }
 }
 
 /// What a disk has been asked to do, for a simulator that charges time for it.
@@ -84,6 +105,7 @@ enum Write {
 impl MemoryChain {
     /// An empty disk, without even the genesis accounts.
     pub fn new(genesis: &Genesis) -> Self {
+        let keys = Arc::<MemoryKeys>::default();
         Self(Arc::new(Mutex::new(Disk {
             epochs: genesis.epochs(),
             first_committee: Arc::new(genesis.committee()),
@@ -100,6 +122,9 @@ impl MemoryChain {
             stock: Stock::default(),
             snapshots: BTreeMap::new(),
             increment: None,
+            download: None,
+            key_store: KeyStore::new(keys.clone(), keys::SIZES),
+            keys,
             log: Arc::default(),
             unsynced: Vec::new(),
             writes_left: None,
@@ -119,6 +144,11 @@ impl MemoryChain {
         self.0.lock().log.clone()
     }
 
+    /// Its files of accounts' keys, to which faults can be done.
+    pub fn keys(&self) -> Arc<MemoryKeys> {
+        self.0.lock().keys.clone()
+    }
+
     /// The traffic since the last call.
     pub fn take_traffic(&self) -> Traffic {
         std::mem::take(&mut self.0.lock().traffic)
@@ -126,7 +156,7 @@ impl MemoryChain {
 
     /// Stores a whole snapshot, such as the genesis accounts at height 0.
     pub fn put_snapshot(&self, height: Height, parts: impl IntoIterator<Item = Vec<u8>>) {
-        self.0.lock().snapshots.insert(height, parts.into_iter().collect());
+        self.0.lock().snapshots.insert(height, Snapshot::new(parts.into_iter().collect()));
     }
 
     /// Takes the anchor of `other`, as a home does whose data alone is wiped or restored.
@@ -154,6 +184,9 @@ impl MemoryChain {
         let disk = &mut *self.0.lock();
         disk.writes_left = None;
         disk.log.cut(u64::MAX);
+        disk.keys = disk.keys.synced().into();
+        disk.key_store = KeyStore::new(disk.keys.clone(), keys::SIZES);
+        disk.download.iter_mut().for_each(|(_, parts)| drop(parts.pop()));
         for write in std::mem::take(&mut disk.unsynced).into_iter().skip(survivors) {
             match write {
                 Write::HeadersAfter(height) => {
@@ -208,6 +241,7 @@ impl MemoryChain {
         disk.certificates_from = from;
         let oldest = disk.snapshots.keys().nth_back(1).copied().unwrap_or_default();
         disk.snapshots.retain(|&height, _| height >= oldest || height == Height::GENESIS);
+        disk.tidy_keys();
     }
 
     /// Drops the bodies below `height`, as a node does whose operator opted out of keeping them.
@@ -240,6 +274,21 @@ impl MemoryChain {
 }
 
 impl Disk {
+    fn tidy_keys(&mut self) {
+        let all = self.snapshots.values().chain(self.increment.iter().map(|(_, it)| it));
+        let files = all.flat_map(|it| it.key_files.iter().copied()).collect();
+        let named = NamedFiles { files, may_be_more: self.download.is_some() };
+        let lost = self.key_store.tidy(|| Ok(named)).expect("memory does not fail");
+        self.snapshots.retain(|_, it| it.key_files.is_disjoint(&lost));
+        self.increment.take_if(|(_, it)| !it.key_files.is_disjoint(&lost));
+    }
+
+    fn read_part(&mut self, of: Option<Arc<Snapshot>>, index: u32) -> Option<Vec<u8>> {
+        let part = of?.parts.get(index as usize)?.clone();
+        self.traffic.snapshot_bytes_read += part.len();
+        Some(part)
+    }
+
     /// Returns whether the height had none.
     fn write_body(&mut self, height: Height, body: &Body) -> bool {
         let copy = || encode(body).into();

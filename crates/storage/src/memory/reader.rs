@@ -9,7 +9,10 @@ use keyturn_crypto::Hash;
 use rangemap::RangeSet;
 
 use super::MemoryChain;
-use crate::{ChainReader, Damage, EpochStart, EpochTree, Extent, Gap, ReferenceLog, Stock, within};
+use crate::{
+    ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, ReferenceLog, Stock,
+    within,
+};
 
 impl ChainReader for MemoryChain {
     fn epochs(&self) -> Epochs {
@@ -133,9 +136,6 @@ impl ChainReader for MemoryChain {
     }
 
     fn snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
-        let mut disk = self.0.lock();
-        let part = disk.snapshots.get(&height).and_then(|parts| parts.get(index as usize)).cloned();
-        disk.traffic.snapshot_bytes_read += part.as_ref().map_or(0, Vec::len);
-        Ok(part)
+        self.load_snapshot_part(height, index)?.map(|it| self.key_store().expand(it)).transpose()
     }
 }

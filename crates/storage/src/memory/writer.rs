@@ -1,13 +1,16 @@
 //! Writing the chain in memory.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use keyturn_chain::{Body, Certificate, EpochCursor, Handover, HeaderRun, Height, TrustAnchor};
 use keyturn_crypto::Hash;
 
-use super::{MemoryChain, Write};
-use crate::{Append, ChainReader, ChainWriter, Gap, GapWriter, Part, PastEpochs, SnapshotDraft};
+use super::{MemoryChain, Snapshot, Write};
+use crate::{
+    Append, ChainReader, ChainWriter, Gap, GapWriter, KeyStore, PastEpochs, SnapshotDraft,
+};
 
 impl ChainWriter for MemoryChain {
     fn append_handover(&mut self, handover: &Handover) -> io::Result<()> {
@@ -101,12 +104,53 @@ impl ChainWriter for MemoryChain {
     }
 
     fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>> {
+        self.0.lock().download.take_if(|(of, _)| *of <= height);
         Ok(Box::new(MemorySnapshot {
             chain: self.clone(),
             height,
             parts: Vec::new(),
             is_increment: false,
         }))
+    }
+
+    fn key_store(&self) -> Arc<KeyStore> {
+        self.0.lock().key_store.clone()
+    }
+
+    fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+        let mut disk = self.0.lock();
+        let held = disk.snapshots.get(&height).cloned();
+        Ok(disk.read_part(held, index))
+    }
+
+    fn download(&self) -> Option<Height> {
+        self.0.lock().download.as_ref().map(|(height, _)| *height)
+    }
+
+    fn downloaded_part(&self, index: u32) -> io::Result<Option<Vec<u8>>> {
+        let disk = self.0.lock();
+        let mut parts = disk.download.iter().flat_map(|(_, parts)| parts);
+        Ok(parts.rfind(|(at, _)| *at == index).map(|(_, part)| part.clone()))
+    }
+
+    fn put_downloaded_part(&mut self, height: Height, index: u32, part: &[u8]) -> io::Result<()> {
+        let mut disk = self.writable()?;
+        if disk.download.take_if(|(of, _)| *of != height).is_some() {
+            disk.tidy_keys();
+        }
+        disk.traffic.snapshot_bytes_written += part.len();
+        disk.download.get_or_insert((height, Vec::new())).1.push((index, part.to_vec()));
+        Ok(())
+    }
+
+    fn finish_download(&mut self, height: Height, parts: u32) -> io::Result<()> {
+        let download = self.writable()?.download.take().filter(|(of, _)| *of == height);
+        let all = BTreeMap::from_iter(download.into_iter().flat_map(|(_, parts)| parts));
+        if !all.keys().copied().eq(0..parts) {
+            return Ok(());
+        }
+        let (chain, parts) = (self.clone(), all.into_values().collect());
+        Box::new(MemorySnapshot { chain, height, parts, is_increment: false }).finish()
     }
 
     fn increment(&self) -> Option<Height> {
@@ -122,12 +166,10 @@ impl ChainWriter for MemoryChain {
         }))
     }
 
-    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
+    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
         let mut disk = self.0.lock();
-        let held = disk.increment.as_ref().filter(|(held, _)| *held == height);
-        let part = held.and_then(|(_, parts)| parts.get(index as usize)).cloned();
-        disk.traffic.snapshot_bytes_read += part.as_ref().map_or(0, Vec::len);
-        Ok(part.map(Part::from))
+        let held = disk.increment.clone().filter(|(held, _)| *held == height);
+        Ok(disk.read_part(held.map(|(_, it)| it), index))
     }
 
     fn remove_increment(&mut self, height: Height) -> io::Result<()> {
@@ -174,10 +216,12 @@ impl SnapshotDraft for MemorySnapshot {
 
     fn finish(self: Box<Self>) -> io::Result<()> {
         self.chain.references().sync()?;
+        let (snapshot, mut disk) = (Snapshot::new(self.parts), self.chain.0.lock());
+        disk.key_store.sync(&snapshot.key_files)?;
         if self.is_increment {
-            self.chain.0.lock().increment = Some((self.height, self.parts.into()));
+            disk.increment = Some((self.height, snapshot));
         } else {
-            self.chain.put_snapshot(self.height, self.parts);
+            disk.snapshots.insert(self.height, snapshot);
         }
         Ok(())
     }

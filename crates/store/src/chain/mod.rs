@@ -32,7 +32,7 @@ use keyturn_crypto::Hash;
 use keyturn_files::AnchorFile;
 use keyturn_storage::{
     Append, ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, GapWriter,
-    Missing, Part, ReferenceLog, SnapshotDraft, Stock, within,
+    KeySizes, KeyStore, Missing, ReferenceLog, SnapshotDraft, Stock, within,
 };
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -51,12 +51,13 @@ use self::sealed::Sealed;
 use self::signatures::SignaturePruner;
 use self::synced::{SyncMark, Synced};
 use self::upkeep::Pruning;
-use crate::durable;
+use crate::durable::{self, MAX_UNSYNCED_BYTES};
 use crate::index::Index;
-use crate::layout::{Folder, INCREMENTS, SNAPSHOTS};
+use crate::key_files::KeyFiles;
+use crate::layout::{ACCOUNT_KEYS, DOWNLOAD, Folder, INCREMENTS, SNAPSHOTS};
 use crate::references::{References, TableSizes};
 use crate::room::{DiskRoom, RoomWatch};
-use crate::snapshots::Snapshots;
+use crate::snapshots::{Download, Snapshots};
 
 /// A handle on a node's stored chain. Clones share it: one writes, and any may read.
 #[derive(Debug, Clone)]
@@ -80,6 +81,9 @@ pub(crate) struct Parts {
     signatures: SignaturePruner,
     snapshots: Arc<Snapshots>,
     increments: Arc<Snapshots>,
+    download: Mutex<Download>,
+    key_files: Arc<KeyFiles>,
+    keys: Arc<KeyStore>,
     pruning: Mutex<Pruning>,
     promises: Mutex<Promises>,
     disk: RoomWatch,
@@ -97,7 +101,19 @@ impl ChainStore {
     /// Locks the data directory, which may be empty or missing, and recovers from any crash. What
     /// must outlive that directory is kept in `home`.
     pub fn open_in_home(home: &Path, data: &Path, genesis: &Genesis) -> io::Result<Self> {
-        Self::open_with(home, data, genesis, |_| Synced::default(), &mut |_| Ok(None))
+        Self::open_with(
+            home,
+            data,
+            genesis,
+            |_| Synced::default(),
+            &mut |_| Ok(None),
+            KeySizes::default(),
+        )
+    }
+
+    /// [`Self::open`], where a few accounts' keys can overflow the memory and a file.
+    pub fn open_sized(data: &Path, genesis: &Genesis, sizes: KeySizes) -> io::Result<Self> {
+        Self::open_with(data, data, genesis, |_| Synced::default(), &mut |_| Ok(None), sizes)
     }
 
     /// As [`Self::open_in_home`], for a caller that reads back and mends every sealed epoch and handover
@@ -109,7 +125,7 @@ impl ChainStore {
         genesis: &Genesis,
         stand_ins: StandIns<'_>,
     ) -> io::Result<Self> {
-        Self::open_with(home, data, genesis, SyncMark::at_start, stand_ins)
+        Self::open_with(home, data, genesis, SyncMark::at_start, stand_ins, KeySizes::default())
     }
 
     fn open_with(
@@ -118,6 +134,7 @@ impl ChainStore {
         genesis: &Genesis,
         mendable: fn(&SyncMark) -> Synced,
         stand_ins: StandIns<'_>,
+        key_sizes: KeySizes,
     ) -> io::Result<Self> {
         let (network, epochs) = (genesis.hash(), genesis.epochs());
         let _lock = durable::lock(data)?;
@@ -140,19 +157,21 @@ impl ChainStore {
         mark.infer_if_absent(&headers, epochs)?;
         fence.raise_for(&genesis.committee())?;
         let bodies = Bodies::open(data, network, epochs, headers.tip(), mark.at_start().headers)?;
+        let key_files = Arc::new(KeyFiles::open(Folder::new(data, network, ACCOUNT_KEYS))?);
+        let keys = KeyStore::new(key_files.clone(), key_sizes);
+        let snapshots = |kind| {
+            Snapshots::open(Folder::new(data, network, kind), headers.tip(), Some(keys.clone()))
+        };
         let mut store = Self(Arc::new(Parts {
             epochs,
             window_blocks: genesis.window_blocks,
             signatures: SignaturePruner::open(data, network, epochs, &bodies)?,
             bodies,
-            snapshots: Arc::new(Snapshots::open(
-                Folder::new(data, network, SNAPSHOTS),
-                headers.tip(),
-            )?),
-            increments: Arc::new(Snapshots::open(
-                Folder::new(data, network, INCREMENTS),
-                headers.tip(),
-            )?),
+            snapshots: snapshots(SNAPSHOTS)?.into(),
+            increments: snapshots(INCREMENTS)?.into(),
+            download: Download::open(Folder::new(data, network, DOWNLOAD))?.into(),
+            key_files,
+            keys,
             pruning: Mutex::default(),
             promises: Mutex::default(),
             disk: RoomWatch::new(data),
@@ -396,18 +415,44 @@ impl ChainWriter for ChainStore {
     }
 
     fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>> {
+        if self.download().is_some_and(|it| it <= height) {
+            self.0.download.lock().discard()?;
+        }
         Ok(self
             .0
             .references
             .synced_before(self.0.snapshots.draft(height, self.0.bodies.is_busy())?))
     }
 
-    fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
+    fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
         self.0.snapshots.load_part(height, index)
     }
 
-    fn load_snapshot_outline(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
-        self.0.snapshots.load_outline(height, index)
+    fn key_store(&self) -> Arc<KeyStore> {
+        self.0.keys.clone()
+    }
+
+    fn download(&self) -> Option<Height> {
+        self.0.download.lock().height()
+    }
+
+    fn downloaded_part(&self, index: u32) -> io::Result<Option<Vec<u8>>> {
+        self.0.download.lock().part(index)
+    }
+
+    fn put_downloaded_part(&mut self, height: Height, index: u32, part: &[u8]) -> io::Result<()> {
+        if self.download().is_some_and(|other| other != height) {
+            self.0.download.lock().discard()?;
+            // Or joins that never end would fill the disk with their keys.
+            self.tidy_keys()?;
+        }
+        self.0.keys.sync_beyond(MAX_UNSYNCED_BYTES)?;
+        self.0.download.lock().put(height, index, part)
+    }
+
+    fn finish_download(&mut self, height: Height, parts: u32) -> io::Result<()> {
+        self.0.references.sync()?;
+        self.0.download.lock().finish((height, parts), &self.0.snapshots)
     }
 
     fn release_bodies(&self, height: Height) {
@@ -429,12 +474,8 @@ impl ChainWriter for ChainStore {
             .synced_before(self.0.increments.draft(height, self.0.bodies.is_busy())?))
     }
 
-    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
+    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
         self.0.increments.load_part(height, index)
-    }
-
-    fn load_increment_outline(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
-        self.0.increments.load_outline(height, index)
     }
 
     fn remove_increment(&mut self, height: Height) -> io::Result<()> {

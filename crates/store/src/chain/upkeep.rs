@@ -8,12 +8,13 @@ use std::ops::Range;
 use std::time::Instant;
 
 use keyturn_chain::Height;
-use keyturn_storage::{Missing, Proofs, Stock, within, without};
+use keyturn_storage::{ChainWriter, Missing, NamedFiles, Proofs, Stock, within, without};
 use rangemap::RangeSet;
 
 use super::bodies::only;
 use super::releases::Releases;
 use super::{ChainStore, Custodian, Parts, Retention};
+use crate::durable::MAX_UNSYNCED_BYTES;
 
 /// Epochs whose bodies are to go, and others whose bodies are to lose their signatures.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -141,6 +142,25 @@ impl ChainStore {
         (due, released)
     }
 
+    /// Removes the files of keys that nothing needs. A snapshot whose keys are lost is set aside, so that
+    /// no body is pruned on its word.
+    pub(super) fn tidy_keys(&self) -> io::Result<()> {
+        let Parts { snapshots, increments, keys, key_files, .. } = &*self.0;
+        let lost = keys.tidy(|| {
+            let mut named =
+                NamedFiles { may_be_more: self.download().is_some(), ..Default::default() };
+            snapshots.add_key_files(&mut named)?;
+            increments.add_key_files(&mut named).map(|()| named)
+        });
+        // Listing takes a file descriptor, and a shortage of those must not stop the node.
+        let lost = lost.inspect_err(|error| tracing::warn!(%error, "cannot tidy accounts' keys"));
+        for file in lost.unwrap_or_default() {
+            snapshots.set_aside_naming(file, key_files.may_return(file))?;
+            increments.set_aside_naming(file, key_files.may_return(file))?;
+        }
+        Ok(())
+    }
+
     /// Prunes, and indexes, surveys and reads back a bounded amount. Returns whether more of that waits.
     ///
     /// One background thread calls it after each commit. It does little when there is little to do.
@@ -151,6 +171,8 @@ impl ChainStore {
         }
         snapshots.prune()?;
         self.0.increments.keep_newest_above(snapshots.heights().pop().unwrap_or_default())?;
+        self.0.keys.sync_beyond(MAX_UNSYNCED_BYTES)?;
+        self.tidy_keys()?;
         self.0.disk.look();
         bodies.note_whole_epochs()?;
         let (due, released) = self.plan_pruning(retention);

@@ -176,25 +176,35 @@ fn a_load_leaves_every_snapshot_readable() {
     chain.commit(&mut store, 2);
     (0..=2).for_each(|height| snapshot(&mut store, height));
     for height in [2_u64, 1, 0, 2] {
-        let part =
-            |index| store.load_snapshot_part(Height(height), index).unwrap().map(|it| it.bytes);
+        let part = |index| store.load_snapshot_part(Height(height), index).unwrap();
         assert_eq!((part(0), part(u32::MAX)), (Some(height.to_le_bytes().to_vec()), None));
     }
 }
 
 #[test]
-fn a_loaded_part_can_be_read_again_after_its_snapshot_is_removed() {
+fn a_download_outlasts_a_restart_and_becomes_a_snapshot_only_with_every_part() {
     let (data, chain) = (tempdir().unwrap(), Chain::new(2));
     let mut store = chain.open(data.path());
     chain.commit(&mut store, 2);
-    let mut draft = store.draft_snapshot(Height(2)).unwrap();
-    [&b"first"[..], b"second"].iter().for_each(|part| draft.append(part).unwrap());
-    draft.finish().unwrap();
-    let file = store.load_snapshot_part(Height(2), 1).unwrap().unwrap().file.unwrap();
-    store.remove_snapshot(Height(2)).unwrap();
-    let mut bytes = [0; 4];
-    file.read_at(&mut bytes, 2).unwrap();
-    assert_eq!(&bytes, b"cond");
+    store.put_downloaded_part(Height(1), 1, b"old").unwrap();
+    store.put_downloaded_part(Height(2), 0, b"a").unwrap();
+    store.finish_download(Height(2), 2).unwrap();
+    assert_eq!((store.snapshots(), store.download()), (vec![], None));
+
+    store.put_downloaded_part(Height(2), 1, b"b").unwrap();
+    store.put_downloaded_part(Height(2), 0, b"torn").unwrap();
+    drop(store);
+    for (path, bytes) in files(&data.path().join("download")) {
+        std::fs::write(path, &bytes[..bytes.len() - 1]).unwrap();
+    }
+    let mut store = chain.open(data.path());
+    assert_eq!([0, 1].map(|at| store.downloaded_part(at).unwrap()), [None, Some(b"b".to_vec())]);
+    store.put_downloaded_part(Height(2), 0, b"a").unwrap();
+    store.finish_download(Height(2), 2).unwrap();
+    drop(store);
+    let store = chain.open(data.path());
+    assert!((0..).map_while(|at| store.snapshot_part(Height(2), at).unwrap()).eq([b"a", b"b"]));
+    assert!(!data.path().join("download").exists());
 }
 
 #[test]

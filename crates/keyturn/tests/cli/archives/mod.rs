@@ -10,6 +10,8 @@ mod deleting;
 mod gaps;
 mod gate;
 #[cfg(feature = "protocol-2")]
+mod joining;
+#[cfg(feature = "protocol-2")]
 mod long_orders;
 mod mending;
 mod objects;

@@ -187,14 +187,16 @@ fn restore_snapshot(
 ) -> Result<()> {
     let header = (height > Height::GENESIS).then(|| store.header(height)).transpose()?.flatten();
     let (mut parts, mut draft) = (archive.snapshot(height)?, store.draft_snapshot(height)?);
-    let mut next = || {
-        let part = parts.next().context("a part is lacking")??;
-        draft.append(&part).map(|()| part).map_err(anyhow::Error::from)
-    };
-    let mut state = Restore::new(genesis, decode(&next()?)?, header.as_ref())?;
+    let mut next = || anyhow::Ok(parts.next().context("a part is lacking")??);
+    let manifest = next()?;
+    let mut state = Restore::new(genesis, decode(&manifest)?, header.as_ref())?
+        .keeping_keys_in(store.key_store());
+    draft.append(&manifest)?;
     restore_references(archive, store, state.manifest())?;
     for index in 0..state.manifest().chunks() {
-        state.add(index, &next()?)?;
+        let chunk = next()?;
+        state.add(index, &chunk)?;
+        draft.append(&state.to_stored(index, &chunk)?)?;
     }
     state.finish()?;
     Ok(draft.finish()?)

@@ -1,13 +1,17 @@
 //! Chooses a snapshot that peers hold, and builds a state from it.
+//!
+//! Each verified part is stored as it comes. After a restart those are checked again like a peer's,
+//! so the disk need not have kept any of them, and only the rest are asked for.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use keyturn_chain::{Height, decode};
 use keyturn_ledger::{Restore, State};
 
 use super::peers::{Peers, Worth};
-use crate::executor::{AppliedState, Chain, Failure};
+use crate::executor::{AppliedState, Chain, Failure, Stop};
 use crate::sync::Ask;
 
 /// How many peers are asked which snapshots they hold.
@@ -18,6 +22,8 @@ const REST: Duration = Duration::from_secs(1);
 const STALL: Duration = Duration::from_secs(6);
 /// And one whose header has not come for this long.
 const UNPROVEN: Duration = Duration::from_secs(1);
+/// How many stored chunks are checked between two looks at the executor's inputs.
+const STORED_A_SLICE: usize = 8;
 
 #[derive(Debug)]
 pub(super) enum Snapshot {
@@ -31,6 +37,8 @@ pub(super) struct Fetching {
     height: Height,
     /// `None` until the manifest is in.
     restore: Option<Restore>,
+    /// The chunks that the disk may have of an earlier try, and that are yet to be looked for there.
+    stored: Range<u32>,
     progress_at: Duration,
 }
 
@@ -67,9 +75,14 @@ impl Snapshot {
             }
             Self::Surveying if peers.is_pending(&Ask::Holdings) => {}
             Self::Surveying => {
-                let chosen = choose(peers, lowest).filter(|_| is_wanted);
+                let chosen = choose(chain, peers, lowest).filter(|_| is_wanted);
                 *self = chosen.map_or(Self::Resting { until: now + REST }, |height| {
-                    Self::Fetching(Box::new(Fetching { height, restore: None, progress_at: now }))
+                    Self::Fetching(Box::new(Fetching {
+                        height,
+                        restore: None,
+                        stored: 0..0,
+                        progress_at: now,
+                    }))
                 });
                 self.plan(chain, applied_state, peers, is_wanted);
             }
@@ -77,7 +90,7 @@ impl Snapshot {
                 // Until a manifest is in, later peers may show that the choice was a poor one.
                 fetching.restore.take_if(|_| !chain.can_hold_state(fetching.height));
                 if fetching.restore.is_none() {
-                    fetching.height = choose(peers, lowest).unwrap_or(fetching.height);
+                    fetching.height = choose(chain, peers, lowest).unwrap_or(fetching.height);
                 }
                 if fetching.height < lowest || !fetching.plan(chain, peers) {
                     // The pause lets a state that was freed come back before the next choice.
@@ -90,7 +103,7 @@ impl Snapshot {
 
     pub fn on_part(
         &mut self,
-        (chain, applied_state): (&Chain, &AppliedState),
+        (chain, applied_state): (&mut Chain, &AppliedState),
         now: Duration,
         (height, index): (Height, u32),
         part: &[u8],
@@ -105,10 +118,18 @@ impl Snapshot {
                 let restore = Restore::new(&applied_state.genesis, decode(part)?, header.as_ref())?;
                 let chunks = restore.manifest().chunks();
                 tracing::info!(height = height.0, chunks, "fetching a snapshot");
-                fetching.restore = Some(restore);
+                fetching.stored =
+                    if chain.storage.download() == Some(height) { 0..chunks } else { 0..0 };
+                fetching.restore = Some(restore.keeping_keys_in(chain.storage.key_store()));
+                chain.storage.put_downloaded_part(height, index, part)?;
             }
             (Some(restore), Some(chunk)) if restore.missing().any(|missing| missing == chunk) => {
                 restore.add(chunk, part)?;
+                chain.storage.put_downloaded_part(
+                    height,
+                    index,
+                    &restore.to_stored(chunk, part)?,
+                )?;
             }
             _ => return Ok(Worth::Stale),
         }
@@ -116,13 +137,22 @@ impl Snapshot {
         Ok(Worth::Useful)
     }
 
-    /// The state, once every part is in.
-    pub fn finish(&mut self, now: Duration) -> Option<State> {
-        let Self::Fetching(fetching) = self else { return None };
-        let restore = fetching.restore.take_if(|restore| restore.is_complete())?;
+    /// The state, once every part is in. Those then are its snapshot on the disk.
+    pub fn finish(&mut self, chain: &mut Chain, now: Duration) -> Result<Option<State>, Stop> {
+        let Self::Fetching(fetching) = self else { return Ok(None) };
+        let Some(restore) = fetching.restore.take_if(|it| it.is_complete()) else {
+            return Ok(None);
+        };
         *self = Self::Resting { until: now + REST };
+        let parts = 1 + restore.manifest().chunks();
         let refused = |error: &_| tracing::error!("a verified snapshot is not usable: {error}");
-        restore.finish().inspect_err(refused).ok()
+        let state = restore.finish().inspect_err(refused).ok();
+        let Some(state) = state.filter(|it| chain.can_hold_state(it.height())) else {
+            return Ok(None);
+        };
+        chain.sync()?;
+        chain.storage.finish_download(state.height(), parts)?;
+        Ok(Some(state))
     }
 }
 
@@ -133,6 +163,17 @@ impl Fetching {
         if height <= chain.height() && !chain.can_hold_state(height) {
             // The check of the past has yet to reach its header, which is no fault of its holders.
             self.progress_at = peers.now();
+            return true;
+        }
+        if let Some(restore) = self.restore.as_mut().filter(|_| !self.stored.is_empty()) {
+            let read = |at: u32| Some((at, chain.storage.downloaded_part(at + 1).ok()??));
+            for (at, part) in self.stored.by_ref().filter_map(read).take(STORED_A_SLICE) {
+                if let Err(error) = restore.add_stored(at, &part) {
+                    tracing::debug!(%error, "a stored chunk has to be fetched again");
+                }
+            }
+            self.progress_at = peers.now();
+            peers.wake_by(peers.now());
             return true;
         }
         if peers.arriving().any(|ask| matches!(ask, Ask::Part { height: of, .. } if *of == height))
@@ -160,8 +201,8 @@ impl Fetching {
 }
 
 /// The newest snapshot from `lowest` on that is about as widely held as any. So a few peers cannot
-/// lead the node to one that only they offer.
-pub(super) fn choose(peers: &Peers, lowest: Height) -> Option<Height> {
+/// lead the node to one that only they offer. Among those, one that the node has begun to fetch comes first.
+pub(super) fn choose(chain: &Chain, peers: &Peers, lowest: Height) -> Option<Height> {
     let among = |only_trusted: bool| {
         let mut holders = BTreeMap::<Height, usize>::new();
         let sources = peers.sources().filter(|(peer, _)| !only_trusted || peers.is_trusted(*peer));
@@ -172,7 +213,9 @@ pub(super) fn choose(peers: &Peers, lowest: Height) -> Option<Height> {
             }
         }
         let most = *holders.values().max()?;
-        holders.into_iter().rfind(|(_, count)| 2 * count > most).map(|(height, _)| height)
+        holders.retain(|_, count| 2 * *count > most);
+        let begun = chain.storage.download().filter(|it| holders.contains_key(it));
+        begun.or(holders.into_keys().next_back())
     };
     among(true).or_else(|| among(false))
 }

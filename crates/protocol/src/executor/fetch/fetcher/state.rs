@@ -28,8 +28,7 @@ impl Fetcher {
         chain: &mut Chain,
         applied_state: &mut AppliedState,
     ) -> Result<(), Stop> {
-        let restored = self.snapshot.finish(self.peers.now());
-        if let Some(state) = restored.filter(|state| chain.can_hold_state(state.height())) {
+        if let Some(state) = self.snapshot.finish(chain, self.peers.now())? {
             tracing::info!(height = state.height().0, "restored the state from a snapshot");
             applied_state.install(chain, state)?;
             self.backfill.reset();
@@ -113,7 +112,7 @@ impl Fetcher {
         let mut work = 0;
         while let Some((height, _)) = applied_state.awaits_after()
             && !(self.is_far(chain, applied_state)
-                && snapshot::choose(&self.peers, height.next()).is_some())
+                && snapshot::choose(chain, &self.peers, height.next()).is_some())
         {
             match self.bodies.take(height.next()) {
                 Some(fetched) => {

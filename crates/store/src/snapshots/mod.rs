@@ -1,24 +1,26 @@
-//! Snapshots and their increments: one file each, with a frame for each part, and one for each
-//! [outline](Outliner).
+//! Snapshots and their increments: one file each, with a frame for each part. One whose parts name
+//! accounts' keys ends with the list of their files.
 
-use std::borrow::Cow;
+mod download;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fs_err::File;
 use keyturn_chain::{Genesis, Height};
 use keyturn_crypto::Hash;
-use keyturn_storage::{Outliner, Part, PartFile, SnapshotDraft};
+use keyturn_storage::{KeyStore, NamedFiles, SnapshotDraft, named_files};
 use parking_lot::Mutex;
 
+pub(crate) use self::download::Download;
 use crate::file_set::FileSet;
 use crate::frame::{damaged, is_damage};
 use crate::frame_file::{FrameFile, Frames, Place};
-use crate::layout::{Folder, INCREMENTS, SNAPSHOTS};
+use crate::layout::{Folder, SNAPSHOTS};
 use crate::{cache, durable};
 
 /// The newest snapshots are kept, so that a peer finds one that several nodes hold.
@@ -30,8 +32,15 @@ const SERVED_FOR: Duration = Duration::from_secs(60);
 const PARTS_AHEAD: u32 = 8;
 /// A part that goes around the cache costs a sync of its own, which a shorter one is not worth.
 const MIN_UNCACHED_BYTES: usize = 256 << 10;
-/// An outline's key is that of its part and this, so that no peer can ask for it.
-const OUTLINE: u64 = 1 << u32::BITS;
+/// Is added to the key of a part that names keys, so that release 0.3 neither loads nor serves it.
+/// That release has other frames from `1 << 32` on, which nothing reads any more.
+const NAMING: u64 = 2 << u32::BITS;
+/// The key of the list of files.
+const KEY_FILES: u64 = 3 << u32::BITS;
+
+fn frame_key(index: u32, key_files: &BTreeSet<u32>) -> u64 {
+    u64::from(index) + if key_files.is_empty() { 0 } else { NAMING }
+}
 
 #[derive(Debug)]
 pub(crate) struct Snapshots {
@@ -40,64 +49,19 @@ pub(crate) struct Snapshots {
     finished: Mutex<BTreeMap<Height, Option<Instant>>>,
     /// The heights of those that were set aside, also by an earlier process.
     damaged: Mutex<BTreeSet<u64>>,
-    /// Every loaded part that is still in use holds a clone.
-    in_use: Arc<()>,
-}
-
-/// It keeps its file open, and so on the disk.
-#[derive(Debug)]
-struct LoadedPart {
-    place: Place,
-    snapshots: Weak<Snapshots>,
-    height: Height,
-    _in_use: Arc<()>,
-}
-
-impl PartFile for LoadedPart {
-    fn read_at(&self, bytes: &mut [u8], offset: u32) -> io::Result<()> {
-        // A part is stored as a list of bytes, after its length.
-        self.place.read_at(bytes, size_of::<u32>() as u64 + u64::from(offset))
-    }
-
-    fn check(&self) {
-        let Some(error) = self.place.bytes().err() else { return };
-        tracing::error!(%error, "cannot read accounts' keys");
-        let Some(snapshots) = self.snapshots.upgrade() else { return };
-        // Also for a bad sector, or each start would stop at the same key.
-        let name = if is_damage(&error) { durable::damaged_name } else { unread_name };
-        if let Err(error) = snapshots.set_aside_as(self.height, name) {
-            tracing::error!(%error, "cannot set a snapshot aside");
-        }
-    }
-
-    fn name(&self) -> Cow<'_, str> {
-        self.place.path().to_string_lossy()
-    }
-}
-
-/// The name of a snapshot that was set aside for a failed read, which may have been a passing fault.
-fn unread_name(path: &Path) -> PathBuf {
-    path.with_added_extension("unread").with_added_extension(durable::DAMAGED)
-}
-
-/// Gives those their names back that the disk now reads to the end. A load checks them like any other.
-fn take_back_readable(folder: &Folder) -> io::Result<()> {
-    for path in folder.damaged_numbers()?.into_iter().map(|number| folder.path(number)) {
-        let aside = unread_name(&path);
-        let read = || io::copy(&mut File::open(&aside)?, &mut io::sink());
-        if !path.exists() && read().is_ok() {
-            tracing::info!(path = %path.display(), "a snapshot that was set aside can be read again");
-            durable::publish(&aside, &path)?;
-        }
-    }
-    Ok(())
+    /// `None` where only whole parts are written.
+    keys: Option<Arc<KeyStore>>,
+    /// The files of keys that each names, as far as that has been read.
+    key_files: Mutex<BTreeMap<u64, BTreeSet<u32>>>,
+    /// Every unfinished one holds a clone.
+    drafts: Arc<()>,
 }
 
 impl Snapshots {
     /// One above `tip` is ignored, since nothing proves it.
-    pub fn open(folder: Folder, tip: Height) -> io::Result<Self> {
+    pub fn open(folder: Folder, tip: Height, keys: Option<Arc<KeyStore>>) -> io::Result<Self> {
         let files = FileSet::open(folder, Frames::Dependent)?;
-        take_back_readable(&files.folder)?;
+        files.folder.take_back_readable()?;
         let damaged = Mutex::new(files.folder.damaged_numbers()?.into_iter().collect());
         let heights = files.folder.numbers()?.into_iter().map(Height);
         let finished = heights.filter(|&height| height <= tip).map(|height| (height, None));
@@ -105,7 +69,9 @@ impl Snapshots {
             finished: Mutex::new(finished.collect()),
             files,
             damaged,
-            in_use: Arc::default(),
+            keys,
+            key_files: Mutex::default(),
+            drafts: Arc::default(),
         })
     }
 
@@ -118,64 +84,108 @@ impl Snapshots {
         self.heights().into_iter().find(|&height| height > Height::GENESIS).unwrap_or_default()
     }
 
+    fn place(&self, height: Height, index: u32) -> io::Result<Option<Place>> {
+        let whole = self.files.place(height.0, index.into())?;
+        Ok(whole.or(self.files.place(height.0, NAMING + u64::from(index))?))
+    }
+
+    /// A part with all of its keys.
     pub fn part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+        self.read(height, index, |part| match &self.keys {
+            Some(keys) => keys.expand(part),
+            None => Ok(part),
+        })
+    }
+
+    fn read(
+        &self,
+        height: Height,
+        index: u32,
+        finish: impl FnOnce(Vec<u8>) -> io::Result<Vec<u8>>,
+    ) -> io::Result<Option<Vec<u8>>> {
         match self.finished.lock().get_mut(&height) {
             Some(last_read) => *last_read = Some(Instant::now()),
             None => return Ok(None),
         }
-        let read = match self.files.get(height.0, index.into()) {
+        let read = self.place(height, index).and_then(|place| match place {
             // It was whole before it got its name, so no crash explains that.
-            Ok(None) if self.files.is_torn(height.0)? => {
+            None if self.files.is_torn(height.0)? => {
                 Err(damaged(&self.files.folder.path(height.0), "its end is damaged"))
             }
-            read => read,
-        };
+            place => place.map(|place| finish(place.value()?)).transpose(),
+        });
         if read.as_ref().is_err_and(is_damage) {
             self.set_aside(height)?;
         }
         read
     }
 
-    /// [`Self::part`], for a load that reads them all in order.
+    /// A part as it was stored, for a load that reads them all in order.
     ///
     /// It frees the system's copies of this snapshot and the older ones as it goes, and the state
     /// then grows into that memory. On a virtual machine, any other can cost ten times as much.
-    /// That ends once the state keeps keys in a part, since it will read them from there.
-    pub fn load_part(self: &Arc<Self>, height: Height, index: u32) -> io::Result<Option<Part>> {
-        let place = |index: u32| self.files.place(height.0, index.into());
+    pub fn load_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
         if index == 0 {
             let older = self.heights().into_iter().filter(|&it| self.is_own(it) && it < height);
             older.for_each(|it| cache::evict_file(&self.files.folder.path(it.0)));
         }
-        place(index.saturating_add(PARTS_AHEAD))?.inspect(Place::read_ahead);
-        let Some((bytes, place)) = self.part(height, index)?.zip(place(index)?) else {
-            return Ok(None);
-        };
-        if Arc::strong_count(&self.in_use) == 1 && self.is_own(height) {
-            place.evict_up_to_here();
-        }
-        Ok(Some(self.loaded(height, place, bytes)))
+        self.place(height, index.saturating_add(PARTS_AHEAD))?.inspect(Place::read_ahead);
+        let part = self.read(height, index, Ok)?;
+        self.place(height, index)?.filter(|_| self.is_own(height)).inspect(Place::evict_up_to_here);
+        Ok(part)
     }
 
-    /// The outline of a part. A damaged one is as good as none, since the part holds the same.
-    pub fn load_outline(self: &Arc<Self>, height: Height, index: u32) -> io::Result<Option<Part>> {
-        if !self.finished.lock().contains_key(&height) {
-            return Ok(None);
+    /// Adds the files of keys that any of them names. One above the tip counts too, since mended
+    /// headers bring it back.
+    pub fn add_key_files(&self, named: &mut NamedFiles) -> io::Result<()> {
+        named.may_be_more |= Arc::strong_count(&self.drafts) > 1;
+        let mut known = self.key_files.lock();
+        let numbers = self.files.folder.numbers()?;
+        known.retain(|number, _| numbers.contains(number));
+        for number in numbers {
+            match known.get(&number).cloned().map_or_else(|| self.read_key_files(number), Ok) {
+                Err(error) if is_damage(&error) => self.set_aside(Height(number))?,
+                // It may be readable later, or by a later release.
+                Err(_) => named.may_be_more = true,
+                Ok(files) => named.files.extend(&*known.entry(number).or_insert(files)),
+            }
         }
-        let place = |key: u64| self.files.place(height.0, key);
-        let key = OUTLINE + u64::from(index);
-        // Outlines are short, and far apart.
-        place(key + u64::from(4 * PARTS_AHEAD))?.inspect(Place::read_ahead);
-        let Some((outline, part)) = place(key)?.zip(place(index.into())?) else { return Ok(None) };
-        match outline.value() {
-            Err(error) if is_damage(&error) => Ok(None),
-            bytes => Ok(Some(self.loaded(height, part, bytes?))),
+        Ok(())
+    }
+
+    fn read_key_files(&self, number: u64) -> io::Result<BTreeSet<u32>> {
+        match self.files.keys(number)?.last() {
+            Some(NAMING..) => self.files.require(number, KEY_FILES)?.value(),
+            _ => Ok(BTreeSet::new()),
         }
     }
 
-    fn loaded(self: &Arc<Self>, height: Height, place: Place, bytes: Vec<u8>) -> Part {
-        let (snapshots, _in_use) = (Arc::downgrade(self), self.in_use.clone());
-        Part { bytes, file: Some(Arc::new(LoadedPart { place, snapshots, height, _in_use })) }
+    /// Sets those aside that name a lost file of keys. If that `may_return`, so may they.
+    pub fn set_aside_naming(&self, file: u32, may_return: bool) -> io::Result<()> {
+        let name = if may_return { durable::unread_name } else { durable::damaged_name };
+        let mut naming =
+            self.key_files.lock().clone().into_iter().filter(|it| it.1.contains(&file));
+        naming.try_for_each(|(height, _)| self.set_aside_as(Height(height), name))
+    }
+
+    /// Makes the `file` at `path`, which has every part, a finished one.
+    fn publish(
+        &self,
+        height: Height,
+        (file, path): (&mut FrameFile, &Path),
+        key_files: &BTreeSet<u32>,
+    ) -> io::Result<()> {
+        if !key_files.is_empty() {
+            self.keys.as_ref().expect("parts name only their store's keys").sync(key_files)?;
+            file.append(KEY_FILES, key_files)?;
+        }
+        file.sync()?;
+        let mut known = self.key_files.lock();
+        self.files
+            .replace(height.0, || durable::publish(path, &self.files.folder.path(height.0)))?;
+        known.insert(height.0, key_files.clone());
+        self.finished.lock().insert(height, None);
+        Ok(())
     }
 
     /// The nodes of a test network share one file of genesis accounts, by hard links.
@@ -192,14 +202,14 @@ impl Snapshots {
         // Two drafts of one height may exist at once: one taken, and one fetched.
         let path = self.files.folder.draft_path(height.0);
         let file = FrameFile::open(&path, self.files.folder.preamble, true)?;
-        let is_increment = self.files.folder.dir.ends_with(INCREMENTS.0);
         Ok(SnapshotWriter {
             snapshots: Arc::clone(self),
             height,
             path,
             file,
             parts: 0,
-            outliner: if is_increment { Outliner::of_increment() } else { Outliner::of_snapshot() },
+            key_files: BTreeSet::new(),
+            _draft: self.drafts.clone(),
             is_uncached,
         })
     }
@@ -258,32 +268,29 @@ pub(crate) struct SnapshotWriter {
     height: Height,
     path: PathBuf,
     file: FrameFile,
-    parts: u64,
-    outliner: Outliner,
+    parts: u32,
+    key_files: BTreeSet<u32>,
+    _draft: Arc<()>,
     is_uncached: bool,
 }
 
 impl SnapshotDraft for SnapshotWriter {
     fn append(&mut self, part: &[u8]) -> io::Result<()> {
-        // It comes first, so that a file which is cut short lacks a part.
-        if let Some(outline) = self.outliner.outline(part) {
-            self.file.append(OUTLINE + self.parts, &outline)?;
-        }
+        let key_files = named_files(part);
+        let key = frame_key(self.parts, &key_files);
+        self.key_files.extend(key_files);
         if self.is_uncached && part.len() >= MIN_UNCACHED_BYTES {
-            self.file.append_uncached(self.parts, part)?;
+            self.file.append_uncached(key, part)?;
         } else {
-            self.file.append(self.parts, part)?;
+            self.file.append(key, part)?;
         }
         self.parts += 1;
         Ok(())
     }
 
     fn finish(mut self: Box<Self>) -> io::Result<()> {
-        self.file.sync()?;
-        let (Snapshots { files, finished, .. }, number) = (&*self.snapshots, self.height.0);
-        files.replace(number, || durable::publish(&self.path, &files.folder.path(number)))?;
-        finished.lock().insert(self.height, None);
-        Ok(())
+        let Self { snapshots, height, path, file, key_files, .. } = &mut *self;
+        snapshots.publish(*height, (file, path), key_files)
     }
 }
 
@@ -296,7 +303,7 @@ impl Drop for SnapshotWriter {
 /// Starts the snapshot of height 0 in a data directory or archive that is not in use.
 pub(crate) fn draft_genesis(root: &Path, network: Hash) -> io::Result<Box<dyn SnapshotDraft>> {
     let snapshots =
-        Arc::new(Snapshots::open(Folder::new(root, network, SNAPSHOTS), Height::GENESIS)?);
+        Arc::new(Snapshots::open(Folder::new(root, network, SNAPSHOTS), Height::GENESIS, None)?);
     Ok(Box::new(snapshots.draft(Height::GENESIS, false)?))
 }
 
@@ -333,7 +340,7 @@ mod tests {
     fn parts_of_any_length_read_back_from_a_snapshot_that_went_around_the_cache() {
         let data = tempfile::tempdir().unwrap();
         let folder = || Folder::new(data.path(), Hash([7; 32]), SNAPSHOTS);
-        let open = || Arc::new(Snapshots::open(folder(), Height(1)).unwrap());
+        let open = || Arc::new(Snapshots::open(folder(), Height(1), None).unwrap());
         let lengths = [MIN_UNCACHED_BYTES + 1, 10, 1 << 20, 3_000_001, 0, MIN_UNCACHED_BYTES];
         let parts = lengths.map(|len| Vec::from_iter((0..len).map(|at| (at % 251) as u8)));
         let mut draft = Box::new(open().draft(Height(1), true).unwrap());
@@ -344,28 +351,15 @@ mod tests {
     }
 
     #[test]
-    fn a_snapshot_whose_keys_cannot_be_read_is_set_aside_until_a_start_can_read_it() {
-        let (data, height) = (tempfile::tempdir().unwrap(), Height(1));
+    fn the_outlines_in_a_snapshot_of_release_0_3_are_passed_over() {
+        let data = tempfile::tempdir().unwrap();
         let folder = || Folder::new(data.path(), Hash([7; 32]), SNAPSHOTS);
-        let open = || Arc::new(Snapshots::open(folder(), height).unwrap());
-        let snapshots = open();
-        let mut draft = Box::new(snapshots.draft(height, false).unwrap());
+        let open = || Arc::new(Snapshots::open(folder(), Height(1), None).unwrap());
+        let mut draft = Box::new(open().draft(Height(1), false).unwrap());
+        draft.file.append(1 << 32, &include_bytes!("../../../../golden/outline-1")[..]).unwrap();
         draft.append(b"keys").and_then(|()| draft.finish()).unwrap();
-        let place = snapshots.files.require(height.0, 0).unwrap();
-        for (place, kept) in [(place.clone(), 1), (place.unreadable(), 0)] {
-            snapshots.loaded(height, place, Vec::new()).file.unwrap().check();
-            assert_eq!(snapshots.heights().len(), kept);
-        }
-
-        // A directory stands in for a file with a bad sector: it opens, and fails each read.
-        let (aside, good) =
-            (&folder().damaged_paths(height.0).unwrap()[0], data.path().join("good"));
-        fs_err::rename(aside, &good).and_then(|()| fs_err::create_dir(aside)).unwrap();
-        assert_eq!(open().heights(), []);
-        assert_eq!(open().set_aside_from(height), Some(folder().path(height.0)));
-
-        fs_err::remove_dir(aside).and_then(|()| fs_err::rename(&good, aside)).unwrap();
-        assert_eq!(open().part(height, 0).unwrap(), Some(b"keys".to_vec()));
-        assert_eq!(open().set_aside_from(height), None);
+        let snapshots = open();
+        snapshots.add_key_files(&mut NamedFiles::default()).unwrap();
+        assert_eq!(snapshots.load_part(Height(1), 0).unwrap(), Some(b"keys".to_vec()));
     }
 }

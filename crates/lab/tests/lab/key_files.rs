@@ -1,11 +1,7 @@
-//! A start with more long keys than the memory keeps. The store of keys belongs to the process, so
-//! this has its own.
+//! A start on real files, with more long keys than the memory keeps.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,28 +10,16 @@ use keyturn_chain::{
     Schedule, Statement, ValidatorId, Vote, Weight,
 };
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, PublicKey, Scheme, SecretKey, Signer};
-use keyturn_ledger::{Batch, Bundle, Outliner, Restore, Scratch, State, allocation, spill_keys_to};
+use keyturn_ledger::{Batch, Bundle, KeySizes, State, allocation, is_disk_fault};
 use keyturn_protocol::executor::{Executor, Input, Job, Now, Output, Settings};
 use keyturn_protocol::{Done, Task};
-use keyturn_store::{ChainStore, write_genesis_accounts};
+use keyturn_store::{ChainStore, Retention, write_genesis_accounts};
 use tempfile::TempDir;
 
-/// Their keys are longer than the end of a file that is checked when it is opened.
-const FIRST_ACCOUNTS: u32 = 2000;
-const OPENED_ACCOUNTS: u32 = 1000;
-const SNAPSHOT: &str = "snapshots";
-
-struct Disk(File);
-
-impl Scratch for Disk {
-    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
-    }
-
-    fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(bytes, offset)
-    }
-}
+const FIRST_ACCOUNTS: u32 = 200;
+const OPENED_ACCOUNTS: u32 = 300;
+const KEYS: &str = "account-keys";
+const SIZES: KeySizes = KeySizes { memory_bytes: 0, file_bytes: 256 << 10 };
 
 fn key_bytes(number: u32) -> Vec<u8> {
     Hash::raw(&number.to_le_bytes()).0.repeat(61)
@@ -51,7 +35,6 @@ fn founder() -> Signer {
 }
 
 fn first_state() -> (Genesis, State) {
-    spill_keys_to(Disk(tempfile::tempfile().unwrap()), 0);
     let all = || (0..FIRST_ACCOUNTS).map(keys).chain([founder().keys()]).map(|it| (it, Amount(9)));
     let founders = vec![Founder::sign("keys", "one".to_owned(), Weight(1), &founder())];
     let genesis = Genesis::new("keys".to_owned(), 0, founders, allocation(all()).unwrap());
@@ -63,15 +46,16 @@ fn first_state() -> (Genesis, State) {
 struct Node {
     genesis: Genesis,
     executor: Executor,
+    store: ChainStore,
     jobs: Vec<Job>,
 }
 
 impl Node {
     fn start(genesis: &Genesis, data: &Path) -> Self {
         let settings = Settings { snapshot_work: 1, ..Settings::default() };
-        let store = ChainStore::open(data, genesis).unwrap();
-        let executor = Executor::new(genesis, settings, store).unwrap();
-        let mut node = Self { genesis: genesis.clone(), executor, jobs: Vec::new() };
+        let store = ChainStore::open_sized(data, genesis, SIZES).unwrap();
+        let executor = Executor::new(genesis, settings, store.clone()).unwrap();
+        let mut node = Self { genesis: genesis.clone(), executor, store, jobs: Vec::new() };
         node.perform(Task::PreVerify(
             Arc::new(Batch::new(ValidatorId(0), Default::default(), Bundle::default())),
             ValidatorId(0),
@@ -108,6 +92,7 @@ impl Node {
 
     fn run_jobs(&mut self) {
         self.jobs.drain(..).for_each(|job| job.run().unwrap());
+        self.store.maintain(Retention::default()).unwrap();
     }
 
     /// Commits a block that opens these accounts.
@@ -140,7 +125,7 @@ impl Node {
     }
 }
 
-/// A stopped node with keys in its snapshot and in its increment, and the root of its state.
+/// A stopped node whose snapshot holds keys and whose increment names others, and the root of its state.
 fn stopped_node() -> (Genesis, TempDir, Hash) {
     let ((genesis, state), data) = (first_state(), tempfile::tempdir().unwrap());
     write_genesis_accounts(data.path(), &genesis, state.freeze().into_parts()).unwrap();
@@ -152,70 +137,84 @@ fn stopped_node() -> (Genesis, TempDir, Hash) {
 }
 
 /// Those of a folder that are not set aside.
-fn files(data: &Path, folder: &str) -> Vec<std::path::PathBuf> {
+fn files(data: &Path, folder: &str) -> Vec<PathBuf> {
     let all = std::fs::read_dir(data.join(folder)).unwrap().map(|entry| entry.unwrap().path());
     all.filter(|path| path.extension().is_some_and(|it| it == folder)).collect()
 }
 
+/// One that only the increment has.
+const DAMAGED: u32 = FIRST_ACCOUNTS + 7;
+
+fn file_of_key(data: &Path, number: u32) -> (PathBuf, usize) {
+    let key = key_bytes(number);
+    let find = |path| {
+        let at = std::fs::read(&path).unwrap().windows(key.len()).position(|some| some == key)?;
+        Some((path, at))
+    };
+    files(data, KEYS).into_iter().find_map(find).unwrap()
+}
+
 fn damage_key(data: &Path, number: u32) {
-    let path = files(data, SNAPSHOT).remove(0);
-    let (mut bytes, key) = (std::fs::read(&path).unwrap(), key_bytes(number));
-    let at = bytes.windows(key.len()).position(|some| some == key).unwrap();
+    let (path, at) = file_of_key(data, number);
+    let mut bytes = std::fs::read(&path).unwrap();
     bytes[at] ^= 1;
     std::fs::write(path, bytes).unwrap();
 }
 
-#[test]
-fn a_start_from_outlines_has_every_key_of_the_snapshot_and_of_the_increment() {
-    let (genesis, data, root) = stopped_node();
-    let mut node = Node::start(&genesis, data.path());
-    assert_eq!((node.with_state(State::root), node.jobs.len()), (root, 1));
-    node.run_jobs();
+fn assert_has_every_key(node: &Node, root: Hash) {
+    assert_eq!(node.with_state(State::root), root);
     assert!(
         (0..FIRST_ACCOUNTS + OPENED_ACCOUNTS).all(|number| node.keys_of(number) == keys(number))
     );
-    assert_eq!(files(data.path(), SNAPSHOT).len(), 1);
+}
+
+#[test]
+fn each_start_has_every_key_and_leaves_no_file_behind() {
+    let (genesis, data, root) = stopped_node();
+    let counts = [(); 3].map(|()| {
+        let mut node = Node::start(&genesis, data.path());
+        node.run_jobs();
+        assert_has_every_key(&node, root);
+        [KEYS, "increments"].map(|folder| files(data.path(), folder).len())
+    });
+    assert_eq!(counts, [[counts[0][0], 1]; 3]);
 }
 
 #[test]
 fn a_start_reads_no_key_and_a_damaged_one_is_found_later_and_never_used() {
     for is_used_first in [false, true] {
         let (genesis, data, root) = stopped_node();
-        damage_key(data.path(), 7);
+        damage_key(data.path(), DAMAGED);
         let mut node = Node::start(&genesis, data.path());
-        assert_eq!((node.with_state(State::root), node.keys_of(8)), (root, keys(8)));
-        assert_eq!(files(data.path(), SNAPSHOT).len(), 1);
+        assert_eq!(
+            (node.with_state(State::root), node.keys_of(DAMAGED + 1)),
+            (root, keys(DAMAGED + 1))
+        );
+        assert_eq!(files(data.path(), "increments").len(), 1);
         if is_used_first {
-            let panic = catch_unwind(AssertUnwindSafe(|| node.keys_of(7))).unwrap_err();
-            assert!(<dyn Scratch>::is_disk_fault(panic.downcast_ref::<String>().unwrap()));
+            let panic = catch_unwind(AssertUnwindSafe(|| node.keys_of(DAMAGED))).unwrap_err();
+            assert!(is_disk_fault(panic.downcast_ref::<String>().unwrap()));
         } else {
             node.run_jobs();
+            assert!(files(data.path(), "increments").is_empty());
         }
-        assert!(files(data.path(), SNAPSHOT).is_empty(), "no later start trusts the file");
+        drop(node);
+        assert_has_every_key(&Node::start(&genesis, data.path()), root);
     }
 }
 
 #[test]
-fn an_outline_from_a_peer_is_refused() {
-    let (genesis, data, _) = stopped_node();
+fn a_file_of_keys_that_could_not_be_read_is_taken_back_with_its_increment_once_it_can() {
+    let (genesis, data, root) = stopped_node();
+    let (mut node, (path, _)) =
+        (Node::start(&genesis, data.path()), file_of_key(data.path(), DAMAGED));
+    std::fs::rename(&path, path.with_added_extension("unread.damaged")).unwrap();
+    node.run_jobs();
+    assert!(files(data.path(), "increments").is_empty());
+    drop(node);
     let node = Node::start(&genesis, data.path());
-    let (frozen, mut outliner) = (node.with_state(State::freeze), Outliner::of_snapshot());
-    let header = node.executor.ledger().read().as_ref().unwrap().header.clone();
-    let mut restore = Restore::new(&genesis, frozen.manifest(), header.as_ref()).unwrap();
-    let parts: Vec<_> = frozen.into_parts().map(|part| (outliner.outline(&part), part)).collect();
-    let (outline, chunk) = &parts[1];
-    assert!(restore.add(0, outline.as_ref().unwrap()).is_err());
-    restore.add(0, chunk).unwrap();
-}
-
-#[test]
-fn outlines_keep_their_format() {
-    let all = || [keys(0), founder().keys(), keys(1)].map(|keys| (keys, Amount(9)));
-    let genesis = Genesis { accounts: allocation(all()).unwrap(), ..first_state().0 };
-    let (state, mut outliner) = (State::genesis(&genesis, all()).unwrap(), Outliner::of_snapshot());
-    let outline = state.freeze().into_parts().find_map(|part| outliner.outline(&part)).unwrap();
-    let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/outline-1");
-    assert_eq!(outline, std::fs::read(golden).unwrap());
+    assert!(path.exists() && files(data.path(), "increments").len() == 1);
+    assert_has_every_key(&node, root);
 }
 
 /// A node turns this panic into a plain stop. Any other user of the ledger has to catch it.
@@ -223,10 +222,10 @@ fn outlines_keep_their_format() {
 #[should_panic(expected = "the fault of the disk is a panic")]
 fn known_limit_a_damaged_key_is_reported_with_no_panic() {
     let (genesis, data, _) = stopped_node();
-    damage_key(data.path(), 7);
+    damage_key(data.path(), DAMAGED);
     let node = Node::start(&genesis, data.path());
-    let panic = catch_unwind(AssertUnwindSafe(|| node.keys_of(7))).err();
+    let panic = catch_unwind(AssertUnwindSafe(|| node.keys_of(DAMAGED))).err();
     let message = panic.as_ref().map(|it| it.downcast_ref::<String>().unwrap());
-    assert!(message.is_none_or(|it| <dyn Scratch>::is_disk_fault(it)), "{message:?}");
+    assert!(message.is_none_or(|it| is_disk_fault(it)), "{message:?}");
     assert!(message.is_none(), "the fault of the disk is a panic");
 }

@@ -1,0 +1,46 @@
+//! A node's own snapshots name accounts' lattice keys, where those of release 0.3 hold them.
+
+use std::time::Instant;
+
+use keyturn::localnet::Process;
+
+use super::*;
+use crate::support::{DEADLINE, version_4};
+
+#[test]
+#[ignore = "needs release 0.3, in KEYTURN_RELEASE_0_3"]
+fn nodes_of_release_0_3_and_of_this_one_join_by_each_others_snapshots() {
+    let sandbox = Sandbox::new();
+    let net =
+        sandbox.network(&version_4(Init { archive: None, ..pruning(1, directory(&sandbox)) }));
+    sandbox.ok("account new bank --suite lattice");
+    let opened = sandbox.ok("account open bank --from test:90 --amount 9");
+    wait_blocks(&net, 0, 20);
+    load_until_a_snapshot(&sandbox, &net);
+    await_pruning(&net.node(0).unwrap(), height_of(&opened));
+    let follows = |node: &Node| {
+        let paid = sandbox.ok("transfer --from bank --to test:91 --amount 1");
+        await_status(node, "it follows", |now| now.caught_up && now.height >= height_of(&paid));
+        sandbox.ok(&format!("account show bank --genesis net/genesis.json --node {}", node.url()));
+    };
+
+    let validator = net.network.validators[0].p2p.clone();
+    new_home(&sandbox, "old", &[validator], "");
+    let home = Home::new(sandbox.path("old"));
+    let (config, process) = (home.config().unwrap(), Process { log: home.dir().join("log"), home });
+    let binary = std::env::var("KEYTURN_RELEASE_0_3").expect("see scripts/build-release");
+    process
+        .await_start(process.spawn(binary.as_ref()).unwrap(), Instant::now() + DEADLINE)
+        .unwrap();
+    follows(&Node::new(&config.api_url()).unwrap());
+
+    new_home(&sandbox, "new", &[config.p2p.to_string()], "");
+    let (new, tip) = (start_home(&sandbox, &net, "new").1, status(&net.node(0).unwrap()).unwrap());
+    await_status(&new, "it has joined through the old node", |now| now.height >= tip.height);
+
+    stop_home(&sandbox, "old");
+    fs::remove_file(sandbox.path("old/log")).unwrap();
+    follows(&start_home(&sandbox, &net, "old").1);
+    let log = fs::read_to_string(sandbox.path("old/log")).unwrap();
+    assert!(log.contains("loaded a snapshot") && !log.contains("fetching a snapshot"), "{log}");
+}

@@ -1,0 +1,130 @@
+//! Keys that take kilobytes. Only a signature check needs more than their fingerprint.
+
+use std::io;
+use std::sync::Mutex;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{decode, encode};
+use keyturn_crypto::{Hash, Owner};
+
+use super::key_store::{KeyStore, Place, lock};
+
+/// How the message of a panic begins whose cause is the disk, and no bug.
+const DISK_FAULT: &str = "the disk has failed to ";
+
+/// Whether a panic with this message says that the disk has failed accounts' keys.
+pub fn is_disk_fault(message: &str) -> bool {
+    message.starts_with(DISK_FAULT)
+}
+
+/// Going on without a key would give valid transfers another verdict than every other node does.
+fn stop(verb: &str, error: io::Error) -> ! {
+    panic!(
+        "{DISK_FAULT}{verb} an account's keys: {error}. Check the disk, and start the node again: it \
+         then loads the keys anew"
+    )
+}
+
+#[derive(Debug)]
+pub struct LongKeys {
+    pub fingerprint: Hash,
+    /// The bytes of all its keys together.
+    pub width: u32,
+    stored: Stored,
+}
+
+#[derive(Debug)]
+enum Stored {
+    /// No table of accounts has them, or that has no store.
+    Passing(Owner),
+    /// With a copy in memory, if that had room.
+    Filed(Mutex<Place>, Option<Box<Owner>>),
+}
+
+/// What a snapshot holds of long keys, beside their fingerprint.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct KeyName {
+    pub file: u32,
+    offset: u32,
+    len: u32,
+    width: u32,
+}
+
+fn read(place: &Place, fingerprint: &Hash) -> io::Result<Owner> {
+    place.read(|bytes| decode(bytes).ok().filter(|it: &Owner| it.fingerprint() == *fingerprint))
+}
+
+impl Stored {
+    fn filed(place: Place, keys: Option<&Owner>) -> Self {
+        let copy = keys.filter(|_| place.take_memory()).map(|keys| Box::new(keys.clone()));
+        Self::Filed(place.into(), copy)
+    }
+}
+
+impl LongKeys {
+    pub(super) fn new(keys: &Owner) -> Self {
+        let width = keys.iter().map(|key| key.bytes.len() as u32).sum();
+        Self { fingerprint: keys.fingerprint(), width, stored: Stored::Passing(keys.clone()) }
+    }
+
+    /// Those that a snapshot names. Unless it `reads` them now, they are checked when they are used.
+    pub(crate) fn named(
+        (store, reads): (&KeyStore, bool),
+        KeyName { file, offset, len, width }: KeyName,
+        fingerprint: Hash,
+    ) -> io::Result<Self> {
+        let place = store.place(file, offset, len)?;
+        let keys = reads.then(|| read(&place, &fingerprint)).transpose()?;
+        Ok(Self { fingerprint, width, stored: Stored::filed(place, keys.as_ref()) })
+    }
+
+    /// The same keys in a file of `store`, unless they are there already.
+    ///
+    /// # Panics
+    /// If the disk fails, since the memory would otherwise grow with no bound.
+    #[inline]
+    pub(super) fn filed_in(&self, store: &KeyStore) -> Option<Self> {
+        let Stored::Passing(keys) = &self.stored else { return None };
+        let place = store.append(&encode(keys)).unwrap_or_else(|error| stop("take", error));
+        Some(Self { stored: Stored::filed(place, Some(keys)), ..*self })
+    }
+
+    /// Their name in a new snapshot. This moves them if their file is to go, and mends that if the
+    /// memory has them, since nothing else would read it before the next start.
+    pub(crate) fn name(&self, store: &KeyStore) -> io::Result<KeyName> {
+        let Stored::Filed(place, copy) = &self.stored else { panic!("a table files its keys") };
+        if !store.keeps(&lock(place)) {
+            let moved = store.append(&encode(&self.try_load()?))?;
+            *lock(place) = moved;
+        }
+        let place = lock(place);
+        copy.iter().try_for_each(|keys| place.mend(&encode(keys)))?;
+        Ok(KeyName { file: place.file(), offset: place.offset, len: place.len, width: self.width })
+    }
+
+    /// A file that fails is set aside.
+    pub(crate) fn try_load(&self) -> io::Result<Owner> {
+        match &self.stored {
+            Stored::Passing(keys) => Ok(keys.clone()),
+            Stored::Filed(_, Some(copy)) => Ok(Owner::clone(copy)),
+            Stored::Filed(place, None) => {
+                let place = lock(place);
+                read(&place, &self.fingerprint).inspect_err(|error| place.set_file_aside(error))
+            }
+        }
+    }
+
+    /// # Panics
+    /// If the disk does not return them.
+    pub(super) fn load(&self) -> Owner {
+        self.try_load().unwrap_or_else(|error| stop("give", error))
+    }
+}
+
+impl Drop for Stored {
+    fn drop(&mut self) {
+        if let Self::Filed(place, Some(_)) = self {
+            lock(place).give_memory_back();
+        }
+    }
+}
