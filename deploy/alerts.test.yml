@@ -285,3 +285,69 @@ tests:
           - {labels: '{alertname="KeyturnArchiveHasGaps"}', value: 1}
           - {labels: '{alertname="KeyturnArchiveTooCold"}', value: 1}
           - {labels: '{alertname="KeyturnArchiveForked"}', value: 1}
+  - name: a gateway that does not answer
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keyturn-gateway"}', values: 0+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeyturnGatewayDown"}', value: 1}
+  - name: a gateway that cannot pay
+    interval: 1m
+    input_series:
+      - {series: 'keyturn_gateway_ready', values: 0+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeyturnGatewayNotReady"}', value: 1}
+  - name: a gateway that has answered payments with no outcome
+    interval: 1m
+    input_series:
+      - {series: 'keyturn_gateway_payments_total{result="unknown"}', values: 0+1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeyturnGatewayPaymentsInDoubt"}', value: 1}
+  - name: a gateway that turns callers away
+    interval: 1m
+    input_series:
+      - {series: 'keyturn_gateway_http_answers_total{status="429"}', values: 0+50x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeyturnGatewayBusy"}', value: 1}
+  - name: a gateway that takes over two seconds for one payment in a hundred
+    interval: 1m
+    input_series:
+      - {series: 'keyturn_gateway_payment_seconds_bucket{le="2.0"}', values: 0+90x20}
+      - {series: 'keyturn_gateway_payment_seconds_bucket{le="5.0"}', values: 0+100x20}
+      - {series: 'keyturn_gateway_payment_seconds_bucket{le="+Inf"}', values: 0+100x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeyturnGatewaySlow"}', value: 1}
+  - name: a gateway that has many of its payments rejected
+    interval: 1m
+    input_series:
+      - {series: 'keyturn_gateway_payments_total{result="rejected"}', values: 0+20x20}
+      - {series: 'keyturn_gateway_payments_total{result="settled"}', values: 0+80x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeyturnGatewayRejections"}', value: 1}
+  - name: a gateway that is called without its token
+    interval: 1m
+    input_series:
+      - {series: 'keyturn_gateway_http_answers_total{status="401"}', values: 0+9x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeyturnGatewayWrongToken"}', value: 1}

@@ -235,3 +235,53 @@ groups:
         annotations:
           summary: The approved proposal has been postponed
           description: "`keyturn schedule show` says why, and whom to chase."
+  # These expect the gateways' scrape job to be named `keyturn-gateway`.
+  - name: keyturn-gateway
+    rules:
+      - alert: KeyturnGatewayDown
+        expr: up{job="keyturn-gateway"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: Read the end of its log. It does not start unless it reaches a node and has the account's keys.
+      - alert: KeyturnGatewayNotReady
+        expr: keyturn_gateway_ready == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot pay"
+          description: /readyz gives the reason.
+      - alert: KeyturnGatewayPaymentsInDoubt
+        expr: increase(keyturn_gateway_payments_total{result="unknown"}[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has answered payments with no outcome"
+          description: Their callers must send them again. Each answer has the cause.
+      - alert: KeyturnGatewayBusy
+        expr: increase(keyturn_gateway_http_answers_total{status="429"}[2m]) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} turns callers away"
+          description: If the chain keeps up, start another copy.
+      - alert: KeyturnGatewaySlow
+        expr: histogram_quantile(0.99, rate(keyturn_gateway_payment_seconds_bucket[5m])) > 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} takes over two seconds for one payment in a hundred"
+          description: Check its processor time, its links to the nodes, and `keyturn status`.
+      - alert: KeyturnGatewayRejections
+        expr: rate(keyturn_gateway_payments_total{result="rejected"}[5m]) > ignoring (result) 0.1 * rate(keyturn_gateway_payments_total{result="settled"}[5m])
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has many of its payments rejected"
+          description: Check the account's balance. A rejection is final, so each needs a new reference.
+      - alert: KeyturnGatewayWrongToken
+        expr: increase(keyturn_gateway_http_answers_total{status="401"}[5m]) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is called without its token"
+          description: A caller has an old token, or a stranger can reach the gateway.

@@ -6,6 +6,7 @@ pub mod archives;
 pub mod iso20022;
 pub mod messages;
 pub mod proof_files;
+pub mod requests;
 pub mod signing_record;
 pub mod tables;
 
@@ -15,11 +16,12 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 6] = [
+pub const TARGETS: [Target; 7] = [
     Target { name: "archives", check: archives::check, seeds: archives::seeds },
     Target { name: "iso20022", check: iso20022::check, seeds: iso20022::seeds },
     Target { name: "messages", check: messages::check, seeds: messages::seeds },
     Target { name: "proof_files", check: proof_files::check, seeds: proof_files::seeds },
+    Target { name: "requests", check: requests::check, seeds: requests::seeds },
     Target { name: "signing_record", check: signing_record::check, seeds: signing_record::seeds },
     Target { name: "tables", check: tables::check, seeds: tables::seeds },
 ];

@@ -11,8 +11,9 @@ pub mod operator;
 pub mod output;
 mod party;
 mod paying;
-mod period;
 mod setting;
 mod source;
 pub mod test_accounts;
 pub mod timeout;
+
+use keyturn_payments::period;

@@ -173,12 +173,13 @@ pub fn read_checkpoint(text: &str) -> Result<(Checkpoint, Option<Header>)> {
 }
 
 impl Source {
-    fn light(&self) -> Result<Light> {
+    /// A light client that tells `on_notice` of its work.
+    pub fn light(&self, on_notice: impl Fn(Notice) + Send + Sync + 'static) -> Result<Light> {
         let genesis = self.roots.genesis()?;
         let nodes = node_urls(&self.nodes, self.roots.test_network()?)?;
         let nodes = nodes.ok_or_else(|| failure(USAGE, "give --node URL or --network FILE"))?;
         let checkpoint = self.roots.checkpoint()?.map(|(checkpoint, _)| checkpoint);
-        let on_notice = Arc::new(self.notice_printer());
+        let on_notice = Arc::new(on_notice);
         let options = Options { allow_stale: self.allow_stale, on_notice, ..Options::default() };
         Ok(Light::with_options(genesis, checkpoint, &nodes, options)?)
     }
@@ -190,11 +191,21 @@ impl Source {
 
     /// Runs `work` with a light client, within the timeout.
     pub fn run<T>(&self, awaited: &str, work: impl AsyncFnOnce(Light) -> Result<T>) -> Result<T> {
-        let light = self.light()?;
-        let work = async { work(light.clone()).await.map_err(|error| explain(&light, error)) };
+        let light = self.light(self.notice_printer())?;
+        block_on(self.wait_for(awaited, &light, work(light.clone())))
+    }
+
+    /// Runs `work`, which uses `light`, within the timeout.
+    pub async fn wait_for<T>(
+        &self,
+        awaited: &str,
+        light: &Light,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let work = Box::pin(async { work.await.map_err(|error| explain(light, error)) });
         match self.timeout {
-            Some(timeout) => block_on(Timeout { timeout }.wait_for(awaited, work)),
-            None => block_on(self.while_it_progresses(awaited, work)),
+            Some(timeout) => Timeout { timeout }.wait_for(awaited, work).await,
+            None => self.while_it_progresses(awaited, work).await,
         }
     }
 
@@ -217,6 +228,15 @@ impl Source {
                 let seconds = IDLE_TIMEOUT.as_secs();
                 Err(failure(TIMEOUT, format!("no progress for {seconds} s waiting for {awaited}")))
             }
+        }
+    }
+
+    /// For a command that has a log, and runs for long.
+    pub fn notice_logger(&self) -> impl Fn(Notice) + use<> {
+        let progressed = self.progressed.clone();
+        move |notice| match notice {
+            Notice::Warning(warning) => tracing::warn!("{warning}"),
+            _ => progressed.notify_one(),
         }
     }
 

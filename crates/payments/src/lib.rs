@@ -10,14 +10,17 @@ pub mod drafts;
 mod duplicates;
 mod error;
 mod forecast;
+mod lookup;
 mod notice;
 mod payroll;
+pub mod period;
 mod run;
 mod spellings;
 
 pub use error::{Error, Result};
 pub use forecast::{Forecast, Purpose, is_classical, is_frozen, may_be_frozen};
 pub use keyturn_chain::format_time;
+pub use lookup::{Found, find};
 pub use notice::{Notice, Notify};
 pub use payroll::{Created, Expected, Payroll, Row};
 pub use run::{Run, Sending, judge};

@@ -38,8 +38,19 @@ impl Light {
         from: Height,
         to: Height,
     ) -> Result<Statement> {
+        self.statement_until(usize::MAX, account, from, to).await
+    }
+
+    /// As [`Self::statement`], but it reads no further page once it has `enough` entries.
+    pub async fn statement_until(
+        &self,
+        enough: usize,
+        account: AccountId,
+        from: Height,
+        to: Height,
+    ) -> Result<Statement> {
         let mut whole = self.statement_page(account, from, to).await?;
-        while whole.through < to {
+        while whole.through < to && whole.entries.len() < enough {
             let page = self.statement_page(account, whole.through.next(), to).await?;
             whole.entries.extend(page.entries);
             (whole.through, whole.closing_balance) = (page.through, page.closing_balance);

@@ -1,4 +1,4 @@
-//! The log of a node or a signer.
+//! The log of a node, a signer or a gateway.
 
 use std::io::{self, IsTerminal};
 

@@ -5,6 +5,7 @@ mod audit;
 mod checkpoint;
 mod completions;
 mod demo;
+mod gateway;
 mod genesis;
 mod homes;
 mod init;
@@ -54,6 +55,8 @@ pub enum Command {
     /// Pay in three steps, with the keys on a machine that has no network
     #[command(subcommand)]
     Payment(payment::Command),
+    /// Serve one account to a bank's own systems, which pay and read through it in plain HTTP
+    Gateway(gateway::Args),
     /// Make, open and rekey accounts, and prove balances and statements
     #[command(subcommand)]
     Account(account::Command),
@@ -108,6 +111,7 @@ impl Command {
             Self::Transfer(args) => args.run(),
             Self::Pay(args) => args.run(),
             Self::Payment(command) => command.run(),
+            Self::Gateway(args) => args.run(),
             Self::Account(command) => command.run(),
             Self::Receipt(command) => command.run(),
             Self::Light(args) => args.run(),

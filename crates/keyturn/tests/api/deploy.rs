@@ -52,7 +52,7 @@ async fn prometheus_reads_the_metrics_whatever_an_operator_is_called() {
 #[tokio::test]
 #[ignore = "needs systemd-analyze"]
 async fn systemd_finds_no_fault_in_the_units() {
-    for name in ["keyturn.service", "keyturn-signer.service"] {
+    for name in ["keyturn.service", "keyturn-signer.service", "keyturn-gateway.service"] {
         let (unit, dir) = (fs::read_to_string(deployed(name)).unwrap(), TempDir::new().unwrap());
         let unit = unit.replace("/usr/local/bin/keyturn", env!("CARGO_BIN_EXE_keyturn"));
         let unit = unit

@@ -15,7 +15,7 @@ use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::output::{List, Report};
 use crate::party::Party;
-use crate::period::{When, format_time, time_zone};
+use crate::period::{End, Heights, Period, When, format_time, time_zone};
 use crate::source::{Source, verified_report};
 
 #[derive(Debug, clap::Args)]
@@ -62,14 +62,6 @@ const COLUMNS: &[&str] = &[
     "created",
 ];
 
-/// The heights to list.
-struct Heights {
-    from: Height,
-    to: Height,
-    /// False if a date was given, and later blocks may still fall on it.
-    is_closed: bool,
-}
-
 /// Entries, each with its block's time.
 struct Entries(Vec<(Entry, u64)>);
 
@@ -83,41 +75,16 @@ impl Args {
         self.source.run("the statement", async |light| self.read(&light, id, csv).await)
     }
 
-    async fn heights(&self, light: &Light) -> Result<Heights> {
-        // A range that ends in the past is as true on a halted chain, so it needs no current tip.
-        let tip = match self.to {
-            Some(to) if light.time(to).await.is_ok() => light.height().max(to),
-            _ => light.tip().await?.height,
-        };
-        let no_block = || failure(BAD_INPUT, "no block has a time in that period");
-        let zone = self.time_zone.clone().unwrap_or(TimeZone::UTC);
-        let (mut from, mut to, mut is_closed) = (self.from, self.to.unwrap_or(tip), true);
-        if let Some(first) = self.date.or(self.from_date) {
-            from = light.first_height_at(first.millis(&zone)?.start, tip).await?;
-            // With no end given, the period runs on.
-            is_closed = self.to.is_some();
+    fn period(&self) -> Period {
+        Period {
+            from: self.date.or(self.from_date).map_or(End::Height(self.from), End::Date),
+            to: self.date.or(self.to_date).map(End::Date).or(self.to.map(End::Height)),
+            zone: self.time_zone.clone().unwrap_or(TimeZone::UTC),
         }
-        if let Some(last) = self.date.or(self.to_date) {
-            let end_ms = last.millis(&zone)?.end;
-            let after = light.first_height_at(end_ms, tip).await?;
-            // If the blocks' time has run ahead, it can be set back into a period that has not truly ended.
-            let has_ended = end_ms <= crate::period::now_ms();
-            (to, is_closed) = (after.back(1), after <= tip && has_ended);
-            if after <= from {
-                return Err(no_block());
-            }
-        } else if self.from_date.is_some() && from > to {
-            return Err(no_block());
-        }
-        if from > to || to > tip {
-            let rule = format!("the range must run upward and end by the newest height, {tip}");
-            return Err(failure(BAD_INPUT, format!("cannot list heights {from} to {to}: {rule}")));
-        }
-        Ok(Heights { from, to, is_closed })
     }
 
     async fn read(&self, light: &Light, id: AccountId, csv: Option<Destination>) -> Result<Report> {
-        let Heights { from, to, is_closed } = self.heights(light).await?;
+        let Heights { from, to, is_closed } = self.period().heights(light).await?;
         let mut csv = match csv {
             Some(to) => Some((table::Writer::new(to.start()?, COLUMNS)?, to)),
             None => None,

@@ -1,13 +1,15 @@
-//! Dates and times, as users give and see them.
+//! Dates and times as users give them, and the blocks of a statement's period.
 
 use std::ops::Range;
 
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
+use keyturn_chain::Height;
 pub use keyturn_chain::format_time;
+use keyturn_client::Light;
 
-use crate::failure::{BAD_INPUT, Result, WithCode};
+use crate::{Error, Result};
 
 /// A whole day, or one moment.
 #[derive(Debug, Clone, Copy)]
@@ -39,7 +41,71 @@ impl When {
             Self::Moment(moment) => [Ok(moment), Ok(moment)],
         };
         let [start, end] = ends.map(|time| time.map(|it| it.as_millisecond().max(0) as u64));
-        Ok(start.code(BAD_INPUT)?..end.code(BAD_INPUT)?)
+        Ok(start.map_err(Error::bad_input)?..end.map_err(Error::bad_input)?)
+    }
+}
+
+/// One end of a [`Period`].
+#[derive(Debug, Clone, Copy)]
+pub enum End {
+    Height(Height),
+    Date(When),
+}
+
+/// What a statement is to cover.
+#[derive(Debug, Clone)]
+pub struct Period {
+    pub from: End,
+    /// `None` is the newest block.
+    pub to: Option<End>,
+    /// Where its days start and end.
+    pub zone: TimeZone,
+}
+
+/// The blocks of a [`Period`].
+#[derive(Debug, Clone, Copy)]
+pub struct Heights {
+    pub from: Height,
+    pub to: Height,
+    /// False if a date was given, and later blocks may still fall on it.
+    pub is_closed: bool,
+}
+
+impl Period {
+    pub async fn heights(&self, light: &Light) -> Result<Heights> {
+        // A range that ends in the past is as true on a halted chain, so it needs no current tip.
+        let tip = match self.to {
+            Some(End::Height(to)) if light.time(to).await.is_ok() => light.height().max(to),
+            _ => light.tip().await?.height,
+        };
+        let no_block = || Error::bad_input("no block has a time in that period");
+        let from = match self.from {
+            End::Height(from) => from,
+            End::Date(first) => light.first_height_at(first.millis(&self.zone)?.start, tip).await?,
+        };
+        let starts_at_date = matches!(self.from, End::Date(_));
+        let (to, is_closed) = match self.to {
+            // With no end given, the period runs on.
+            None => (tip, !starts_at_date),
+            Some(End::Height(to)) => (to, true),
+            Some(End::Date(last)) => {
+                let end_ms = last.millis(&self.zone)?.end;
+                let after = light.first_height_at(end_ms, tip).await?;
+                if after <= from {
+                    return Err(no_block());
+                }
+                // If the blocks' time has run ahead, it can be set back into a period that has not truly ended.
+                (after.back(1), after <= tip && end_ms <= now_ms())
+            }
+        };
+        if starts_at_date && from > to {
+            return Err(no_block());
+        }
+        if from > to || to > tip {
+            let rule = format!("the range must run upward and end by the newest height, {tip}");
+            return Err(Error::BadInput(format!("cannot list heights {from} to {to}: {rule}")));
+        }
+        Ok(Heights { from, to, is_closed })
     }
 }
 

@@ -1,0 +1,118 @@
+//! A bank's gateway: it pays from one account for callers that speak plain HTTP, and answers only
+//! with what it has verified. It keeps nothing that a payment's safety rests on (journal/gateway.md).
+
+pub mod cursor;
+mod metrics;
+pub mod paths;
+mod readiness;
+mod refusal;
+mod routes;
+mod tls;
+mod token;
+pub mod wire;
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_client::{Light, Search, Teller};
+use keyturn_serve::server::{self, TlsAcceptor};
+use keyturn_serve::{Connections, process};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use self::metrics::Metrics;
+use self::readiness::Readiness;
+use self::refusal::{Answer, Refusal};
+pub use self::tls::read_tls;
+pub use self::token::Token;
+
+/// Room for all the payments that a teller takes, so that a caller hears "busy" before it loses its
+/// connection.
+const MAX_HELD_BYTES: usize = 512 << 20;
+/// Open files that callers cannot take from the links to nodes, the keys and the log.
+const RESERVED_FILES: usize = 512;
+const MAX_READS: usize = 256;
+/// Each is held in memory.
+const MAX_STATEMENTS: usize = 4;
+/// Under the time after which the server closes a silent connection.
+const READ_TIMEOUT: Duration = Duration::from_secs(50);
+/// How long a gateway that is told to stop waits for the payments that it has taken.
+const STOP_PATIENCE: Duration = keyturn_api::limits::COMMIT_TIMEOUT;
+/// Time for answers to reach their sockets.
+const STOP_PAUSE: Duration = Duration::from_millis(250);
+
+pub struct Gateway {
+    pub teller: Teller,
+    /// Where look-ups find the account's orders from before protocol version 5.
+    pub search: Search,
+    pub token: Token,
+    pub tls: Option<TlsAcceptor>,
+}
+
+/// What all requests share.
+struct App {
+    gateway: Gateway,
+    connections: Arc<Connections>,
+    readiness: Readiness,
+    metrics: Metrics,
+    reads: Semaphore,
+    statements: Semaphore,
+}
+
+impl Gateway {
+    /// Serves until `stop` returns, and then until the payments that it has taken are answered.
+    pub async fn serve(self, listener: TcpListener, stop: impl Future) -> io::Result<()> {
+        let files = process::raise_open_files();
+        let most = files.saturating_sub(RESERVED_FILES).max(files / 2);
+        let (connections, tls) = (Connections::holding(most, MAX_HELD_BYTES), self.tls.clone());
+        let app = Arc::new(App {
+            gateway: self,
+            connections: connections.clone(),
+            readiness: Readiness::default(),
+            metrics: Metrics::default(),
+            reads: Semaphore::new(MAX_READS),
+            statements: Semaphore::new(MAX_STATEMENTS),
+        });
+        let (account, address) = (app.teller().account(), listener.local_addr()?);
+        tracing::info!(%account, %address, tls = tls.is_some(), "serving");
+        tokio::select! {
+            failed = server::run(listener, tls, routes::router(app.clone()), connections) => failed,
+            never = app.readiness.watch(app.light()) => match never {},
+            () = app.finish_after(stop) => Ok(()),
+        }
+    }
+}
+
+impl App {
+    fn teller(&self) -> &Teller {
+        &self.gateway.teller
+    }
+
+    fn light(&self) -> &Light {
+        self.teller().light()
+    }
+
+    /// Runs a read within the limits on their number and their time.
+    async fn read<T>(&self, read: impl Future<Output = Answer<T>>) -> Answer<T> {
+        let _place = self.reads.try_acquire().map_err(|_| Refusal::busy("reads"))?;
+        let late = format!("the nodes proved no answer within {} s", READ_TIMEOUT.as_secs());
+        timeout(READ_TIMEOUT, Box::pin(read))
+            .await
+            .map_err(|_| Refusal::new(504, "timeout", late))?
+    }
+
+    async fn finish_after(&self, stop: impl Future) {
+        stop.await;
+        self.readiness.stop();
+        tracing::info!(waiting = self.teller().counts().waiting, "stopping");
+        let answered = async {
+            while self.teller().counts().waiting > 0 {
+                sleep(STOP_PAUSE).await;
+            }
+        };
+        drop(timeout(STOP_PATIENCE, answered).await);
+        sleep(STOP_PAUSE).await;
+    }
+}

@@ -1,0 +1,88 @@
+//! Prometheus metrics. They need no token, so they name no amount and no account.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use keyturn_chain::Outcome;
+use keyturn_client::Paid;
+use keyturn_serve::process;
+use prometheus_client::encoding::prometheus_text;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+
+use crate::App;
+
+const WAIT_BUCKETS_S: [f64; 12] = [0.1, 0.25, 0.5, 0.75, 0.9, 1.0, 1.25, 1.5, 2.0, 5.0, 10.0, 30.0];
+
+type Counters<Value> = Family<[(&'static str, Value); 1], Counter>;
+
+pub struct Metrics {
+    payments: Counters<&'static str>,
+    waits: Histogram,
+    answers: Counters<u16>,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let (payments, answers) = (Counters::default(), Counters::default());
+        // A series that starts at its first event hides that event from `rate`.
+        for result in ["settled", "rejected", "earlier", "conflict", "refused", "busy", "unknown"] {
+            drop(payments.get_or_create(&[("result", result)]));
+        }
+        for status in [200, 400, 401, 429, 503, 504] {
+            drop(answers.get_or_create(&[("status", status)]));
+        }
+        Self { payments, answers, waits: Histogram::new(WAIT_BUCKETS_S) }
+    }
+}
+
+impl Metrics {
+    /// `paid` is `None` if no outcome came in time.
+    pub fn count_payment(&self, paid: Option<&Paid>, wait: Duration) {
+        use keyturn_client::Error::*;
+        let result = match paid {
+            Some(Paid::Now(record)) => {
+                self.waits.observe(wait.as_secs_f64());
+                if record.outcome == Outcome::Settled { "settled" } else { "rejected" }
+            }
+            Some(Paid::Before(_)) => "earlier",
+            Some(Paid::Conflict(_) | Paid::Refused(Reused { .. })) => "conflict",
+            Some(Paid::Refused(TooOld | Unfit(_))) => "refused",
+            Some(Paid::Refused(Busy | Withdrawn)) => "busy",
+            Some(Paid::Refused(_)) | None => "unknown",
+        };
+        self.payments.get_or_create(&[("result", result)]).inc();
+    }
+
+    pub fn count_answer(&self, status: StatusCode) {
+        self.answers.get_or_create(&[("status", status.as_u16())]).inc();
+    }
+
+    pub fn render(&self, app: &App) -> String {
+        let (mut scrape, counts) =
+            (Registry::with_prefix("keyturn_gateway"), app.teller().counts());
+        scrape.register("payments", "Requests to pay, by how they ended", self.payments.clone());
+        scrape.register("payment_seconds", "From a request to its new outcome", self.waits.clone());
+        scrape.register(
+            "bulks",
+            "Groups of payments that left together",
+            ConstCounter::new(counts.bulks),
+        );
+        scrape.register("http_answers", "Answers, by status", self.answers.clone());
+        for (name, help, value) in [
+            ("ready", "Whether /readyz passes", app.readiness.check().is_ok().into()),
+            ("height", "The newest verified block", app.light().height().0),
+            ("waiting_payments", "Payments that have no answer yet", counts.waiting as u64),
+            ("http_connections", "Open connections of callers", app.connections.count() as u64),
+        ] {
+            scrape.register(name, help, ConstGauge::<u64>::new(value));
+        }
+        process::add_usage(&mut scrape);
+        let mut text = String::new();
+        prometheus_text::encode(&mut text, &scrape).expect("a string takes every write");
+        text
+    }
+}

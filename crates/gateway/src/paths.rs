@@ -1,0 +1,8 @@
+//! The routes that need the token.
+
+pub const PAYMENTS: &str = "/v1/payments";
+pub const PAYMENT: &str = "/v1/payments/{reference}";
+pub const RECEIPT: &str = "/v1/payments/{reference}/receipt";
+pub const ACCOUNT: &str = "/v1/account";
+pub const INCOMING: &str = "/v1/incoming";
+pub const STATEMENT: &str = "/v1/statement";

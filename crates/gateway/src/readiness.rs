@@ -1,0 +1,74 @@
+//! Whether a balancer should send this copy payments.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use keyturn_client::{Error, Light};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::refusal::{Answer, Refusal};
+
+/// An idle gateway verifies one certificate for each probe.
+const PROBE_PERIOD: Duration = Duration::from_secs(3);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
+/// Only a payment shows that the keys sign again, so callers are let back after this long.
+const KEY_PAUSE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Readiness {
+    is_stopping: AtomicBool,
+    /// Why the last probe of the network failed.
+    outage: Mutex<Option<Refusal>>,
+    /// When the keys last failed, and how.
+    unsigned: Mutex<Option<(Instant, Error)>>,
+}
+
+impl Readiness {
+    pub fn check(&self) -> Answer<()> {
+        self.require_running()?;
+        let unsigned = self.unsigned.lock().clone().filter(|(at, _)| at.elapsed() < KEY_PAUSE);
+        unsigned.map(|(_, error)| error.into()).or(self.outage.lock().clone()).map_or(Ok(()), Err)
+    }
+
+    pub fn require_running(&self) -> Answer<()> {
+        match self.is_stopping.load(Relaxed) {
+            true => Err(Refusal::new(503, "stopping", "this copy is stopping; send it to another")),
+            false => Ok(()),
+        }
+    }
+
+    pub fn stop(&self) {
+        self.is_stopping.store(true, Relaxed);
+    }
+
+    /// A payment has failed with `error`.
+    pub fn note(&self, error: &Error) {
+        if matches!(error, Error::MissingKey(_) | Error::Unsigned(_) | Error::File(_)) {
+            let before = self.unsigned.lock().replace((Instant::now(), error.clone()));
+            if before.is_none_or(|(at, _)| at.elapsed() >= KEY_PAUSE) {
+                tracing::error!(%error, "cannot sign");
+            }
+        }
+    }
+
+    /// Asks for the newest block whenever no request has shown a new one.
+    pub async fn watch(&self, light: &Light) -> Infallible {
+        loop {
+            let known = light.height();
+            sleep(PROBE_PERIOD).await;
+            let outage = if light.height() > known { None } else { probe(light).await.err() };
+            match (std::mem::replace(&mut *self.outage.lock(), outage.clone()), outage) {
+                (None, Some(now)) => tracing::warn!(cause = now.body.error.message, "not ready"),
+                (Some(_), None) => tracing::info!("ready again"),
+                _ => {}
+            }
+        }
+    }
+}
+
+async fn probe(light: &Light) -> Answer<()> {
+    let silent = |_| Refusal::new(503, "stalled", "no node proves a recent block");
+    Ok(timeout(PROBE_TIMEOUT, light.tip()).await.map_err(silent)?.map(drop)?)
+}

@@ -1,0 +1,78 @@
+//! The payments that the account receives.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use keyturn_chain::Height;
+use keyturn_client::{Cursor, Error, Incoming, Light};
+use keyturn_serve::extract::Query;
+use serde::Deserialize;
+use tokio::time::{Instant, timeout_at};
+use utoipa::IntoParams;
+
+use crate::refusal::{Answer, Refusal};
+use crate::wire::{IncomingAnswer, Line};
+use crate::{App, cursor, paths};
+
+const MAX_WAIT: Duration = Duration::from_secs(30);
+/// An answer takes no further page once it has this many payments, or has read for this long.
+const ENOUGH_PAYMENTS: usize = 10_000;
+const ENOUGH_TIME: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct After {
+    /// From the last answer, or `now` to leave out all payments so far. The default is the account's opening.
+    cursor: Option<String>,
+    /// If there is no payment yet, wait this many seconds for one. More than 30 count as 30.
+    wait: Option<f64>,
+}
+
+/// The payments that the account has received after the cursor, in their order.
+#[utoipa::path(get, path = paths::INCOMING, tag = "account", params(After), responses((status = OK, body = IncomingAnswer)))]
+pub async fn incoming(
+    State(app): State<Arc<App>>,
+    Query(after): Query<After>,
+) -> Answer<Json<IncomingAnswer>> {
+    let wait = Duration::try_from_secs_f64(after.wait.unwrap_or_default());
+    let wait = wait.map_err(|_| Refusal::malformed("wait: expected a number of seconds"))?;
+    let (light, account, end) =
+        (app.light(), app.teller().account(), Instant::now() + wait.min(MAX_WAIT));
+    let read = async {
+        let start = match after.cursor.as_deref().unwrap_or_default() {
+            "" => light.cursor(account, Height::GENESIS),
+            "now" => light.cursor_now(account).await?,
+            text => cursor::read(text, light.network(), account).ok_or(Error::OtherCursor)?,
+        };
+        let (mut found, mut more) = catch_up(light, start).await?;
+        while found.payments.is_empty() && !more && Instant::now() < end {
+            let next = async {
+                light.await_entries(found.cursor).await;
+                catch_up(light, found.cursor).await
+            };
+            let Ok(next) = timeout_at(end, next).await else { break };
+            (found, more) = next?;
+        }
+        let payments = found.payments.iter().map(|(entry, time)| Line::new(entry, *time)).collect();
+        Ok(Json(IncomingAnswer { payments, cursor: cursor::write(&found.cursor), more }))
+    };
+    app.read(read).await
+}
+
+/// The payments after `cursor`, and whether they end before the newest block.
+async fn catch_up(light: &Light, cursor: Cursor) -> Answer<(Incoming, bool)> {
+    let tip = light.tip().await?.height;
+    let (mut found, start) = (Incoming { payments: Vec::new(), cursor }, Instant::now());
+    while found.payments.len() < ENOUGH_PAYMENTS
+        && start.elapsed() < ENOUGH_TIME
+        && let Some(page) = light.incoming(found.cursor, tip).await?
+    {
+        found.payments.extend(page.payments);
+        found.cursor = page.cursor;
+    }
+    let more = found.cursor.next <= tip;
+    Ok((found, more))
+}

@@ -1,0 +1,84 @@
+//! Looking up a payment and its receipt.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use keyturn_api::BINARY;
+use keyturn_chain::{Height, Subject};
+use keyturn_client::{Record, Search};
+use keyturn_payments::{Found, find};
+use keyturn_serve::extract::{Path, Query, typed};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use crate::refusal::{Answer, Refusal};
+use crate::wire::{ErrorBody, Name, PaymentAnswer, Time};
+use crate::{App, paths};
+
+#[derive(Debug, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Which {
+    /// When a dated account's payment was created. Without it, the whole statement is read.
+    #[param(value_type = Option<String>)]
+    created: Option<Time>,
+    /// A height from before the payment was first sent. "Unpaid" then speaks only of blocks from there on.
+    #[param(value_type = Option<u64>)]
+    since: Option<Height>,
+}
+
+/// The outcome of a payment. It sends nothing.
+#[utoipa::path(get, path = paths::PAYMENT, tag = "payments", params(("reference" = String, Path), Which), responses(
+    (status = OK, body = PaymentAnswer),
+    (status = NOT_FOUND, body = ErrorBody, description = "It is unpaid up to `unpaid_through`."),
+))]
+pub async fn payment(
+    State(app): State<Arc<App>>,
+    Path(name): Path<Name>,
+    Query(which): Query<Which>,
+) -> Answer<Json<PaymentAnswer>> {
+    let (record, subject) = app.read(outcome(&app, &name, which)).await?;
+    let mut answer = PaymentAnswer::of(&record, name.0.reference());
+    if let Some(Subject::Transfer(receipt)) = subject {
+        let (order, time) = (&receipt.transfer.order, Some(receipt.header.time_ms));
+        answer = PaymentAnswer { time, ..answer.ordering(&order.action, &order.details) };
+    } else {
+        answer.time = app.time_of(answer.height).await;
+    }
+    Ok(Json(answer))
+}
+
+/// The file that `keyturn receipt verify` checks with no network.
+#[utoipa::path(get, path = paths::RECEIPT, tag = "payments", params(("reference" = String, Path), Which), responses(
+    (status = OK, content_type = BINARY),
+))]
+pub async fn receipt(
+    State(app): State<Arc<App>>,
+    Path(name): Path<Name>,
+    Query(which): Query<Which>,
+) -> Answer {
+    let prove = async {
+        let (record, subject) = outcome(&app, &name, which).await?;
+        let cause = format!("the payment {} has an outcome, but no node has its block", record.id);
+        let subject = subject.ok_or_else(|| Refusal::new(503, "pruned", cause))?;
+        Ok(app.light().prove(subject).await?)
+    };
+    Ok(typed(BINARY, app.read(prove).await?.to_bytes()))
+}
+
+async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, Option<Subject>)> {
+    let (created, since) = (which.created.map(|it| it.0), which.since.unwrap_or_default());
+    let search = Search { since, ..app.gateway.search.clone() };
+    match find(app.light(), app.teller().account(), (text, created), &search).await? {
+        Found::Outcome(record, subject) => Ok((record, subject)),
+        Found::Unpaid { through } => {
+            let proved = format!(
+                "the statement proves that it had no outcome from height {since} through {through}. An \
+                 attempt that is under way can still get one"
+            );
+            Err(Refusal::new(404, "unpaid", proved)
+                .with(|body| body.unpaid_through = Some(through)))
+        }
+    }
+}

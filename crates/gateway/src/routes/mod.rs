@@ -1,0 +1,95 @@
+//! The routes. One list gives both the router and its OpenAPI description, so they cannot differ.
+
+mod account;
+mod incoming;
+mod lookup;
+mod monitoring;
+mod pay;
+mod statement;
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::Uri;
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use axum::{Router, middleware};
+use keyturn_api::paths::{HEALTH, METRICS, OPENAPI, READY};
+use keyturn_serve::routes as common;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::refusal::Refusal;
+use crate::wire::ErrorBody;
+use crate::{App, paths};
+
+/// Every other path needs the token.
+const PUBLIC: [&str; 4] = [HEALTH, READY, METRICS, OPENAPI];
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Keyturn gateway",
+        description = "Pays from one account, and answers only with what it has verified. After 429, \
+                       any 5xx or no answer, send the same request again, to any copy."
+    ),
+    components(schemas(ErrorBody)),
+    security(("token" = []))
+)]
+struct Description;
+
+pub fn router(app: Arc<App>) -> Router {
+    let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(pay::pay))
+        .routes(routes!(lookup::payment))
+        .routes(routes!(lookup::receipt))
+        .routes(routes!(account::account))
+        .routes(routes!(incoming::incoming))
+        .routes(routes!(statement::statement))
+        .routes(routes!(common::health))
+        .routes(routes!(monitoring::ready))
+        .routes(routes!(monitoring::metrics))
+        .routes(routes!(common::openapi))
+        .split_for_parts();
+    common::described(router, with_token(description))
+        .fallback(unknown_route)
+        .layer(middleware::from_fn_with_state(app.clone(), admit))
+        .with_state(app)
+}
+
+fn with_token(mut description: utoipa::openapi::OpenApi) -> utoipa::openapi::OpenApi {
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    for path in PUBLIC {
+        let operation = description.paths.paths.get_mut(path).and_then(|it| it.get.as_mut());
+        operation.expect("it is a route").security = Some(Vec::new());
+    }
+    description
+}
+
+/// Checks the token before any body is read, and counts the answer.
+async fn admit(State(app): State<Arc<App>>, request: Request, next: Next) -> Response {
+    let shown = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let is_admitted = shown.is_some_and(|it| app.gateway.token.is_in(it));
+    let response = if is_admitted || PUBLIC.contains(&request.uri().path()) {
+        next.run(request).await
+    } else {
+        let remedy = "send the header Authorization: Bearer TOKEN, with the token of --token-file";
+        Refusal::new(401, "unauthorized", remedy).into_response()
+    };
+    app.metrics.count_answer(response.status());
+    response
+}
+
+/// A caller would take a 404 for a payment as "unpaid".
+async fn unknown_route(uri: Uri) -> Refusal {
+    match uri.path() {
+        path if path.starts_with(paths::PAYMENTS) => Refusal::malformed(format_args!(
+            "{path} names no reference; write a slash in a reference as %2F"
+        )),
+        path => Refusal::new(404, "not_found", format_args!("/openapi.json lists no route {path}")),
+    }
+}

@@ -1,0 +1,25 @@
+//! Routes about the gateway itself.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use keyturn_api::{Health, paths};
+use keyturn_serve::extract::typed;
+use keyturn_serve::process::METRICS_TEXT;
+
+use crate::App;
+use crate::refusal::Answer;
+
+/// Passes while a node proves recent blocks, the keys sign, and the gateway is not stopping.
+#[utoipa::path(get, path = paths::READY, tag = "node", responses((status = OK, body = Health)))]
+pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
+    app.readiness.check().map(|()| Json(Health { ok: true }))
+}
+
+/// Metrics in Prometheus's text format.
+#[utoipa::path(get, path = paths::METRICS, tag = "node", responses((status = OK, body = String)))]
+pub async fn metrics(State(app): State<Arc<App>>) -> Response {
+    typed(METRICS_TEXT, app.metrics.render(&app))
+}

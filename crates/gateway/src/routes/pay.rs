@@ -1,0 +1,91 @@
+//! Paying.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::State;
+use keyturn_api::limits::COMMIT_TIMEOUT;
+use keyturn_chain::{Floor, Height};
+use keyturn_client::{Light, Paid, Payment, ReferenceText};
+use keyturn_payments::period::now_ms;
+use keyturn_serve::extract::Payload;
+use tokio::time::timeout;
+
+use crate::refusal::{Answer, Refusal};
+use crate::wire::{ErrorBody, MAX_PAYMENT_BYTES, PaymentAnswer, PaymentRequest};
+use crate::{App, paths};
+
+/// A verified outcome waits no longer than this for its block's time.
+const TIME_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Pays once, however often and through whichever copy it is sent, and waits for the outcome.
+#[utoipa::path(post, path = paths::PAYMENTS, tag = "payments", request_body = PaymentRequest, responses(
+    (status = OK, body = PaymentAnswer),
+    (status = CONFLICT, body = ErrorBody, description = "Another order has the reference."),
+    (status = GONE, body = ErrorBody, description = "It is unpaid, and too old ever to be paid."),
+))]
+pub async fn pay(
+    State(app): State<Arc<App>>,
+    body: Payload<MAX_PAYMENT_BYTES>,
+) -> Answer<Json<PaymentAnswer>> {
+    let request = PaymentRequest::parse(&body.bytes).map_err(Refusal::malformed)?;
+    if request.created.is_some_and(|created| created.0 > latest_created(app.light())) {
+        let cause =
+            "created lies too far ahead, so this request has sent nothing; check your clock";
+        return Err(Refusal::new(400, "created_ahead", cause));
+    }
+    let payment = request.payment();
+    let (record, earlier) = match app.pay(payment.clone(), Some(&request.reference.0)).await? {
+        Paid::Now(record) => (record, false),
+        Paid::Before(record) => (record, true),
+        Paid::Conflict(other) => {
+            let first = Some(PaymentAnswer::of(&other, payment.reference));
+            let cause =
+                format!("the order {} has this reference, and differs from this one", other.id);
+            return Err(Refusal::new(409, "conflict", cause).with(|body| body.first = first));
+        }
+        Paid::Refused(error) => return Err(error.into()),
+    };
+    let answer =
+        PaymentAnswer::of(&record, payment.reference).ordering(&payment.action, &payment.details);
+    Ok(Json(PaymentAnswer { earlier, time: app.time_of(answer.height).await, ..answer }))
+}
+
+/// Nodes would refuse a later time for now, and the order could still take effect once it has come.
+fn latest_created(light: &Light) -> u64 {
+    let (window, block_ms) = (light.genesis().window_blocks, light.block_time().as_millis());
+    let now = now_ms().max(light.newest().map_or(0, |block| block.time_ms));
+    now + Floor::most_ahead_ms(window, block_ms as u32)
+}
+
+impl App {
+    /// Pays within the time limit. With the `text` of its reference, former spellings count too.
+    pub(super) async fn pay(&self, payment: Payment, text: Option<&ReferenceText>) -> Answer<Paid> {
+        self.readiness.require_running()?;
+        let (start, teller) = (Instant::now(), self.teller());
+        let paying = async {
+            match text {
+                Some(text) => teller.pay_as(payment, text).await,
+                None => teller.pay(payment).await,
+            }
+        };
+        let paid =
+            timeout(COMMIT_TIMEOUT, paying).await.ok().map(|it| it.unwrap_or_else(Paid::Refused));
+        self.metrics.count_payment(paid.as_ref(), start.elapsed());
+        if let Some(Paid::Refused(error)) = &paid {
+            self.readiness.note(error);
+        }
+        let doubt = "no outcome came in time, and one still may; send the same again";
+        paid.ok_or_else(|| Refusal::new(504, "undecided", doubt))
+    }
+
+    /// A block's verified time, unless no node proves it soon.
+    pub(super) async fn time_of(&self, height: Option<Height>) -> Option<u64> {
+        match self.light().newest().filter(|newest| Some(newest.height) == height) {
+            Some(newest) => Some(newest.time_ms),
+            // Boxed, or each waiting payment would carry room for a whole read.
+            None => Box::pin(timeout(TIME_PATIENCE, self.light().time(height?))).await.ok()?.ok(),
+        }
+    }
+}

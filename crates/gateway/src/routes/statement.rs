@@ -1,0 +1,129 @@
+//! The account's statement.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::IntoResponse;
+use jiff::tz::TimeZone;
+use keyturn_chain::{AccountId, Height};
+use keyturn_client::{Light, Statement};
+use keyturn_payments::period::{End, Heights, Period, time_zone};
+use keyturn_serve::extract::Query;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use crate::refusal::{Answer, Refusal};
+use crate::wire::{Line, StatementAnswer};
+use crate::{App, paths};
+
+/// An answer takes no further page once it has this many.
+const MAX_ENTRIES: usize = 100_000;
+
+#[derive(Debug, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Asked {
+    /// The first height, day or time. The default is genesis.
+    from: Option<String>,
+    /// The last height or day, or a time before which it ends. The default is the newest block.
+    to: Option<String>,
+    /// One day, such as 2027-01-06.
+    date: Option<String>,
+    /// Where days start and end, such as Europe/Berlin. The default is UTC.
+    time_zone: Option<String>,
+    /// If the period has over 100,000 entries, give its first part, and `next`.
+    #[serde(default)]
+    partial: bool,
+}
+
+/// A verified statement, with the times of its blocks.
+struct Read {
+    id: AccountId,
+    /// What was asked for, which may be more than `part`.
+    heights: Heights,
+    part: Statement,
+    /// Of the first and the last block, and of each that has an entry.
+    times: BTreeMap<Height, u64>,
+}
+
+/// Every entry of the account in a period, proved complete.
+#[utoipa::path(get, path = paths::STATEMENT, tag = "account", params(Asked), responses((status = OK, body = StatementAnswer)))]
+pub async fn statement(State(app): State<Arc<App>>, Query(asked): Query<Asked>) -> Answer {
+    let period = asked.period().map_err(Refusal::malformed)?;
+    let _place = app.statements.try_acquire().map_err(|_| Refusal::busy("statements"))?;
+    let read =
+        app.read(Read::of(app.light(), app.teller().account(), period, asked.partial)).await?;
+    // Writing a long one would hold up the payments on this thread.
+    let written = tokio::task::spawn_blocking(move || Json(read.answer()).into_response());
+    written.await.map_err(|error| Refusal::new(500, "internal", error))
+}
+
+impl Asked {
+    fn period(&self) -> Result<Period, String> {
+        let end = |name: &str, text: &Option<String>| {
+            let read = |text: &str| text.parse().map(End::Height).or(text.parse().map(End::Date));
+            text.as_deref().map(read).transpose().map_err(|it| format!("{name}: {it}, or a height"))
+        };
+        let (from, to) = match &self.date {
+            None => (end("from", &self.from)?, end("to", &self.to)?),
+            Some(_) if self.from.is_some() || self.to.is_some() => {
+                return Err("give date, or else from and to".to_owned());
+            }
+            Some(date) => {
+                let day = End::Date(date.parse().map_err(|cause| format!("date: {cause}"))?);
+                (Some(day), Some(day))
+            }
+        };
+        let zone = self.time_zone.as_deref().map_or(Ok(TimeZone::UTC), time_zone);
+        let zone = zone.map_err(|cause| format!("time_zone: {cause}"))?;
+        Ok(Period { from: from.unwrap_or(End::Height(Height::GENESIS)), to, zone })
+    }
+}
+
+impl Read {
+    async fn of(
+        light: &Light,
+        id: AccountId,
+        period: Period,
+        may_be_partial: bool,
+    ) -> Answer<Self> {
+        let heights @ Heights { from, to, .. } = period.heights(light).await?;
+        let part = light.statement_until(MAX_ENTRIES, id, from, to).await?;
+        if part.through < to && !may_be_partial {
+            let remedy = "ask for a shorter one, or give partial=true";
+            let cause = format!("the period has over {MAX_ENTRIES} entries; {remedy}");
+            return Err(Refusal::new(413, "too_large", cause));
+        }
+        let of_entries = light.times(&part.entries).await?;
+        let mut times =
+            BTreeMap::from_iter(part.entries.iter().map(|it| it.height).zip(of_entries));
+        for height in [from, part.through] {
+            times.insert(height, light.time(height).await?);
+        }
+        Ok(Self { id, heights, part, times })
+    }
+
+    fn answer(&self) -> StatementAnswer {
+        let Statement { from, through, opening_balance, closing_balance, ref entries, .. } =
+            self.part;
+        let changes = || entries.iter().map(|entry| entry.change());
+        let next = (through < self.heights.to).then(|| through.next());
+        StatementAnswer {
+            id: self.id,
+            from,
+            through,
+            from_time: self.times[&from],
+            time: self.times[&through],
+            closed: self.heights.is_closed && next.is_none(),
+            next,
+            count: entries.len(),
+            opening_balance,
+            credits: changes().map(|it| it.max(0)).sum::<i128>().to_string(),
+            debits: changes().map(|it| -it.min(0)).sum::<i128>().to_string(),
+            closing_balance,
+            entries: entries.iter().map(|it| Line::new(it, self.times[&it.height])).collect(),
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! What callers get. Every figure in it has been verified.
+
+use keyturn_api::{DetailsRecord, EntryRecord, OutcomeKind};
+use keyturn_chain::{
+    AccountId, AccountKind, Action, Amount, Details, Entry, Height, Reason, Reference, TransferId,
+};
+use keyturn_client::Record;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The final outcome of a payment.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct PaymentAnswer {
+    pub outcome: OutcomeKind,
+    /// Why it was rejected, such as `insufficient_funds`.
+    pub reason: Option<Reason>,
+    /// Its block. Null only for a payment from before protocol version 5 that nodes have pruned.
+    pub height: Option<Height>,
+    #[schema(value_type = String)]
+    pub id: TransferId,
+    /// Whether it is known to have had its outcome before this request.
+    pub earlier: bool,
+    /// Its block's time in milliseconds since 1970, if a node still proves that.
+    pub time: Option<u64>,
+    /// The reference as statements show it, in hex.
+    #[schema(value_type = String)]
+    pub reference: Reference,
+    /// Left out, as are the fields after it, if the answer has no more of the payment than its id.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub to: Option<AccountId>,
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub amount: Option<Amount>,
+    #[serde(flatten)]
+    pub details: DetailsRecord,
+}
+
+impl PaymentAnswer {
+    /// An outcome from before this request, with nothing of its order.
+    pub(crate) fn of(record: &Record, reference: Reference) -> Self {
+        let ((outcome, reason), height) =
+            (OutcomeKind::split(record.outcome), record.proved_height());
+        let (time, to, amount, details) = Default::default();
+        Self {
+            outcome,
+            reason,
+            height,
+            id: record.id,
+            earlier: true,
+            time,
+            reference,
+            to,
+            amount,
+            details,
+        }
+    }
+
+    pub(crate) fn ordering(self, action: &Action, details: &Details) -> Self {
+        let (to, amount) = match *action {
+            Action::Pay { receiver, amount } => (Some(receiver), Some(amount)),
+            _ => (None, None),
+        };
+        Self { to, amount, details: details.into(), ..self }
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct AccountAnswer {
+    #[schema(value_type = String)]
+    pub id: AccountId,
+    /// `lasting`, or `dated` if its payments need `created`.
+    #[schema(value_type = String)]
+    pub kind: AccountKind,
+    #[schema(value_type = String)]
+    pub balance: Amount,
+    /// The block that the balance is proved at.
+    pub height: Height,
+    /// That block's time, in milliseconds since 1970.
+    pub time: u64,
+}
+
+/// One entry of the account's statement.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Line {
+    #[serde(flatten)]
+    pub entry: EntryRecord,
+    /// Its block's time, in milliseconds since 1970.
+    pub time: u64,
+}
+
+impl Line {
+    pub(crate) fn new(entry: &Entry, time: u64) -> Self {
+        Self { entry: entry.into(), time }
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct IncomingAnswer {
+    pub payments: Vec<Line>,
+    /// Store it together with the payments, and give it in the next request.
+    pub cursor: String,
+    /// Whether there are blocks after the cursor that this answer does not cover.
+    pub more: bool,
+}
+
+/// Every entry of the blocks `from` to `through`.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct StatementAnswer {
+    #[schema(value_type = String)]
+    pub id: AccountId,
+    pub from: Height,
+    pub through: Height,
+    /// The time of the first block, in milliseconds since 1970.
+    pub from_time: u64,
+    /// The time of the last block.
+    pub time: u64,
+    /// False if later blocks may still fall in the period.
+    pub closed: bool,
+    /// With `partial`, where the rest of the period starts. Null if there is no rest.
+    pub next: Option<Height>,
+    pub count: usize,
+    #[schema(value_type = String)]
+    pub opening_balance: Amount,
+    pub credits: String,
+    pub debits: String,
+    #[schema(value_type = String)]
+    pub closing_balance: Amount,
+    pub entries: Vec<Line>,
+}
+
+/// The body of every answer whose status is not 200.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+pub struct ErrorBody {
+    pub error: Cause,
+    /// With `conflict`, the order that has the reference.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first: Option<PaymentAnswer>,
+    /// With `unpaid`, the height up to which that is proved.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unpaid_through: Option<Height>,
+    /// With `reused`, the last height at which this attempt can take effect.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_valid: Option<Height>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+pub struct Cause {
+    /// For programs, such as `conflict`.
+    pub code: String,
+    /// For people.
+    pub message: String,
+}

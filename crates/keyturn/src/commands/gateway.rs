@@ -1,0 +1,93 @@
+//! `keyturn gateway`.
+
+use std::future::pending;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use anyhow::Context;
+use keyturn_chain::Height;
+use keyturn_client::Client;
+use keyturn_gateway::{Gateway, Token, read_tls};
+use keyturn_node::signals;
+use serde_json::json;
+
+use super::logs::Logs;
+use super::{block_on, interruptible};
+use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
+use crate::output::Report;
+use crate::party::Party;
+use crate::source::Source;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The account that it pays from: a wallet, or test:N
+    #[arg(long, value_name = "WALLET")]
+    from: Party,
+    /// The host and port that callers reach it at
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7650")]
+    listen: String,
+    /// The file with the token that callers must show. It is made if it is missing
+    #[arg(long, value_name = "FILE")]
+    token_file: PathBuf,
+    /// Speak TLS, with this chain of certificates in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    /// Listen beyond this machine with no TLS. Whoever can read that traffic can take the money
+    #[arg(long, conflicts_with = "tls_certificate")]
+    allow_plain_http: bool,
+    #[command(flatten)]
+    logs: Logs,
+    #[command(flatten)]
+    source: Source,
+}
+
+impl Args {
+    pub fn run(self) -> Result<Report> {
+        let addresses = self.addresses()?;
+        let files = self.tls_certificate.as_deref().zip(self.tls_key.as_deref());
+        let tls = files.map(|(chain, key)| read_tls(chain, key)).transpose().code(BAD_INPUT)?;
+        let token = Token::open(&self.token_file).code(BAD_INPUT)?;
+        self.logs.start()?;
+        signals::ignore_reloads()?;
+        exit_on_panic();
+        let (source, search) = (&self.source, self.from.search(Height::GENESIS)?);
+        let light = source.light(source.notice_logger())?;
+        block_on(async {
+            let client = Client::start(light.clone());
+            let teller = self.from.teller(&source.roots, &client);
+            let teller = source.wait_for("the account", &light, teller).await?;
+            // Not sooner, so that a caller is refused at once, and tries another copy.
+            let listener = keyturn_node::listen(&addresses);
+            let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
+            let stop = interruptible(pending::<Result<()>>());
+            Gateway { teller, search, token, tls }.serve(listener, stop).await?;
+            Ok(Report::new(&json!({"stopped": true}), "Stopped"))
+        })
+    }
+
+    fn addresses(&self) -> Result<Vec<SocketAddr>> {
+        let found =
+            self.listen.to_socket_addrs().with_context(|| format!("--listen {}", self.listen));
+        let addresses = Vec::from_iter(found.code(BAD_INPUT)?);
+        let is_local = addresses.iter().all(|it| it.ip().to_canonical().is_loopback());
+        if is_local || self.tls_certificate.is_some() || self.allow_plain_http {
+            return Ok(addresses);
+        }
+        let remedy = "Give --tls-certificate and --tls-key, or --allow-plain-http if something else encrypts it";
+        Err(failure(
+            USAGE,
+            format!("on {}, the token would cross the network in the clear. {remedy}", self.listen),
+        ))
+    }
+}
+
+/// A broken invariant in one task must not leave a gateway that takes payments and sends none.
+fn exit_on_panic() {
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!("stopping: {panic}");
+        std::process::exit(1);
+    }));
+}

@@ -1,0 +1,54 @@
+//! What became of one payment, for someone who knows only its name.
+
+use keyturn_chain::{AccountId, Action, Details, Height, Subject};
+use keyturn_client::{
+    Error, Light, Lookup, Paid, Payment, Payments, Record, ReferenceText, Result, Search,
+};
+
+#[derive(Debug, Clone)]
+pub enum Found {
+    /// With what a receipt file would prove, unless nodes have pruned that.
+    Outcome(Record, Option<Subject>),
+    /// The statement proves that it has had no outcome up to this height.
+    Unpaid { through: Height },
+}
+
+/// Looks up `sender`'s payment with the reference `text`. A dated account can use a reference again, so
+/// with no `created` this is the newest that has settled, or else the newest.
+pub async fn find(
+    light: &Light,
+    sender: AccountId,
+    (text, created): (&ReferenceText, Option<u64>),
+    search: &Search,
+) -> Result<Found> {
+    if created.is_some() {
+        let details = Details { created, ..Details::NONE };
+        let probe = Payment { details, ..Payment::new(text.reference(), Action::Cancel) };
+        return find_dated(light, sender, probe).await;
+    }
+    let references = [vec![text.reference()], light.former(text)].concat();
+    Ok(match light.outcomes(sender, &references, search).await?.0 {
+        Lookup::Found(it) => Found::Outcome(Record::of(&it), Some(Subject::Transfer(it))),
+        Lookup::Logged(it) => {
+            Found::Outcome(Record::logged(&it.proof.entry), Some(Subject::Logged(it)))
+        }
+        Lookup::Absent { through } => Found::Unpaid { through },
+    })
+}
+
+/// Whatever has the name of `probe` is an attempt at it or its rival. Nothing is sent.
+async fn find_dated(light: &Light, sender: AccountId, probe: Payment) -> Result<Found> {
+    let probes = Payments { list: &[probe], former: &[], search: None };
+    light.account(sender).await?;
+    let (mut paid, through) = light.earlier_attempts(sender, probes).await?;
+    match paid.remove(0) {
+        None | Some(Paid::Refused(Error::TooOld)) => Ok(Found::Unpaid { through }),
+        Some(Paid::Refused(error)) => Err(error),
+        Some(Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record)) => {
+            match light.receipt_of(&record).await {
+                Err(error) if error.is_pruned() => Ok(Found::Outcome(record, None)),
+                receipt => Ok(Found::Outcome(record, Some(Subject::Transfer(receipt?.into())))),
+            }
+        }
+    }
+}
