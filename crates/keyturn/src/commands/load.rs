@@ -10,7 +10,7 @@ use keyturn_crypto::Suite;
 use super::block_on;
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, USAGE, failure};
-use crate::load::{Load, Monitor, Plan, Resends, Row, Step, nearest_rank};
+use crate::load::{Endpoints, Load, Monitor, Plan, Resends, Row, Step, nearest_rank};
 use crate::output::{Report, progress};
 use crate::timeout::seconds;
 
@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long, requires = "rate")]
     storm: bool,
     /// Send only the rows that enter at these validators. Runs with the same seed can send the rest
-    #[arg(long, value_name = "INDEX", value_delimiter = ',')]
+    #[arg(long, value_name = "INDEX", value_delimiter = ',', conflicts_with = "urls")]
     entries: Option<Vec<usize>>,
     /// Give up a row that has heard nothing but "busy" for this long [default: never]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
@@ -64,6 +64,8 @@ pub struct Args {
     /// Wait this long for receipts after the last row was due
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
     timeout: Duration,
+    #[command(flatten)]
+    gateways: Endpoints,
 }
 
 fn rate(text: &str) -> Result<f64, &'static str> {
@@ -128,6 +130,7 @@ impl Args {
         }
         load.accounts.count = self.accounts.unwrap_or(default.min(funded));
         Ok(Load {
+            gateways: self.gateways.read()?,
             entries: self.entries.clone(),
             busy_patience: self.give_up,
             suite: self.suite,

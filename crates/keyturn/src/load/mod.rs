@@ -1,5 +1,6 @@
 //! Open-loop load: each transfer is sent when it is due, and each receipt is verified.
 
+mod gateways;
 mod monitor;
 mod opening;
 mod pile;
@@ -15,6 +16,7 @@ use keyturn_chain::{AccountKind, Checkpoint, Genesis, Height};
 use keyturn_client::{Client, Light, Options};
 use keyturn_crypto::{Rule, Suite};
 
+pub use self::gateways::{Endpoint, Endpoints};
 pub use self::monitor::Monitor;
 pub use self::plan::{Plan, Step};
 pub use self::record::{Fate, Resends, Row, Summary, nearest_rank};
@@ -38,6 +40,8 @@ pub struct Load {
     pub checkpoint: Option<Checkpoint>,
     /// Base URLs. A row's `entry` is a place in this list.
     pub nodes: Vec<String>,
+    /// If there are any, each row is a request to one, and a row's `entry` is a place in this list.
+    pub gateways: Vec<Endpoint>,
     /// If given, only the rows that enter at one of these are sent. Other runs can send the rest.
     pub entries: Option<Vec<usize>>,
     /// Lower its `count` to use only the first accounts.
@@ -84,6 +88,7 @@ impl Load {
             checkpoint: checkpoint_for(&genesis, &network.genesis, None)?.unzip().0,
             genesis,
             nodes: network.apis(),
+            gateways: Vec::new(),
             entries: None,
             accounts: TestAccounts::read(files::directory_of(network_file))?,
             suite: Suite::CLASSICAL,
@@ -97,8 +102,14 @@ impl Load {
 
     /// Runs to the end of the plan, or until `monitor` is stopped.
     pub async fn run(self, monitor: &Monitor) -> Result<Outcome> {
-        let rows =
-            self.plan.rows(self.accounts.count, self.nodes.len(), self.entries, self.bulk)?;
+        let is_plain =
+            self.bulk == 1 && matches!(self.plan, Plan::Rate { .. } | Plan::Steps { .. });
+        let entries = match self.gateways.len() {
+            0 => self.nodes.len(),
+            gateways if is_plain => gateways,
+            _ => return Err(failure(BAD_INPUT, "gateways take no bulks, storm or trace")),
+        };
+        let rows = self.plan.rows(self.accounts.count, entries, self.entries, self.bulk)?;
         // A test network is not worth remembering.
         let options = Options { anchors: None, ..Options::default() };
         let client = Client::start(Light::with_options(
@@ -133,6 +144,11 @@ impl Load {
                 signing
             })
             .await?;
+        }
+        if !self.gateways.is_empty() {
+            let callers = gateways::Callers::connect(self.gateways, signing, self.patience).await?;
+            let run = run::Run::new(monitor.clone(), true, self.busy_patience, Duration::ZERO);
+            return Ok(callers.offer(run, &client, rows, self.patience).await);
         }
         let run =
             run::Run::new(monitor.clone(), self.keep_rows, self.busy_patience, signing.lead());

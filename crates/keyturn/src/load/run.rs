@@ -20,10 +20,10 @@ const MAX_CHUNKS: usize = 64;
 const LAST_SEND: Duration = Duration::from_millis(500);
 
 pub(super) struct Run {
-    monitor: Monitor,
+    pub monitor: Monitor,
     keep_rows: bool,
-    busy_patience: Option<Duration>,
-    start: Instant,
+    pub busy_patience: Option<Duration>,
+    pub start: Instant,
 }
 
 struct Sent {
@@ -59,15 +59,31 @@ impl Run {
         let (sender, chunks) = mpsc::channel(MAX_CHUNKS);
         let start = self.start;
         std::thread::spawn(move || signing.run(rows, start, sender));
+        let send = async |give_up: &watch::Sender<()>, last_due: &mut Duration| {
+            self.send_on_time(client, chunks, give_up, last_due).await;
+        };
+        self.drive(client, patience, send).await
+    }
+
+    /// Has `send` start each row and note when the last was due, and then waits for the rows to end.
+    pub async fn drive(
+        self: &Arc<Self>,
+        client: &Client,
+        patience: Duration,
+        send: impl AsyncFnOnce(&watch::Sender<()>, &mut Duration),
+    ) -> Outcome {
         // Each task with open rows holds a receiver, so the channel closes when the last row ends.
         let give_up = watch::Sender::new(());
         let work = async {
             let mut last_due = Duration::ZERO;
             tokio::select! {
-                () = self.send_on_time(client, chunks, &give_up, &mut last_due) => {}
+                () = send(&give_up, &mut last_due) => {}
                 () = self.monitor.stopped() => {}
             }
-            if timeout_at((start + last_due + patience).into(), give_up.closed()).await.is_err() {
+            if timeout_at((self.start + last_due + patience).into(), give_up.closed())
+                .await
+                .is_err()
+            {
                 give_up.send_replace(());
                 give_up.closed().await;
             }
@@ -219,8 +235,8 @@ impl Run {
         let gaps = times.windows(2).map(|pair| ((pair[1] - pair[0]) * 1e3).round() / 1e3);
         let summary = Summary {
             max_commit_gap_ms: gaps.reduce(f64::max),
-            resent: statistics.resent,
-            copied: statistics.copied,
+            resent: log.tally.summary.resent + statistics.resent,
+            copied: log.tally.summary.copied + statistics.copied,
             bad_receipts: log.tally.summary.bad_receipts + statistics.lies,
             ..log.tally.summarize()
         };
@@ -238,6 +254,6 @@ impl Run {
     }
 }
 
-fn millis(time: Duration) -> f64 {
+pub(super) fn millis(time: Duration) -> f64 {
     time.as_micros() as f64 / 1e3
 }

@@ -125,7 +125,7 @@ impl Signing {
         Signed { rows: rows.to_vec(), transfer }
     }
 
-    fn id(&self, index: u64) -> AccountId {
+    pub fn id(&self, index: u64) -> AccountId {
         // Not through the cache, where a rare receiver would displace a frequent sender.
         let derive = || self.id_of(&self.accounts.signer_of_suite(index, self.suite));
         self.ids.get(index as usize).map_or_else(derive, |id| *id.get_or_init(derive))

@@ -17,6 +17,8 @@ mod following;
 mod foresight;
 mod forgery;
 mod full_disk;
+#[cfg(feature = "protocol-2")]
+mod gateway;
 mod golden;
 #[cfg(feature = "protocol-2")]
 mod guarded;

@@ -27,7 +27,7 @@ mod retries;
 mod rollback;
 mod rotation;
 #[cfg(feature = "protocol-2")]
-mod sent_record;
+pub mod sent_record;
 #[cfg(feature = "protocol-2")]
 mod signing;
 #[cfg(feature = "protocol-2")]
@@ -46,7 +46,7 @@ use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick, until};
 
 /// A network on which the wallet `bank` has 1,000.
-fn with_bank(init: &Init) -> (Sandbox, Localnet) {
+pub fn with_bank(init: &Init) -> (Sandbox, Localnet) {
     let sandbox = Sandbox::new();
     let net = sandbox.network(init);
     sandbox.ok("account new bank --suite classical");
@@ -56,7 +56,7 @@ fn with_bank(init: &Init) -> (Sandbox, Localnet) {
 
 /// Runs `script`, which must succeed, and returns what it printed on both streams.
 #[track_caller]
-fn shell(sandbox: &Sandbox, script: &str) -> String {
+pub fn shell(sandbox: &Sandbox, script: &str) -> String {
     let mut shell = sandbox.command("bash");
     shell.env("KEYTURN_NETWORK", "net/network.json");
     let output = shell.args(["-euc", &format!("exec 2>&1; {script}")]).output().unwrap();
@@ -90,7 +90,7 @@ fn settled_now(report: &Value) -> u64 {
     report["settled"].as_u64().unwrap() - report["earlier"].as_u64().unwrap()
 }
 
-fn balance(sandbox: &Sandbox) -> u64 {
+pub fn balance(sandbox: &Sandbox) -> u64 {
     sandbox.ok("account show bank")["balance"].as_str().unwrap().parse().unwrap()
 }
 

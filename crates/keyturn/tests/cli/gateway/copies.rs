@@ -1,0 +1,115 @@
+//! Whichever copies die, and however late a request is repeated, nothing is paid twice.
+
+use std::collections::HashSet;
+use std::thread;
+
+use keyturn::localnet::{Init, free_ports};
+use keyturn_payments::period::now_ms;
+
+use super::{Gateway, earlier, ok, orders, refused, with};
+use crate::operators::api;
+use crate::paying::short_window;
+use crate::relay::{Fault, Relay};
+use crate::support::{Sandbox, quick, until, wait_blocks};
+use crate::wallets::sent_record::prune;
+use crate::wallets::{balance, shell, with_bank};
+
+#[test]
+fn a_load_through_two_copies_that_are_killed_in_turn_is_paid_exactly_once() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&quick(1));
+    for (wallet, kind) in [("lasting", ""), ("dated", "--dated")] {
+        sandbox.ok(&format!("account new {wallet} --suite lattice {kind}"));
+        sandbox.ok(&format!("account open {wallet} --from test:0 --amount 100000"));
+        let first = free_ports(2).unwrap();
+        let command = || sandbox.keyturn(&format!("gateway --from {wallet}"));
+        let start = |copy: usize| Some(Gateway::run(&sandbox, command(), first + copy as u16));
+        let mut copies = [0, 1].map(start);
+        let urls = copies.iter().flatten().map(|copy| format!(" --gateway {}", copy.url));
+        let load = format!(
+            "load --rate 400 --seconds 4 --timeout 150 --token-file token{}",
+            String::from_iter(urls)
+        );
+        let summary = thread::scope(|scope| {
+            let load = scope.spawn(|| sandbox.ok(&load));
+            for turn in [0, 1, 0, 1, 0, 1] {
+                let copy = copies[turn].take().unwrap();
+                until("it has sent payments that it has not answered", || {
+                    load.is_finished()
+                        || (copy.metric("bulks_total") > 3 && copy.metric("waiting_payments") > 0)
+                });
+                drop(copy);
+                copies[turn] = start(turn);
+            }
+            load.join().unwrap()
+        });
+        assert!(summary["settled"] == 1600 && summary["resent"] != 0, "{summary}");
+        let statement = sandbox.ok(&format!("account statement {wallet}"));
+        let entries = statement["entries"].as_array().unwrap();
+        let references = HashSet::<_>::from_iter(entries.iter().map(|it| &it["reference"]));
+        assert_eq!((entries.len(), references.len()), (1601, 1601));
+    }
+}
+
+#[test]
+fn a_payment_whose_copy_died_unanswered_is_found_by_a_bare_copy_after_nodes_have_pruned_it() {
+    let (sandbox, net) = with_bank(&Init { body_blocks: Some(1), ..short_window(1) });
+    shell(&sandbox, "mkdir bare; cp -a bank/{account.json,keys} bare");
+    let (order, mute) = (orders(&sandbox), Relay::new(api(&net, 0), "/v1/transfers", Fault::Mute));
+    let dying = Gateway::start(&sandbox, &format!("--from bank --node {}", mute.url));
+    let request = dying.request(reqwest::Method::POST, "/v1/payments").json(&order("rent", 100));
+    let caller = thread::spawn(|| super::send(request));
+    until("the money has moved", || balance(&sandbox) == 900);
+    drop(dying);
+    assert_ne!(caller.join().unwrap().0, 200);
+    let rent = sandbox.ok("receipt get --from bank --reference rent");
+    wait_blocks(&net, 0, 45);
+    prune(&sandbox, &net);
+    sandbox.forget_anchors();
+
+    let gateway = Gateway::start(&sandbox, "--from bare");
+    for answer in [ok(gateway.pay(&order("rent", 100))), gateway.read("/v1/payments/rent")] {
+        for field in ["id", "height", "outcome", "earlier"] {
+            assert_eq!(answer[field], earlier(&rent)[field], "{field}");
+        }
+    }
+    refused(409, "conflict", gateway.pay(&order("rent", 1)));
+    refused(503, "pruned", gateway.get("/v1/payments/never"));
+    gateway.save_receipt(&sandbox, "/v1/payments/rent/receipt");
+    assert_eq!(sandbox.ok("receipt verify proof --reference rent")["id"], rent["id"]);
+    ok(gateway.pay(&order("new", 1)));
+    assert_eq!(balance(&sandbox), 899);
+}
+
+#[test]
+fn a_dated_repeat_below_the_floor_gets_its_first_outcome_and_is_never_too_old_without_a_proof() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { body_blocks: Some(1), ..short_window(1) });
+    sandbox.ok("account new bank --dated");
+    sandbox.ok("account open bank --from test:0 --amount 1000");
+    let (gateway, order, then) =
+        (Gateway::start(&sandbox, "--from bank"), orders(&sandbox), now_ms());
+    let pay =
+        |name, amount, created: u64| gateway.pay(&with(&order(name, amount), "created", created));
+    let look_up = |name, created| gateway.get(&format!("/v1/payments/{name}?created={created}"));
+    refused(400, "malformed", gateway.pay(&order("rent", 100)));
+    refused(400, "created_ahead", pay("rent", 100, then + 3_600_000));
+    let rent = earlier(&ok(pay("rent", 100, then)));
+    for blocks in [0, 45] {
+        wait_blocks(&net, 0, blocks);
+        assert_eq!(ok(pay("rent", 100, then)), rent);
+        assert_eq!(ok(look_up("rent", then)), rent);
+        refused(409, "conflict", pay("rent", 1, then));
+        refused(404, "unpaid", look_up("rent", then - 1));
+    }
+    refused(410, "too_old", pay("late", 1, then));
+    gateway.save_receipt(&sandbox, &format!("/v1/payments/rent/receipt?created={then}"));
+    sandbox.ok("receipt verify proof --reference rent --to test:1 --amount 100");
+    assert_eq!(gateway.read("/v1/payments/rent"), rent);
+
+    prune(&sandbox, &net);
+    refused(503, "pruned", pay("rent", 100, then));
+    refused(503, "pruned", look_up("rent", then));
+    ok(pay("new", 1, now_ms()));
+    assert_eq!(balance(&sandbox), 899);
+}

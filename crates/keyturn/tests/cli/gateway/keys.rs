@@ -1,0 +1,84 @@
+//! A gateway goes on paying while its keys and the network's change.
+
+use std::process::Command;
+use std::thread;
+
+use keyturn::localnet::free_ports;
+
+use super::{Gateway, earlier, ok, orders, refused};
+use crate::operators::{activation, pass};
+use crate::signer::{new_token, succeed};
+use crate::support::{Sandbox, quick, version_4};
+use crate::wallets::{balance, shell, with_bank};
+
+/// Pays with no pause and no retry while the account is rekeyed and the network migrates.
+fn pay_through_all_changes(sandbox: &Sandbox, new: &str, keyturn: impl Fn(&str) -> Command + Sync) {
+    succeed(keyturn(&format!("account new bank --suite classical {new}")));
+    sandbox.ok("account open bank --from test:0 --amount 100000");
+    let gateway = Gateway::run(sandbox, keyturn("gateway --from bank"), free_ports(1).unwrap());
+    let (order, mut paid) = (orders(sandbox), Vec::new());
+    thread::scope(|scope| {
+        let changes = scope.spawn(|| {
+            for suite in ["hybrid", "lattice"] {
+                succeed(keyturn(&format!("account rekey bank --suite {suite}")));
+                sandbox.ok(&format!("localnet migrate --dir net --suite {suite}"));
+            }
+        });
+        let mut is_last = false;
+        while !is_last {
+            is_last = changes.is_finished();
+            paid.push(ok(gateway.pay(&order(&format!("PAY-{}", paid.len()), 1))));
+        }
+    });
+    assert_eq!(ok(gateway.pay(&order("PAY-0", 1))), earlier(&paid[0]));
+    assert_eq!(balance(sandbox), 100_000 - paid.len() as u64);
+    gateway.save_receipt(sandbox, &format!("/v1/payments/PAY-{}/receipt", paid.len() - 1));
+    assert_eq!(sandbox.ok("receipt verify proof")["suite"], "ml-dsa-65");
+}
+
+#[test]
+fn a_gateway_with_key_files_pays_through_two_rekeys_and_both_migrations() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&quick(4));
+    pay_through_all_changes(&sandbox, "", |words| sandbox.keyturn(words));
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_gateway_whose_keys_are_only_in_a_token_pays_through_two_rekeys_and_both_migrations() {
+    let sandbox = Sandbox::new();
+    let (_net, (module, environment)) = (sandbox.network(&quick(1)), new_token(&sandbox));
+    pay_through_all_changes(&sandbox, &format!("--pkcs11 {module} --token test"), |words| {
+        let mut command = sandbox.keyturn(words);
+        command.envs(environment.clone());
+        command
+    });
+    assert!(!sandbox.path("bank/keys").exists());
+}
+
+#[test]
+fn a_copy_that_lacks_the_new_keys_says_so_and_pays_once_it_has_them() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    shell(&sandbox, "cp -a bank copy");
+    let (gateway, rent) = (Gateway::start(&sandbox, "--from copy"), orders(&sandbox)("rent", 1));
+    sandbox.ok("account rekey bank --suite lattice");
+    refused(503, "missing_key", gateway.pay(&rent));
+    refused(503, "missing_key", gateway.get("/readyz"));
+    shell(&sandbox, "cp -a bank/keys copy");
+    assert_eq!(ok(gateway.pay(&rent))["earlier"], false);
+}
+
+#[test]
+fn a_payment_from_before_version_5_is_not_made_again_after_the_raise() {
+    let (sandbox, net) = with_bank(&version_4(crate::paying::short_window(1)));
+    let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
+    let rent = earlier(&ok(gateway.pay(&order("rent", 1))));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
+    crate::support::wait_blocks(&net, 0, 45);
+    for copy in [gateway, Gateway::start(&sandbox, "--from bank")] {
+        assert_eq!(ok(copy.pay(&order("rent", 1))), rent);
+        assert_eq!(copy.read("/v1/payments/rent"), rent);
+        ok(copy.pay(&order("new", 10)));
+    }
+    assert_eq!(balance(&sandbox), 989);
+}

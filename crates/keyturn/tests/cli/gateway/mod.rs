@@ -1,0 +1,132 @@
+//! The gateway, as a bank's systems call it.
+
+mod copies;
+mod keys;
+mod requests;
+mod running;
+
+use std::process::{Child, Command, Stdio};
+
+use keyturn::localnet::free_ports;
+use keyturn_gateway::Token;
+use reqwest::{Method, RequestBuilder};
+use serde_json::{Value, json};
+
+use crate::support::{Sandbox, ask, until};
+
+/// A running gateway, which is killed when this is dropped.
+pub struct Gateway {
+    pub url: String,
+    process: Child,
+    token: String,
+}
+
+impl Gateway {
+    /// `options` must name the account.
+    pub fn start(sandbox: &Sandbox, options: &str) -> Self {
+        Self::run(sandbox, sandbox.keyturn(&format!("gateway {options}")), free_ports(1).unwrap())
+    }
+
+    pub fn run(sandbox: &Sandbox, mut command: Command, port: u16) -> Self {
+        let address = format!("127.0.0.1:{port}");
+        command.args(["--listen", &address, "--token-file", "token"]).stdout(Stdio::null());
+        let (url, process) = (format!("http://{address}"), command.spawn().unwrap());
+        let mut gateway = Self { url, process, token: String::new() };
+        until("the gateway listens", || {
+            assert_eq!(gateway.process.try_wait().unwrap(), None, "the gateway has ended");
+            std::net::TcpStream::connect(&address).is_ok()
+        });
+        gateway.token = Token::text_in(&sandbox.path("token")).unwrap();
+        gateway
+    }
+
+    /// A request with the token, on a connection of its own.
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        http().request(method, format!("{}{path}", self.url)).bearer_auth(&self.token)
+    }
+
+    pub fn get(&self, path: &str) -> (u16, Value) {
+        send(self.request(Method::GET, path))
+    }
+
+    #[track_caller]
+    pub fn read(&self, path: &str) -> Value {
+        ok(self.get(path))
+    }
+
+    pub fn pay(&self, body: &Value) -> (u16, Value) {
+        send(self.request(Method::POST, "/v1/payments").json(body))
+    }
+
+    fn metric(&self, series: &str) -> u64 {
+        let (text, name) = (self.read("/metrics"), format!("keyturn_gateway_{series} "));
+        text.as_str()
+            .unwrap()
+            .lines()
+            .find_map(|it| it.strip_prefix(&name))
+            .unwrap()
+            .parse()
+            .unwrap()
+    }
+
+    /// Fetches the receipt at `path` into the file `proof`.
+    fn save_receipt(&self, sandbox: &Sandbox, path: &str) {
+        let request = self.request(Method::GET, path);
+        let bytes = ask(async { Ok(request.send().await?.error_for_status()?.bytes().await?) });
+        std::fs::write(sandbox.path("proof"), bytes.unwrap()).unwrap();
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        drop(self.process.kill().and_then(|()| self.process.wait()));
+    }
+}
+
+fn http() -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap()
+}
+
+/// The status and the body, which is a string unless it is JSON. No answer is status 0.
+pub fn send(request: RequestBuilder) -> (u16, Value) {
+    let answer = ask(async {
+        let response = request.send().await?;
+        let (status, text) = (response.status().as_u16(), response.text().await?);
+        Ok((status, serde_json::from_str(&text).unwrap_or_else(|_| text.into())))
+    });
+    answer.unwrap_or_else(|error| (0, format!("{error:#}").into()))
+}
+
+#[track_caller]
+pub fn ok((status, body): (u16, Value)) -> Value {
+    assert_eq!(status, 200, "{body}");
+    body
+}
+
+#[track_caller]
+pub fn refused(status: u16, code: &str, answer: (u16, Value)) -> Value {
+    assert_eq!(
+        (answer.0, answer.1["error"]["code"].as_str()),
+        (status, Some(code)),
+        "{}",
+        answer.1
+    );
+    answer.1
+}
+
+/// Makes requests to pay `test:1`.
+fn orders(sandbox: &Sandbox) -> impl Fn(&str, u64) -> Value + use<> {
+    let shop = sandbox.ok("account show test:1")["id"].take();
+    move |reference, amount| json!({"reference": reference, "to": shop, "amount": amount})
+}
+
+/// `answer` as a repeat gets it.
+fn earlier(answer: &Value) -> Value {
+    with(answer, "earlier", true)
+}
+
+fn with(object: &Value, field: &str, value: impl Into<Value>) -> Value {
+    let mut object = object.clone();
+    object[field] = value.into();
+    object
+}

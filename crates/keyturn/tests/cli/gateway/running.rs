@@ -1,0 +1,89 @@
+//! A gateway as its operator sees it: listening, overload, a halt, and stopping.
+
+use std::process::Stdio;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use reqwest::Method;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{Gateway, ok, orders, refused, send};
+use crate::support::{ask, quick, until};
+use crate::wallets::{balance, shell, with_bank};
+
+#[test]
+#[ignore = "needs openssl and curl"]
+fn it_listens_beyond_its_machine_only_with_tls_which_curl_speaks() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let said = sandbox.fails("usage", "gateway --from bank --token-file token --listen 0.0.0.0:0");
+    assert!(said.contains("--tls-certificate"), "{said}");
+    shell(
+        &sandbox,
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=gateway \
+         -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out chain.pem",
+    );
+    let swapped = "--tls-certificate key.pem --tls-key chain.pem";
+    sandbox.fails("bad_input", &format!("gateway --from bank --token-file token {swapped}"));
+    let gateway =
+        Gateway::start(&sandbox, "--from bank --tls-certificate chain.pem --tls-key key.pem");
+    let (order, url) = (orders(&sandbox), gateway.url.replace("http", "https"));
+    assert_eq!(gateway.pay(&order("plain", 100)).0, 0);
+    for version in ["--http1.1", "--http2"] {
+        let curl = r#"curl -sSf --noproxy '*' --cacert chain.pem --oauth2-bearer "$(cat token)""#;
+        shell(&sandbox, &format!("{curl} {version} {url}/v1/payments -d '{}'", order(version, 1)));
+    }
+    assert_eq!(balance(&sandbox), 998);
+}
+
+#[test]
+fn in_a_halt_it_is_not_ready_and_a_stop_waits_for_the_payment_that_it_has_taken() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let (mut gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
+    gateway.read("/readyz");
+    net.pause(&[0]).unwrap();
+    until("it is not ready", || gateway.get("/readyz").0 == 503);
+    assert_eq!((gateway.metric("ready"), gateway.get("/healthz").0), (0, 200));
+
+    let request = gateway.request(Method::POST, "/v1/payments").json(&order("rent", 1));
+    let caller = std::thread::spawn(|| send(request));
+    until("it has the payment", || gateway.metric("waiting_payments") == 1);
+    kill_process(Pid::from_child(&gateway.process), Signal::TERM).unwrap();
+    until("it is stopping", || gateway.get("/readyz").1["error"]["code"] == "stopping");
+    refused(503, "stopping", gateway.pay(&order("late", 1)));
+    net.resume(&[0]).unwrap();
+    assert_eq!(ok(caller.join().unwrap())["outcome"], "settled");
+    assert!(gateway.process.wait().unwrap().success());
+}
+
+#[test]
+fn reads_past_their_limit_hear_busy_and_hold_up_no_payment() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (gateway, rent) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox)("rent", 1));
+    let wait = |_| gateway.request(Method::GET, "/v1/incoming?cursor=now&wait=30").send();
+    let statuses = ask(async {
+        let mut waiting = FuturesUnordered::from_iter((0..257).map(wait));
+        let first = waiting.next().await.unwrap()?.status();
+        Ok([
+            first,
+            gateway.request(Method::POST, "/v1/payments").json(&rent).send().await?.status(),
+        ])
+    });
+    assert_eq!(statuses.unwrap(), [429, 200]);
+    until("callers that have left make room", || gateway.get("/v1/account").0 == 200);
+}
+
+#[test]
+#[ignore = "needs promtool"]
+fn prometheus_reads_its_metrics_and_they_have_every_series_of_its_alerts() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let metrics = Gateway::start(&sandbox, "--from bank").read("/metrics");
+    let (metrics, file) = (metrics.as_str().unwrap(), sandbox.path("metrics"));
+    std::fs::write(&file, metrics).unwrap();
+    let mut check = sandbox.command("promtool");
+    check.args(["check", "metrics"]).stdin(Stdio::from(std::fs::File::open(file).unwrap()));
+    crate::signer::succeed(check);
+    let words = include_str!("../../../../../deploy/alerts.yml")
+        .split(|it: char| it != '_' && !it.is_alphabetic());
+    let series = Vec::from_iter(words.filter(|word| word.starts_with("keyturn_gateway_")));
+    assert!(!series.is_empty() && series.iter().all(|it| metrics.contains(it)), "{series:?}");
+}
