@@ -9,6 +9,7 @@ use keyturn_api::limits::MAX_REFERENCES;
 use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{
     Account, AccountId, Entry, EpochCount, Floor, Header, Height, LogProof, LogReceipt, Reference,
+    Role,
 };
 use keyturn_crypto::Rule;
 use tokio::time::sleep;
@@ -126,16 +127,27 @@ impl Light {
     }
 
     /// The wanted orders in `sender`'s statement under protocol version 5, from the height `from` on.
+    /// If `dated` has their creation times, it reads only as far as one of them can be.
     pub(crate) async fn stated_orders(
         &self,
         sender: &Sender,
         from: Height,
+        dated: &[u64],
         is_wanted: &(dyn Fn(&Entry) -> bool + Sync),
     ) -> Result<Vec<Sent>> {
         let (mut found, mut from, mut known) = (Vec::new(), from.max(sender.log_since), None);
-        while from <= sender.height && !sender.has_been_silent() {
-            let page = self.statement_page_after(known, sender.id(), from, sender.height).await?;
+        let (latest, mut to) = (dated.iter().copied().max(), sender.height);
+        while from <= to && !sender.has_been_silent() {
+            let page = self.statement_page_after(known, sender.id(), from, to).await?;
             found.extend(page.entries.iter().filter(|it| is_wanted(it)).filter_map(Sent::of));
+            if latest.is_some() && found.len() == dated.len() {
+                break;
+            }
+            // A window after an outcome, the floor has reached its creation time.
+            let is_later = |it: &&Entry| it.role != Role::Receiver && it.details.created >= latest;
+            if let Some(later) = latest.and_then(|_| page.entries.iter().find(is_later)) {
+                to = to.min(later.height + self.genesis().window_blocks);
+            }
             (from, known) = (page.through.next(), Some(page.closing_hash));
         }
         Ok(found)

@@ -1,13 +1,14 @@
 //! The nodes that a client may read from, and the order in which it asks them.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{StreamExt, TryFutureExt};
 use keyturn_api::ErrorCode;
 use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::downloads::Downloads;
 use crate::failover::Health;
@@ -19,12 +20,17 @@ const MANY_DENIALS: usize = 4;
 const LEAST_PATIENCE: Duration = Duration::from_millis(400);
 /// The most that a node gains by having made the last read slow.
 const MOST_PATIENCE: Duration = Duration::from_secs(10);
+/// A node whose read takes this much longer than its distance explains is then asked last, for this long.
+const SLOW: Duration = Duration::from_millis(100);
+const ASKED_LAST: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(crate) struct Pool {
     pub nodes: Vec<Node>,
     /// As a client's failover last had it. Without one, first reads stand in for probes.
     health: Mutex<Vec<Health>>,
+    /// When each node last held up a read.
+    was_slow: Mutex<Vec<Option<Instant>>>,
     pub downloads: Downloads,
 }
 
@@ -34,7 +40,8 @@ impl Pool {
             return Err(Error::NoNodes);
         }
         let health = Mutex::new(vec![Health::new(); nodes.len()]);
-        Ok(Self { nodes, health, downloads: Downloads::default() })
+        let was_slow = Mutex::new(vec![None; nodes.len()]);
+        Ok(Self { nodes, health, was_slow, downloads: Downloads::default() })
     }
 
     pub fn health(&self, node: usize) -> Health {
@@ -42,7 +49,16 @@ impl Pool {
     }
 
     pub fn learn<'a>(&self, health: impl Iterator<Item = &'a Health>) {
-        *self.health.lock() = health.cloned().collect();
+        for (own, new) in self.health.lock().iter_mut().zip(health) {
+            let delay = if new.delay.is_measured() { new.delay } else { own.delay };
+            own.clone_from(new);
+            own.delay = delay;
+        }
+    }
+
+    /// So that one node holds up only one of a command's reads.
+    pub fn note_slow(&self, node: usize) {
+        self.was_slow.lock()[node] = Some(Instant::now());
     }
 
     /// Notes a finished read that left at `sent`, unless the node's distance is known.
@@ -60,7 +76,8 @@ impl Pool {
         let mut order: Vec<_> = (0..self.nodes.len()).collect();
         order.sort_by_cached_key(|&node| {
             let delay = health[node].delay.usual() + Duration::from_millis(2);
-            (!health[node].is_trusted(), delay.mul_f64(random.random_range(1.0..2.0)))
+            let was_slow = self.was_slow.lock()[node].is_some_and(|it| it.elapsed() < ASKED_LAST);
+            (!health[node].is_trusted(), was_slow, delay.mul_f64(random.random_range(1.0..2.0)))
         });
         order
     }
@@ -93,10 +110,7 @@ impl Pool {
         let (mut failures, mut denials) = (Vec::new(), 0);
         loop {
             let next = untried.next();
-            asked.extend(next.map(|node| {
-                let sent = Instant::now();
-                read(self.nodes[node].clone()).inspect_ok(move |_| self.note_read(node, sent))
-            }));
+            asked.extend(next.map(|node| self.timed(node, usual, read(self.nodes[node].clone()))));
             if next.is_some() && denials >= MANY_DENIALS {
                 continue;
             }
@@ -115,6 +129,24 @@ impl Pool {
                 () = self.wait_out(patience), if next.is_some() => {}
             }
         }
+    }
+
+    async fn timed<T>(
+        &self,
+        node: usize,
+        usual: Duration,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (sent, mut read) = (Instant::now(), pin!(read));
+        let expected = SLOW + 2 * (usual + self.health(node).delay.usual());
+        let answer = match timeout(expected, &mut read).await {
+            Ok(answer) => answer,
+            Err(_) => {
+                self.note_slow(node);
+                read.await
+            }
+        };
+        answer.inspect(|_| self.note_read(node, sent))
     }
 }
 

@@ -234,7 +234,7 @@ impl Payer {
         id: AccountId,
         keyring: &Keyring,
     ) -> Result<Self> {
-        let (account, _) = light.account(id).await?;
+        let account = light.paying_account(id).await?.0.account;
         let signer = keyring.signer(require_sole(&account.keys)?);
         let remedy = "restore the wallet's keys/ from a backup that is newer than its last rekey";
         let missing = |cause| Error::MissingKey(format!("{cause}; {remedy}"));

@@ -89,6 +89,9 @@ pub struct Failover<T> {
     next_check: Duration,
     /// When a queue is next sent, or a pause ends.
     next_send: Duration,
+    /// No near node takes longer to answer.
+    near: Duration,
+    copies_next: bool,
     resent: u64,
     copied: u64,
     outputs: Vec<Output<T>>,
@@ -167,14 +170,27 @@ impl<T: Clone> Failover<T> {
             next_id: 0,
             next_check: Duration::ZERO,
             next_send: Duration::MAX,
+            near: Duration::MAX,
+            copies_next: false,
             resent: 0,
             copied: 0,
             outputs: Vec::new(),
         }
     }
 
+    /// If its first transfer is a single payment, that goes to two nodes at once. A node that drops it
+    /// would otherwise cost several blocks, since there is nothing to compare that node with.
+    pub fn copy_first_payment(&mut self) {
+        self.copies_next = self.nodes.len() > 1;
+    }
+
+    /// How many transfers have no answer.
+    pub fn open(&self) -> usize {
+        self.tickets.len()
+    }
+
     /// Takes a transfer, which it keeps sending until [`Self::close`]. It goes to the node `entry`
-    /// first, if that is in good health.
+    /// first, if that is in good health. With no `entry`, it goes to a near node.
     pub fn submit(
         &mut self,
         now: Duration,
@@ -185,6 +201,7 @@ impl<T: Clone> Failover<T> {
         let id = TicketId(self.fresh_id());
         self.tickets.insert(id, Ticket::new(cargo, size));
         self.backlog.open(id, size);
+        let entry = entry.or_else(|| self.choose_near(now));
         match entry.filter(|&node| self.nodes.get(node).is_some_and(|it| it.takes_more(now))) {
             _ if self.backlog.is_paced() => self.park(now, id),
             Some(node) => self.enqueue(id, node),

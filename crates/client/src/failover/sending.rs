@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use keyturn_api::limits::MAX_TRANSFERS;
 use keyturn_chain::Height;
 use rand::RngExt;
 
 use super::ticket::Setback;
 use super::watching::CHECK_PERIOD;
-use super::{Entry, Failover, Output, Reach, Request, RequestId, TicketId};
+use super::{Entry, Failover, Health, Output, Reach, Request, RequestId, TicketId};
 
 /// How many usable nodes are drawn for one choice. More would crowd the nearest ones.
 const CANDIDATES: usize = 3;
+/// A node is near if it is at most this much slower than the few nearest are.
+const NEAR_MARGIN: Duration = Duration::from_millis(15);
 /// The most that a node's silence counts against it, since an idle node is silent too.
 const MAX_SILENCE_COST: Duration = Duration::from_millis(300);
 /// A node takes 4 MiB, but nginx by default only 1 MiB.
@@ -111,13 +114,32 @@ impl<T: Clone> Failover<T> {
         }
     }
 
+    pub(super) fn measure_nearness(&mut self) {
+        let usable = self.health().filter(|it| it.is_trusted()).map(|it| it.delay.usual());
+        self.near = usable.k_smallest(CANDIDATES).last().unwrap_or_default() + NEAR_MARGIN;
+    }
+
+    pub(super) fn choose_near(&mut self, now: Duration) -> Option<usize> {
+        let near = self.near;
+        self.choose_among(now, None, |health| health.delay.usual() <= near)
+    }
+
     /// The cheapest of a few random nodes that brought receipts around `height`, other than `avoid`.
     fn choose(&mut self, now: Duration, avoid: Option<usize>, height: Height) -> Option<usize> {
+        self.choose_among(now, avoid, |health| health.works(height))
+    }
+
+    fn choose_among(
+        &mut self,
+        now: Duration,
+        avoid: Option<usize>,
+        will_do: impl Fn(&Health) -> bool,
+    ) -> Option<usize> {
         let (nodes, random, count) = (&self.nodes, &mut self.random, self.nodes.len());
         let start = random.random_range(0..count);
         let draws = std::iter::repeat_with(|| random.random_range(0..count)).take(3 * CANDIDATES);
         let others = draws.chain((start..count).chain(0..start)).filter(|&i| Some(i) != avoid);
-        let is_usable = |&i: &usize| nodes[i].takes_more(now) && nodes[i].health.works(height);
+        let is_usable = |&i: &usize| nodes[i].takes_more(now) && will_do(&nodes[i].health);
         others.filter(is_usable).take(CANDIDATES).min_by_key(|&i| nodes[i].cost(now))
     }
 
@@ -184,5 +206,8 @@ impl<T: Clone> Failover<T> {
         entry.owning.insert(id);
         entry.owned += payments;
         self.next_check = self.next_check.min(now + CHECK_PERIOD);
+        if std::mem::take(&mut self.copies_next) && payments == 1 {
+            self.hand_on(now, id, ids[0], Setback::Silence, Duration::ZERO);
+        }
     }
 }

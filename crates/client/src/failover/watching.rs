@@ -62,6 +62,7 @@ impl<T: Clone> Failover<T> {
         if self.is_halted(now) {
             self.backlog.note_outage();
         }
+        self.measure_nearness();
         for node in 0..self.nodes.len() {
             self.check_requests(now, node);
             self.abandon_spare(now, node);

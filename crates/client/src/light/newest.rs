@@ -43,11 +43,21 @@ impl Standing {
     }
 }
 
+/// Whose answers a read of the present state waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Awaited {
+    /// Those of all nodes that are up, so that one honest node is enough.
+    All,
+    /// Those of two thirds, and at least three. The one that claims the most is believed last.
+    Most,
+}
+
 /// What one node says is current.
 struct Assertion<'a, C> {
     node: &'a Node,
     height: Height,
     content: C,
+    is_doubted: bool,
 }
 
 struct Proved<'a, T> {
@@ -64,7 +74,7 @@ impl Light {
     pub async fn tip(&self) -> Result<Header> {
         let claim = async |node: &Node| Ok((self.status_from(node).await?.height, ()));
         let prove = async |_: &Node, height, ()| Ok((self.claimed_header(height).await?, ()));
-        Ok(self.persist(|| self.newest_of(&claim, &prove)).await?.0)
+        Ok(self.persist(|| self.newest_of(Awaited::All, &claim, &prove)).await?.0)
     }
 
     /// The account, and the height that it is proved at: the newest that any node proves.
@@ -78,6 +88,20 @@ impl Light {
     }
 
     pub(crate) async fn account_proof(&self, id: AccountId) -> Result<(AccountProof, Header)> {
+        self.account_proof_from(Awaited::All, id).await
+    }
+
+    /// The account that is about to pay. From protocol version 5 an old state gets nothing paid
+    /// twice, so no single node is waited for.
+    pub(crate) async fn paying_account(&self, id: AccountId) -> Result<(AccountProof, Header)> {
+        self.account_proof_from(if self.has_log() { Awaited::Most } else { Awaited::All }, id).await
+    }
+
+    async fn account_proof_from(
+        &self,
+        whom: Awaited,
+        id: AccountId,
+    ) -> Result<(AccountProof, Header)> {
         let claim = async |node: &Node| {
             let (header, proof) = proof_in(self.account_record(node, id).await?, node, id)?;
             Ok((header.height, (header, proof)))
@@ -85,7 +109,7 @@ impl Light {
         let prove = async |node: &Node, _, (header, proof)| {
             self.confirm(node, &header, Duration::ZERO).await.map(|()| (header, proof))
         };
-        let read = self.persist(|| self.newest_of(&claim, &prove)).await;
+        let read = self.persist(|| self.newest_of(whom, &claim, &prove)).await;
         if let Err(Error::Api { .. } | Error::BadAnswer { .. } | Error::Mixed { .. }) = &read {
             self.require_network().await?;
         }
@@ -251,6 +275,7 @@ impl Light {
     /// Asks every node for its `claim`, and returns the highest that `prove` accepts.
     async fn newest_of<'a, C, T, A, P>(
         &'a self,
+        whom: Awaited,
         claim: &impl Fn(&'a Node) -> A,
         prove: &impl Fn(&'a Node, Height, C) -> P,
     ) -> Result<(Header, T)>
@@ -266,7 +291,7 @@ impl Light {
             if height < floor {
                 Err(behind(node, floor))
             } else {
-                Ok(Assertion { node, height, content })
+                Ok(Assertion { node, height, content, is_doubted: false })
             }
         };
         let ask = |index| ask(index).map(move |answer| (index, answer));
@@ -277,7 +302,8 @@ impl Light {
         let (mut best, mut failures) = (None::<Proved<T>>, Vec::new());
         let (mut stalled, mut denials) = (Vec::new(), 0);
         let mut unheard = HashSet::<usize>::from_iter(0..pool.nodes.len());
-        let mut note = |error| failures.push(error);
+        let (mut note, most) =
+            (|error| failures.push(error), (2 * pool.nodes.len()).div_ceil(3).max(3));
         while !asked.is_empty() {
             let mut claims = Vec::new();
             let mut deadline = best.is_some().then(|| Instant::now() + grace);
@@ -302,6 +328,11 @@ impl Light {
                     Ok(claim) => {
                         deadline.get_or_insert_with(|| Instant::now() + grace);
                         claims.push(claim);
+                        if whom == Awaited::Most && claims.len() >= most {
+                            claims.sort_by_key(|claim| claim.height);
+                            claims[most - 1].is_doubted = true;
+                            break;
+                        }
                     }
                     Err(error) => {
                         let is_stalled = error.api_code() == Some(ErrorCode::Stalled);
@@ -360,12 +391,12 @@ impl Light {
         prove: &impl Fn(&'a Node, Height, C) -> P,
         mut note: impl FnMut(Error),
     ) -> Option<Proved<'a, T>> {
-        claims.sort_by_key(|claim| claim.height);
+        claims.sort_by_key(|claim| (!claim.is_doubted, claim.height));
         let top = claims.last()?.height;
         let (mut proving, mut best) = (FuturesUnordered::new(), None::<Proved<T>>);
         loop {
             let next = claims.pop().filter(|_| best.is_none());
-            proving.extend(next.map(|Assertion { node, height, content }| async move {
+            proving.extend(next.map(|Assertion { node, height, content, .. }| async move {
                 let (header, value) = prove(node, height, content).await?;
                 Ok(Proved { node, header, value })
             }));

@@ -120,7 +120,7 @@ impl Light {
     ) -> Result<Vec<Sent>> {
         let is_wanted = |entry: &Entry| wanted.places(entry.reference).next().is_some();
         if entries.is_empty() {
-            return self.stated_orders(sender, since, &is_wanted).await;
+            return self.stated_orders(sender, since, &[], &is_wanted).await;
         }
         Ok(entries.iter().sorted_by_key(|it| it.index).map(|it| Sent::logged(&it.entry)).collect())
     }

@@ -141,7 +141,7 @@ impl Tally<'_> {
         self.payments.list[place].details.created.is_some_and(|created| Some(created) <= floor)
     }
 
-    /// Reads as much of the statement as can hold the payments at `places`. Those that it lacks are
+    /// Reads as much of the statement as can hold the payments at the sorted `places`. Those that it lacks are
     /// too old if they are at or below the floor.
     async fn read_statement(
         &mut self,
@@ -156,11 +156,14 @@ impl Tally<'_> {
             None => Height::GENESIS,
         };
         let is_wanted = |entry: &Entry| {
-            wanted
-                .places(entry.reference)
-                .any(|at| list[at].details.created == entry.details.created)
+            wanted.places(entry.reference).any(|at| {
+                places.binary_search(&at).is_ok()
+                    && list[at].details.created == entry.details.created
+            })
         };
-        let found = light.stated_orders(state, from, &is_wanted).await?;
+        let dated: Option<Vec<_>> = places.iter().map(|&at| list[at].details.created).collect();
+        let found =
+            light.stated_orders(state, from, &dated.unwrap_or_default(), &is_wanted).await?;
         self.judge_all(found, on_result).await?;
         for &place in places {
             if self.is_below_floor(place) {

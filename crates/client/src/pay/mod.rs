@@ -235,7 +235,7 @@ impl Client {
         let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
         unsent.retain(|&place| tally.is_open(place));
         let (mut attempts, mut flow) = (FuturesUnordered::new(), Flow::new(self.copied()));
-        let mut may_be_too_old = false;
+        let (mut may_be_too_old, said_before) = (false, self.said_blocks());
         loop {
             // New attempts need most of a window to live in, and so a newer proof of absence.
             let is_old = light.height().since(unused.through()) > window / 4;
@@ -267,6 +267,9 @@ impl Client {
             }
             let Some((place, bytes, ending)) = attempts.next().await else { break };
             flow.close(bytes, self.copied());
+            if let Ending::Committed(receipt) = &ending {
+                tally.note_if_among(&said_before, &receipt.header);
+            }
             match tally.paid(place, ending) {
                 Some(paid) => tally.note(place, paid, on_result),
                 None => {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Height, Life, Order, Outcome, Reference};
+use keyturn_chain::{AccountId, Checkpoint, Header, Height, Life, Order, Outcome, Reference};
 use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
@@ -109,6 +109,14 @@ impl<'a> Tally<'a> {
     pub fn note_sending(&mut self, place: usize, last_valid: Height) {
         self.was_sent[place] = true;
         self.sent_until.insert(last_valid);
+    }
+
+    /// If the verified `header` is among blocks that were heard of `before` this run sent anything, no
+    /// outcome up to there is its own.
+    pub fn note_if_among(&mut self, before: &[Checkpoint], header: &Header) {
+        if before.iter().any(|it| it.height == header.height && it.hash == header.hash()) {
+            self.unsearched_through = self.unsearched_through.max(Some(header.height));
+        }
     }
 
     /// A reference that has just been drawn needs no search.

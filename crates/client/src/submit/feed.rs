@@ -1,15 +1,16 @@
-//! Open commit streams, so that a block's certificate arrives with its receipts.
+//! Open commit streams. While the client is busy they bring certificates, which then arrive with
+//! their receipts. Otherwise they bring only headers (journal/certificates-on-demand.md).
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keyturn_api::CommitQuery;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Driver;
+use crate::Result;
 use crate::failover::{Failure, Reach};
-use crate::{Light, Result};
 
 /// With two, the loss of one node delays no receipt.
 const STREAMS: usize = 2;
@@ -22,7 +23,7 @@ const SURVEY: Duration = Duration::from_secs(1);
 pub(super) async fn run(driver: &Driver) {
     let (in_use, light) = (Mutex::new([None; STREAMS]), &driver.light);
     let keep_open = async |slot: usize| {
-        let mut lifetime = SURVEY * (slot as u32 + 1);
+        let surveyed = Instant::now() + SURVEY * (slot as u32 + 1);
         loop {
             let chosen = {
                 let mut in_use = in_use.lock();
@@ -35,10 +36,16 @@ pub(super) async fn run(driver: &Driver) {
                 in_use[slot]
             };
             if let Some(node) = chosen {
-                driver.open_streams.fetch_add(1, Relaxed);
-                let ended = timeout(lifetime, follow(light, node)).await;
-                driver.open_streams.fetch_sub(1, Relaxed);
-                lifetime = Duration::MAX;
+                let lifetime =
+                    surveyed.checked_duration_since(Instant::now()).unwrap_or(Duration::MAX);
+                let mut busy = driver.is_busy.subscribe();
+                let with_certificates = *busy.borrow_and_update();
+                driver.certificate_streams.fetch_add(with_certificates.into(), Relaxed);
+                let ended = tokio::select! {
+                    ended = timeout(lifetime, follow(driver, node, with_certificates)) => ended,
+                    _ = busy.changed() => Ok(Ok(())),
+                };
+                driver.certificate_streams.fetch_sub(with_certificates.into(), Relaxed);
                 match ended.unwrap_or(Ok(())).map_err(|error| driver.note_failure(node, &error)) {
                     Ok(()) => {}
                     // A node that will not stream may still take transfers.
@@ -52,13 +59,14 @@ pub(super) async fn run(driver: &Driver) {
     futures_util::future::join_all((0..STREAMS).map(keep_open)).await;
 }
 
-/// Verifies a node's commits until its stream ends, stays silent, or is well behind with a block
+/// Reads a node's commits until its stream ends, stays silent, or is well behind with a block
 /// that the client has learnt of elsewhere.
-async fn follow(light: &Light, index: usize) -> Result<()> {
-    let node = &light.pool().nodes[index];
+async fn follow(driver: &Driver, index: usize, with_certificates: bool) -> Result<()> {
+    let (light, node) = (&driver.light, &driver.light.pool().nodes[index]);
+    let query = CommitQuery { certificates: Some(with_certificates), ..CommitQuery::default() };
     let patience = || light.pool().health(index).delay.patience();
     let silence = || 3 * light.block_time() + patience();
-    let Ok(commits) = timeout(silence(), node.commits(&CommitQuery::default())).await else {
+    let Ok(commits) = timeout(silence(), node.commits(&query)).await else {
         return Ok(());
     };
     let (mut commits, mut heights, mut brought) = (commits?, light.heights(), light.height());
@@ -73,8 +81,11 @@ async fn follow(light: &Light, index: usize) -> Result<()> {
             _ = timeout(silence(), lagging) => None,
         };
         let Some(commit) = commit else { return Ok(()) };
+        brought = commit.header.height;
+        if !with_certificates && driver.takes_unverified(&commit.header) {
+            continue;
+        }
         let (header, _) = light.accept_commit(node, commit).await?;
-        brought = header.height;
         if header.next_committee != header.committee {
             // Fetched now, the new committee is there before its first block. If this fails, that
             // block asks again.

@@ -2,6 +2,7 @@
 
 mod answer;
 mod feed;
+mod heard;
 mod request;
 
 use std::collections::HashMap;
@@ -10,14 +11,15 @@ use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use keyturn_chain::{Height, Transfer};
+use keyturn_chain::{Checkpoint, Header, Height, Transfer};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
 
 use self::answer::Submitted;
 pub use self::answer::{Answer, Pending};
+use self::heard::Heard;
 use self::request::Request;
 use crate::failover::{Failover, Failure, Output, Reach, Size};
 use crate::pay::Tellers;
@@ -27,6 +29,9 @@ use crate::{Error, Light, Payer, Teller};
 const SHARING_PERIOD: Duration = Duration::from_millis(100);
 /// A payment that takes this many block times is not an ordinary one.
 const BRIEF_BLOCKS: u32 = 3;
+/// A client is busy from when it has this many transfers open, for this many block times.
+const BUSY_TRANSFERS: usize = 8;
+const BUSY_BLOCKS: u32 = 16;
 
 /// Submits transfers through many nodes, and answers with verified receipts.
 ///
@@ -51,7 +56,7 @@ pub struct Statistics {
     pub first_lie: Option<Error>,
 }
 
-/// When a client opens commit streams. Each brings every certificate: 5 Mbit/s with 150 validators.
+/// When a client opens commit streams.
 #[derive(PartialEq)]
 enum Streams {
     AtOnce,
@@ -66,7 +71,11 @@ struct Driver {
     /// Tells the main task that the failover must be polled sooner than planned.
     news: Notify,
     has_submitted: Notify,
-    open_streams: AtomicUsize,
+    /// Each brings 5 Mbit/s with 150 hybrid validators.
+    certificate_streams: AtomicUsize,
+    is_busy: watch::Sender<bool>,
+    heard: Mutex<Heard>,
+    said_height: watch::Sender<Height>,
     last_errors: Mutex<Vec<Option<Error>>>,
     lies: Mutex<(u64, Option<Error>)>,
 }
@@ -86,20 +95,27 @@ impl Client {
         Self::launch(light, Streams::AtOnce)
     }
 
-    /// As [`Self::start`], for a program that pays and ends. It fetches the certificates of its
-    /// receipts alone, and follows the commit stream only if it still waits some blocks later.
+    /// As [`Self::start`], for a program that pays and ends. It sends a single payment through
+    /// two nodes at once, and follows the commit stream only if it still waits some blocks later.
     pub fn start_briefly(light: Light) -> Self {
         Self::launch(light, Streams::IfPaymentsTakeLong)
     }
 
     fn launch(light: Light, streams: Streams) -> Self {
         let nodes = light.pool().nodes.len();
+        let mut failover = Failover::new(nodes, light.block_time(), rand::random());
+        if streams == Streams::IfPaymentsTakeLong {
+            failover.copy_first_payment();
+        }
         let driver = Arc::new(Driver {
             start: Instant::now(),
-            failover: Mutex::new(Failover::new(nodes, light.block_time(), rand::random())),
+            failover: Mutex::new(failover),
             news: Notify::new(),
             has_submitted: Notify::new(),
-            open_streams: AtomicUsize::new(0),
+            certificate_streams: AtomicUsize::new(0),
+            is_busy: watch::Sender::default(),
+            heard: Mutex::new(Heard::new(light.genesis().window_blocks)),
+            said_height: watch::Sender::default(),
             last_errors: Mutex::new(vec![None; nodes]),
             lies: Mutex::default(),
             light,
@@ -128,6 +144,17 @@ impl Client {
         *height.expect("the light client owns the sender")
     }
 
+    /// The newest height that nodes have told of. While few payments are open, up to 16 blocks in a row
+    /// go unverified.
+    pub fn said_heights(&self) -> watch::Receiver<Height> {
+        self.driver.said_height.subscribe()
+    }
+
+    /// The blocks that nodes have lately told of. Any that proves true was made before now.
+    pub(crate) fn said_blocks(&self) -> Vec<Checkpoint> {
+        self.driver.heard.lock().blocks.iter().copied().collect()
+    }
+
     /// Why no node is up, if none is.
     pub fn outage(&self) -> Option<Error> {
         let is_out = self.driver.failover.lock().health().all(|node| node.reach != Reach::Up);
@@ -136,7 +163,7 @@ impl Client {
     }
 
     /// Sends `transfer`, and keeps sending it until there is an answer. `entry` is the place in the
-    /// list of nodes of the one to try first.
+    /// list of nodes of the one to try first. By default that is a near one.
     ///
     /// # Panics
     /// If it is a bulk, which has an answer for each payment: use [`Self::submit_bulk`].
@@ -182,15 +209,42 @@ impl Driver {
         result
     }
 
+    /// Says whether `header` will do with no certificate.
+    fn takes_unverified(&self, header: &Header) -> bool {
+        let (block, block_time) = (Checkpoint::of(header), self.light.block_time());
+        let is_taken = self.heard.lock().takes(self.start.elapsed(), block, block_time)
+            && header.next_committee == header.committee;
+        if is_taken {
+            self.note_commit(header.height);
+        }
+        is_taken
+    }
+
+    fn note_commit(&self, height: Height) {
+        let block_time = self.light.block_time();
+        self.said_height.send_modify(|said| *said = height.max(*said));
+        self.report(|failover, now| {
+            failover.set_block_time(block_time);
+            failover.committed(now, height);
+        });
+    }
+
     async fn run(self: Arc<Self>) {
         let (mut tasks, mut requests) = (JoinSet::new(), HashMap::new());
         let (mut heights, mut sharing) = (self.light.heights(), interval(SHARING_PERIOD));
         heights.mark_changed();
+        let mut busy_until = Instant::now();
         loop {
-            let (outputs, wake) = {
+            let (outputs, wake, open) = {
                 let mut failover = self.failover.lock();
-                (failover.poll(self.start.elapsed()), failover.next_wake())
+                (failover.poll(self.start.elapsed()), failover.next_wake(), failover.open())
             };
+            let now = Instant::now();
+            if open >= BUSY_TRANSFERS {
+                busy_until = now + BUSY_BLOCKS * self.light.block_time();
+            }
+            let is_busy = now < busy_until;
+            self.is_busy.send_if_modified(|was| std::mem::replace(was, is_busy) != is_busy);
             for output in outputs {
                 match output {
                     Output::Send { request, node, tickets } => {
@@ -219,11 +273,9 @@ impl Driver {
                 () = self.news.notified() => {}
                 () = sleep_until(self.start + wake) => {}
                 Ok(()) = heights.changed() => {
-                    let (height, block_time) = (self.light.height(), self.light.block_time());
-                    self.report(|failover, now| {
-                        failover.set_block_time(block_time);
-                        failover.committed(now, height);
-                    });
+                    let height = self.light.height();
+                    self.heard.lock().note_verified(self.start.elapsed(), height);
+                    self.note_commit(height);
                 }
                 _ = sharing.tick() => self.light.pool().learn(self.failover.lock().health()),
             }

@@ -82,7 +82,7 @@ impl Request {
     }
 
     async fn confirm(&self, header: &Header) -> Result<()> {
-        let has_stream = self.driver.open_streams.load(Relaxed) > 0;
+        let has_stream = self.driver.certificate_streams.load(Relaxed) > 0;
         let grace = if has_stream { CERTIFICATE_GRACE } else { Duration::ZERO };
         self.driver.light.confirm(self.node(), header, grace).await.map_err(|error| {
             // Other nodes gave these errors, so they do not say that this one is down.

@@ -1,7 +1,6 @@
 //! `keyturn transfer`, and the sending of any single order.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::FutureExt;
@@ -19,9 +18,6 @@ use crate::output::{Report, progress};
 use crate::party::Party;
 use crate::paying::{DetailOptions, warn_of_frozen};
 use crate::source::Source;
-
-/// A warning is not worth a longer wait than this.
-const WARNING_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -79,9 +75,9 @@ impl Sending {
             let drawn_note = unfinished.as_ref().filter(|_| named.is_none());
             // An outage must not hide the reference that finishes an earlier run.
             drawn_note.map(Unfinished::require_none).transpose()?;
-            let check = check_receiver(&light, &action).map(Ok);
-            let (next, ()) = tokio::try_join!(sender.next_payment(&source.roots, &light), check)?;
-            let payment = Payment { reference, action, details: self.details.details() };
+            let next = sender.next_payment(&source.roots, &light).await?;
+            let payment =
+                Payment { reference, action: action.clone(), details: self.details.details() };
             next.require_fit(&payment).await?;
             let running = drawn_note.map(|it| it.begin(reference)).transpose()?;
             has_begun = true;
@@ -108,7 +104,15 @@ impl Sending {
             }
             Ok(report?.once_printed(end))
         };
-        let sent = source.run("a receipt", async |light| interruptible(work(light)).await);
+        let sent = source.run("a receipt", async |light| {
+            // A warning is worth no wait.
+            let warning = check_receiver(&light, &action).then(|()| std::future::pending());
+            tokio::select! {
+                biased;
+                never = warning => never,
+                report = interruptible(work(light.clone())) => report,
+            }
+        });
         sent.map_err(|error| {
             let code = code_of(&error);
             // With no reference of the user's, the same command would be another payment.
@@ -145,8 +149,7 @@ fn shell_word(text: &str) -> String {
 
 async fn check_receiver(light: &Light, action: &Action) {
     if let Action::Pay { receiver, .. } = *action
-        && let Ok(Ok(Standing::Frozen)) =
-            tokio::time::timeout(WARNING_PATIENCE, light.said_standing(receiver)).await
+        && let Ok(Standing::Frozen) = light.said_standing(receiver).await
     {
         warn_of_frozen(receiver);
     }

@@ -70,7 +70,7 @@ pub struct Outcome {
     pub rows: Vec<Row>,
     /// The rows that repeat an original one.
     pub resends: Resends,
-    /// Each new height, and when it was verified, in milliseconds since the run began.
+    /// Each new height, and when the client learnt of it, in milliseconds since the run began.
     pub commits: Vec<(Height, f64)>,
     /// Why the first bad receipt was bad, if there was one.
     pub first_bad: Option<String>,

@@ -89,7 +89,7 @@ impl Run {
             }
         };
         // In a task of its own, or a run that is behind with sending would report a halt.
-        let recording = tokio::spawn(self.clone().record_commits(client.light().heights()));
+        let recording = tokio::spawn(self.clone().record_commits(client.said_heights()));
         work.await;
         recording.abort();
         self.outcome(client)

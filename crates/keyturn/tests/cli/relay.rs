@@ -28,6 +28,8 @@ pub enum Fault {
     Mute,
     /// In place of a success, it says that no commit came in time.
     Lose,
+    /// It takes the request, answers with these bytes, and then says nothing.
+    Begin(Vec<u8>),
     /// Its answer keeps coming, and never ends.
     Drip,
     /// The answer comes steadily, at 128 KB a second.
@@ -169,6 +171,11 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
                 (!piece.is_empty()).then_some((Ok::<_, Infallible>(piece), rest))
             };
             (status, Body::from_stream(futures_util::stream::unfold(bytes, next))).into_response()
+        }
+        Some(Fault::Begin(bytes)) => {
+            use futures_util::{StreamExt, stream};
+            let start = stream::iter([Ok::<_, Infallible>(bytes)]);
+            Body::from_stream(start.chain(stream::pending())).into_response()
         }
         Some(Fault::Mute) => {
             onward.send().await?.bytes().await?;

@@ -303,6 +303,25 @@ fn a_wallet_in_a_token_gets_its_new_keys_there() {
 }
 
 #[test]
+#[cfg(feature = "protocol-2")]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_wallet_pays_straight_from_its_token_and_a_failure_to_sign_sends_nothing() {
+    let sandbox = Sandbox::new();
+    let (_net, token) = (sandbox.network(&crate::support::quick(1)), Token::new(&sandbox));
+    token.make("account new bank --suite lattice");
+    sandbox.ok("account open bank --from test:0 --amount 1000");
+    let rent = "transfer --from bank --to test:1 --amount 1 --reference rent";
+    token.set_fault("fail");
+    let said = token.refusal(rent);
+    assert!(said.contains("unsigned"), "{said}");
+    token.set_fault("");
+    assert!(token.ok(rent).contains(r#""earlier":false"#));
+    crate::paying::write_payments(&sandbox, 300);
+    token.ok("pay day.csv --from bank");
+    assert_eq!(sandbox.ok("account show bank")["balance"], "699");
+}
+
+#[test]
 #[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
 fn a_key_that_the_token_has_lost_is_listed_as_missing_keeps_its_label_and_can_be_imported() {
     let sandbox = Sandbox::new();

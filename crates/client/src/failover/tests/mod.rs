@@ -175,3 +175,45 @@ fn a_transfer_is_only_busy_while_every_send_of_it_was_answered_so() {
         }
     }
 }
+
+/// The node of each request that is due by `ms`. Each node answers probes after `delay` of its number.
+fn sends_at(failover: &mut Failover<()>, ms: u64, delay: impl Fn(usize) -> u64) -> Vec<usize> {
+    let (now, mut nodes) = (Duration::from_millis(ms), Vec::new());
+    while failover.next_wake() <= now {
+        for output in failover.poll(now) {
+            let later = |node| now + Duration::from_millis(delay(node));
+            match output {
+                Output::Probe { node, .. } => failover.probed(later(node), node, Ok(())),
+                Output::Send { node, .. } => nodes.push(node),
+                _ => {}
+            }
+        }
+    }
+    nodes
+}
+
+#[test]
+fn transfers_that_name_no_node_go_to_all_the_near_ones_and_to_no_far_one() {
+    let mut failover = Failover::new(NODES, Duration::from_millis(BLOCK_MS), 1);
+    let (delay, mut used) = (|node| if node % 4 == 0 { 2 } else { 80 }, BTreeSet::new());
+    for ms in (0..30_000).step_by(100) {
+        let (now, size) = (Duration::from_millis(ms), Size { bytes: 140, payments: 1 });
+        let ticket = (ms > 500).then(|| failover.submit(now, (), size, None));
+        used.extend(sends_at(&mut failover, ms, delay));
+        ticket.into_iter().for_each(|it| failover.close(it));
+    }
+    assert_eq!(used, BTreeSet::from_iter((0..NODES).step_by(4)));
+}
+
+#[test]
+fn only_a_brief_clients_first_single_payment_goes_to_two_nodes() {
+    for (payments, expected) in [(1, [2, 1]), (2, [1, 1])] {
+        let mut failover = Failover::new(4, Duration::from_millis(BLOCK_MS), 1);
+        failover.copy_first_payment();
+        let counts = [0, 20].map(|ms| {
+            failover.submit(Duration::from_millis(ms), (), Size { bytes: 140, payments }, None);
+            BTreeSet::from_iter(sends_at(&mut failover, ms, |_| 1)).len()
+        });
+        assert_eq!(counts, expected);
+    }
+}

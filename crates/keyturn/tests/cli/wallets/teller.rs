@@ -4,13 +4,15 @@ use std::time::UNIX_EPOCH;
 
 use futures_util::future::join_all;
 use keyturn::commands::block_on;
-use keyturn_api::ErrorCode;
+use keyturn::localnet::{Init, Localnet};
+use keyturn_api::{ErrorCode, JointProgress};
 use keyturn_chain::{AccountId, Action, Amount, Outcome, Reason, Reference};
-use keyturn_client::{Client, Error, Paid, Payment, ReferenceText, Teller, Wallet};
+use keyturn_client::{Client, Error, Light, Options, Paid, Payment, ReferenceText, Teller, Wallet};
 
 use super::{balance, with_bank};
 use crate::operators::{activation, pass};
 use crate::paying::short_window;
+use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick, version_4, wait_blocks};
 
 fn shop(sandbox: &Sandbox) -> AccountId {
@@ -21,9 +23,14 @@ fn payment(receiver: AccountId, number: u128, amount: u64) -> Payment {
     Payment::new(Reference(number.to_be_bytes()), Action::Pay { receiver, amount: Amount(amount) })
 }
 
-async fn teller(sandbox: &Sandbox, net: &keyturn::localnet::Localnet, wallet: &str) -> Teller {
+async fn teller(sandbox: &Sandbox, net: &Localnet, wallet: &str) -> Teller {
     let wallet = Wallet::open(&sandbox.path(wallet)).unwrap();
     Teller::open(&Client::start(sandbox.light(net)), wallet).await.unwrap()
+}
+
+fn light_of(net: &Localnet, relay: &Relay) -> Light {
+    let (options, nodes) = (Options { anchors: None, ..Options::default() }, [relay.url.clone()]);
+    Light::with_options(net.genesis().unwrap(), None, &nodes, options).unwrap()
 }
 
 fn is_settled_now(paid: &keyturn_client::Result<Paid>) -> bool {
@@ -72,11 +79,9 @@ fn two_tellers_pay_each_reference_once_in_few_bulks_and_agree_on_its_outcome() {
 fn concurrent_calls_of_a_client_share_their_requests() {
     let (sandbox, net) = with_bank(&quick(1));
     let (shop, wallet) = (shop(&sandbox), Wallet::open(&sandbox.path("bank")).unwrap());
-    let relay = crate::relay::Relay::new(&net.network.apis()[0], "none", crate::relay::Fault::Hang);
+    let relay = Relay::new(&net.network.apis()[0], "none", Fault::Hang);
     block_on(async {
-        let options = keyturn_client::Options { anchors: None, ..Default::default() };
-        let nodes = std::slice::from_ref(&relay.url);
-        let light = keyturn_client::Light::with_options(net.genesis()?, None, nodes, options)?;
+        let light = light_of(&net, &relay);
         let (payer, client) = (wallet.payer(&light).await?, Client::start(light));
         let pay = async |number| {
             let list = [payment(shop, number, 1)];
@@ -122,7 +127,7 @@ fn a_teller_goes_on_through_the_raise_both_migrations_a_rekey_and_the_death_of_a
 
 #[test]
 fn a_dated_payment_that_is_old_early_or_has_a_rival_fails_only_itself() {
-    let init = keyturn::localnet::Init { window_blocks: Some(100), ..short_window(1) };
+    let init = Init { window_blocks: Some(200), ..short_window(1) };
     let (sandbox, net) = with_bank(&init);
     sandbox.ok("account new instant --dated");
     sandbox.ok("account open instant --from bank --amount 100");
@@ -139,16 +144,53 @@ fn a_dated_payment_that_is_old_early_or_has_a_rival_fails_only_itself() {
     };
     let then = now();
     let Ok(Paid::Now(first)) = pay(&[(0, then)]).remove(0) else { panic!("it is not paid") };
-    wait_blocks(&net, 0, 20);
+    // A new order now outlives the hold on that reference.
+    wait_blocks(&net, 0, 70);
     let answers = pay(&[(0, now()), (1, now())]);
     let is_rival = matches!(answers[0], Ok(Paid::Refused(Error::Reused { .. })));
     assert!(is_rival && is_settled_now(&answers[1]), "{answers:?}");
 
-    wait_blocks(&net, 0, 85);
+    wait_blocks(&net, 0, 135);
     let answers = pay(&[(2, now()), (0, then), (3, then), (4, now() + 3_600_000)]);
     assert!(is_settled_now(&answers[0]), "{answers:?}");
     assert_eq!(answers[1..3], [Ok(Paid::Before(first)), Ok(Paid::Refused(Error::TooOld))]);
     let Ok(Paid::Refused(early)) = &answers[3] else { panic!("{answers:?}") };
     assert_eq!(early.api_code(), Some(ErrorCode::CreatedAhead));
     assert_eq!(sandbox.ok("account show instant")["balance"], "97");
+}
+
+#[test]
+fn an_idle_teller_streams_no_certificates_and_still_pays_windows_later() {
+    let (sandbox, net) = with_bank(&short_window(1));
+    let (shop, wallet) = (shop(&sandbox), Wallet::open(&sandbox.path("bank")).unwrap());
+    let relay = Relay::new(&net.network.apis()[0], "none", Fault::Hang);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let open = async { Teller::open(&Client::start(light_of(&net, &relay)), wallet).await };
+    let teller = runtime.block_on(open).unwrap();
+    let later = teller.light().height() + 45;
+    crate::support::until("it has verified a later block", || teller.light().height() > later);
+    assert!(is_settled_now(&runtime.block_on(teller.pay(payment(shop, 0, 1)))));
+    let streams = relay.requests("/v1/commits");
+    assert!(streams.iter().all(|it| it.contains("certificates=false")), "{streams:?}");
+}
+
+#[test]
+fn a_refusal_of_one_payment_is_not_given_to_the_others_of_its_bulk() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let (shop, wallet) = (shop(&sandbox), Wallet::open(&sandbox.path("bank")).unwrap());
+    let refusal = JointProgress::Failed(vec![(0, ErrorCode::CreatedAhead.because("it is early"))]);
+    let refusal = keyturn_api::frames::frame(&refusal);
+    let relay = Relay::new(
+        &net.network.apis()[0],
+        "/v1/transfers?",
+        Fault::Times(3, Fault::Begin(refusal).into()),
+    );
+    let answers = block_on(async {
+        let client = Client::start(light_of(&net, &relay));
+        let payer = wallet.payer(client.light()).await?;
+        let list = [0, 1].map(|number| payment(shop, number, 1));
+        Ok(client.pay(&payer, &list, None, |_| ()).await?)
+    });
+    let answers = answers.unwrap();
+    assert!(matches!(answers[..], [Paid::Refused(_), Paid::Now(_)]), "{answers:?}");
 }
