@@ -28,6 +28,7 @@ from .encoding import U64, Hash, encode
 from .errors import require
 from .expectations import Expected
 from .following import Incoming, Start, cursor_now, follow
+from .gathering import Gatherer
 from .genesis import Genesis
 from .grants import claim, read_grants
 from .intents import Intent, NewReference
@@ -95,6 +96,7 @@ class Client:
         self._connections = Connections(transport)
         failover = Nodes(nodes, self._connections, patience_s, lambda: trust.block_s)
         self._queries = Queries(failover, trust, timeout_s)
+        self._gatherer = Gatherer(self._queries)
         self._earlier_lists: dict[bytes, Uses] = {}
         self._verifier = Verifier(genesis, checkpoint)
 
@@ -410,7 +412,11 @@ class Client:
             require(new.network == self.genesis.hash, "the reference is for another network")
             # No search may end before the state that it starts from.
             self._queries.account(wallet.account, at_least=new.drawn_after.height)
-        return _receipt(pay(self._queries, self._search(wallet, since, new), wallet, intent))
+        search = self._search(wallet, since, new)
+        # A group shares its leader's search, and that of a new reference covers no other.
+        if new is None and self._gatherer.takes(intent):
+            return _receipt(self._gatherer.pay(search, wallet, intent))
+        return _receipt(pay(self._queries, search, wallet, intent))
 
 
 def _line(payment: Payment, number: int) -> Line:

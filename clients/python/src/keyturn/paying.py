@@ -1,6 +1,6 @@
 """Makes each payment take effect once, however often and whenever it is asked for."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
 from .errors import KeyFileError, NodeError, ReceiptsPruned, TooFewSignatures
@@ -21,31 +21,41 @@ _OUTDATED = ("expired", "pruned", "stale", "too_old")
 
 
 def pay(queries: Queries, search: Search, wallet: Wallet, intent: Intent) -> Result:
-    with _running(queries, search, wallet, [intent]) as run:
+    check_intents(wallet.account, [intent])
+    with (tally := Tally(queries, 1)).noting_doubt():
+        pay_each(queries, search, wallet, tally, lambda: [intent])
+    return tally.results[intent.reference]
+
+
+def pay_each(
+    queries: Queries,
+    search: Search,
+    wallet: Wallet,
+    tally: Tally,
+    intents: Callable[[], Sequence[Intent]],
+) -> None:
+    """Asks for the `intents` once it has read the account, and puts their results into `tally`."""
+    with _running(queries, search, wallet, tally) as run:
         account = run.account()
-        unpaid = run.sort(account, [intent])
-        for payment in payments_among(unpaid):
-            warn_if_frozen(queries, account, payment.receiver)
+        unpaid = run.sort(account, intents())
+        warn_if_frozen(queries, account, {it.receiver for it in payments_among(unpaid)})
         run.pay_group(account, unpaid)
-        return run.results[intent.reference]
 
 
 def pay_many(
     queries: Queries, search: Search, wallet: Wallet, intents: Sequence[Intent]
 ) -> list[Result]:
-    with _running(queries, search, wallet, intents) as run:
+    check_intents(wallet.account, intents)
+    tally = Tally(queries, len(intents))
+    with tally.noting_doubt(), _running(queries, search, wallet, tally) as run:
         if intents:
             run.pay_all(intents)
-        return [run.results[intent.reference] for intent in intents]
+    return [tally.results[intent.reference] for intent in intents]
 
 
 @contextmanager
-def _running(
-    queries: Queries, search: Search, wallet: Wallet, intents: Sequence[Intent]
-) -> Iterator["_Run"]:
-    check_intents(wallet.account, intents)
-    tally, trust = Tally(queries, len(intents)), queries.trust
-    with tally.noting_doubt(), trust.slot(_slots(trust.genesis.window_blocks)) as slot:
+def _running(queries: Queries, search: Search, wallet: Wallet, tally: Tally) -> Iterator["_Run"]:
+    with queries.trust.slot(_slots(queries.trust.genesis.window_blocks)) as slot:
         yield _Run(queries, wallet, search, tally, slot)
 
 

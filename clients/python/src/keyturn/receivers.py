@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Collection
 from contextlib import suppress
+from functools import partial
 
 from .deadline import Deadline
 from .errors import Invalid, NodeError, Timeout, require
@@ -60,14 +61,11 @@ def require_known(queries: Queries, receivers: Collection[bytes]) -> None:
 
 def _doubtful(queries: Queries, receivers: list[bytes], deadline: Deadline) -> list[bytes]:
     """Those that any node calls unknown or frozen. All, unless every node answers."""
-    parts = [receivers[at : at + _IDS_A_REQUEST] for at in range(0, len(receivers), _IDS_A_REQUEST)]
+    parts = _parts(receivers)
 
     def screen(place: int) -> None:
-        def ask(node: Node) -> list[object]:
-            answer = node.get(f"/v1/accounts?ids={','.join(map(bytes.hex, parts[place]))}")
-            return field(answer, "unknown", list) + field(answer, "frozen", list)
-
-        answers = queries.nodes.ask_each(ask, deadline).values()
+        screened = queries.nodes.ask_each(partial(_screen, parts[place]), deadline)
+        answers = [unknown + frozen for unknown, frozen in screened.values()]
         if len(answers) == queries.nodes.count:
             parts[place] = [
                 it for it in parts[place] if any(it.hex() in named for named in answers)
@@ -79,15 +77,28 @@ def _doubtful(queries: Queries, receivers: list[bytes], deadline: Deadline) -> l
     return [receiver for part in parts for receiver in part]
 
 
-def warn_if_frozen(queries: Queries, sender: Account, receiver: bytes) -> None:
+def warn_if_frozen(queries: Queries, sender: Account, receivers: Collection[bytes]) -> None:
     # Under a freeze, a sender with classical keys pays nobody.
     if queries.trust.committee.version >= 3 and sender.keys.suite.strength > 0:
+        deadline = Deadline(_PATIENCE_S)
+
+        def look_up(part: list[bytes]) -> None:
+            _, frozen = queries.ask(lambda reader: _screen(part, reader.node), deadline)
+            for receiver in part:
+                _warn(receiver, receiver.hex() in frozen)
+
         with suppress(NodeError, Timeout):
-            queries.ask(lambda reader: _look_up(reader, receiver), Deadline(_PATIENCE_S))
+            for_each(_parts([*receivers]), look_up, deadline)
 
 
-def _look_up(reader: Reader, receiver: bytes) -> None:
-    _warn(receiver, bool(reader.node.get(f"/v1/accounts/{receiver.hex()}").get("frozen")))
+def _parts(receivers: list[bytes]) -> list[list[bytes]]:
+    return [receivers[at : at + _IDS_A_REQUEST] for at in range(0, len(receivers), _IDS_A_REQUEST)]
+
+
+def _screen(receivers: list[bytes], node: Node) -> tuple[list[object], list[object]]:
+    """The ids, in hex, that the node calls unknown, and those that it calls frozen."""
+    answer = node.get(f"/v1/accounts?ids={','.join(map(bytes.hex, receivers))}")
+    return field(answer, "unknown", list), field(answer, "frozen", list)
 
 
 def _warn(receiver: bytes, is_frozen: bool) -> None:

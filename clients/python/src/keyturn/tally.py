@@ -36,6 +36,14 @@ class Tally:
                 it = it.as_earlier()
             self.results.setdefault(reference, it)
 
+    def adopt(self, shared: "Tally", reference: bytes) -> None:
+        """Takes over what a run for several calls has done with this one's payment."""
+        self._sent_after = shared._sent_after
+        if reference in shared._sent:
+            self._sent[reference] = shared._sent[reference]
+        if reference in shared.results:
+            self.results[reference] = shared.results[reference]
+
     def leave_out(self, count: int) -> None:
         self._count -= count
 
