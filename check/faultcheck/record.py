@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any, Self, TextIO
 
 from keyturn.genesis import Genesis
-from keyturn.owners import Owner, account_id, owner_from_json
+from keyturn.owners import Identity, Owner, owner_from_json
 
 EXCHANGES = "exchanges.jsonl"
 TIMELINE = "timeline.jsonl"
@@ -136,7 +136,7 @@ class Record:
 def _account(listed: Any) -> tuple[bytes, Owner]:
     is_dated = "dated" in listed
     owner = owner_from_json(listed["dated"] if is_dated else listed)
-    return account_id(owner, is_dated), owner
+    return Identity(owner, is_dated).account, owner
 
 
 def write_accounts(directory: Path, accounts: dict[bytes, Owner]) -> None:

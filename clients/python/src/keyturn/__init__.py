@@ -1,7 +1,10 @@
 """A client and verifier for the Keyturn settlement network."""
 
 from .accounts import Entry, Role, Statement
+from .assets import Asset
 from .blocks import Handover, Header
+from .clearing import Accept, Hold, Pledge, Suspension
+from .clearing_calls import HoldState
 from .client import Client, Payment
 from .details import Details
 from .drafts import Draft
@@ -34,13 +37,28 @@ from .references import make_reference
 from .results import Conflict, TooOld
 from .schedule import Schedule
 from .signer import JointSigner, Signer
-from .transfers import Cancel, Claim, Open, Order, Outcome, Pay, Reason, Receipt, Rekey, Transfer
+from .transfers import (
+    Cancel,
+    Claim,
+    Open,
+    Order,
+    Outcome,
+    Pay,
+    Reason,
+    Receipt,
+    Rekey,
+    SettlementTerms,
+    Transfer,
+    Unpaid,
+)
 from .verifier import Verifier
 from .wallet import Wallet
 
 __all__ = [
+    "Accept",
     "Account",
     "AlteredDraft",
+    "Asset",
     "Cancel",
     "Checkpoint",
     "Claim",
@@ -54,6 +72,8 @@ __all__ = [
     "Handover",
     "Header",
     "HeaderRun",
+    "Hold",
+    "HoldState",
     "Incoming",
     "Invalid",
     "Joint",
@@ -70,6 +90,7 @@ __all__ = [
     "Outcome",
     "Pay",
     "Payment",
+    "Pledge",
     "ProofFile",
     "Reason",
     "Receipt",
@@ -78,14 +99,17 @@ __all__ = [
     "Rekey",
     "Role",
     "Schedule",
+    "SettlementTerms",
     "Signer",
     "Statement",
     "Suite",
+    "Suspension",
     "Timeout",
     "TooFewSignatures",
     "TooOld",
     "Transfer",
     "Unchecked",
+    "Unpaid",
     "VerifiedReceipt",
     "Verifier",
     "Voided",

@@ -120,6 +120,24 @@ class Role(IntEnum):
     REKEYER = 2
     RECEIVER = 3
     CANCELLER = 4
+    ISSUER = 5
+    REDEEMER = 6
+    SUSPENDER = 7
+    SUSPENDED = 8
+    REINSTATED = 9
+    RESERVER = 10
+    ENDER = 11
+    DEBTOR = 12
+    CREDITOR = 13
+
+    @property
+    def is_senders(self) -> bool:
+        """Whether such an entry is of the account's own order, and so uses one of its references."""
+        return self not in _OF_OTHERS_ORDERS
+
+
+_OF_OTHERS_ORDERS = {Role.RECEIVER, Role.SUSPENDED, Role.REINSTATED, Role.DEBTOR, Role.CREDITOR}
+_DEBITED = {Role.PAYER, Role.OPENER, Role.REDEEMER, Role.RESERVER}
 
 
 @dataclass(frozen=True)
@@ -143,9 +161,12 @@ class Entry:
 
     @property
     def change(self) -> int:
-        if not self.outcome.settled:
+        if self.outcome.reason is not None:
             return 0
-        return self.amount if self.role is Role.RECEIVER else -self.amount
+        is_returned = self.role is Role.DEBTOR and not self.outcome.settled
+        if is_returned or self.role in (Role.RECEIVER, Role.ISSUER):
+            return self.amount
+        return -self.amount if self.role in _DEBITED else 0
 
     def hash_after(self, hash_before: bytes) -> bytes:
         return digest("entry", hash_before + encode(self))
@@ -169,7 +190,7 @@ class Statement:
     """False if later blocks may still fall in the period that was asked for."""
 
     def own_orders(self) -> list[SentOrder]:
-        own = (entry for entry in self.entries if entry.role is not Role.RECEIVER)
+        own = (entry for entry in self.entries if entry.role.is_senders)
         return [SentOrder(e.height, e.position, e.transfer, e.reference, e.outcome) for e in own]
 
 

@@ -49,12 +49,18 @@ class OfBulkWithDetails(OfBulk):
 
 
 @dataclass(frozen=True)
+class OfAtomic:
+    signatures: bytes
+    members: U32
+
+
+@dataclass(frozen=True)
 class Listed:
     transfer: Transfer
     outcome: Outcome
 
 
-Witness = Single | OfRekey | OfBulk | OfBulkWithDetails
+Witness = Single | OfRekey | OfBulk | OfBulkWithDetails | OfAtomic
 
 
 @dataclass(frozen=True)

@@ -6,13 +6,14 @@ from datetime import UTC, date, datetime, tzinfo
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Self
-from uuid import UUID
 
 import httpx
 
 from .accounts import Statement
 from .anchors import AnchorFile, default_directory
 from .blocks import Header
+from .clearing import AssetCode
+from .clearing_calls import ClearingCalls
 from .connections import Connections
 from .details import NO_DETAILS, Details
 from .drafting import (
@@ -34,26 +35,24 @@ from .grants import claim, read_grants
 from .intents import Intent, NewReference
 from .lines import Line
 from .nodes import Nodes
-from .owners import Owner
+from .owners import Identity, Owner
 from .past import Uses
 from .paying import pay, pay_many
 from .proofs import Checkpoint
 from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, VerifiedReceipt
-from .references import make_reference
+from .references import Name, make_reference
 from .replaced import check_can_open, check_not_overtaken, check_unreplaced
-from .results import Result
+from .results import Result, receipt_in
 from .searching import Search
 from .signer import Signer
 from .statements import statement
 from .submitting import Submission, submit_signed
 from .times import block_times
-from .transfers import Action, Bulk, Cancel, Open, Pay, Rekey, Transfer
+from .transfers import Action, Bulk, Cancel, Open, OpenIn, Pay, Rekey, Transfer
 from .trust import Trust
 from .verifier import Verifier
 from .wallet import Wallet, read_account_file
-
-Name = str | bytes | UUID
 
 
 class Payment(NamedTuple):
@@ -64,7 +63,7 @@ class Payment(NamedTuple):
     created: datetime | None = None
 
 
-class Client:
+class Client(ClearingCalls):
     """Trusts the genesis and the checkpoint, and nothing that a node says.
 
     Threads may share one, and it goes on working in the child of a `fork`.
@@ -148,7 +147,7 @@ class Client:
         encode(transfer_id, Hash)
         receipt = self._queries.receipt(transfer_id)
         expected = Expected(to=to, amount=amount, allow_rejected=allow_rejected)
-        expected.check(receipt.order, receipt.reason, receipt)
+        expected.check(receipt.order, receipt.outcome, receipt)
         return receipt
 
     def look_up(self, sender: bytes, reference: Name, *, since: int = 0) -> list[VerifiedReceipt]:
@@ -253,12 +252,17 @@ class Client:
     ) -> VerifiedReceipt:
         """Opens and funds the account `keys.account_id`. It is as safe to repeat as `pay`.
 
-        `keys` may be the path of a wallet or an `account.json`, and must be for a dated account.
+        `keys` may be the path of a wallet or an `account.json`, and must be for a dated account
+        or one of a further asset.
         """
-        keys, dated = read_account_file(keys) if isinstance(keys, str | Path) else (keys, False)
+        keys, dated, asset = (
+            read_account_file(keys) if isinstance(keys, str | Path) else Identity(keys)
+        )
         check_can_open(self._queries, keys)
         wallet.keep_opened(keys)
         action = Open(keys, amount, dated=dated)
+        if asset is not None:
+            action = OpenIn(keys, amount, dated=dated, asset=AssetCode(asset))
         return self._once(wallet, action, reference, since, Details.of(memo, created))
 
     def rekey(
@@ -378,7 +382,7 @@ class Client:
         `wallet` is the sender's own, whose files then serve the search.
         """
         require(not isinstance(transfer.order.action, Bulk), "send a bulk with submit_bulk")
-        return _receipt(self.submit_bulk(transfer, wallet)[0])
+        return receipt_in(self.submit_bulk(transfer, wallet)[0])
 
     def submit_bulk(self, transfer: Transfer, wallet: Wallet | None = None) -> list[Result]:
         """As `submit`, with a result for each of the order's members."""
@@ -415,8 +419,8 @@ class Client:
         search = self._search(wallet, since, new)
         # A group shares its leader's search, and that of a new reference covers no other.
         if new is None and self._gatherer.takes(intent):
-            return _receipt(self._gatherer.pay(search, wallet, intent))
-        return _receipt(pay(self._queries, search, wallet, intent))
+            return receipt_in(self._gatherer.pay(search, wallet, intent))
+        return receipt_in(pay(self._queries, search, wallet, intent))
 
 
 def _line(payment: Payment, number: int) -> Line:
@@ -436,9 +440,3 @@ def _sender(account: bytes, wallet: Wallet | None) -> Wallet | bytes:
 
 def _id(sender: Wallet | bytes) -> bytes:
     return encode(sender.account if isinstance(sender, Wallet) else sender, Hash)
-
-
-def _receipt(result: Result) -> VerifiedReceipt:
-    if not isinstance(result, VerifiedReceipt):
-        raise result
-    return result

@@ -3,9 +3,12 @@
 from dataclasses import dataclass
 from typing import Annotated
 
+from .assets import AssetTerms
+from .clearing import AssetCode
 from .encoding import U8, U16, U32, U64, Hash, encode
 from .hashing import Path, Tree, digest
 from .keys import Keys, PublicKey, Suite
+from .owners import Owner
 
 SeatId = Annotated[bytes, 16]
 
@@ -93,8 +96,19 @@ class SetTimeBack:
 
 
 @dataclass(frozen=True)
+class NewAsset:
+    code: AssetCode
+    decimals: U8
+    keys: Owner
+    dated: bool
+
+
+_EarlyChange = Suite | Version | Members | NewKeys | SuiteWithWindow | Tree | Parameters
+
+
+@dataclass(frozen=True)
 class Proposal:
-    change: Suite | Version | Members | NewKeys | SuiteWithWindow | Tree | Parameters | SetTimeBack
+    change: _EarlyChange | SetTimeBack | AssetTerms | NewAsset
     """A tree is that of grants."""
     activation: U64
     min_ready: U16

@@ -10,7 +10,7 @@ between them by its own `to_bytes` and `read_from`.
 
 from binascii import unhexlify
 from collections.abc import Callable
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, is_dataclass
 from enum import IntEnum
 from functools import cache
 from itertools import groupby
@@ -150,7 +150,7 @@ def _codec(kind: Any, early: bool = False) -> _Codec:
         return _Codec(_write_text, _read_text)
     if kind is bool:
         return _Codec(lambda value: bytes([value]), lambda reader: reader.variant(2) == 1)
-    if hasattr(kind, "read_from") and not early:
+    if hasattr(kind, "read_from") and not (early and is_dataclass(kind)):
         return _Codec(kind.to_bytes, kind.read_from)
     return _enumeration(kind) if issubclass(kind, IntEnum) else _record(kind, early)
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Self
 from uuid import UUID
 
+from .clearing import Issue, Redeem, Suspend
 from .details import NO_DETAILS, Details
 from .encoding import encode
 from .errors import Invalid, require
@@ -67,7 +68,9 @@ def require_fit(account: Account, intents: Sequence[Intent]) -> None:
                 "a memo, `created`, a dated account or a cancellation needs protocol version 5"
             )
             require(not intent.order(account.id, 0).needs_version_5, problem)
-        elif account.dated and not isinstance(intent.action, Rekey | Claim):
+        elif account.dated and not isinstance(
+            intent.action, Rekey | Claim | Issue | Redeem | Suspend
+        ):
             problem = "a dated account's payment needs `created`, and the same one on every try"
             require(intent.details.created_ms is not None, problem)
         else:

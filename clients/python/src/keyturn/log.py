@@ -8,7 +8,13 @@ from .encoding import U8, U32, U64, Hash, encode
 from .errors import Invalid, require
 from .hashing import Path, climb, leaf
 from .references import Reference
-from .transfers import OUTCOMES, Order, Outcome, Reason, last_valid_of
+from .transfers import OUTCOMES, Order, Outcome, Reason, Unpaid, last_valid_of
+
+_OUTCOMES = {
+    **dict(enumerate(OUTCOMES.values())),
+    254: Outcome(hold=Unpaid.DECLINED),
+    255: Outcome(hold=Unpaid.HELD),
+}
 
 
 @dataclass(frozen=True)
@@ -22,19 +28,19 @@ class LogEntry:
     code: U8
 
     def __post_init__(self) -> None:
-        require(self.code <= len(Reason), f"the entry has the unknown outcome {self.code}")
+        require(self.code in _OUTCOMES, f"the entry has the unknown outcome {self.code}")
 
     @property
     def reason(self) -> Reason | None:
-        return Reason(self.code - 1) if self.code else None
+        return self.outcome.reason
 
     @property
     def settled(self) -> bool:
-        return self.code == 0
+        return self.outcome.settled
 
     @property
     def outcome(self) -> Outcome:
-        return OUTCOMES[self.reason]
+        return _OUTCOMES[self.code]
 
     def attempt_at(self, order: Order) -> Order | None:
         """The order that made this entry, if that is the same payment as its sender's `order`."""

@@ -5,7 +5,7 @@ from dataclasses import replace
 from functools import partial
 from itertools import islice
 
-from .accounts import Entry, Role
+from .accounts import Entry
 from .columns import former_spellings
 from .committee import BLOCK_RANGES
 from .earlier import results_of
@@ -118,7 +118,7 @@ def own_entries(
 ) -> Iterator[Entry]:
     """Of all its orders at those heights, by its verified statement."""
     pages = queries.pages(account.id, first, account.height if last is None else last)
-    return (entry for page in pages for entry in page.entries if entry.role is not Role.RECEIVER)
+    return (entry for page in pages for entry in page.entries if entry.role.is_senders)
 
 
 def use_in(entry: Entry) -> Use:

@@ -3,9 +3,10 @@
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from itertools import pairwise
-from typing import Any, ClassVar, Self
+from typing import Any, ClassVar, NamedTuple, Self
 
 from .caching import cached_property
+from .clearing import AssetCode
 from .encoding import U8, encode
 from .errors import require
 from .hashing import digest
@@ -82,8 +83,21 @@ class Joint:
 Owner = Keys | Joint
 
 
-def account_id(first_keys: Owner, dated: bool) -> bytes:
-    return digest("dated-account", encode(first_keys)) if dated else first_keys.account_id
+class Identity(NamedTuple):
+    """All that an account's id is made from."""
+
+    keys: Owner
+    """Those that it is opened with."""
+    dated: bool = False
+    asset: str | None = None
+    """The code of its asset, unless that is the network's first."""
+
+    @property
+    def account(self) -> bytes:
+        if self.asset is not None:
+            start = encode(AssetCode(self.asset)) + encode(self.dated)
+            return digest("asset-account", start + encode(self.keys))
+        return digest("dated-account", encode(self.keys)) if self.dated else self.keys.account_id
 
 
 def owner_from_json(value: Any) -> Owner:

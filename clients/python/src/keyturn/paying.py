@@ -3,7 +3,8 @@
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
-from .errors import KeyFileError, NodeError, ReceiptsPruned, TooFewSignatures
+from .encoding import encode
+from .errors import KeyFileError, NodeError, ReceiptsPruned, TooFewSignatures, require
 from .intents import Intent, check_intents, payments_among
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
@@ -53,6 +54,20 @@ def pay_many(
     return [tally.results[intent.reference] for intent in intents]
 
 
+def pay_together(
+    queries: Queries, search: Search, wallet: Wallet, intents: Sequence[Intent]
+) -> list[Result]:
+    """As one atomic bulk."""
+    check_intents(wallet.account, intents)
+    encode(Order.atomic([intent.order(wallet.account, 0) for intent in intents]))
+    tally = Tally(queries, len(intents))
+    with tally.noting_doubt(), _running(queries, search, wallet, tally) as run:
+        account, run.together = run.account(), len(intents)
+        require(account.log_since is not None, "an atomic bulk needs protocol version 5")
+        run.pay_group(account, run.sort(account, intents))
+    return [tally.results[intent.reference] for intent in intents]
+
+
 @contextmanager
 def _running(queries: Queries, search: Search, wallet: Wallet, tally: Tally) -> Iterator["_Run"]:
     with queries.trust.slot(_slots(queries.trust.genesis.window_blocks)) as slot:
@@ -68,6 +83,8 @@ class _Run:
         self._queries, self._wallet, self._search, self._tally = queries, wallet, search, tally
         self._genesis, self._slot = queries.trust.genesis, slot
         self.results = tally.results
+        self.together = 0
+        """If not 0, it signs only an atomic bulk of so many members."""
 
     def account(self) -> Account:
         sender = self._wallet.account
@@ -146,7 +163,11 @@ class _Run:
         orders = [intent.order(account.id, last_valid) for intent in intents]
         action = intents[0].action
         has_bulks = self._queries.trust.committee.version >= 3
-        if has_bulks and len(orders) > 1 and all(isinstance(o.action, Pay) for o in orders):
+        if self.together:
+            if len(orders) < self.together:
+                raise NodeError("conflict", "one of the atomic bulk's references has been used")
+            orders = [Order.atomic(orders)]
+        elif has_bulks and len(orders) > 1 and all(isinstance(o.action, Pay) for o in orders):
             starts = range(0, len(orders), MAX_BULK_PAYMENTS)
             orders = [Order.bulk(orders[at : at + MAX_BULK_PAYMENTS]) for at in starts]
         signer = self._wallet.signer_for(action.keys if isinstance(action, Claim) else account.keys)

@@ -1,8 +1,8 @@
 """What the chain remembers of an account's past orders, from protocol version 5."""
 
 from dataclasses import dataclass
-from enum import IntEnum
 
+from .clearing import Suspension
 from .encoding import U16, U32, U64
 from .sent import Sent
 
@@ -29,15 +29,6 @@ class Floor:
 class Lasting:
     earlier: Sent | None
     """The sent record as version 5 found it, unless that was empty."""
-
-
-class Suspension(IntEnum):
-    """What an issuer keeps an account from."""
-
-    NONE = 0
-    DEBITS = 1
-    CREDITS = 2
-    BOTH = 3
 
 
 @dataclass(frozen=True)

@@ -8,14 +8,16 @@ from functools import partial
 from typing import Self, TypeVar
 
 from .accounts import AccountProof, Statement, StatementPage
+from .assets import Asset, AssetsProof
 from .blocks import Evidence, Header
 from .caching import cached_property
+from .clearing import Suspension
 from .errors import KeyturnError, NodeError, require
 from .node import Node, encoded_field, field
 from .owners import Owner
 from .proofs import ProofFile
 from .sent import NOTHING_SENT, Sent, SentOrder
-from .transfers import OUTCOMES, Order, Outcome, Reason, Receipt
+from .transfers import Order, Outcome, Reason, Receipt, Unpaid
 from .trust import Trust
 
 T = TypeVar("T")
@@ -43,6 +45,11 @@ class Account:
     """The first height of protocol version 5, once the chain has reached it."""
     floor_ms: int | None = None
     """A dated account can make no more payments that were created at or before this time."""
+    asset: int = 0
+    """Its place among `Client.assets`."""
+    suspension: Suspension = Suspension.NONE
+    held: int = 0
+    """The money in its open holds, which `balance` leaves out."""
 
     @classmethod
     def of(cls, proof: AccountProof, header: Header, frozen: bool = False) -> Self:
@@ -58,6 +65,9 @@ class Account:
             sent=proof.sent_record,
             log_since=proof.state.log.since if proof.state.log else None,
             floor_ms=proof.floor.at(header.height + 1) if proof.floor else None,
+            asset=proof.profile.asset if proof.profile else 0,
+            suspension=proof.profile.suspension if proof.profile else Suspension.NONE,
+            held=proof.profile.held if proof.profile else 0,
         )
 
     @property
@@ -80,6 +90,8 @@ class VerifiedReceipt:
     """Whether it is the outcome of an order that an earlier call has sent."""
     position: int = attribute(default=0, repr=False, compare=False)
     """In its block."""
+    hold: Unpaid | None = None
+    """Set if it is neither settled nor rejected."""
 
     @classmethod
     def of(
@@ -99,7 +111,12 @@ class VerifiedReceipt:
             header,
             write_proof,
             position=position,
+            hold=outcome.hold,
         )
+
+    @property
+    def outcome(self) -> Outcome:
+        return Outcome(self.reason, self.hold)
 
     @property
     def memo(self) -> bytes:
@@ -112,9 +129,7 @@ class VerifiedReceipt:
 
     def sent_order(self) -> SentOrder:
         order = self.order
-        return SentOrder(
-            self.height, self.position, order.id, order.reference, OUTCOMES[self.reason]
-        )
+        return SentOrder(self.height, self.position, order.id, order.reference, self.outcome)
 
     @cached_property
     def proof(self) -> ProofFile:
@@ -187,6 +202,15 @@ class Reader:
         if not stale:
             self._check_current(header)
         return proof, header, answer.get("frozen") is True
+
+    def assets(self) -> tuple[Asset, ...]:
+        answer = self.node.get("/v1/supply")
+        proof = encoded_field(answer, "proof", AssetsProof)
+        self._check_recent(proof.state.height)
+        proof.check(header := encoded_field(answer, "header", Header))
+        self.trust.prove(self.node, header)
+        self._check_current(header)
+        return proof.assets
 
     def statement_page(
         self, account: bytes, first: int, last: int, limit: int, known: bytes | None

@@ -9,6 +9,7 @@ from .encoding import encode
 from .errors import Invalid
 
 Reference = Annotated[bytes, 16]
+Name = str | bytes | UUID
 
 _UUID = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 _HEX = re.compile("[0-9a-fA-F]{32}")

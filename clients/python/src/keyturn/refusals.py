@@ -31,6 +31,7 @@ LASTING_CODES = frozenset(
         "created_ahead",
         "lasting_limit",
         "suspended",
+        "broken_bulk",
         "too_large",
         "unauthorized",
         "wrong_network",

@@ -60,7 +60,7 @@ def _has_outlasted_its_block(queries: Queries, rekey: VerifiedReceipt) -> bool:
     """Whether the statement shows that no change of keys followed it in its block."""
     pages = queries.pages(rekey.order.sender, rekey.height, rekey.height)
     entries = (it for page in pages for it in page.entries)
-    may_be_rekeys = [it.transfer for it in entries if it.outcome.reason is None and not it.amount]
+    may_be_rekeys = [it.transfer for it in entries if it.outcome.settled and not it.amount]
     return may_be_rekeys[-1:] == [rekey.order.id]
 
 

@@ -39,6 +39,12 @@ class TooOld(KeyturnError):
 Result = VerifiedReceipt | Conflict | TooOld
 
 
+def receipt_in(result: Result) -> VerifiedReceipt:
+    if not isinstance(result, VerifiedReceipt):
+        raise result
+    return result
+
+
 class Judge:
     """Verifies what nodes say of one account's orders. Threads may share one."""
 

@@ -37,7 +37,7 @@ class SentOrder(NamedTuple):
 
     @property
     def is_settled(self) -> bool:
-        return self.outcome.reason is None
+        return self.outcome.settled
 
 
 def link(before: bytes, transfer: bytes, reference: bytes, outcome: Outcome) -> bytes:

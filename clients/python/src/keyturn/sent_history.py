@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from hashlib import sha256
 
 from . import lacking
-from .accounts import AccountProof, Entry, Role
+from .accounts import AccountProof, Entry
 from .caching import cached_property
 from .encoding import Hash, encode
 from .errors import NodeError, require
@@ -60,7 +60,7 @@ class SentHistory:
     @cached_property
     def early_references(self) -> set[bytes]:
         """Those that it used before protocol version 4."""
-        return {entry.reference for entry in self.entries if entry.role is not Role.RECEIVER}
+        return {entry.reference for entry in self.entries if entry.role.is_senders}
 
 
 @dataclass(frozen=True)

@@ -8,11 +8,12 @@ from typing import Annotated, Self
 
 from .blocks import Contents, Header
 from .caching import cached_property
+from .clearing import Accept, AssetCode, Decline, Expire, Hold, Issue, Redeem, Suspend
 from .details import NO_DETAILS, Details
 from .encoding import LATER, U8, U32, U64, Decoder, Hash, Marked, decode, encode
 from .errors import Invalid, require
 from .hashing import Path, digest
-from .owners import Owner, account_id, check_holders, is_by_digest
+from .owners import Identity, Owner, check_holders, is_by_digest
 from .references import Reference
 from .signer import JointSigner, Signer
 
@@ -31,7 +32,18 @@ class Open:
 
     @property
     def account(self) -> bytes:
-        return account_id(self.keys, self.dated)
+        return Identity(self.keys, self.dated).account
+
+
+@dataclass(frozen=True)
+class OpenIn(Open):
+    """Opens an account of any asset but the first."""
+
+    asset: AssetCode = field(kw_only=True)
+
+    @property
+    def account(self) -> bytes:
+        return Identity(self.keys, self.dated, self.asset).account
 
 
 @dataclass(frozen=True)
@@ -80,7 +92,39 @@ class Cancel:
     """Uses up its reference, from protocol version 5. Its outcome is always `CANCELLED`."""
 
 
-Action = Pay | Open | Rekey | Bulk | Claim | Cancel
+Leg = Pay | Accept
+
+
+@dataclass(frozen=True)
+class Step:
+    reference: Reference
+    details: Details
+    leg: Leg
+
+
+@dataclass(frozen=True)
+class Atomic:
+    """A bulk that settles whole or not at all. Make one with `Order.atomic`."""
+
+    leg: Leg
+    rest: tuple[Step, ...]
+
+
+@dataclass(frozen=True)
+class SettlementTerms:
+    """The specification's `Terms`: what an atomic bulk must be, to settle the holds bound to them."""
+
+    sender: Hash
+    legs: tuple[Leg, ...]
+
+    @property
+    def digest(self) -> bytes:
+        return digest("terms", encode(self))
+
+
+_OfVersion4 = Pay | Open | Rekey | Bulk | Claim
+_OfClearing = OpenIn | Issue | Redeem | Suspend | Hold | Accept | Decline | Expire | Atomic
+Action = _OfVersion4 | Cancel | _OfClearing
 MAX_BULK_PAYMENTS = 256
 # A long order may be valid for this many windows.
 LONG_WINDOWS = 512
@@ -126,8 +170,26 @@ class Order:
         first, *rest = items
         return replace(payments[0], action=Bulk(first.receiver, first.amount, tuple(rest)))
 
+    @classmethod
+    def atomic(cls, members: Sequence["Order"]) -> "Order":
+        """As `bulk`, for `Pay` and `Accept` orders that are to settle together or not at all."""
+        require(1 <= len(members) <= MAX_BULK_PAYMENTS, "an atomic bulk has 1 to 256 members")
+        steps = []
+        for member in members:
+            if not isinstance(member.action, Leg):
+                raise Invalid("an atomic bulk only pays, and accepts holds")
+            steps.append(Step(member.reference, member.details, member.action))
+        order = replace(members[0], action=Atomic(steps[0].leg, tuple(steps[1:])))
+        require(order.members() == [*members], "its members need one sender and one life")
+        return order
+
     def members(self) -> list["Order"]:
-        """The orders that get an outcome: a bulk's payments, or else this one."""
+        """The orders that get an outcome: a bulk's members, or else this one."""
+        if isinstance(atomic := self.action, Atomic):
+            return [
+                replace(self, reference=it.reference, details=it.details, action=it.leg)
+                for it in (Step(self.reference, self.details, atomic.leg), *atomic.rest)
+            ]
         if not isinstance(bulk := self.action, Bulk):
             return [self]
         first = BulkPayment(self.reference, bulk.receiver, bulk.amount, details=self.details)
@@ -145,9 +207,9 @@ class Order:
                 return True
             case Bulk(rest=rest):
                 return any(it.details for it in rest)
-            case Open(dated=True) | Cancel():
+            case Open(dated=True):
                 return True
-        return False
+        return isinstance(self.action, Cancel | _OfClearing)
 
     def to_bytes(self) -> bytes:
         if not self.needs_version_5:
@@ -238,20 +300,51 @@ class Reason(IntEnum):
     TOO_MANY_ACCOUNTS = 9
     NO_QUOTA = 10
     CANCELLED = 11
+    WRONG_ASSET = 12
+    NOT_THE_ISSUER = 13
+    SUPPLY_OVERFLOW = 14
+    RECEIVER_SUSPENDED = 15
+    BAD_DURATION = 16
+    HOLD_EXISTS = 17
+    TOO_MANY_HOLDS = 18
+    NO_SUCH_HOLD = 19
+    NOT_THE_RECEIVER = 20
+    PAYER_SUSPENDED = 21
+    WRONG_TERMS = 22
+    BULK_FAILED = 23
+    BULK_UNFUNDED = 24
 
     def __bool__(self) -> bool:
         """So that `if receipt.reason:` holds for every rejection, also for that of number 0."""
         return True
 
 
+class Unpaid(IntEnum):
+    """The outcomes of a hold, and of its ends, that pay nobody and are no rejection."""
+
+    HELD = 2
+    DECLINED = 3
+    EXPIRED = 4
+
+
 @dataclass(frozen=True)
 class Outcome:
     reason: Reason | None = None
-    """Why the ledger rejected the transfer, or None if it settled."""
+    """Why the ledger rejected the transfer, if it did."""
+    hold: Unpaid | None = None
 
     @property
     def settled(self) -> bool:
-        return self.reason is None
+        return self.reason is None and self.hold is None
+
+    def to_bytes(self) -> bytes:
+        return bytes([self.hold or 0] if self.reason is None else [1, self.reason])
+
+    @classmethod
+    def read_from(cls, decoder: Decoder) -> "Outcome":
+        if (tag := decoder.variant(max(Unpaid) + 1)) > 1:
+            return cls(hold=Unpaid(tag))
+        return OUTCOMES[decoder.read(Reason) if tag else None]
 
 
 OUTCOMES = {reason: Outcome(reason) for reason in (None, *Reason)}

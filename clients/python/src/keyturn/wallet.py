@@ -12,7 +12,7 @@ from .errors import Invalid, KeyFileError, TooFewSignatures, require
 from .files import make_directory, read_json, write_file
 from .hashing import digest
 from .keys import Keys, Suite
-from .owners import Joint, Owner, account_id, owner_from_json
+from .owners import Identity, Joint, Owner, owner_from_json
 from .schemes import ED25519, find_scheme
 from .signer import JointSigner, Signer, SigningKey, check_can_receive, public_key, unsaved
 from .tokens import Token, TokenKey
@@ -23,7 +23,10 @@ _log = logging.getLogger("keyturn")
 # By these a node's home or a signer's directory is known, also if its keys are elsewhere.
 _OTHERS_FILES = ("config.toml", "signer.json", "token.json", "signing.record", "fingerprints.json")
 _REPLACED = "the wallet has made keys to replace its first ones; make a new wallet, and name that"
-_DATED = "is of a dated account, which its keys alone do not open; give Client.open its path"
+_NOT_PLAIN = (
+    "is of a dated account or a further asset, which keys alone do not open; "
+    "give Client.open its path"
+)
 
 
 class Wallet:
@@ -50,23 +53,31 @@ class Wallet:
         passphrase: str | None = None,
         *,
         dated: bool = False,
+        asset: str | None = None,
     ) -> Self:
         """Makes new keys in a new directory, as `keyturn account new` does."""
         _require_no_keys(directory)
         signer = Signer.generate(suite)
-        _write_wallet(Path(directory), signer.keys, signer, passphrase, dated=dated)
-        wallet = cls(signer, account=account_id(signer.keys, dated))
+        identity = Identity(signer.keys, dated, asset)
+        wallet = cls(signer, account=identity.account)
+        _write_wallet(Path(directory), identity, signer, passphrase)
         wallet._first_keys = signer.keys
         return wallet._stored_in(directory, passphrase)
 
     @classmethod
     def create_joint(
-        cls, directory: str | Path, threshold: int, holders: Iterable[Owner], *, dated: bool = False
+        cls,
+        directory: str | Path,
+        threshold: int,
+        holders: Iterable[Owner],
+        *,
+        dated: bool = False,
+        asset: str | None = None,
     ) -> Self:
         """A wallet with no keys, for an account of any `threshold` of the holders."""
         _require_no_keys(directory)
         check_can_receive(joint := Joint.of(threshold, holders))
-        _write_wallet(Path(directory), joint, dated=dated)
+        _write_wallet(Path(directory), Identity(joint, dated, asset))
         return cls.load(directory)
 
     @staticmethod
@@ -75,21 +86,21 @@ class Wallet:
 
         They are the wallet's first keys, so a wallet that has made later ones is refused.
         """
-        keys, dated = read_account_file(path)
-        if dated:
-            raise KeyFileError(f"{path} {_DATED}")
+        keys, dated, asset = read_account_file(path)
+        if dated or asset:
+            raise KeyFileError(f"{path} {_NOT_PLAIN}")
         return keys
 
     @classmethod
     def load(cls, directory: str | Path, passphrase: str | None = None) -> Self:
         """Reads what `create` or `keyturn account new` made. For a token, `passphrase` is the PIN."""
-        keys, dated = _read_keys(Path(directory, "account.json"))
+        identity = _read_keys(Path(directory, "account.json"))
         try:
             signers = [Signer.load(key, passphrase=passphrase) for key in _key_files(directory)]
         except KeyFileError as error:
             raise KeyFileError(f"{error}. If it is damaged, restore it from a backup") from None
-        wallet = cls(*signers, account=account_id(keys, dated))
-        wallet._first_keys = keys
+        wallet = cls(*signers, account=identity.account)
+        wallet._first_keys = identity.keys
         return wallet._stored_in(directory, passphrase)
 
     @classmethod
@@ -103,8 +114,8 @@ class Wallet:
     @property
     def keys(self) -> Owner:
         """The public keys that open the account. As `read_keys`, it refuses replaced ones."""
-        if self._first_keys and account_id(self._first_keys, dated=True) == self.account:
-            raise KeyFileError(f"the wallet {_DATED}")
+        if self.directory and self._first_keys and self._first_keys.account_id != self.account:
+            raise KeyFileError(f"the wallet {_NOT_PLAIN}")
         if self._first_keys is None or self._first_keys.account_id != self.account:
             raise KeyFileError("the wallet does not know the keys that open its account")
         if self._has_added_keys or self._has_replaced(self._first_keys):
@@ -186,7 +197,7 @@ class Wallet:
             self._require_no_token()
             self._require_no_stray_passphrase(self.directory)
             directory = self.directory / "opened" / keys.account_id.hex()
-            _write_wallet(directory, keys, Signer(*private), self._passphrase)
+            _write_wallet(directory, Identity(keys), Signer(*private), self._passphrase)
             _log.warning("back up %s now: it holds the only keys of a new account", directory)
 
     def old_signatures(self, network: bytes, account: bytes | None = None) -> Path | None:
@@ -233,13 +244,13 @@ class Wallet:
         return self
 
 
-def read_account_file(path: str | Path) -> tuple[Owner, bool]:
-    """The first keys in an `account.json` or a wallet, and whether their account is dated."""
+def read_account_file(path: str | Path) -> Identity:
+    """That of an `account.json` or a wallet."""
     file = Path(path, "account.json") if Path(path).is_dir() else Path(path)
-    (keys, dated), real = _read_keys(file), file.resolve()
-    if real.name == "account.json" and _has_later_keys(real.parent, keys):
+    identity, real = _read_keys(file), file.resolve()
+    if real.name == "account.json" and _has_later_keys(real.parent, identity.keys):
         raise KeyFileError(f"{file}: {_REPLACED}")
-    return keys, dated
+    return identity
 
 
 def _require_no_keys(directory: str | Path) -> None:
@@ -249,12 +260,7 @@ def _require_no_keys(directory: str | Path) -> None:
 
 
 def _write_wallet(
-    directory: Path,
-    keys: Owner,
-    signer: Signer | None = None,
-    passphrase: str | None = None,
-    *,
-    dated: bool = False,
+    directory: Path, identity: Identity, signer: Signer | None = None, passphrase: str | None = None
 ) -> None:
     file = directory / "account.json"
     if file.exists():
@@ -265,9 +271,10 @@ def _write_wallet(
     fields = {
         "kind": "keyturn-account",
         "format": FORMAT_VERSION,
-        "id": account_id(keys, dated).hex(),
-        "keys": keys.to_json(),
-        **({"dated": True} if dated else {}),
+        "id": identity.account.hex(),
+        "keys": identity.keys.to_json(),
+        **({"dated": True} if identity.dated else {}),
+        **({"asset": identity.asset} if identity.asset else {}),
     }
     try:
         make_directory(directory)
@@ -297,14 +304,15 @@ def _key_files(directory: str | Path) -> list[Path]:
     return sorted(Path(directory, "keys").glob("*.key"))
 
 
-def _read_keys(file: Path) -> tuple[Owner, bool]:
+def _read_keys(file: Path) -> Identity:
     return _read(file, "keyturn-account", _first_keys, "; restore it from the wallet's backup")
 
 
-def _first_keys(fields: Any) -> tuple[Owner, bool]:
-    keys, dated = owner_from_json(fields["keys"]), fields.get("dated") is True
-    require(_hash(fields["id"]) == account_id(keys, dated), "the id is not that of the keys")
-    return keys, dated
+def _first_keys(fields: Any) -> Identity:
+    keys = owner_from_json(fields["keys"])
+    identity = Identity(keys, fields.get("dated") is True, fields.get("asset"))
+    require(_hash(fields["id"]) == identity.account, "the id is not that of the keys")
+    return identity
 
 
 def _hash(text: object) -> bytes:

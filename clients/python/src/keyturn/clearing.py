@@ -1,0 +1,85 @@
+"""The actions of a clearing house, from protocol version 5: issuance, suspension, holds and terms."""
+
+import re
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Self
+
+from .encoding import U32, U64, Decoder, Hash, ShortBytes, encode
+from .errors import require
+from .references import Reference
+
+
+class AssetCode(str):
+    __slots__ = ()
+
+    def __new__(cls, text: str) -> Self:
+        is_code = isinstance(text, str) and re.fullmatch("[A-Z][A-Z0-9]{0,11}", text) is not None
+        require(is_code, f"{text!r:.40} is not 1 to 12 capitals and digits, with a capital first")
+        return super().__new__(cls, text)
+
+    def to_bytes(self) -> bytes:
+        return encode(self.encode(), ShortBytes)
+
+    @classmethod
+    def read_from(cls, decoder: Decoder) -> Self:
+        return cls(decoder.take(decoder.number(1)).decode("latin-1"))
+
+
+class Suspension(IntEnum):
+    """What an issuer keeps an account from."""
+
+    NONE = 0
+    DEBITS = 1
+    CREDITS = 2
+    BOTH = 3
+
+
+@dataclass(frozen=True)
+class Issue:
+    amount: U64
+
+
+@dataclass(frozen=True)
+class Redeem:
+    amount: U64
+
+
+@dataclass(frozen=True)
+class Suspend:
+    account: Hash
+    suspension: Suspension
+
+
+@dataclass(frozen=True)
+class Hold:
+    receiver: Hash
+    amount: U64
+    blocks: U32
+    terms: Hash | None = None
+    """The digest of the only terms that can settle it."""
+
+
+@dataclass(frozen=True)
+class Pledge:
+    """Names a hold by what its order said."""
+
+    sender: Hash
+    reference: Reference
+    receiver: Hash
+    amount: U64
+
+
+@dataclass(frozen=True)
+class End:
+    pledge: Pledge
+
+
+class Accept(End): ...
+
+
+class Decline(End): ...
+
+
+class Expire(End):
+    """Only the ledger makes one, with no sender and no signature."""

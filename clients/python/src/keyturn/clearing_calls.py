@@ -1,0 +1,171 @@
+"""The calls of a `Client` for assets, holds and atomic bulks. Each is as safe to repeat as `pay`."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from datetime import UTC, datetime
+from math import ceil
+from typing import Literal
+
+from .accounts import Role
+from .assets import Asset
+from .clearing import Accept, Decline, Hold, Issue, Pledge, Redeem, Suspend, Suspension
+from .details import NO_DETAILS, Details
+from .encoding import Hash, encode
+from .errors import Invalid, Rejected, require
+from .intents import Intent, NewReference
+from .paying import pay_together
+from .queries import Queries
+from .reader import Reader, VerifiedReceipt
+from .references import Name, make_reference
+from .results import receipt_in
+from .searching import Search
+from .transfers import Action, Reason, SettlementTerms, Unpaid
+from .wallet import Wallet
+
+
+@dataclass(frozen=True)
+class HoldState:
+    pledge: Pledge
+    until: int
+    """The last height at which it can be accepted."""
+    terms: bytes | None
+    end: VerifiedReceipt | None
+
+    @property
+    def state(self) -> Literal["held", "accepted", "declined", "expired"]:
+        if self.end is None:
+            return "held"
+        if self.end.settled:
+            return "accepted"
+        return "declined" if self.end.hold is Unpaid.DECLINED else "expired"
+
+
+class ClearingCalls(ABC):
+    _queries: Queries
+
+    def assets(self) -> tuple[Asset, ...]:
+        """Each asset's terms and supply, from protocol version 5 on."""
+        return self._queries.ask_newest(Reader.assets)
+
+    def issue(self, issuer: Wallet, amount: int, reference: Name) -> VerifiedReceipt:
+        return self._once(issuer, Issue(amount), reference, 0)
+
+    def redeem(self, issuer: Wallet, amount: int, reference: Name) -> VerifiedReceipt:
+        return self._once(issuer, Redeem(amount), reference, 0)
+
+    def suspend(
+        self, issuer: Wallet, account: bytes, reference: Name, stop: Suspension = Suspension.BOTH
+    ) -> VerifiedReceipt:
+        """It holds from the next block on."""
+        require(isinstance(stop, Suspension), f"{stop!r:.40} is no Suspension")
+        return self._once(issuer, Suspend(account, stop), reference, 0)
+
+    def reinstate(self, issuer: Wallet, account: bytes, reference: Name) -> VerifiedReceipt:
+        return self.suspend(issuer, account, reference, Suspension.NONE)
+
+    def hold(
+        self,
+        wallet: Wallet,
+        receiver: bytes,
+        amount: int,
+        reference: Name,
+        memo: str | bytes = b"",
+        created: datetime | None = None,
+        *,
+        seconds: int,
+        terms: SettlementTerms | None = None,
+    ) -> VerifiedReceipt:
+        """Reserves the money. The receipt's `hold` is then `HELD`, and its `order.id` names the hold.
+
+        With `terms`, which must name this hold, only their atomic bulk can settle it.
+        """
+        require(type(seconds) is int and seconds > 0, "a hold lasts a whole number of seconds")
+        if terms is not None:
+            own = Pledge(wallet.account, make_reference(reference), receiver, amount)
+            require(Accept(own) in terms.legs, "the terms do not name this hold")
+        self._queries.account(wallet.account)
+        blocks = ceil(seconds * 1000 / round(self._queries.trust.block_s * 1000))
+        action = Hold(receiver, amount, blocks, terms.digest if terms else None)
+        return self._once(wallet, action, reference, 0, Details.of(memo, created))
+
+    def hold_state(self, hold: bytes) -> HoldState:
+        """What has become of the hold with that id, by its sender's verified statement."""
+        held, state = self._reserved(hold)
+        pledge, place = state.pledge, (held.height, held.position)
+        sender = self._queries.account(pledge.sender, at_least=held.height)
+        for page in self._queries.pages(sender.id, held.height, sender.height):
+            for it in page.entries:
+                is_end = it.role is Role.DEBTOR and it.reference == pledge.reference
+                if is_end and (it.height, it.position) > place:
+                    return replace(state, end=self._queries.receipt(it.transfer))
+        return state
+
+    def accept_hold(self, receiver: Wallet, hold: bytes) -> HoldState:
+        """The hold may have ended in another way, so read `state`.
+
+        It raises `Rejected` if the hold stays open.
+        """
+        return self._end(receiver, hold, Accept)
+
+    def decline_hold(self, receiver: Wallet, hold: bytes) -> HoldState:
+        """As `accept_hold`."""
+        return self._end(receiver, hold, Decline)
+
+    def settle(
+        self,
+        wallet: Wallet,
+        terms: SettlementTerms,
+        references: Sequence[Name],
+        created: datetime | None = None,
+    ) -> list[VerifiedReceipt]:
+        """Sends the legs as one atomic bulk, with a reference for each. All settle, or none does.
+
+        After a rejection, try the same terms again under new references.
+        """
+        require(terms.sender == wallet.account, "the terms name another sender")
+        is_list = not isinstance(references, str | bytes)
+        require(is_list and len(references) == len(terms.legs), "each leg needs one reference")
+        details = Details.of(created=created)
+        intents = [Intent.of(*it, details) for it in zip(terms.legs, references, strict=True)]
+        return [
+            *map(receipt_in, pay_together(self._queries, self._search(wallet), wallet, intents))
+        ]
+
+    def _reserved(self, hold: bytes) -> tuple[VerifiedReceipt, HoldState]:
+        encode(hold, Hash)
+        held = self._queries.receipt(hold)
+        order, action = held.order, held.order.action
+        if not isinstance(action, Hold) or held.hold is not Unpaid.HELD:
+            raise Invalid(f"the transfer {hold.hex()} has reserved no money")
+        pledge = Pledge(order.sender, order.reference, action.receiver, action.amount)
+        return held, HoldState(pledge, held.height + action.blocks, action.terms, None)
+
+    def _end(self, receiver: Wallet, hold: bytes, kind: type[Accept | Decline]) -> HoldState:
+        _, state = self._reserved(hold)
+        require(state.pledge.receiver == receiver.account, "the hold is for another account")
+        # A hold ends once, so each try may have a reference and a time of its own.
+        new = self.new_reference(receiver)
+        details = Details.of(created=datetime.now(UTC) if new.drawn_after.dated else None)
+        end = self._once(receiver, kind(state.pledge), new, 0, details)
+        if end.reason is None:
+            return replace(state, end=end)
+        if end.reason is Reason.NO_SUCH_HOLD and (state := self.hold_state(hold)).end:
+            return state
+        raise Rejected(f"the hold is still open: {end.reason.name.lower()}", end)
+
+    @abstractmethod
+    def new_reference(self, sender: Wallet) -> NewReference: ...
+
+    @abstractmethod
+    def _search(self, sender: Wallet) -> Search: ...
+
+    @abstractmethod
+    def _once(
+        self,
+        wallet: Wallet,
+        action: Action,
+        reference: Name | NewReference,
+        since: int,
+        details: Details = NO_DETAILS,
+    ) -> VerifiedReceipt: ...

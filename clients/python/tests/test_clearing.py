@@ -1,0 +1,180 @@
+"""Assets, suspension, holds and atomic bulks, on running nodes."""
+
+from dataclasses import replace
+from datetime import UTC, datetime
+
+import httpx
+import pytest
+
+from keyturn import (
+    Accept,
+    Conflict,
+    Invalid,
+    NodeError,
+    Pay,
+    Pledge,
+    Reason,
+    Rejected,
+    SettlementTerms,
+    Suspension,
+    Unpaid,
+    Verifier,
+    Wallet,
+    make_reference,
+)
+from keyturn.assets import AssetsProof
+from keyturn.bodies import Body
+from keyturn.encoding import decode, decode_frames, encode
+from local_network import Meddler
+from test_payments import wait_for
+
+VERSION = 5
+
+
+@pytest.fixture(scope="module")
+def issuer(network):
+    """That of a second asset, USD."""
+    wallet = Wallet.create(network.directory / "issuer", "hybrid", asset="USD")
+    file = wallet.directory / "account.json"
+    network.enact("--asset=USD", "--decimals=2", "--new", f"--issuer={file}")
+    with network.client(remember=False) as client:
+        wait_for(client, client.tip().height + 2)
+    return wallet
+
+
+@pytest.fixture
+def dollars(client, issuer, tmp_path):
+    """Opens an account with so many newly issued dollars."""
+
+    def opened(name, amount):
+        wallet = Wallet.create(tmp_path / name, "classical", asset="USD")
+        assert client.issue(issuer, amount, f"ISSUE-{wallet.account.hex()}").settled
+        assert client.open(issuer, wallet.directory, amount, f"OPEN-{wallet.account.hex()}").settled
+        return wallet
+
+    return opened
+
+
+def pledge(sender, reference, receiver, amount):
+    return Accept(Pledge(sender.account, make_reference(reference), receiver.account, amount))
+
+
+def money(client, *wallets):
+    """Each one's balance and held money, once every line of its statement has reconciled."""
+    for wallet in wallets:
+        balance = 0
+        for entry in client.statement(wallet.account).entries:
+            assert (balance := balance + entry.change) == entry.balance
+    return [(it.balance, it.held) for it in (client.account(it.account) for it in wallets)]
+
+
+def check_body(network, receipt):
+    query = f"/v1/archive/bodies?from={receipt.height}&to={receipt.height}"
+    body = decode_frames(Body, httpx.get(network.urls[0] + query).raise_for_status().content)[0]
+    body.contents().check(receipt.header)
+
+
+def test_an_issuer_funds_suspends_and_redeems(network, client, issuer, dollars, bank):
+    before = client.assets()[1].supply
+    one, other = dollars("one", 500), dollars("other", 100)
+    assert client.issue(one, 5, "FORGED").reason is Reason.NOT_THE_ISSUER
+    assert client.pay(one, bank.account, 5, "ABROAD").reason is Reason.WRONG_ASSET
+
+    assert client.suspend(issuer, other.account, "SANCTION").settled
+    assert client.account(other.account).suspension is Suspension.BOTH
+    assert client.pay(one, other.account, 5, "IN").reason is Reason.RECEIVER_SUSPENDED
+    with pytest.raises(NodeError, match="suspended"):
+        client.pay(other, issuer.account, 60, "SANCTION")
+    assert client.reinstate(issuer, other.account, "LIFTED").settled
+    # The issuer's order shows in this account's statement, but uses none of its references.
+    assert client.look_up(other.account, "SANCTION") == []
+    assert client.pay(other, issuer.account, 60, "SANCTION").settled
+
+    first, again = (client.redeem(issuer, 60, "BACK") for _ in range(2))
+    assert (first.settled, again, again.earlier) == (True, first, True)
+    usd = client.assets()[client.account(one.account).asset]
+    assert (usd.terms.code, usd.terms.issuer, usd.supply) == ("USD", issuer.account, before + 540)
+    assert money(client, one, other, issuer) == [(500, 0), (40, 0), (0, 0)]
+
+    def inflate(request, answer):
+        if request.url.path == "/v1/supply":
+            proof = decode(AssetsProof, bytes.fromhex(answer["proof"]))
+            assets = (proof.assets[0], replace(usd, supply=1))
+            answer["proof"] = encode(replace(proof, assets=assets)).hex()
+        return answer
+
+    with (
+        network.client(transport=Meddler(inflate)) as deceived,
+        pytest.raises(NodeError, match="not the state's"),
+    ):
+        deceived.assets()
+
+
+def test_a_hold_ends_once_and_only_its_acceptance_verifies_as_paid(network, client, bank, tmp_path):
+    shop = Wallet.create(tmp_path / "shop", "classical", dated=True)
+    client.open(bank, shop.directory, 1, "OPEN")
+    taken, refused = (client.hold(bank, shop.account, 100, it, seconds=600) for it in ("A", "B"))
+    assert (taken.hold, taken.settled, taken.reason) == (Unpaid.HELD, False, None)
+    assert client.hold(bank, shop.account, 100, "A", seconds=600).earlier
+    assert (client.hold_state(taken.order.id).state, money(client, bank)) == ("held", [(799, 200)])
+
+    accepted = client.accept_hold(shop, taken.order.id)
+    declined = client.decline_hold(shop, refused.order.id)
+    assert client.decline_hold(shop, taken.order.id) == accepted
+    assert client.accept_hold(shop, refused.order.id) == declined
+    lapsed = client.hold(bank, shop.account, 7, "C", seconds=1).order.id
+    wait_for(client, client.hold_state(lapsed).until)
+    expired = client.accept_hold(shop, lapsed)
+    assert [it.state for it in (accepted, declined, expired)] == ["accepted", "declined", "expired"]
+    assert money(client, bank, shop) == [(899, 0), (101, 0)]
+    incoming = client.follow(shop.account)
+    assert [next(incoming).entry.amount for _ in range(2)] == [1, 100]
+    check_body(network, expired.end)
+
+    verify = Verifier(network.genesis).verify
+    verify(accepted.end.proof, sender=bank.account, reference="A", to=shop.account, amount=100)
+    with pytest.raises(Invalid, match="reference"):
+        verify(accepted.end.proof, reference=accepted.end.order.reference)
+    for unpaid in (taken, declined.end, expired.end):
+        with pytest.raises(Rejected, match="nobody was paid"):
+            verify(unpaid.proof, to=shop.account)
+        with pytest.raises(Rejected):
+            client.receipt(unpaid.order.id)
+    back = client.hold(shop, bank.account, 1, "D", created=datetime.now(UTC), seconds=600)
+    assert client.accept_hold(bank, back.order.id).state == "accepted"
+
+
+def test_a_netting_cycle_settles_whole_or_not_at_all(network, client, bank, tmp_path):
+    late, creditor, house = (network.fund(tmp_path / it) for it in ("late", "creditor", "house"))
+    legs = pledge(bank, "NET", house, 700), pledge(late, "NET", house, 800)
+    terms = SettlementTerms(house.account, (*legs, Pay(creditor.account, 1500)))
+    with pytest.raises(Invalid, match="do not name this hold"):
+        client.hold(bank, house.account, 701, "NET", seconds=600, terms=terms)
+    held = client.hold(bank, house.account, 700, "NET", seconds=600, terms=terms)
+    with pytest.raises(Rejected, match="wrong_terms"):
+        client.accept_hold(house, held.order.id)
+
+    failed = client.settle(house, terms, ["A1", "A2", "A3"])
+    reasons = [Reason.BULK_FAILED, Reason.NO_SUCH_HOLD, Reason.BULK_FAILED]
+    assert [it.reason for it in failed] == reasons
+    assert money(client, bank, creditor, house) == [(300, 700), (1000, 0), (1000, 0)]
+
+    client.hold(late, house.account, 800, "NET", seconds=600, terms=terms)
+    with pytest.raises((Conflict, NodeError), match="reference"):
+        client.settle(house, terms, ["A1", "C2", "C3"])
+    settled, again = (client.settle(house, terms, ["B1", "B2", "B3"]) for _ in range(2))
+    assert ([it.settled for it in settled], again) == ([True] * 3, settled)
+    assert money(client, bank, late, creditor, house) == [(300, 0), (200, 0), (2500, 0), (1000, 0)]
+    check_body(network, settled[0])
+
+
+def test_two_assets_change_hands(network, client, bank, dollars, tmp_path):
+    seller, buyers, sellers = network.fund(tmp_path / "seller"), dollars("a", 1), dollars("b", 900)
+    legs = pledge(bank, "FX", seller, 500), pledge(sellers, "FX", buyers, 540)
+    terms = SettlementTerms(seller.account, legs)
+    client.hold(bank, seller.account, 500, "FX", seconds=600, terms=terms)
+    client.hold(sellers, buyers.account, 540, "FX", seconds=600, terms=terms)
+    (half,) = client.settle(seller, SettlementTerms(seller.account, legs[:1]), ["HALF"])
+    assert half.reason is Reason.WRONG_TERMS
+    assert all(it.settled for it in client.settle(seller, terms, ["IN", "OUT"]))
+    assert money(client, bank, seller, buyers, sellers) == [(500, 0), (1500, 0), (541, 0), (360, 0)]
