@@ -54,6 +54,12 @@ impl App {
             && self.reader.tip().is_ok_and(|tip| tip >= self.known_height())
     }
 
+    /// Whether the ledger has a commit that the replica has yet to hear of. Until it does, reads get `stalled`.
+    pub fn is_leaving_a_stall(&self) -> bool {
+        let Status { stalled, open_height, .. } = self.handle.view.borrow().status;
+        stalled && open_height <= self.handle.reached.read().height
+    }
+
     pub fn require_caught_up(&self) -> Result<(), ApiError> {
         let vouched_for = admission::require_caught_up(&self.handle.view.borrow().status);
         vouched_for.map_err(|error| self.blame_disk(error))?;

@@ -56,6 +56,7 @@ pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
         Some(quiet) if quiet > STUCK_AFTER.max(STUCK_AFTER_BLOCKS * block_time) => {
             format!("the node has seen no commit for {} s", quiet.as_secs())
         }
+        Some(_) if app.is_leaving_a_stall() => "the node is just coming out of a stall".to_owned(),
         Some(_) => return Ok(Json(Health { ok: true })),
     };
     Err(ErrorCode::Stalled.because(cause).into())
