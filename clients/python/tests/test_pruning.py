@@ -68,12 +68,11 @@ def test_a_quiet_account_is_followed_after_its_last_entry_is_pruned(network, cli
         next(client.follow(payer.account, missed))
 
 
-def test_the_command_line_follows_from_now_and_pays_from_its_cache(network, client, tmp_path):
+@pytest.mark.parametrize("network", [5], indirect=True)
+def test_the_command_line_follows_from_now_and_pays_with_no_history(network, client, tmp_path):
     bank, payer = (network.fund(tmp_path / name) for name in ("bank", "payer"))
     pay = ("transfer", "--from", payer.directory, "--to", bank.directory, "--amount=5")
-    # The repeat brings its cache up to its newest entry.
-    for _ in range(2):
-        network.run(*pay, "--reference=OLD")
+    network.run(*pay, "--reference=OLD")
     prune(network, client)
 
     cursor, out = tmp_path / "cursor", tmp_path / "out"
