@@ -53,6 +53,8 @@ class LogFile:
             return "cancelled"
         if attempt is None:
             return "conflict"
+        if entry.outcome.hold:
+            return entry.outcome.hold.name.lower()
         return "settled" if entry.settled else "rejected"
 
 

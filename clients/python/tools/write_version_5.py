@@ -75,6 +75,33 @@ def path(items: list[bytes], place: int) -> bytes:
 
 PAY, OPEN = b"\0" + RECEIVER + pack("<Q", 9), b"\1" + encode(CLASSICAL) + pack("<Q", 9)
 MEMO, CANCEL = details(b"invoice 17"), order(b"\5", details())
+HELD, DECLINED, EXPIRED = b"\2", b"\3", b"\4"
+PLEDGE, HOLD = RECEIVER + REFERENCE + SENDER + pack("<Q", 9), b"\x0a" + PAY[1:] + pack("<I", 20)
+ACTIONS: dict[str, tuple[bytes, bytes, str | None]] = {
+    "opening-in-an-asset": (b"\6" + OPEN[1:] + b"\1\x0cGOLD99999999", SETTLED, None),
+    "issue": (pack("<BQ", 7, 2**64 - 1), SETTLED, None),
+    "redemption": (pack("<BQ", 8, 9), SETTLED, None),
+    "suspension": (b"\x09" + RECEIVER + b"\3", SETTLED, None),
+    "hold": (HOLD + b"\0", HELD, None),
+    "bound-hold": (HOLD + b"\1" + ZERO, HELD, None),
+    "acceptance": (b"\x0b" + PLEDGE, SETTLED, None),
+    "decline": (b"\x0c" + PLEDGE, DECLINED, None),
+    "expiry": (b"\x0d" + PLEDGE, EXPIRED, None),
+    "atomic-bulk": (
+        b"\x0e" + PAY + pack("<I", 1) + bytes(16) + MEMO + b"\1" + PLEDGE,
+        b"\1\x18",
+        None,
+    ),
+    "code-that-is-empty": (b"\6" + OPEN[1:] + b"\0\0", SETTLED, "capitals"),
+    "code-of-13-bytes": (b"\6" + OPEN[1:] + b"\0\x0d" + b"A" * 13, SETTLED, "capitals"),
+    "code-in-small-letters": (b"\6" + OPEN[1:] + b"\0\3Usd", SETTLED, "capitals"),
+    "code-with-a-digit-first": (b"\6" + OPEN[1:] + b"\0\x031US", SETTLED, "capitals"),
+    "suspension-of-a-fifth-kind": (b"\x09" + RECEIVER + b"\4", SETTLED, "unknown variant"),
+    "leg-of-a-third-kind": (b"\x0e\2" + PLEDGE + bytes(4), SETTLED, "unknown variant"),
+    "unknown-action": (b"\x0f", SETTLED, "unknown variant"),
+    "unknown-outcome": (HOLD + b"\0", b"\5", "unknown variant"),
+    "reason-after-the-last": (HOLD + b"\0", b"\1\x19", "unknown variant"),
+}
 ORDERS: dict[str, tuple[bytes, bytes, str | None]] = {
     "plain": (order(PAY), SETTLED, None),
     "memo-of-140-bytes": (order(PAY, details(b"\xff" * 140)), SETTLED, None),
@@ -93,14 +120,30 @@ ORDERS: dict[str, tuple[bytes, bytes, str | None]] = {
     "long-is-2": (order(PAY, MEMO, long=2), SETTLED, "unknown variant"),
     "opening-of-a-third-kind": (order(OPEN + b"\2", MEMO), SETTLED, "unknown variant"),
     "unknown-reason": (order(PAY), b"\1\xc8", "unknown variant"),
+    "unmarked-hold": (order(HOLD + b"\0"), HELD, NOT_ITS_FORM),
+    **{name: (order(it[0], details()), it[1], it[2]) for name, it in ACTIONS.items()},
 }
 
 RECEIVED = entry(41, b"\xfe" + details(b"rent", CREATED), 3, 79, SETTLED, 79)
+# Each has a role, an amount, an outcome and the balance after it.
+FIRST_ENTRIES = {
+    "an-issue": (5, 9, SETTLED, 9),
+    "an-end-of-its-own": (11, 9, SETTLED, 0),
+    "an-accepted-hold": (12, 9, SETTLED, 0),
+    "a-declined-hold": (12, 9, DECLINED, 9),
+    "an-expired-hold": (12, 9, EXPIRED, 9),
+    "a-hold-for-it": (13, 9, HELD, 0),
+}
 PAGES: dict[str, tuple[list[bytes], str | None]] = {
     "with-details-and-a-cancel": (
         [RECEIVED, entry(42, b"", 0, 9, SETTLED, 70), entry(43, b"", 4, 0, CANCELLED, 70)],
         None,
     ),
+    # An opening balance of 0 follows only from the right change for the first entry.
+    **{
+        f"that-starts-with-{name}": ([entry(41, b"", *it), entry(42, b"", 3, 1, SETTLED, 70)], None)
+        for name, it in FIRST_ENTRIES.items()
+    },
     "with-empty-details": ([RECEIVED, entry(42, b"\xfe" + details(), 0, 9, SETTLED, 70)], "empty"),
 }
 
@@ -123,6 +166,8 @@ LOG = {
     "plain": log_entry(order_id(order(PAY))),
     "long": log_entry(order_id(order(PAY, MEMO, long=1), long=1), outcome=1),
     "cancelled": log_entry(order_id(CANCEL), outcome=12),
+    "held": log_entry(order_id(ORDERS["hold"][0]), outcome=255),
+    "declined": log_entry(order_id(ORDERS["decline"][0]), outcome=254),
     "strangers": log_entry(order_id(order(PAY)), sender=1),
     "odd": log_entry(order_id(order(PAY)), outcome=200),
 }
@@ -188,6 +233,16 @@ class Cases:
             case(name, place, self.items[place], problem)
         case("without-its-memo", 1, self.items[0], ASTRAY)
         case("with-another-memo", 1, flip(self.items[1], 100), ASTRAY)
+
+        start = b"KTNPROOF\1\0" + self.chain.genesis.hash + b"\2" + encode(self.header)
+        start += LOG["plain"] + bytes(8) + path([*LOG.values()], 0)
+        start += self.account("lasting") + self.state
+        for name, shown, problem in (
+            ("with-no-order", b"\0", None),
+            ("with-its-order", b"\1" + order(PAY), None),
+            ("with-another-amount", b"\1" + flip(order(PAY), -8), "not that of the log's entry"),
+        ):
+            self.folder.case(f"log-receipt-{name}", "proof", start + shown + support, problem)
 
     def account(self, name: str, shown: bytes | None = None) -> bytes:
         """A proof, up to its state."""
@@ -255,6 +310,9 @@ class Cases:
         valid("another-memo", "long", order(PAY, details(b"invoice 18")), "conflict")
         valid("a-cancelled-payment", "cancelled", order(PAY), "cancelled")
         valid("the-cancel-itself", "cancelled", CANCEL, "cancelled")
+        valid("a-hold", "held", ORDERS["hold"][0], "held")
+        valid("a-hold-with-other-terms", "held", ORDERS["bound-hold"][0], "conflict")
+        valid("a-decline", "declined", ORDERS["decline"][0], "declined")
         invalid("another-reference", proof("plain"), "says nothing", flip(order(PAY), 32))
         invalid("a-dated-order", proof("plain"), "says nothing", ORDERS["created"][0])
         invalid("another-senders-order", proof("plain"), "another account", flip(order(PAY)))
