@@ -2,6 +2,7 @@
 //! with what it has verified. It keeps nothing that a payment's safety rests on (journal/gateway.md).
 
 pub mod cursor;
+mod messaging;
 mod metrics;
 pub mod paths;
 mod readiness;
@@ -16,12 +17,14 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyturn_chain::AccountKind;
 use keyturn_client::{Light, Search, Teller};
 use keyturn_serve::server::{self, TlsAcceptor};
 use keyturn_serve::{Connections, process};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+pub use self::messaging::Messaging;
 use self::metrics::Metrics;
 use self::readiness::Readiness;
 use self::refusal::{Answer, Refusal};
@@ -47,6 +50,8 @@ pub struct Gateway {
     pub teller: Teller,
     /// Where look-ups find the account's orders from before protocol version 5.
     pub search: Search,
+    pub kind: AccountKind,
+    pub messaging: Messaging,
     pub token: Token,
     pub tls: Option<TlsAcceptor>,
 }

@@ -5,4 +5,5 @@ pub const PAYMENT: &str = "/v1/payments/{reference}";
 pub const RECEIPT: &str = "/v1/payments/{reference}/receipt";
 pub const ACCOUNT: &str = "/v1/account";
 pub const INCOMING: &str = "/v1/incoming";
+pub const ISO_20022: &str = "/v1/iso20022";
 pub const STATEMENT: &str = "/v1/statement";

@@ -18,6 +18,8 @@ pub struct Statement<'a> {
     pub heights: RangeInclusive<Height>,
     /// The times of its first and last block.
     pub period_ms: RangeInclusive<u64>,
+    /// False if the period that was asked for has, or may get, later entries.
+    pub is_final: bool,
     pub opening_balance: Amount,
     pub entries: &'a [Entry],
     /// The time of each entry's block.
@@ -37,9 +39,10 @@ impl Statement<'_> {
                 xml.text("ToDtTm", format_time(end));
             });
             self.account(xml, "Acct", self.account);
+            let closing = if self.is_final { "CLBD" } else { "ITBD" };
             let mut balance = self.opening_balance;
             self.balance(xml, "OPBD", balance, start)?;
-            self.balance(xml, "CLBD", self.entries.last().map_or(balance, |it| it.balance), end)?;
+            self.balance(xml, closing, self.entries.last().map_or(balance, |it| it.balance), end)?;
             for entry in self.entries {
                 let before = std::mem::replace(&mut balance, entry.balance);
                 if before != balance {

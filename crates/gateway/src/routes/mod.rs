@@ -2,6 +2,7 @@
 
 mod account;
 mod incoming;
+mod iso20022;
 mod lookup;
 mod monitoring;
 mod pay;
@@ -48,6 +49,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(lookup::receipt))
         .routes(routes!(account::account))
         .routes(routes!(incoming::incoming))
+        .routes(routes!(iso20022::transfer))
         .routes(routes!(statement::statement))
         .routes(routes!(common::health))
         .routes(routes!(monitoring::ready))

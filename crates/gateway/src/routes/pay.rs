@@ -53,7 +53,7 @@ pub async fn pay(
 }
 
 /// Nodes would refuse a later time for now, and the order could still take effect once it has come.
-fn latest_created(light: &Light) -> u64 {
+pub fn latest_created(light: &Light) -> u64 {
     let (window, block_ms) = (light.genesis().window_blocks, light.block_time().as_millis());
     let now = now_ms().max(light.newest().map_or(0, |block| block.time_ms));
     now + Floor::most_ahead_ms(window, block_ms as u32)

@@ -5,15 +5,19 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::ACCEPT;
 use axum::response::IntoResponse;
 use jiff::tz::TimeZone;
 use keyturn_chain::{AccountId, Height};
 use keyturn_client::{Light, Statement};
-use keyturn_payments::period::{End, Heights, Period, time_zone};
-use keyturn_serve::extract::Query;
+use keyturn_iso20022::{Currency, Directory};
+use keyturn_payments::period::{End, Heights, Period, now_ms, time_zone};
+use keyturn_serve::extract::{Query, typed};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::iso20022::{XML, off_thread};
 use crate::refusal::{Answer, Refusal};
 use crate::wire::{Line, StatementAnswer};
 use crate::{App, paths};
@@ -48,16 +52,31 @@ struct Read {
     times: BTreeMap<Height, u64>,
 }
 
-/// Every entry of the account in a period, proved complete.
-#[utoipa::path(get, path = paths::STATEMENT, tag = "account", params(Asked), responses((status = OK, body = StatementAnswer)))]
-pub async fn statement(State(app): State<Arc<App>>, Query(asked): Query<Asked>) -> Answer {
+/// Every entry of the account in a period, proved complete. `Accept: application/xml` gets a camt.053.001.08.
+#[utoipa::path(get, path = paths::STATEMENT, tag = "account", params(Asked), responses((status = OK, content((StatementAnswer = "application/json"), (String = XML)))))]
+pub async fn statement(
+    State(app): State<Arc<App>>,
+    Query(asked): Query<Asked>,
+    headers: HeaderMap,
+) -> Answer {
+    let currency =
+        wants_xml(&headers).then(|| app.gateway.messaging.currency().cloned()).transpose()?;
     let period = asked.period().map_err(Refusal::malformed)?;
     let _place = app.statements.try_acquire().map_err(|_| Refusal::busy("statements"))?;
     let read =
         app.read(Read::of(app.light(), app.teller().account(), period, asked.partial)).await?;
-    // Writing a long one would hold up the payments on this thread.
-    let written = tokio::task::spawn_blocking(move || Json(read.answer()).into_response());
-    written.await.map_err(|error| Refusal::new(500, "internal", error))
+    let app = app.clone();
+    off_thread(move || match &currency {
+        Some(currency) => read.camt(currency, &app.gateway.messaging.directory),
+        None => Ok(Json(read.answer()).into_response()),
+    })
+    .await
+}
+
+/// Whether the first type that the caller accepts is XML.
+fn wants_xml(headers: &HeaderMap) -> bool {
+    let first = headers.get(ACCEPT).and_then(|it| it.to_str().ok()?.split([',', ';']).next());
+    first.is_some_and(|it| [XML, "text/xml"].iter().any(|xml| it.trim().eq_ignore_ascii_case(xml)))
 }
 
 impl Asked {
@@ -103,6 +122,23 @@ impl Read {
             times.insert(height, light.time(height).await?);
         }
         Ok(Self { id, heights, part, times })
+    }
+
+    fn camt(&self, currency: &Currency, directory: &Directory) -> Answer {
+        let Statement { from, through, opening_balance, ref entries, .. } = self.part;
+        let statement = keyturn_iso20022::Statement {
+            account: self.id,
+            currency,
+            directory,
+            heights: from..=through,
+            period_ms: self.times[&from]..=self.times[&through],
+            is_final: self.heights.is_closed && through == self.heights.to,
+            opening_balance,
+            entries,
+            times_ms: &self.times,
+        };
+        let xml = statement.write(rand::random(), now_ms());
+        Ok(typed(XML, xml.map_err(|cause| Refusal::new(406, "too_large", cause))?))
     }
 
     fn answer(&self) -> StatementAnswer {

@@ -98,6 +98,7 @@ fn a_statement_is_valid_and_books_only_what_moved() {
         directory: &bank.directory,
         heights: Height(1)..=Height(9),
         period_ms: 0..=9000,
+        is_final: true,
         opening_balance: Amount(100),
         entries: &entries,
         times_ms: &[(Height(5), 5000)].into(),
@@ -110,7 +111,7 @@ fn a_statement_is_valid_and_books_only_what_moved() {
     assert_eq!(after("<CdtDbtInd>")[2..], ["DBIT", "CRDT", "CRDT"]);
     assert_eq!((after("<BICFI>"), after("<MmbId>")), (vec!["BBBBFRPPXXX"], vec!["021000021"]));
     assert!(xml.contains(UETR));
-    let empty = Statement { entries: &[], ..statement };
+    let empty = Statement { entries: &[], is_final: false, ..statement };
     assert_valid("camt.053.001.08", &empty.write(1, 0).unwrap());
     assert!(Statement { opening_balance: Amount(u64::MAX), ..empty }.write(1, 0).is_err());
 }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use keyturn_chain::Height;
 use keyturn_client::Client;
-use keyturn_gateway::{Gateway, Token, read_tls};
+use keyturn_gateway::{Gateway, Messaging, Token, read_tls};
 use keyturn_node::signals;
 use serde_json::json;
 
@@ -38,6 +38,12 @@ pub struct Args {
     /// Listen beyond this machine with no TLS. Whoever can read that traffic can take the money
     #[arg(long, conflicts_with = "tls_certificate")]
     allow_plain_http: bool,
+    /// For ISO 20022: the currency, such as EUR, unless the account's asset has a code
+    #[arg(long, value_name = "CODE")]
+    currency: Option<String>,
+    /// For ISO 20022: CSV with the columns agent,account. An agent is a BIC or a member id
+    #[arg(long, value_name = "FILE")]
+    directory: Option<PathBuf>,
     #[command(flatten)]
     logs: Logs,
     #[command(flatten)]
@@ -59,11 +65,19 @@ impl Args {
             let client = Client::start(light.clone());
             let teller = self.from.teller(&source.roots, &client);
             let teller = source.wait_for("the account", &light, teller).await?;
+            let standing = async {
+                let standing = light.account(teller.account()).await?.0.standing;
+                Ok((standing.kind(), None))
+            };
+            let (kind, asset) = source.wait_for("its asset", &light, standing).await?;
+            let messaging =
+                Messaging::new(asset, self.currency.as_deref(), self.directory.as_deref())
+                    .code(BAD_INPUT)?;
             // Not sooner, so that a caller is refused at once, and tries another copy.
             let listener = keyturn_node::listen(&addresses);
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
             let stop = interruptible(pending::<Result<()>>());
-            Gateway { teller, search, token, tls }.serve(listener, stop).await?;
+            Gateway { teller, search, kind, messaging, token, tls }.serve(listener, stop).await?;
             Ok(Report::new(&json!({"stopped": true}), "Stopped"))
         })
     }

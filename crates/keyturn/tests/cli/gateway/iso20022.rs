@@ -1,0 +1,106 @@
+//! A core system that speaks ISO 20022.
+
+use keyturn_chain::format_time;
+use reqwest::Method;
+use serde_json::Value;
+
+use super::{Gateway, ok, refused, send};
+use crate::paying::short_window;
+use crate::support::{Sandbox, quick, wait_blocks};
+use crate::wallets::{balance, with_bank};
+
+const TRANSFER: &str = include_str!("../../../../iso20022/tests/iso20022/transfer.xml");
+
+/// A gateway in whose directory `agent` has the account `to`.
+fn start(sandbox: &Sandbox, agent: &str, to: &str) -> Gateway {
+    let id = sandbox.ok(&format!("account show {to}"))["id"].take();
+    std::fs::write(sandbox.path("agents.csv"), format!("agent,account\n{agent},{id}\n")).unwrap();
+    Gateway::start(sandbox, "--from bank --currency EUR --directory agents.csv")
+}
+
+/// Each transaction is the end of a UETR, and an amount.
+fn message(transactions: &[(u32, &str)]) -> String {
+    let one =
+        &TRANSFER[TRANSFER.find("<CdtTrfTxInf>").unwrap()..TRANSFER.find("</FIToFI").unwrap()];
+    let each = |(end, sum): &(u32, &str)| {
+        one.replace("0001<", &format!("{end:04}<")).replace("12.50", sum)
+    };
+    let all = TRANSFER.replace(one, &String::from_iter(transactions.iter().map(each)));
+    all.replace("<NbOfTxs>1", &format!("<NbOfTxs>{}", transactions.len()))
+}
+
+fn post(gateway: &Gateway, text: &str) -> (u16, Value) {
+    send(gateway.request(Method::POST, "/v1/iso20022").body(text.to_owned()))
+}
+
+/// The texts of the elements that have one of `tags`.
+fn texts(xml: &Value, tags: &[&str]) -> String {
+    let elements = xml.as_str().unwrap().split('<').filter_map(|it| it.split_once('>'));
+    Vec::from_iter(elements.filter(|it| tags.contains(&it.0)).map(|it| it.1)).join(" ")
+}
+
+#[track_caller]
+fn statuses(gateway: &Gateway, text: &str) -> String {
+    texts(&ok(post(gateway, text)), &["TxSts", "Cd"])
+}
+
+#[test]
+fn each_transaction_is_paid_once_or_rejected_and_the_statement_books_those_that_moved() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    let day = message(&[(1, "1.25"), (2, "0.001"), (3, "99")]);
+    for _ in 0..2 {
+        assert_eq!(statuses(&gateway, &day), "ACSC RJCT CH20 RJCT AM04");
+    }
+    let first = gateway.read("/v1/payments/3f2b8c1e-7a45-4d09-9b6e-000000000001");
+    let other = texts(&ok(post(&gateway, &message(&[(1, "2")]))), &["Cd", "AddtlInf"]);
+    assert!(other.starts_with("AM05") && other.contains(first["id"].as_str().unwrap()), "{other}");
+    refused(400, "malformed", post(&gateway, "<Document/>"));
+    refused(501, "not_configured", post(&Gateway::start(&sandbox, "--from bank"), &day));
+    assert_eq!(balance(&sandbox), 875);
+
+    let request = gateway.request(Method::GET, "/v1/statement").header("Accept", "application/xml");
+    let statement = ok(send(request));
+    assert_eq!(
+        texts(&statement, &[r#"Amt Ccy="EUR""#, "CdtDbtInd", "Ustrd"]),
+        "0.00 CRDT 8.75 CRDT 10.00 CRDT 1.25 DBIT EUR 1.25 BBBBFRPPXXX"
+    );
+}
+
+#[test]
+fn copies_with_different_directories_give_each_transaction_one_status_also_at_once() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let [old, moved, lacking] =
+        [("BBBBFRPP", "test:1"), ("BBBBFRPP", "test:2"), ("CCCCITRR", "test:3")]
+            .map(|(agent, to)| start(&sandbox, agent, to));
+    let [paid, rejected] = [1, 2].map(|end| message(&[(end, "1")]));
+    assert_eq!([&old, &moved, &lacking].map(|it| statuses(it, &paid)), ["ACSC"; 3]);
+    assert_eq!([&lacking, &old].map(|it| statuses(it, &rejected)), ["RJCT CNOR", "RJCT AM05"]);
+
+    let many = &message(&Vec::from_iter((100..400).map(|end| (end, "0.01"))));
+    let [one, other] = std::thread::scope(|scope| {
+        let each = [&old, &lacking].map(|it| scope.spawn(move || ok(post(it, many))));
+        each.map(|it| texts(&it.join().unwrap(), &["TxSts"]))
+    });
+    assert_eq!(one, other);
+    assert_eq!(balance(&sandbox), 900 - one.matches("ACSC").count() as u64);
+}
+
+#[test]
+fn a_dated_accounts_transaction_is_named_by_its_time_of_acceptance() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&short_window(1));
+    sandbox.ok("account new bank --suite classical --dated");
+    let opened =
+        sandbox.ok("account open bank --from test:0 --amount 1000")["time"].as_u64().unwrap();
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    let at = |time, transactions: &[_]| {
+        let text = message(transactions).replace("2025-01-04T09:00:00.250Z", &format_time(time));
+        statuses(&gateway, &text)
+    };
+    assert_eq!(at(opened, &[(1, "1")]), "ACSC");
+    wait_blocks(&net, 0, 45);
+    assert_eq!(at(opened, &[(1, "1"), (2, "1"), (3, "0")]), "ACSC RJCT AB03 RJCT AM12");
+    assert_eq!(at(opened + 86_400_000, &[(4, "1")]), "RJCT DT01");
+    assert_eq!(balance(&sandbox), 900);
+}
