@@ -76,6 +76,18 @@ pub struct StatementQuery {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
+pub struct FollowQuery {
+    /// The first height, which may be the next to commit. The default is 0.
+    pub from: Option<Height>,
+    /// The account's running hash before `from`. With it, the node needs no block from before then.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<String>)]
+    pub hash_before: Option<Hash>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct StateQuery {
     /// Answer also if the node cannot confirm that it has the newest block, as in a halt.
     #[serde(skip_serializing_if = "Option::is_none")]

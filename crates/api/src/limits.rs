@@ -23,3 +23,7 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A connection that moves no bytes for this long is closed.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The follower of an account gets a page at least this often while blocks commit.
+pub const FOLLOW_PAGE_PAUSE: Duration = Duration::from_secs(8);
+/// It gets a sign of life at least this often.
+pub const FOLLOW_SILENCE: Duration = Duration::from_secs(2);

@@ -29,6 +29,9 @@ pub const LOG_ENTRY: &str = "/v1/accounts/{id}/references/{reference}/entry";
 pub const LOG_ENTRIES: &str = "/v1/accounts/{id}/references";
 /// [`StatementQuery`](crate::StatementQuery) gives a [`StatementRecord`](crate::StatementRecord).
 pub const STATEMENT: &str = "/v1/accounts/{id}/statement";
+/// [`FollowQuery`](crate::FollowQuery) gives an endless stream: lines of
+/// [`StatementRecord`](crate::StatementRecord), or in binary frames of an optional `StatementPage`.
+pub const FOLLOW: &str = "/v1/accounts/{id}/statement/follow";
 /// [`SentQuery`](crate::SentQuery) gives a [`SentPage`](crate::SentPage), in either form.
 pub const SENT: &str = "/v1/accounts/{id}/sent";
 /// [`Supply`](crate::Supply).

@@ -27,6 +27,14 @@ impl Anchor {
         Some(Self::Posting { posting, position, path, contents: body.contents() })
     }
 
+    /// The account as it shows it, unchecked.
+    pub fn posting(&self) -> &Posting {
+        match self {
+            Self::Posting { posting, .. } => posting,
+            Self::State(proof) => &proof.account.posting,
+        }
+    }
+
     /// Checks that `header` commits to the account as the result shows it.
     pub fn check(&self, header: &Header) -> Result<&Posting, Rejection> {
         match self {

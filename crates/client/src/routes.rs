@@ -3,9 +3,9 @@
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{
     AccountRecord, AncestryQuery, AncestryRecord, BlockRecord, Commit, CommitQuery, ControlRecord,
-    ControlSubmission, Encoded, HandoverDiffs, HandoverQuery, Handovers, Health, JointProgress,
-    LogProofs, NextCommittee, Progress, ScheduleReport, SentPage, SentQuery, StatementQuery,
-    StatementRecord, Status, Supply, TransferRecord, Validators,
+    ControlSubmission, Encoded, FollowQuery, HandoverDiffs, HandoverQuery, Handovers, Health,
+    JointProgress, LogProofs, NextCommittee, Progress, ScheduleReport, SentPage, SentQuery,
+    StatementQuery, StatementRecord, Status, Supply, TransferRecord, Validators,
 };
 use keyturn_chain::control::Control;
 use keyturn_chain::{
@@ -125,6 +125,15 @@ impl Node {
 
     pub async fn sent(&self, id: AccountId, from: Height, to: Height) -> Result<SentPage> {
         self.get_binary(&fill(paths::SENT, id), &SentQuery { from, to }).await
+    }
+
+    /// Pages of the statement without end. `None` is a sign of life.
+    pub async fn follow(
+        &self,
+        id: AccountId,
+        query: &FollowQuery,
+    ) -> Result<Frames<Option<StatementPage>>> {
+        self.get_frames(&fill(paths::FOLLOW, id), query).await
     }
 
     pub async fn supply(&self) -> Result<Supply> {

@@ -2,8 +2,11 @@
 
 use rustix::process::{Resource, getrlimit};
 
-/// The most sockets that each kind of caller may hold. Together they get at most half of the limit.
-/// The rest is for the disk and for links to peers.
+/// Enough for the disk, for the links of the largest committee, and for all callers but clients.
+const RESERVED: usize = 5000;
+
+/// The most sockets that each kind of caller may hold. Together they get at most half of a low limit.
+/// The rest is for the disk and for links to peers. Of a high limit, clients get all that is not reserved.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Descriptors {
     pub clients: usize,
@@ -23,7 +26,7 @@ impl Descriptors {
     fn within(limit: usize) -> Self {
         let part = |whole: usize, most| (limit / whole).clamp(1, most);
         Self {
-            clients: part(4, 2048),
+            clients: part(4, usize::MAX).max(limit.saturating_sub(RESERVED)),
             operators: part(32, 64),
             handshakes: part(8, 512),
             guests: part(16, 64),

@@ -4,21 +4,23 @@
 //! instead would let one stalled client lock all others out.
 
 use std::any::Any;
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::net::IpAddr;
 use std::pin::pin;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
+use axum::http::{Method, Uri};
 use bytes::Bytes;
 use keyturn_api::limits::IDLE_TIMEOUT;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::sharing::{Class, Pace, Sharing, Starts};
 
 /// Requests that are being read or served, and answers that have not been written yet.
 const MAX_HELD_BYTES: usize = 96 << 20;
@@ -34,20 +36,31 @@ const KEPT_REQUEST_BYTES: usize = 700;
 
 /// How many requests of one connection may start before all other waiting tasks have run.
 const STARTS_A_ROUND: usize = 16;
-/// The same for all connections. An evicted one keeps its answers until its task has run.
-const ALL_STARTS_A_ROUND: usize = 128;
+/// Each connection beyond so many raises the bound on bytes by room for one short request.
+const FEW_CONNECTIONS: usize = 2048;
+const OWN_BYTES: usize = 6 << 10;
+/// The quietest connection is sought among this many, and the next time among the next.
+const COMPARED_CONNECTIONS: usize = 2048;
 
 /// Answers from this size on are worth recognising when several connections hold the same bytes.
 const SHAREABLE_BYTES: usize = 4 << 10;
+
+/// By their ids, which rise.
+type Open = BTreeMap<u64, Arc<Connection>>;
 
 pub struct Connections {
     most: usize,
     most_bytes: usize,
     /// One for each socket, which an evicted connection keeps until its task has closed it.
     sockets: Arc<Semaphore>,
-    starts: Arc<Semaphore>,
+    starts: Starts,
+    pub(crate) classify: fn(&Method, &Uri) -> Class,
+    pub(crate) pace: Pace,
+    /// The id from which the next search for the quietest goes on.
+    compared_to: AtomicU64,
+    count: AtomicUsize,
     shared: Mutex<SharedBlocks>,
-    open: Mutex<HashMap<u64, Arc<Connection>>>,
+    open: Mutex<Open>,
     held: AtomicUsize,
     pub accepted: Counter,
     pub evicted: Counter,
@@ -73,14 +86,15 @@ impl SharedBlocks {
 pub struct Connection {
     id: u64,
     pub address: IpAddr,
-    all: Arc<Connections>,
+    pub(crate) all: Arc<Connections>,
+    is_open: AtomicBool,
     held: AtomicUsize,
     /// How many requests are open, and the most that have been.
     requests: AtomicUsize,
     most_requests: AtomicUsize,
     active_at: Mutex<Instant>,
     evict: Notify,
-    starts: Arc<Semaphore>,
+    starts: Starts,
     state: OnceLock<Arc<dyn Any + Send + Sync>>,
 }
 
@@ -105,11 +119,35 @@ impl Connections {
 
     /// As [`Self::new`], with another bound on the bytes in flight.
     pub fn holding(most: usize, most_bytes: usize) -> Arc<Self> {
+        Self::with(most, most_bytes, Sharing::default())
+    }
+
+    /// As [`Self::new`], for a server that answers more than payments.
+    pub fn shared(most: usize, sharing: Sharing) -> Arc<Self> {
+        Self::with(most, MAX_HELD_BYTES, sharing)
+    }
+
+    fn with(most: usize, most_bytes: usize, Sharing { classify, mbit_s }: Sharing) -> Arc<Self> {
+        let (count, compared_to) = Default::default();
         let (shared, open, held, accepted, evicted) = Default::default();
         // The one more is for the newcomer that takes another's place.
         let sockets = Arc::new(Semaphore::new(most + 1));
-        let starts = Arc::new(Semaphore::new(ALL_STARTS_A_ROUND));
-        Arc::new(Self { most, most_bytes, sockets, starts, shared, open, held, accepted, evicted })
+        let (starts, pace) = (Starts::new(Class::starts_a_round), Pace::new(mbit_s));
+        Arc::new(Self {
+            most,
+            most_bytes,
+            sockets,
+            starts,
+            classify,
+            pace,
+            compared_to,
+            count,
+            shared,
+            open,
+            held,
+            accepted,
+            evicted,
+        })
     }
 
     /// Waits until one more socket may be opened. Keep the permit until that is closed.
@@ -120,26 +158,28 @@ impl Connections {
     pub fn accept(self: &Arc<Self>, address: IpAddr) -> Arc<Connection> {
         let mut open = self.open.lock();
         if open.len() >= self.most {
-            self.evict(&mut open, |connection| Reverse(*connection.active_at.lock()));
+            self.evict_quietest_of(&mut open);
         }
         let connection = Arc::new(Connection {
             id: self.accepted.inc(),
             address,
             all: self.clone(),
+            is_open: AtomicBool::new(true),
             held: AtomicUsize::new(0),
             requests: AtomicUsize::new(0),
             most_requests: AtomicUsize::new(0),
             active_at: Mutex::new(Instant::now()),
             evict: Notify::new(),
-            starts: Arc::new(Semaphore::new(STARTS_A_ROUND)),
+            starts: Starts::new(|_| STARTS_A_ROUND),
             state: OnceLock::new(),
         });
         open.insert(connection.id, connection.clone());
+        self.count.store(open.len(), Relaxed);
         connection
     }
 
     pub fn count(&self) -> usize {
-        self.open.lock().len()
+        self.count.load(Relaxed)
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -148,33 +188,45 @@ impl Connections {
 
     /// Closes the connection that has been quiet for longest.
     pub fn evict_quietest(&self) {
-        self.evict(&mut self.open.lock(), |connection| Reverse(*connection.active_at.lock()));
+        self.evict_quietest_of(&mut self.open.lock());
+    }
+
+    fn evict_quietest_of(&self, open: &mut Open) {
+        let first = self.compared_to.load(Relaxed);
+        let compared = open.range(first..).chain(open.range(..first)).take(COMPARED_CONNECTIONS);
+        let compared = compared.inspect(|(id, _)| self.compared_to.store(**id, Relaxed));
+        let quietest = compared.min_by_key(|(_, it)| *it.active_at.lock()).map(|(id, _)| *id);
+        quietest.into_iter().for_each(|id| self.evict(open, id));
+    }
+
+    fn bound(&self) -> usize {
+        self.most_bytes + OWN_BYTES * self.count().saturating_sub(FEW_CONNECTIONS)
     }
 
     fn make_room(&self) {
         // The total still counts connections that are closing, so it only tells when to look.
-        if self.held_bytes() <= self.most_bytes {
+        if self.held.load(Relaxed) <= self.bound() || self.held_bytes() <= self.bound() {
             return;
         }
-        let mut open = self.open.lock();
+        let (mut open, shared) = (self.open.lock(), self.shared.lock());
         let held = |connection: &Arc<Connection>| connection.held.load(Relaxed);
-        let most = self.shared.lock().bound(self.most_bytes);
+        let most = shared.bound(self.bound());
         while open.values().map(held).sum::<usize>() > most {
             // Of two that read one long block, the first gets to its end.
-            self.evict(&mut open, |connection| (held(connection), connection.id));
+            let worst = open.values().map(|connection| (held(connection), connection.id)).max();
+            worst.into_iter().for_each(|(_, id)| self.evict(&mut open, id));
         }
     }
 
-    fn evict<Blame: Ord>(
-        &self,
-        open: &mut HashMap<u64, Arc<Connection>>,
-        blame: impl Fn(&Arc<Connection>) -> Blame,
-    ) {
-        if let Some(worst) = open.values().max_by_key(|connection| blame(connection)).cloned() {
-            open.remove(&worst.id);
-            worst.evict.notify_one();
-            self.evicted.inc();
-        }
+    fn evict(&self, open: &mut Open, id: u64) {
+        open[&id].evict.notify_one();
+        self.evicted.inc();
+        self.close(open, id);
+    }
+
+    fn close(&self, open: &mut Open, id: u64) {
+        open.remove(&id).inspect(|connection| connection.is_open.store(false, Relaxed));
+        self.count.store(open.len(), Relaxed);
     }
 }
 
@@ -209,16 +261,18 @@ impl Connection {
     }
 
     fn is_open(&self) -> bool {
-        self.all.open.lock().contains_key(&self.id)
+        self.is_open.load(Relaxed)
     }
 
     /// Runs a request's handler, in turn with those of other connections. `None` once this connection
     /// is closed: an HTTP/2 request has a task that outlives it, and no bound covers what that makes.
-    pub async fn handle<T>(&self, handler: impl Future<Output = T>) -> Option<T> {
-        let own = self.starts.clone().acquire_owned().await;
-        let start = (own, self.all.starts.clone().acquire_owned().await);
-        // A new task runs after all that are waiting, and this request need not wait for it.
-        tokio::spawn(async move { drop(start) });
+    pub async fn handle<T>(&self, class: Class, handler: impl Future<Output = T>) -> Option<T> {
+        let start = (self.starts.take(class).await, self.all.starts.take(class).await);
+        // A task that yields runs again after all that are waiting, and this request need not wait for it.
+        tokio::spawn(async move {
+            tokio::task::yield_now().await;
+            drop(start);
+        });
         let mut handler = pin!(handler);
         poll_fn(|context| match self.is_open() {
             true => handler.as_mut().poll(context).map(Some),
@@ -229,10 +283,12 @@ impl Connection {
 
     /// The same bytes, which count against this connection until they have been written.
     pub fn hold(self: &Arc<Self>, bytes: Bytes) -> Bytes {
-        let charge = self.charge(bytes.len());
-        if let Some(key) = sharing_key(&bytes) {
-            let mut shared = self.all.shared.lock();
-            let holders = shared.holders.entry(key).or_default();
+        let mut charge = self.charge(0);
+        // Under the lock, so that no other thread sees the charge without the sharing.
+        let mut shared = sharing_key(&bytes).map(|key| (self.all.shared.lock(), key));
+        charge.raise(bytes.len());
+        if let Some((shared, key)) = &mut shared {
+            let holders = shared.holders.entry(*key).or_default();
             *holders += 1;
             shared.repeated_bytes += if *holders > 1 { bytes.len() } else { 0 };
         }
@@ -265,19 +321,28 @@ impl Connection {
             () = self.evict.notified() => {}
             () = idle => {}
         }
-        self.all.open.lock().remove(&self.id);
+        self.all.close(&mut self.all.open.lock(), self.id);
     }
 }
 
 impl Charge {
     pub fn add(&mut self, bytes: usize) {
-        let Connection { all, held, .. } = &*self.connection;
         // Room is made first, so that one answer above the bound can still be sent.
-        all.make_room();
-        self.bytes += bytes;
-        held.fetch_add(bytes, Relaxed);
-        all.held.fetch_add(bytes, Relaxed);
+        self.connection.all.make_room();
+        self.raise(bytes);
         self.connection.note_progress();
+    }
+
+    fn raise(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        self.connection.held.fetch_add(bytes, Relaxed);
+        self.connection.all.held.fetch_add(bytes, Relaxed);
+    }
+
+    fn release(&mut self) {
+        let bytes = std::mem::take(&mut self.bytes);
+        self.connection.held.fetch_sub(bytes, Relaxed);
+        self.connection.all.held.fetch_sub(bytes, Relaxed);
     }
 }
 
@@ -295,8 +360,7 @@ impl Drop for OpenRequest {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.connection.held.fetch_sub(self.bytes, Relaxed);
-        self.connection.all.held.fetch_sub(self.bytes, Relaxed);
+        self.release();
     }
 }
 
@@ -307,7 +371,9 @@ fn sharing_key(bytes: &Bytes) -> Option<(usize, usize)> {
 impl Drop for Charged {
     fn drop(&mut self) {
         let Some(key) = sharing_key(&self.bytes) else { return };
-        let mut shared = self.charge.connection.all.shared.lock();
+        let all = self.charge.connection.all.clone();
+        let mut shared = all.shared.lock();
+        self.charge.release();
         match shared.holders.remove(&key).expect("it was counted in") {
             1 => {}
             holders => {
@@ -361,9 +427,9 @@ mod tests {
         let (bursting, served) = (all.accept(client()), Arc::new(AtomicUsize::new(0)));
         let request = |connection: Arc<Connection>| {
             let served = served.clone();
-            tokio::spawn(
-                async move { connection.handle(async { served.fetch_add(1, Relaxed) }).await },
-            )
+            tokio::spawn(async move {
+                connection.handle(Class::Payment, async { served.fetch_add(1, Relaxed) }).await
+            })
         };
         let burst = Vec::from_iter((0..1000).map(|_| request(bursting.clone())));
         assert_eq!(request(all.accept(client())).await.unwrap(), Some(STARTS_A_ROUND));
@@ -373,16 +439,18 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn requests_on_many_connections_let_other_tasks_run() {
+    async fn reads_on_many_connections_let_a_payment_go_first() {
         let (all, served) = (Connections::new(1000), Arc::new(AtomicUsize::new(0)));
         for _ in 0..1000 {
             let (connection, served) = (all.accept(client()), served.clone());
-            tokio::spawn(
-                async move { connection.handle(async { served.fetch_add(1, Relaxed) }).await },
-            );
+            tokio::spawn(async move {
+                connection.handle(Class::Read, async { served.fetch_add(1, Relaxed) }).await
+            });
         }
-        let other = tokio::spawn(async move { served.load(Relaxed) });
-        assert_eq!(other.await.unwrap(), ALL_STARTS_A_ROUND);
+        let payer = all.accept(client());
+        let payment =
+            async move { payer.handle(Class::Payment, async { served.load(Relaxed) }).await };
+        assert_eq!(tokio::spawn(payment).await.unwrap(), Some(Class::Read.starts_a_round()));
     }
 
     #[tokio::test]
@@ -393,7 +461,7 @@ mod tests {
             all.evict_quietest();
             tokio::task::yield_now().await;
         };
-        assert_eq!(connection.handle(handler).await, None);
+        assert_eq!(connection.handle(Class::Read, handler).await, None);
     }
 
     #[tokio::test]

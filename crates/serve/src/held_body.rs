@@ -7,24 +7,59 @@ use std::task::{Context, Poll, ready};
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
+use tokio::task::JoinSet;
 
 use super::connections::{Connection, OpenRequest};
+use super::sharing::{Class, Queue};
 
 /// The server takes the next piece once it has written the last, which shows that a slow reader of
 /// a long answer is not idle.
-const PIECE_BYTES: usize = 256 << 10;
+const PIECE_BYTES: usize = 64 << 10;
 
 pub struct HeldBody {
     body: Body,
     /// What the server has yet to take of the last part of `body`.
     rest: Bytes,
+    class: Class,
+    /// Where the pieces of that part wait.
+    queue: Option<Queue>,
+    /// A task waits for the next, since the server stops polling for a client that does not read.
+    waiting: Option<JoinSet<()>>,
     connection: Arc<Connection>,
     _request: OpenRequest,
 }
 
 impl HeldBody {
-    pub fn new(body: Body, connection: Arc<Connection>, request: OpenRequest) -> Self {
-        Self { body, rest: Bytes::new(), connection, _request: request }
+    pub fn new(
+        body: Body,
+        class: Class,
+        connection: Arc<Connection>,
+        request: OpenRequest,
+    ) -> Self {
+        Self {
+            body,
+            rest: Bytes::new(),
+            class,
+            queue: None,
+            waiting: None,
+            connection,
+            _request: request,
+        }
+    }
+
+    /// Ready once the link has room for the next `bytes`.
+    fn poll_link(&mut self, bytes: usize, context: &mut Context<'_>) -> Poll<()> {
+        let (all, Some(queue)) = (&self.connection.all, self.queue) else { return Poll::Ready(()) };
+        if self.waiting.is_none() && !all.pace.try_send(queue, bytes) {
+            let all = all.clone();
+            self.waiting =
+                Some(JoinSet::from_iter([async move { all.pace.send(queue, bytes).await }]));
+        }
+        if let Some(waiting) = &mut self.waiting {
+            ready!(waiting.poll_join_next(context));
+        }
+        self.waiting = None;
+        Poll::Ready(())
     }
 }
 
@@ -42,9 +77,11 @@ impl HttpBody for HeldBody {
                 Some(Err(trailers)) => return Poll::Ready(Some(Ok(trailers))),
                 None => return Poll::Ready(None),
             }
+            self.queue = Queue::of(self.class, self.rest.len());
         }
         self.connection.note_progress();
         let length = self.rest.len().min(PIECE_BYTES);
+        ready!(self.poll_link(length, context));
         Poll::Ready(Some(Ok(Frame::data(self.rest.split_to(length)))))
     }
 
@@ -72,7 +109,8 @@ mod tests {
         let all = Connections::new(1);
         let connection = all.accept([192, 0, 2, 1].into());
         let request = connection.open_request(0);
-        let mut body = HeldBody::new(vec![7; LENGTH].into(), connection.clone(), request);
+        let mut body =
+            HeldBody::new(vec![7; LENGTH].into(), Class::Read, connection.clone(), request);
         assert_eq!(body.size_hint().exact(), Some(LENGTH as u64));
         let mut read = 0;
         let read_slowly = async {

@@ -7,5 +7,7 @@ mod held_body;
 pub mod process;
 pub mod routes;
 pub mod server;
+mod sharing;
 
 pub use connections::{Charge, Connection, Connections};
+pub use sharing::{Class, Sharing};

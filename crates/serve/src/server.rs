@@ -118,11 +118,12 @@ fn answer(
     mut request: Request<Incoming>,
 ) -> impl Future<Output = io::Result<Response<HeldBody>>> + use<> {
     let overhead = connection.open_request(head_bytes(&request));
+    let class = (connection.all.classify)(request.method(), request.uri());
     request.extensions_mut().insert(connection.clone());
     let handler = router.call(request);
     async move {
         let Ok(response) =
-            connection.handle(handler).await.ok_or(io::ErrorKind::ConnectionAborted)?;
-        Ok(response.map(|body| HeldBody::new(body, connection, overhead)))
+            connection.handle(class, handler).await.ok_or(io::ErrorKind::ConnectionAborted)?;
+        Ok(response.map(|body| HeldBody::new(body, class, connection, overhead)))
     }
 }

@@ -23,8 +23,8 @@ pub use epoch_tree::EpochTree;
 pub use gap::{Gap, GapWriter, PastEpochs};
 pub use guard::{Denied, Guard};
 use keyturn_chain::{
-    Body, Certificate, Committee, Epochs, Era, Handover, Header, HeaderRun, Height, StoredHeader,
-    TransferId, TrustAnchor,
+    Body, Certificate, Committee, Contents, Epochs, Era, Handover, Header, HeaderRun, Height,
+    StoredHeader, TransferId, TrustAnchor,
 };
 use keyturn_crypto::Hash;
 pub use keyturn_ledger::{KeyDisk, KeySizes, KeyStore, NamedFiles, named_files};
@@ -280,13 +280,14 @@ pub trait ChainWriter: ChainReader {
 
     fn remove_increment(&mut self, height: Height) -> io::Result<()>;
 
-    /// Tells where a body that was just put is in memory, and its transfers' ids. That spares reading
+    /// Tells where a body that was just put is in memory, with its transfers' ids and its contents. That spares reading
     /// it back and hashing those again.
     fn note_body_in_memory(
         &mut self,
         _height: Height,
         _body: Weak<Body>,
         _ids: Arc<Vec<TransferId>>,
+        _contents: Contents,
     ) {
     }
 }

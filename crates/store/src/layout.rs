@@ -96,6 +96,7 @@ fn is_damaged(extension: &str) -> bool {
 
 /// One file an epoch, with a frame for each height.
 pub(crate) const BODIES: (&str, Kind) = ("bodies", *b"body");
+pub(crate) const GUIDES: (&str, Kind) = ("guides", *b"guid");
 pub(crate) const CERTIFICATES: (&str, Kind) = ("certificates", *b"cert");
 /// One file a height, with a frame for each part.
 pub(crate) const SNAPSHOTS: (&str, Kind) = ("snapshots", *b"snap");

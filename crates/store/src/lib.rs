@@ -9,6 +9,7 @@ mod durable;
 mod file_set;
 mod frame;
 mod frame_file;
+mod guides;
 mod index;
 mod key_files;
 mod known_keys;
@@ -26,6 +27,7 @@ mod uncached;
 
 pub use chain::{ChainStore, Custodian, Prunable, Retention, Salvage};
 pub use frame::{Framing, Head, Preamble};
+pub use guides::GuidedBody;
 pub use known_keys::KnownKeys;
 pub use label::{Coverage, Label};
 pub use opening::{Found, Keeper};

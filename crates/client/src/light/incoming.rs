@@ -1,17 +1,11 @@
 //! Following the payments that an account receives.
 
-use std::time::Duration;
-
-use keyturn_chain::{AccountId, Entry, Height, Role};
+use keyturn_chain::{AccountId, Entry, Header, Height, Role, StatementPage};
 use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
 
-use super::Light;
-use crate::{Error, Result};
-
-/// How long one node's word that nothing is new is believed.
-const MAX_UNPROVED: Duration = Duration::from_secs(10);
+use super::{Light, Statement};
+use crate::{Error, Node, Result};
 
 /// A place in an account's statement, between two blocks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,30 +51,41 @@ impl Light {
         let page = self
             .statement_page_after(cursor.entries_hash, cursor.account, cursor.next, tip)
             .await?;
+        self.received(cursor, page, None).await.map(Some)
+    }
+
+    /// The same from a page that `node` has pushed.
+    pub(super) async fn incoming_on(
+        &self,
+        node: &Node,
+        cursor: Cursor,
+        page: &StatementPage,
+    ) -> Result<Incoming> {
+        let range = [cursor.next, page.header.height];
+        let proved =
+            self.verify_page(node, page, cursor.entries_hash, cursor.account, range).await?;
+        self.received(cursor, proved, Some(&page.header)).await
+    }
+
+    /// `verified` is a header whose time need not be asked for.
+    async fn received(
+        &self,
+        cursor: Cursor,
+        page: Statement,
+        verified: Option<&Header>,
+    ) -> Result<Incoming> {
         if cursor.entries_hash.is_some_and(|hash| hash != page.opening_hash) {
             return Err(Error::OtherCursor);
         }
         let (next, entries_hash) = (page.through.next(), Some(page.closing_hash));
         let mut entries = page.entries;
         entries.retain(|entry| entry.role == Role::Receiver);
-        let times = self.times(&entries).await?;
+        let times =
+            match verified.filter(|it| entries.iter().all(|entry| entry.height == it.height)) {
+                Some(header) => vec![header.time_ms; entries.len()],
+                None => self.times(&entries).await?,
+            };
         let payments = entries.into_iter().zip(times).collect();
-        Ok(Some(Incoming { payments, cursor: Cursor { next, entries_hash, ..cursor } }))
-    }
-
-    /// Returns once there may be entries after `cursor`, and at the latest after some seconds. It
-    /// verifies nothing, so a quiet account costs no certificates.
-    pub async fn await_entries(&self, cursor: Cursor) {
-        let quiet = async {
-            loop {
-                sleep(self.block_time()).await;
-                let said = self.pool().ask(async |node| node.account(cursor.account).await).await;
-                let hash = said.ok().map(|record| record.proof.0.account.posting.entries_hash);
-                if hash != cursor.entries_hash {
-                    return;
-                }
-            }
-        };
-        let _ = tokio::time::timeout_at(Instant::now() + MAX_UNPROVED, quiet).await;
+        Ok(Incoming { payments, cursor: Cursor { next, entries_hash, ..cursor } })
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keyturn_api::StatementQuery;
-use keyturn_chain::{AccountId, Amount, Entry, Height};
+use keyturn_chain::{AccountId, Amount, Entry, Height, StatementPage};
 use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
@@ -90,26 +90,38 @@ impl Light {
             let ask = async |stale| node.statement_page(account, &query(stale)).await;
             let page = self.stale_if_allowed(ask).await?;
             *self.0.page_time.lock() = asked_at.elapsed();
-            let proved = page.check_after(known, &account, from, to);
-            let proved = proved.map_err(|error| node.bad_answer(error))?;
-            self.confirm(&node, &page.header, Duration::ZERO).await?;
-            let hash_after = |hash, entry: &Entry| entry.hash_after(&hash);
-            let before = page.entries.iter().take_while(|entry| entry.height < from);
-            let opening_hash = before.fold(page.hash_before, hash_after);
-            Ok(Statement {
-                from,
-                through: proved.through,
-                opening_balance: proved.opening_balance,
-                entries: proved.entries.to_vec(),
-                closing_balance: proved.closing_balance,
-                opening_hash,
-                closing_hash: proved.entries.iter().fold(opening_hash, hash_after),
-            })
+            self.verify_page(&node, &page, known, account, [from, to]).await
         };
         let usual = *self.0.page_time.lock();
         let page = self.persist(|| self.pool().ask_expecting(usual, &read)).await?;
         self.notify(Notice::Statement { through: page.through, to });
         Ok(page)
+    }
+
+    /// Checks a page that `node` gave, and that its header is committed.
+    pub(super) async fn verify_page(
+        &self,
+        node: &Node,
+        page: &StatementPage,
+        known: Option<Hash>,
+        account: AccountId,
+        [from, to]: [Height; 2],
+    ) -> Result<Statement> {
+        let proved = page.check_after(known, &account, from, to);
+        let proved = proved.map_err(|error| node.bad_answer(error))?;
+        self.confirm(node, &page.header, Duration::ZERO).await?;
+        let hash_after = |hash, entry: &Entry| entry.hash_after(&hash);
+        let before = page.entries.iter().take_while(|entry| entry.height < from);
+        let opening_hash = before.fold(page.hash_before, hash_after);
+        Ok(Statement {
+            from,
+            through: proved.through,
+            opening_balance: proved.opening_balance,
+            entries: proved.entries.to_vec(),
+            closing_balance: proved.closing_balance,
+            opening_hash,
+            closing_hash: proved.entries.iter().fold(opening_hash, hash_after),
+        })
     }
 
     /// The verified time of each entry's block, in milliseconds since 1970.

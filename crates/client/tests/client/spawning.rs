@@ -28,6 +28,7 @@ fn reading_accounts(light: Light, id: AccountId) {
         let cursor = light.cursor_now(id).await?;
         light.incoming(cursor, height).await?;
         light.await_entries(cursor).await;
+        light.follow(cursor).next().await?;
         Ok(())
     });
 }

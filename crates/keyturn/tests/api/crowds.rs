@@ -106,3 +106,17 @@ async fn the_operators_routes_can_listen_apart_from_payments() {
     net.post(0, paths::CONTROLS, json!({})).await.assert_error(404, "not_found");
     assert_eq!(net.submit(0, &net.pay(0, 1, 1, 1)).await.ok()["outcome"], "settled");
 }
+
+#[tokio::test]
+async fn a_node_that_may_open_the_files_keeps_more_than_2048_clients() {
+    if keyturn_serve::process::raise_open_files() < 10_000 {
+        return eprintln!("skipped: the limit on open files is too low");
+    }
+    let (net, mut sockets) = (Net::up(&settings(1)).await, Vec::new());
+    let api = net.localnet.home(0).config().unwrap().api;
+    for _ in 0..2500 {
+        sockets.push(TcpStream::connect(api).await.unwrap());
+    }
+    let open = async || net.metric(0, "keyturn_http_connections").await;
+    until("all to be open", async || (open().await > 2500.0).then_some(())).await;
+}

@@ -65,10 +65,13 @@ async fn every_described_route_answers_as_described() {
     let spans = [(paths::RUNS, 0), (paths::CERTIFICATES, tip.0), (paths::BODIES, 1)];
     let spans = spans.map(|(path, from)| format!("{path}?from={from}&to={from}"));
     let others = [paths::GENESIS_SNAPSHOT, paths::COMMITS, paths::METRICS, paths::PAGE];
-    for path in others.map(String::from).into_iter().chain(spans) {
+    for path in
+        others.map(String::from).into_iter().chain(spans).chain([fill(paths::FOLLOW, sender)])
+    {
         let response = net.http.get(net.url(0, &path)).send().await.unwrap();
         let media_type = response.headers()["content-type"].to_str().unwrap().split(';').next();
-        let described = &net.description().await["paths"][response.url().path()]["get"];
+        let route = response.url().path().replace(&sender.to_string(), "{id}");
+        let described = &net.description().await["paths"][route]["get"];
         let content = described["responses"]["200"]["content"].as_object().unwrap();
         assert!(content.contains_key(media_type.unwrap()), "{path} gives {media_type:?}");
         visited.push(path);

@@ -13,6 +13,7 @@ use crate::Mirror;
 
 /// The default, on a machine with at least as many cores.
 const USUAL_WORKERS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+const USUAL_API_MBIT_S: NonZeroU32 = NonZeroU32::new(400).unwrap();
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -42,6 +43,8 @@ pub struct Config {
     pub workers: NonZeroUsize,
     /// The most that it sends to peers that are catching up, all together.
     pub sync_mbit_s: NonZeroU32,
+    /// The most that its API sends, but for receipts. See [`Self::api_rate`].
+    pub api_mbit_s: Option<NonZeroU32>,
     /// Paces all that it sends to peers to this rate, so that a thin link does not drop the end of
     /// each broadcast. It is off because the node cannot know its link's rate, and too low a rate
     /// delays votes. Set it where the link drops bursts (journal/thin-links.md).
@@ -87,6 +90,7 @@ impl Default for Config {
             discover: true,
             workers: available_parallelism().unwrap_or(NonZeroUsize::MIN).min(USUAL_WORKERS),
             sync_mbit_s: const { NonZeroU32::new(400).unwrap() },
+            api_mbit_s: None,
             uplink_mbit_s: None,
             archive: None,
             mend_from: Vec::new(),
@@ -103,8 +107,17 @@ impl Config {
 
     /// The rate of sync, which leaves most of the uplink to consensus.
     pub fn sync_rate(&self) -> NonZeroU32 {
+        self.sync_mbit_s.min(self.third_of_uplink())
+    }
+
+    /// The rate of the API, which by default does so too.
+    pub fn api_rate(&self) -> NonZeroU32 {
+        self.api_mbit_s.unwrap_or(USUAL_API_MBIT_S.min(self.third_of_uplink()))
+    }
+
+    fn third_of_uplink(&self) -> NonZeroU32 {
         let third = |uplink: NonZeroU32| uplink.div_ceil(const { NonZeroU32::new(3).unwrap() });
-        self.sync_mbit_s.min(self.uplink_mbit_s.map_or(NonZeroU32::MAX, third))
+        self.uplink_mbit_s.map_or(NonZeroU32::MAX, third)
     }
 
     /// The base URL at which this machine reaches every route of the node.

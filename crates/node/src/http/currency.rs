@@ -134,7 +134,7 @@ impl App {
     }
 
     /// Whomever a node still hears in a stall, their validators may be voting elsewhere.
-    fn require_moving(&self) -> Result<(), ApiError> {
+    pub fn require_moving(&self) -> Result<(), ApiError> {
         let status = &self.handle.view.borrow().status;
         admission::require_in_touch(status)?;
         let cause =

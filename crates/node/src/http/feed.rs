@@ -61,8 +61,6 @@ pub async fn follow(app: &App) {
             event = events.recv() => event.into_iter().for_each(|event| note(app, event)),
             block = blocks.recv() => if let Ok(block) = block {
                 commit(app, block.clone());
-                // Receipts go out first.
-                tokio::task::yield_now().await;
                 milestones.note(&block, &app.handle.genesis, &app.reader);
                 note_keys(app);
                 note_new_seats(app);
@@ -115,8 +113,10 @@ fn note(app: &App, event: Event) {
 
 fn commit(app: &App, block: Arc<Committed>) {
     app.seen.lock().note_commit(block.header.height);
-    app.admission.commit(&block);
     app.metrics.count_block(&block);
     app.shared_commits.advance(block.header.height);
-    app.reader.push(block);
+    // Whoever has a receipt finds its block in memory, and the streams go out after the receipts.
+    app.reader.push(block.clone());
+    app.admission.commit(&block);
+    app.reader.announce();
 }

@@ -13,6 +13,7 @@ use keyturn_mempool::admission::Admission;
 use keyturn_protocol::executor::Committed;
 use keyturn_protocol::{Event, Standing};
 use keyturn_storage::ChainReader;
+use parking_lot::Mutex;
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -21,6 +22,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 
 use super::App;
+use super::senders::Senders;
 use crate::Counters;
 
 const DELAY_BUCKETS_S: [f64; 12] =
@@ -37,6 +39,7 @@ pub struct Metrics {
     pulled_batches: Counter,
     misbehaviours: Counter,
     answers: Labelled<u16, Counter>,
+    senders: Mutex<Senders>,
 }
 
 struct Scrape(Registry);
@@ -52,6 +55,7 @@ impl Default for Metrics {
             pulled_batches: Counter::default(),
             misbehaviours: Counter::default(),
             answers: Family::default(),
+            senders: Mutex::default(),
         };
         // A series that starts at its first event hides that event from `rate`.
         for timed_out in [false, true] {
@@ -78,6 +82,7 @@ impl Metrics {
     pub fn count_block(&self, block: &Committed) {
         self.blocks.inc();
         self.transfers.inc_by(block.body.transfers.len() as u64);
+        self.senders.lock().count(&block.body);
     }
 
     pub fn count_answer(&self, status: StatusCode) {
@@ -148,6 +153,13 @@ impl Scrape {
         self.add("equivocations", "Pairs of conflicting statements", &seen.equivocations);
         self.add("peer_misbehaviours", "Messages that no honest node sends", &seen.misbehaviours);
         self.add("http_responses", "HTTP answers by status", &seen.answers);
+        let busiest = Labelled::<String, Gauge>::default();
+        for (account, payments) in seen.senders.lock().busiest() {
+            busiest.get_or_create(&[("account", account.to_string())]).set(payments as i64);
+        }
+        let help =
+            "About how many payments each of the ten busiest senders has in the last 120 blocks";
+        self.add("busiest_sender_payments", help, &busiest);
     }
 
     fn node(&mut self, app: &App) {
@@ -359,6 +371,11 @@ impl Scrape {
             (&app.connections, app.admission.look(Admission::occupancy));
         self.gauge("outstanding_transfers", "Transfers that clients wait for", outstanding as u64);
         self.gauge("admission_window", "How many may be outstanding", window as u64);
+        self.gauge(
+            "followed_accounts",
+            "Accounts that clients follow",
+            app.followed.count() as u64,
+        );
         self.gauge("http_connections", "Open HTTP connections", connections.count() as u64);
         self.gauge("http_held_bytes", "Bytes held for them", connections.held_bytes() as u64);
         self.add("http_evictions", "Connections closed to make room", &connections.evicted);

@@ -3,11 +3,13 @@
 mod currency;
 mod extract;
 mod feed;
+mod followed;
 mod gaps;
 mod metrics;
 mod milestones;
 mod network;
 mod routes;
+mod senders;
 mod status;
 
 use std::net::TcpListener;
@@ -16,21 +18,25 @@ use std::time::Instant;
 
 use keyturn_crypto::Hash;
 use keyturn_mesh::descriptors::Descriptors;
-use keyturn_serve::{Connections, server};
+use keyturn_serve::{Connections, Sharing, server};
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::unbounded_channel;
 
 use self::feed::Seen;
+use self::followed::Followed;
 use self::metrics::Metrics;
 use crate::Handle;
 use crate::admission::AdmissionShell;
-use crate::reader::{Reader, read_threads};
+use crate::priority::Priority;
+use crate::reader::Reader;
 
 /// How many reads for streams of history may be queued at the read threads, so that any other
 /// request waits for only so many, however many streams there are.
 const BULK_READS: usize = 2;
+/// A node takes this many clients, and as many more for each worker, if it may open so many files.
+const CONNECTIONS_A_WORKER: usize = 8192;
 
 /// What all requests share.
 struct App {
@@ -42,30 +48,35 @@ struct App {
     admission: Arc<AdmissionShell>,
     connections: Arc<Connections>,
     shared_commits: routes::SharedCommits,
+    followed: Arc<Followed>,
     bulk_turns: Semaphore,
     metrics: Metrics,
     seen: Mutex<Seen>,
 }
 
-/// Serves the API on this thread for as long as the node runs.
+/// Serves the API for as long as the node runs. This thread follows the chain, and others take requests.
 pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> anyhow::Result<()> {
-    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-    let threads = read_threads()?;
-    let reader = Reader::new(handle.clone(), &threads)?;
+    let (workers, mut builder) =
+        (handle.config.workers.get(), runtime::Builder::new_multi_thread());
+    let runtime = builder.worker_threads(workers).thread_name("api-http").enable_all().build()?;
+    let reader = Reader::new(handle.clone())?;
     let descriptors = Descriptors::of_this_process();
+    let clients = descriptors.clients.min((workers + 1) * CONNECTIONS_A_WORKER);
+    let sharing = Sharing { classify: routes::classify, mbit_s: handle.config.api_rate() };
     let (doubted, to_confirm) = unbounded_channel();
     let app = Arc::new(App {
         started: Instant::now(),
         network: handle.genesis.hash(),
         admission: Arc::new(AdmissionShell::new(
             handle.clone(),
-            reader.clone(),
+            reader.for_payments()?,
             runtime.handle().clone(),
             doubted,
         )),
         handle,
         reader,
-        connections: Connections::new(descriptors.clients),
+        connections: Connections::shared(clients, sharing),
+        followed: Arc::default(),
         shared_commits: Default::default(),
         bulk_turns: Semaphore::new(BULK_READS),
         metrics: Metrics::default(),
@@ -73,6 +84,11 @@ pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> an
     });
     let admission = app.admission.clone();
     std::thread::Builder::new().name("api-check".into()).spawn(move || admission.run_checks())?;
+    let (followed, blocks) = (app.followed.clone(), app.handle.commits.subscribe());
+    std::thread::Builder::new().name("api-follow".into()).spawn(move || {
+        Priority::Reduced.apply_to_this_thread();
+        followed.run(blocks);
+    })?;
     runtime.spawn(app.clone().confirm_refusals(to_confirm));
     runtime.block_on(async {
         let everything = routes::router(app.clone());

@@ -1,13 +1,16 @@
 //! How the API reads the ledger and the chain without getting in the way of consensus.
 //!
 //! The newest blocks are in memory. All else is read on a few threads of low priority, on which
-//! clients take turns. What only the archive has is read on threads of its own.
+//! clients take turns. What only the archive has is read on threads of its own, and so is what a
+//! resent payment needs.
 
+mod account_blocks;
 mod loaded;
 mod newest;
 mod old;
 mod past;
 mod payments;
+mod queue;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -24,27 +27,31 @@ use keyturn_protocol::wiring::admission::look_at;
 use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 use parking_lot::Mutex;
-use tokio::runtime::{self, Runtime};
 use tokio::sync::{Semaphore, watch};
 
+pub use self::account_blocks::AccountBlocks;
 use self::loaded::{Loaded, LoadedBlock};
 use self::newest::{Newest, bytes_in_memory};
 use self::old::OldReads;
-pub use self::past::{AccountBlocks, BlockRead, Past};
+pub use self::past::Past;
 pub use self::payments::Allowance;
 use self::payments::KnownUses;
+pub use self::queue::Effort;
+use self::queue::ReadQueue;
 use crate::Handle;
 use crate::priority::Priority;
 
 /// Resends come for a few seconds, and each old block that they need must be read and hashed again.
 const RECENT_BLOCKS: usize = 16;
 const RECENT_BYTES: usize = 96 << 20;
-const READ_THREADS: usize = 2;
+/// One can work while another waits for the disk.
+const LEAST_READ_THREADS: usize = 2;
 
 /// One client's handle for reads. Its clones share one turn at the read threads.
 #[derive(Clone)]
 pub struct Reader {
     shared: Arc<Shared>,
+    queue: Arc<ReadQueue>,
     turn: Turn,
 }
 
@@ -69,9 +76,6 @@ struct Shared {
     loaded: Mutex<Loaded>,
     uses: Mutex<KnownUses>,
     committed: watch::Sender<()>,
-    /// Only its blocking pool is used.
-    threads: runtime::Handle,
-    free_threads: Arc<Semaphore>,
     old: OldReads,
 }
 
@@ -88,45 +92,50 @@ enum Sought {
     Newest,
 }
 
-/// The threads for [`Reader::new`].
-pub fn read_threads() -> io::Result<Runtime> {
-    runtime::Builder::new_current_thread()
-        .max_blocking_threads(READ_THREADS)
-        .thread_name("api-read")
-        .on_thread_start(|| Priority::Reduced.apply_to_this_thread())
-        .build()
-}
-
 impl Reader {
-    pub fn new(handle: Handle, threads: &Runtime) -> io::Result<Self> {
+    pub fn new(handle: Handle) -> io::Result<Self> {
+        let threads = handle.config.workers.get().max(LEAST_READ_THREADS);
+        let queue = ReadQueue::start("api-read", threads, Priority::Low)?;
         let shared = Shared {
             handle,
             recent: Mutex::new(Newest::new(RECENT_BLOCKS, RECENT_BYTES)),
             loaded: Mutex::default(),
             uses: Mutex::default(),
             committed: watch::Sender::new(()),
-            threads: threads.handle().clone(),
-            free_threads: Arc::new(Semaphore::new(READ_THREADS)),
             old: OldReads::new()?,
         };
-        Ok(Self { shared: Arc::new(shared), turn: Turn::default() })
+        Ok(Self { shared: Arc::new(shared), queue, turn: Turn::default() })
+    }
+
+    /// A reader with a thread of its own, which no client's read holds up.
+    pub fn for_payments(&self) -> io::Result<Self> {
+        let queue = ReadQueue::start("api-resend", 1, Priority::Reduced)?;
+        Ok(Self { shared: self.shared.clone(), queue, turn: Turn::default() })
     }
 
     /// A reader for the client whose turn is `turn`.
     pub fn taking(&self, turn: Turn) -> Self {
-        Self { shared: self.shared.clone(), turn }
+        Self { shared: self.shared.clone(), queue: self.queue.clone(), turn }
     }
 
     pub fn push(&self, block: Arc<Committed>) {
         let bytes = bytes_in_memory(&block.body);
         let recent = Arc::new(Recent { block, evidence: OnceLock::new() });
         self.shared.recent.lock().push(recent, bytes);
+    }
+
+    /// Wakes those who wait for a block that was pushed.
+    pub fn announce(&self) {
         self.shared.committed.send_replace(());
     }
 
     /// Looks at the ledger. The executor cannot commit meanwhile, so `look` must be quick.
     pub fn ledger<T>(&self, look: impl FnOnce(&Applied) -> T) -> Result<T, ApiError> {
         look_at(&self.shared.handle.ledger, look)
+    }
+
+    pub fn has_archive(&self) -> bool {
+        self.shared.handle.archive.is_some()
     }
 
     pub fn tip(&self) -> Result<Height, ApiError> {
@@ -143,17 +152,12 @@ impl Reader {
     /// Runs slow work, such as a read from disk.
     pub async fn slowly<T: Send + 'static>(
         &self,
+        effort: Effort,
         work: impl FnOnce(&ChainStore) -> io::Result<T> + Send + 'static,
     ) -> Result<T, ApiError> {
         let _turn = self.turn.disk.lock().await;
-        // The permit goes with the work, so that clients who hang up leave no queue behind.
-        let permit = self.shared.free_threads.clone().acquire_owned().await;
         let shared = self.shared.clone();
-        let result = self.shared.threads.spawn_blocking(move || {
-            let _permit = permit;
-            work(&shared.handle.store)
-        });
-        result.await.map_err(io::Error::other).flatten().map_err(|error| {
+        self.queue.run(effort, move || work(&shared.handle.store)).await.map_err(|error| {
             if error.kind() == io::ErrorKind::WouldBlock {
                 return ErrorCode::CatchingUp.because("the index is still being built");
             }
@@ -184,7 +188,17 @@ impl Reader {
         read: impl FnOnce(&ChainStore) -> io::Result<Option<T>> + Send + 'static,
     ) -> Result<T, ApiError> {
         self.require_committed(what, height)?;
-        self.slowly(read).await?.ok_or_else(|| lacks(what, height))
+        self.slowly(Effort::LEAST, read).await?.ok_or_else(|| lacks(what, height))
+    }
+
+    /// As [`Self::held`], for a read of the whole body.
+    async fn held_body<T: Send + 'static>(
+        &self,
+        height: Height,
+        read: impl FnOnce(&ChainStore) -> io::Result<Option<T>> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        self.require_committed("body", height)?;
+        self.slowly(Effort::MOST, read).await?.ok_or_else(|| lacks("body", height))
     }
 
     pub async fn header(&self, height: Height) -> Result<Header, ApiError> {
@@ -198,7 +212,7 @@ impl Reader {
         match self.recent(height) {
             Some(recent) => Ok(recent.block.body.clone()),
             None => {
-                let held = self.held("body", height, move |store| store.body(height)).await;
+                let held = self.held_body(height, move |store| store.body(height)).await;
                 self.or_from_archive(held, move |past| past.body(height)).await.map(Arc::new)
             }
         }
@@ -216,7 +230,7 @@ impl Reader {
             let held = store.header(height)?.zip(store.body(height)?);
             Ok(held.map(|(header, body)| LoadedBlock::new(header, body)))
         };
-        let held = self.held("body", height, load).await;
+        let held = self.held_body(height, load).await;
         let loaded =
             self.or_from_archive(held, move |past| past.load(height, past.body(height)?)).await?;
         let block = loaded.block.clone();
@@ -299,7 +313,7 @@ impl Reader {
         // Pruning and backfill both move this bound, so it must hold before and after.
         let held_from = move |store: &ChainStore| store.extent().earliest_body(tip);
         let find = move |store: &_| Ok((held_from(store), find(store)?, held_from(store)));
-        let (before, on_disk, after) = self.slowly(find).await?;
+        let (before, on_disk, after) = self.slowly(Effort::MOST, find).await?;
         // The disk may hold an old epoch below a gap, and the gap a newer transfer that matches.
         let lowest = on_disk.as_ref().map_or(earliest, |(height, _)| height.next());
         let unseen = lowest..=before.max(after).back(1).min(*heights.end());

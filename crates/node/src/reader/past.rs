@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::{io, iter, thread};
+use std::{io, iter};
 
 use bytes::Bytes;
 use keyturn_archive::index::{Direction, Excerpt, Finder, Key, Search, Span, Trusted};
 use keyturn_archive::{Tables, verified_body};
-use keyturn_chain::{AccountId, Body, Entry, Height};
-use keyturn_storage::{ChainReader, Proofs};
+use keyturn_chain::{AccountId, Body, Height};
+use keyturn_storage::ChainReader;
 use keyturn_store::ChainStore;
 
 use super::Sought;
@@ -21,7 +21,7 @@ const BODIES_AT_ONCE: usize = 64;
 /// Its errors say "cannot tell". None of them means that there is no such transfer.
 #[derive(Clone, Copy)]
 pub struct Past<'a> {
-    store: &'a ChainStore,
+    pub(super) store: &'a ChainStore,
     state: &'a ArchiveState,
     finder: &'a Finder,
     tables: &'a Tables,
@@ -39,7 +39,7 @@ impl<'a> Past<'a> {
     }
 
     /// What `take` makes of each of `blocks` and its unchecked bytes. It ends after the first error.
-    fn fetch<T>(
+    pub(super) fn fetch<T>(
         self,
         blocks: Vec<(Height, Option<Excerpt>)>,
         take: impl Fn(Height, Option<Excerpt>, io::Result<Bytes>) -> io::Result<T>,
@@ -65,14 +65,14 @@ impl<'a> Past<'a> {
         self.fetch(whole, move |height, _, bytes| self.verify(height, bytes))
     }
 
-    fn verify(self, height: Height, bytes: io::Result<Bytes>) -> io::Result<Body> {
+    pub(super) fn verify(self, height: Height, bytes: io::Result<Bytes>) -> io::Result<Body> {
         let contents = contents_hash(self.store, height).map_err(io::Error::other)?;
         let contents = contents.ok_or_else(unchecked)?;
         let body = bytes.and_then(|bytes| verified_body(height, &contents, &bytes));
         body.inspect_err(|error| self.blame(height, error))
     }
 
-    fn blame(&self, height: Height, error: &io::Error) {
+    pub(super) fn blame(&self, height: Height, error: &io::Error) {
         let epoch = self.store.epochs().of(height);
         self.tables.forget(epoch);
         self.state.report(Span::epoch(epoch), error);
@@ -109,131 +109,12 @@ impl<'a> Past<'a> {
         }
     }
 
-    fn account_heights(
+    pub(super) fn account_heights(
         self,
         account: &AccountId,
         heights: RangeInclusive<Height>,
         direction: Direction,
     ) -> Search<'a> {
         self.finder.search(self.state, Key::account(account), heights, direction)
-    }
-}
-
-/// What was read of a block that gave an account entries.
-pub enum BlockRead {
-    Whole(Body),
-    /// Only those entries, with no balances. The reader has to prove them by the running hash.
-    Entries(Vec<Entry>),
-}
-
-/// The blocks that gave an account entries, from the disk and perhaps from the archive. Nothing
-/// proves that none is left out: the account's running hash does that.
-#[derive(Clone, Copy)]
-pub struct AccountBlocks<'a> {
-    store: &'a ChainStore,
-    /// With the height below which it answers.
-    past: Option<(Past<'a>, Height)>,
-    account: AccountId,
-    reads_excerpts: bool,
-}
-
-impl<'a> AccountBlocks<'a> {
-    pub fn on_disk(store: &'a ChainStore, account: AccountId) -> Self {
-        Self { store, past: None, account, reads_excerpts: false }
-    }
-
-    pub fn with_past(past: Past<'a>, account: AccountId, tip: Height) -> Self {
-        let local = past.store.extent().earliest_body(tip);
-        Self { store: past.store, past: Some((past, local)), account, reads_excerpts: false }
-    }
-
-    /// Of an archived block it then reads only the account's transfers, however large the block is.
-    pub fn in_excerpts(self) -> Self {
-        Self { reads_excerpts: true, ..self }
-    }
-
-    pub fn body(&self, height: Height, read: BlockRead) -> io::Result<Body> {
-        match read {
-            BlockRead::Whole(body) => Ok(body),
-            BlockRead::Entries(_) => self.past.expect("they are from the archive").0.body(height),
-        }
-    }
-
-    pub fn store(&self) -> &'a ChainStore {
-        self.store
-    }
-
-    /// The results of two reads. From an archive they run at once, since each mostly waits.
-    pub fn both<A: Send, B>(
-        &self,
-        one: impl FnOnce() -> A + Send,
-        other: impl FnOnce() -> B,
-    ) -> (A, B) {
-        if self.past.is_none() {
-            return (one(), other());
-        }
-        thread::scope(|scope| {
-            let (one, other) = (scope.spawn(one), other());
-            (one.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), other)
-        })
-    }
-
-    fn local_from(&self) -> Height {
-        self.past.map_or(Height::GENESIS, |(_, local)| local)
-    }
-
-    fn local(&self, height: Height) -> io::Result<(Height, Body)> {
-        Ok((height, self.store.body(height)?.unwrap_or_default()))
-    }
-
-    /// The last one below `end`.
-    pub fn last_before(&self, end: Height) -> io::Result<Option<(Height, Body)>> {
-        let on_disk =
-            self.store.last_account_height(&self.account, self.local_from()..=end.back(1))?;
-        let (None, Some((past, local))) = (on_disk, self.past) else {
-            return on_disk.map(|height| self.local(height)).transpose();
-        };
-        let heights = Height(1)..=end.min(local).back(1);
-        let found = past.account_heights(&self.account, heights, Direction::Falling).next();
-        found.map(|height| height.and_then(|height| Ok((height, past.body(height)?)))).transpose()
-    }
-
-    /// The first `limit` of them in `heights`. It may stop with the first at or above `enough`.
-    pub fn within(
-        self,
-        heights: RangeInclusive<Height>,
-        enough: Height,
-        limit: usize,
-    ) -> io::Result<impl Iterator<Item = io::Result<(Height, BlockRead)>> + 'a> {
-        let ((from, to), mut archived) = (heights.into_inner(), Vec::new());
-        let wants_more = |found: &[(Height, _)]| {
-            found.len() < limit && found.last().is_none_or(|last| last.0 < enough)
-        };
-        if let Some((past, local)) = self.past {
-            let heights = from.max(Height(1))..=to.min(local.back(1));
-            let mut found =
-                past.account_heights(&self.account, heights, Direction::Rising).for_many();
-            while wants_more(&archived)
-                && let Some(height) = found.next()
-            {
-                archived.push((height?, found.excerpt().filter(|_| self.reads_excerpts)));
-            }
-        }
-        let (rest, room) = (from.max(self.local_from())..=to, limit - archived.len());
-        let on_disk =
-            wants_more(&archived).then(|| self.store.account_heights(&self.account, rest, room));
-        let on_disk = on_disk.transpose()?.into_iter().flatten().map(move |height| {
-            self.local(height).map(|(height, body)| (height, BlockRead::Whole(body)))
-        });
-        let archived = self.past.map(|(past, _)| {
-            past.fetch(archived, move |height, excerpt, bytes| match excerpt {
-                Some(excerpt) => {
-                    let bytes = bytes.inspect_err(|error| past.blame(height, error))?;
-                    excerpt.entries(&self.account, height, &bytes).map(BlockRead::Entries)
-                }
-                None => past.verify(height, bytes).map(BlockRead::Whole),
-            })
-        });
-        Ok(archived.into_iter().flatten().chain(on_disk))
     }
 }

@@ -17,7 +17,7 @@ use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 
 use super::newest::bytes_in_memory;
-use super::{Reader, Sought};
+use super::{Effort, Reader, Sought};
 
 /// What the searches of one request may read of bodies that do not end them.
 const VAIN_BYTES: usize = 64 << 20;
@@ -124,7 +124,7 @@ impl Reader {
         references: Vec<Reference>,
     ) -> Result<Option<LogProofs>, ApiError> {
         let ledger = self.shared.handle.ledger.clone();
-        self.slowly(move |store| {
+        self.slowly(Effort(references.len()), move |store| {
             Ok(prove_uses((&ledger, &*store.references()), &sender, &references))
         })
         .await?

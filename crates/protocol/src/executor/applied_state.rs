@@ -265,6 +265,7 @@ impl AppliedState {
             header.height,
             Arc::downgrade(&execution.body),
             execution.ids.clone(),
+            execution.contents,
         );
         let committed = Arc::new(Committed {
             header: header.clone(),

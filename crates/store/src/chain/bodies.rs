@@ -142,6 +142,14 @@ impl Bodies {
         }
     }
 
+    /// Where a held body is, for reads of its parts.
+    pub fn place(&self, height: Height) -> io::Result<Option<Place>> {
+        if !self.holds(height) {
+            return Ok(None);
+        }
+        self.files.place(self.epochs.of(height), height.0)
+    }
+
     /// Some of [`Self::bytes`], unchecked.
     pub fn part(&self, height: Height, range: Range<usize>) -> io::Result<Option<Vec<u8>>> {
         if !self.holds(height) {

@@ -25,8 +25,8 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use keyturn_chain::{
-    Body, Certificate, Committee, Epochs, Era, Genesis, Handover, Header, HeaderRun, Height,
-    StoredHeader, TransferId, TrustAnchor,
+    Body, Certificate, Committee, Contents, Epochs, Era, Genesis, Handover, Header, HeaderRun,
+    Height, StoredHeader, TransferId, TrustAnchor,
 };
 use keyturn_crypto::Hash;
 use keyturn_files::AnchorFile;
@@ -52,6 +52,7 @@ use self::signatures::SignaturePruner;
 use self::synced::{SyncMark, Synced};
 use self::upkeep::Pruning;
 use crate::durable::{self, MAX_UNSYNCED_BYTES};
+use crate::guides::Guides;
 use crate::index::Index;
 use crate::key_files::KeyFiles;
 use crate::layout::{ACCOUNT_KEYS, DOWNLOAD, Folder, INCREMENTS, SNAPSHOTS};
@@ -88,6 +89,7 @@ pub(crate) struct Parts {
     promises: Mutex<Promises>,
     disk: RoomWatch,
     pub index: Index,
+    pub guides: Guides,
     references: Arc<References>,
     _lock: keyturn_files::DirectoryLock,
 }
@@ -176,6 +178,7 @@ impl ChainStore {
             promises: Mutex::default(),
             disk: RoomWatch::new(data),
             index: Index::open(data, network)?,
+            guides: Guides::open(data, network, epochs)?,
             references: References::open(data, network, TableSizes::default())?.into(),
             home: home.to_owned(),
             anchor: Anchor::new(AnchorFile::new(home, network)),
@@ -482,7 +485,14 @@ impl ChainWriter for ChainStore {
         self.0.increments.set_aside(height)
     }
 
-    fn note_body_in_memory(&mut self, height: Height, body: Weak<Body>, ids: Arc<Vec<TransferId>>) {
+    fn note_body_in_memory(
+        &mut self,
+        height: Height,
+        body: Weak<Body>,
+        ids: Arc<Vec<TransferId>>,
+        contents: Contents,
+    ) {
+        self.0.guides.note_body_in_memory(height, body.clone(), contents);
         self.0.index.note_body_in_memory(height, body, ids);
     }
 }

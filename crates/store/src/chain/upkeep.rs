@@ -183,6 +183,11 @@ impl ChainStore {
         let is_pruning =
             self.0.signatures.advance(bodies, &due.signatures, &released, take_release)?;
         let is_indexing = self.0.references.maintain()? | index.advance(bodies)?;
+        self.0.guides.prune(&self.epochs_of(&bodies.held()))?;
+        // A guide only saves time, so it waits for all else.
+        if !is_indexing {
+            self.0.guides.advance(bodies)?;
+        }
         Ok(is_pruning | headers.survey_certificates() | is_indexing)
     }
 }

@@ -121,16 +121,14 @@ impl ChainStore {
         Ok(found)
     }
 
-    /// The last of `heights` whose block has a posting for `account`.
-    pub fn last_account_height(
+    /// As [`Self::visit_reference`], of the blocks that may have a posting for `account`.
+    pub fn visit_account<T>(
         &self,
         account: &AccountId,
         heights: RangeInclusive<Height>,
-    ) -> io::Result<Option<Height>> {
-        self.search(key(&account.0), heights, Direction::Falling, |height| {
-            let postings = self.body(height)?.unwrap_or_default().postings;
-            Ok(postings.iter().any(|posting| posting.account == *account).then_some(height))
-        })
+        visit: impl FnMut(Height) -> io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
+        self.search(key(&account.0), heights, Direction::Falling, visit)
     }
 
     fn find_order(

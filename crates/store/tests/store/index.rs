@@ -47,7 +47,9 @@ fn assert_answers(store: &ChainStore) {
     assert_eq!(every, (1..=BLOCKS).map(Height).collect::<Vec<_>>());
     let some = store.account_heights(&account(3), Height(10)..=Height(50), 3).unwrap();
     assert_eq!(some, [16, 23, 30].map(Height));
-    let last = |number, heights| store.last_account_height(&account(number), heights).unwrap();
+    let last = |number, heights| {
+        store.visit_account(&account(number), heights, |it| Ok(Some(it))).unwrap()
+    };
     assert_eq!(last(3, Height(0)..=Height(29)), Some(Height(23)));
     assert_eq!(last(99, all), None);
 }

@@ -5,6 +5,7 @@ mod crashes;
 mod damage;
 mod gap;
 mod guard;
+mod guides;
 mod index;
 mod record;
 mod references;

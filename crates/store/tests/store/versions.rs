@@ -57,8 +57,8 @@ fn any_file_of_an_unknown_version_is_refused_by_name_and_left_alone() {
         fs::write(&path, bytes).unwrap();
     }
     let all = [
-        "body", "cert", "hand", "indx", "keep", "kper", "outl", "rlog", "root", "seal", "sigm",
-        "sign", "snap", "sync", "unsi", "whol",
+        "body", "cert", "guid", "hand", "indx", "keep", "kper", "outl", "rlog", "root", "seal",
+        "sigm", "sign", "snap", "sync", "unsi", "whol",
     ];
     assert_eq!(Vec::from_iter(kinds), all);
 }

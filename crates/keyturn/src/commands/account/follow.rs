@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use keyturn_chain::{AccountId, Height};
-use keyturn_client::{Cursor, Error, Incoming, Light};
+use keyturn_client::{Cursor, Error, Following, Incoming, Light};
 use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -151,21 +151,24 @@ impl Args {
             Out::File(lines) => saved.find_place(lines, cursor)?,
             Out::Stream(stream) => self.print(stream, saved.in_doubt.as_slice()).await?,
         }
-        let (mut count, mut has_caught_up) = (0, false);
+        let (mut count, mut following) = (0, None::<Following>);
         loop {
-            let caught_up = self.catch_up(light, &mut saved, cursor, &mut out, &mut count).await;
+            let result = match &mut following {
+                None => self.catch_up(light, &mut saved, cursor, &mut out, &mut count).await,
+                Some(following) => match following.next().await {
+                    Ok(incoming) => self.book(incoming, &mut saved, cursor, &mut out).await,
+                    Err(error) => Err(error.into()),
+                },
+            };
             self.source.note_progress();
-            match caught_up {
+            match result {
                 Ok(()) if self.once => break,
-                Ok(()) => {
-                    has_caught_up = true;
-                    light.await_entries(saved.cursor).await;
-                }
+                Ok(()) => _ = following.get_or_insert_with(|| light.follow(saved.cursor)),
                 // Once it has worked, a refusal is no slip of the user's. A node that has lost its disk,
                 // say, answers `pruned` until it has the blocks again.
                 Err(error)
                     if (!self.once && is_outage(&error))
-                        || (has_caught_up
+                        || (following.is_some()
                             && error.downcast_ref().is_some_and(Error::is_unproved)) =>
                 {
                     progress(format_args!("warning: {error:#}"));
@@ -232,33 +235,38 @@ impl Args {
             std::fs::remove_file(&self.cursor)?;
             return Err(failure(BAD_INPUT, format!("--from is above the newest height, {tip}")));
         }
-        while let Some(Incoming { payments, cursor }) = light.incoming(saved.cursor, tip).await? {
-            let line =
-                |(entry, time): &(_, u64)| format!("{}\n", describe_entry(entry, json!(time)));
-            let lines: Vec<_> = payments.iter().map(line).collect();
-            match out {
-                Out::File(file) => {
-                    saved.find_place(file, cursor_file)?;
-                    if let Some((last, _)) = payments.last() {
-                        let lines = lines.concat();
-                        file.append(
-                            saved.out_bytes,
-                            lines.as_bytes(),
-                            saved.cursor.next,
-                            last.height,
-                        )?;
-                        saved.out_bytes += lines.len() as u64;
-                    }
-                }
-                Out::Stream(stream) => {
-                    self.print(stream, &lines).await?;
-                    saved.in_doubt = stream.in_doubt(saved.in_doubt.take(), &lines)?;
-                }
-            }
-            (saved.cursor, *count) = (cursor, *count + payments.len());
-            saved.write(cursor_file)?;
+        while let Some(incoming) = light.incoming(saved.cursor, tip).await? {
+            *count += incoming.payments.len();
+            self.book(incoming, saved, cursor_file, out).await?;
         }
         Ok(())
+    }
+
+    async fn book(
+        &self,
+        Incoming { payments, cursor }: Incoming,
+        saved: &mut Saved,
+        cursor_file: &Destination,
+        out: &mut Out<'_>,
+    ) -> Result<()> {
+        let line = |(entry, time): &(_, u64)| format!("{}\n", describe_entry(entry, json!(time)));
+        let lines: Vec<_> = payments.iter().map(line).collect();
+        match out {
+            Out::File(file) => {
+                saved.find_place(file, cursor_file)?;
+                if let Some((last, _)) = payments.last() {
+                    let lines = lines.concat();
+                    file.append(saved.out_bytes, lines.as_bytes(), saved.cursor.next, last.height)?;
+                    saved.out_bytes += lines.len() as u64;
+                }
+            }
+            Out::Stream(stream) => {
+                self.print(stream, &lines).await?;
+                saved.in_doubt = stream.in_doubt(saved.in_doubt.take(), &lines)?;
+            }
+        }
+        saved.cursor = cursor;
+        saved.write(cursor_file)
     }
 
     /// A slow reader is no reason to give up.

@@ -13,7 +13,7 @@ use keyturn_store::ChainStore;
 
 use crate::http::App;
 use crate::http::extract::{Answer, HeldBlocks, Query, malformed, typed};
-use crate::reader::{Reader, lacks};
+use crate::reader::{Effort, Reader, lacks};
 
 /// Small items are read until they fill this, so that each does not cost a turn and a write.
 const CHUNK_BYTES: usize = 256 << 10;
@@ -131,7 +131,8 @@ async fn stream_of(
     read: Read,
     missing: ApiError,
 ) -> Answer {
-    let (first, rest) = app.in_bulk(reader.slowly(move |store| chunk(store, span, read))).await?;
+    let (first, rest) =
+        app.in_bulk(reader.slowly(Effort::MOST, move |store| chunk(store, span, read))).await?;
     if first.is_empty() {
         return Err(missing.into());
     }
@@ -139,7 +140,9 @@ async fn stream_of(
         let (app, reader) = (app.clone(), reader.clone());
         async move {
             let Some(span) = rest else { return Ok(None) };
-            app.in_bulk(reader.slowly(move |store| chunk(store, span, read))).await.map(Some)
+            app.in_bulk(reader.slowly(Effort::MOST, move |store| chunk(store, span, read)))
+                .await
+                .map(Some)
         }
     });
     Ok(typed(BINARY, Body::from_stream(stream::iter([Ok(first)]).chain(later))))

@@ -16,7 +16,7 @@ use keyturn_store::ChainStore;
 
 use crate::http::App;
 use crate::http::extract::{Answer, Form, HeldBlocks, Path, Query, malformed, typed};
-use crate::reader::{Reader, lacks};
+use crate::reader::{Effort, Reader, lacks};
 
 /// A committed block.
 #[utoipa::path(
@@ -72,7 +72,7 @@ pub async fn evidence(
         let evidence = Encoded(evidence);
         Ok(Json(EvidenceRecord { height, certified_height, signers, evidence }).into_response())
     };
-    Ok(reader.slowly(describe).await?)
+    Ok(reader.slowly(Effort::LEAST, describe).await?)
 }
 
 pub fn decode_evidence(bytes: &Bytes) -> io::Result<Evidence> {

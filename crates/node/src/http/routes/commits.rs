@@ -27,7 +27,7 @@ use tokio::time::Instant;
 use super::blocks::{block_record, decode_evidence};
 use crate::http::App;
 use crate::http::extract::{Answer, Form, Query, streamed};
-use crate::reader::Reader;
+use crate::reader::{Effort, Reader};
 
 /// Readers that keep up want one of this many newest blocks.
 const SHARED_BLOCKS: u64 = 2;
@@ -150,7 +150,9 @@ impl Shape {
             (Form::Binary, None) => Ok(frame(&header, evidence.as_deref(), None)),
             (Form::Binary, Some(body)) => {
                 reader
-                    .slowly(move |_| Ok(frame(&header, evidence.as_deref(), Some(&encode(&body)))))
+                    .slowly(Effort::LEAST, move |_| {
+                        Ok(frame(&header, evidence.as_deref(), Some(&encode(&body))))
+                    })
                     .await
             }
             (Form::Json, body) => {
@@ -168,7 +170,7 @@ impl Shape {
                     line.push(b'\n');
                     Ok(line.into())
                 };
-                reader.slowly(line).await
+                reader.slowly(Effort::LEAST, line).await
             }
         }
     }

@@ -16,7 +16,7 @@ use keyturn_mempool::REOFFER_BLOCKS;
 
 use crate::http::App;
 use crate::http::extract::{Answer, HeldBlocks, Payload, Query};
-use crate::reader::Reader;
+use crate::reader::{Effort, Reader};
 
 /// The eras, the pending proposal with whom to chase, and all other proposals.
 #[utoipa::path(get, path = paths::SCHEDULE, tag = "governance", params(StateQuery), responses(
@@ -30,7 +30,7 @@ pub async fn schedule(
     let (eras, governance) =
         reader.ledger(|at| (at.schedule.eras(at.height), at.state.governance().clone()))?;
     // The view hashes every validator's keys.
-    let governance = reader.slowly(move |_| Ok(governance.view())).await?;
+    let governance = reader.slowly(Effort::LEAST, move |_| Ok(governance.view())).await?;
     Ok(Json(ScheduleReport { eras, governance }))
 }
 
@@ -113,7 +113,9 @@ async fn dry_run(
 ) -> Result<(Height, Result<Ruling, Dropped>), ApiError> {
     let governance = reader.ledger(|ledger| ledger.state.governance().clone())?;
     let control = control.clone();
-    reader.slowly(move |_| Ok((governance.height(), governance.dry_run(&control)))).await
+    reader
+        .slowly(Effort::LEAST, move |_| Ok((governance.height(), governance.dry_run(&control))))
+        .await
 }
 
 fn explain(dropped: Dropped) -> ApiError {

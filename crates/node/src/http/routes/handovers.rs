@@ -18,6 +18,7 @@ use serde::Serialize;
 
 use crate::http::App;
 use crate::http::extract::{Answer, Form, HeldBlocks, Path, Query, typed};
+use crate::reader::Effort;
 
 /// Changes of committee, each with the whole new committee.
 #[utoipa::path(
@@ -103,7 +104,7 @@ async fn page(
         if handovers.len() < count { Ok(None) } else { answer(store, newest, handovers) }
     };
     let lacks = format!("this node has yet to check the handovers after {after}; ask another");
-    Ok(reader.slowly(read).await?.ok_or_else(|| ErrorCode::Pruned.because(lacks))?)
+    Ok(reader.slowly(Effort::LEAST, read).await?.ok_or_else(|| ErrorCode::Pruned.because(lacks))?)
 }
 
 pub fn in_form(form: Form, answer: impl BorshSerialize + Serialize) -> Response {

@@ -4,6 +4,7 @@ mod accounts;
 mod archive;
 mod blocks;
 mod commits;
+mod follow;
 mod governance;
 mod handovers;
 mod log;
@@ -16,11 +17,12 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::{Router, middleware};
 use keyturn_api::{ErrorBody, ErrorCode, paths};
+use keyturn_serve::Class;
 use keyturn_serve::routes as common;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
@@ -62,6 +64,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(accounts::supply))
         .routes(routes!(accounts::hold))
         .routes(routes!(statement::statement))
+        .routes(routes!(follow::follow))
         .routes(routes!(sent::sent))
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::evidence))
@@ -83,6 +86,18 @@ pub fn router(app: Arc<App>) -> Router {
     common::described(router, description)
         .layer(middleware::map_response_with_state(app.clone(), count))
         .with_state(app)
+}
+
+/// A client's probes count as proofs, since it pays elsewhere if they are late.
+pub fn classify(method: &Method, uri: &Uri) -> Class {
+    let asks_for_bodies = || uri.query().is_some_and(|query| query.contains("transfers=true"));
+    match uri.path() {
+        paths::TRANSFERS | paths::CONTROLS if method == Method::POST => Class::Payment,
+        paths::READY | paths::HEALTH | paths::HANDOVERS | paths::HANDOVER_DIFFS => Class::Proof,
+        paths::COMMITS if !asks_for_bodies() => Class::Proof,
+        path if path.ends_with("/evidence") => Class::Proof,
+        _ => Class::Read,
+    }
 }
 
 /// The same routes without the operator's.

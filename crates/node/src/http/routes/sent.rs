@@ -14,7 +14,7 @@ use super::handovers::in_form;
 use super::statement::MAX_TRANSFERS_READ;
 use crate::http::App;
 use crate::http::extract::{Answer, Form, HeldBlocks, Path, Query, malformed};
-use crate::reader::Reader;
+use crate::reader::{Effort, Reader};
 
 /// The most blocks on one page.
 const MAX_BLOCKS: usize = 1000;
@@ -55,7 +55,7 @@ pub async fn sent(
         Ok(Some(in_form(form, SentPage { activation, through, orders })))
     };
     let lacks = "this node has yet to check when protocol version 4 began; ask another";
-    Ok(reader.slowly(read).await?.ok_or_else(|| ErrorCode::Pruned.because(lacks))?)
+    Ok(reader.slowly(Effort::MOST, read).await?.ok_or_else(|| ErrorCode::Pruned.because(lacks))?)
 }
 
 /// The first height with sent records, which `later` has, unless the committee before that height

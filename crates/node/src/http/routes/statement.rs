@@ -3,11 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
-use axum::response::{IntoResponse, Response};
 use keyturn_api::limits::MAX_STATEMENT_ENTRIES;
-use keyturn_api::{BINARY, Encoded, ErrorCode, StatementQuery, StatementRecord, paths};
+use keyturn_api::{ApiError, BINARY, Encoded, ErrorCode, StatementQuery, StatementRecord, paths};
 use keyturn_archive::is_loss;
 use keyturn_chain::{
     AccountId, AccountProof, Anchor, Entry, Header, Height, StatementPage, encode,
@@ -18,19 +16,28 @@ use keyturn_storage::{ChainReader, damaged};
 use super::accounts::prove;
 use crate::http::App;
 use crate::http::extract::{Answer, Form, HeldBlocks, Path, Query, malformed, typed};
-use crate::reader::{AccountBlocks, BlockRead, Reader};
+use crate::reader::{AccountBlocks, Effort, Reader};
 
 /// A page ends early once its blocks hold this many transfers, which bounds the work of a request.
 pub const MAX_TRANSFERS_READ: usize = 200_000;
 
 #[derive(Clone, Copy)]
-struct Wanted {
-    account: AccountId,
-    from: Height,
-    to: Height,
-    limit: usize,
+pub struct Wanted {
+    pub account: AccountId,
+    pub from: Height,
+    pub to: Height,
+    pub limit: usize,
     /// The reader's word for the running hash before `from`.
-    hash_before: Option<Hash>,
+    pub hash_before: Option<Hash>,
+    pub form: Form,
+}
+
+/// A page that has passed its check, as it is sent.
+pub struct Rendered {
+    pub bytes: Vec<u8>,
+    /// The height of its header, and the account's running hash there.
+    pub through: Height,
+    pub hash_after: Hash,
 }
 
 /// An account's entries in a range of heights, with the proof that none is left out.
@@ -50,6 +57,17 @@ pub async fn statement(
 ) -> Answer {
     let has_ended = |reader: &Reader| query.to.is_some() && query.to <= reader.tip().ok();
     let reader = blocks.in_a_halt(|it| has_ended(it) || query.stale == Some(true)).await?;
+    let (_, page) = first_page(&app, &reader, account, query, form).await?;
+    Ok(typed(if form == Form::Binary { BINARY } else { "application/json" }, page.bytes))
+}
+
+pub async fn first_page(
+    app: &App,
+    reader: &Reader,
+    account: AccountId,
+    query: StatementQuery,
+    form: Form,
+) -> Answer<(Wanted, Rendered)> {
     let (from, limit) = (query.from.unwrap_or_default(), query.limit);
     if query.to.is_some_and(|to| to < from) {
         return Err(malformed("`to` is below `from`"));
@@ -64,36 +82,61 @@ pub async fn statement(
         app.require_current(query.stale).await?;
     }
     reader.require_committed("statement", last.max(Height(1)))?;
-    let (proof, tip) = prove(&reader, &account)?;
+    let (proof, tip) = prove(reader, &account)?;
     // Since the check above, sync may have put the ledger back to an older snapshot.
     let behind = || ErrorCode::CatchingUp.because("the node is catching up");
     let tip = tip.filter(|tip| tip.height >= last).ok_or_else(behind)?;
     let (to, limit) = (query.to.unwrap_or(tip.height), limit.unwrap_or(MAX_STATEMENT_ENTRIES));
-    let wanted =
-        Wanted { account, from, to, limit: limit as usize, hash_before: query.hash_before };
-    let (height, own) = (tip.height, (proof.clone(), tip.clone()));
-    let on_disk = reader.slowly(move |store| {
-        Ok(wanted.answer(wanted.page(AccountBlocks::on_disk(store, account), own)?, form))
-    });
-    let lacking = "this node does not hold all the bodies that the statement needs; ask another";
-    let on_disk = on_disk.await?.ok_or_else(|| ErrorCode::Pruned.because(lacking));
-    let answer = reader.or_from_archive(on_disk, move |past| {
-        let answer = |blocks| {
-            let page = wanted.page(blocks, (proof.clone(), tip.clone()))?;
-            wanted.answer(page, form).ok_or_else(|| damaged("the statement lacks a block"))
-        };
-        // The running hash ties each entry to a header of this node. Only if that fails are whole
-        // bodies read and verified, which tells the uploader what is damaged.
-        let blocks = AccountBlocks::with_past(past, account, height);
-        match answer(blocks.in_excerpts()) {
-            Err(error) if is_loss(&error) => answer(blocks),
-            answer => answer,
-        }
-    });
-    Ok(answer.await?)
+    let (limit, hash_before) = (limit as usize, query.hash_before);
+    let wanted = Wanted { account, from, to, limit, hash_before, form };
+    Ok((wanted, wanted.read(reader, (proof, tip)).await?))
 }
 
 impl Wanted {
+    /// `own` is the account at the tip.
+    pub async fn read(
+        self,
+        reader: &Reader,
+        own: (AccountProof, Header),
+    ) -> Result<Rendered, ApiError> {
+        let (tip, copy) = (own.1.height, own.clone());
+        let blocks = own.0.account.posting.entries.min(self.to.next().since(self.from));
+        // The running hash ties each entry to a header of this node. Only if that fails are whole
+        // bodies read and verified, which tells the store or the uploader what is damaged.
+        let has_archive = reader.has_archive();
+        let on_disk = reader.slowly(Effort(self.limit.min(blocks as usize)), move |store| {
+            let (blocks, read) = (AccountBlocks::on_disk(store, self.account), |blocks| {
+                self.page(blocks, copy.clone()).map(|page| self.render(page))
+            });
+            match read(blocks.in_excerpts()) {
+                Ok(Some(page)) => Ok(Some(page)),
+                Ok(None)
+                    if has_archive
+                        && self.from.max(Height(1)) < store.extent().earliest_body(tip) =>
+                {
+                    Ok(None)
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(error),
+                _ => read(blocks),
+            }
+        });
+        let lacking =
+            "this node does not hold all the bodies that the statement needs; ask another";
+        let on_disk = on_disk.await?.ok_or_else(|| ErrorCode::Pruned.because(lacking));
+        let answer = reader.or_from_archive(on_disk, move |past| {
+            let read = |blocks| {
+                let page = self.page(blocks, own.clone())?;
+                self.render(page).ok_or_else(|| damaged("the statement lacks a block"))
+            };
+            let blocks = AccountBlocks::with_past(past, self.account, tip);
+            match read(blocks.in_excerpts()) {
+                Err(error) if is_loss(&error) => read(blocks),
+                page => page,
+            }
+        });
+        answer.await
+    }
+
     /// The page that the held bodies give. It is whole only if none that it needs is missing.
     fn page(
         self,
@@ -113,36 +156,26 @@ impl Wanted {
     ) -> io::Result<StatementPage> {
         let bodies = blocks.within(self.from..=tip.height, self.to, self.limit)?;
         let (mut entries, mut transfers_read) = (Vec::new(), 0);
-        let mut end = (proof.account.posting.balance, Anchor::State(proof), tip);
+        let mut end = (Anchor::State(proof), tip);
         for (count, block) in (1..).zip(bodies) {
             let (height, read) = block?;
-            match &read {
-                BlockRead::Whole(body) => {
-                    entries.extend(Entry::of_account(&self.account, height, body));
-                    transfers_read += body.transfers.len();
-                }
-                BlockRead::Entries(own) => {
-                    entries.extend_from_slice(own);
-                    let ends = own.first().zip(own.last());
-                    transfers_read +=
-                        ends.map_or(0, |(first, last)| last.position - first.position + 1) as usize;
-                }
-            }
+            let (own, decoded) = blocks.entries(height, &read)?;
+            entries.extend(own);
+            transfers_read += decoded;
             let is_full = entries.len() >= self.limit
                 || count == self.limit
                 || transfers_read >= MAX_TRANSFERS_READ;
             if (is_full || height >= self.to)
-                && let Some(anchor @ Anchor::Posting { posting, .. }) =
-                    Anchor::in_body(&self.account, &blocks.body(height, read)?)
+                && let Some(anchor) = blocks.anchor(height, &read)?
             {
                 let header =
                     blocks.store().header(height)?.ok_or_else(|| damaged("a header is missing"))?;
-                end = (posting.balance, anchor, header);
+                end = (anchor, header);
                 break;
             }
         }
-        let (balance, anchor, header) = end;
-        Entry::set_balances(&mut entries, balance);
+        let (anchor, header) = end;
+        Entry::set_balances(&mut entries, anchor.posting().balance);
         Ok(StatementPage { hash_before: Hash::default(), entries, anchor, header })
     }
 
@@ -151,21 +184,20 @@ impl Wanted {
         if let Some(hash) = self.hash_before {
             return Ok((hash, Vec::new()));
         }
-        let Some((height, body)) = blocks.last_before(self.from)? else {
-            return Ok(Default::default());
-        };
-        let earlier = blocks.last_before(height)?;
-        let hash = earlier.and_then(|(_, body)| Some(body.posting(&self.account)?.1.entries_hash));
-        let mut entries = Entry::of_account(&self.account, height, &body);
+        let Some(last) = blocks.last_before(self.from)? else { return Ok(Default::default()) };
+        let hash = blocks.last_before(last.height)?.map(|earlier| earlier.posting.entries_hash);
+        let (mut entries, _) = blocks.entries(last.height, &last.read)?;
+        Entry::set_balances(&mut entries, last.posting.balance);
         let folded = entries.drain(..entries.len().saturating_sub(1));
         Ok((folded.fold(hash.unwrap_or_default(), |hash, next| next.hash_after(&hash)), entries))
     }
 
     /// Checks the page as a client will, so that a missing body never passes for a quiet account.
-    fn answer(self, page: StatementPage, form: Form) -> Option<Response> {
+    pub fn render(self, page: StatementPage) -> Option<Rendered> {
         let proved = page.check_after(self.hash_before, &self.account, self.from, self.to).ok()?;
-        if form == Form::Binary {
-            return Some(typed(BINARY, encode(&page)));
+        let (through, hash_after) = (page.header.height, page.anchor.posting().entries_hash);
+        if self.form == Form::Binary {
+            return Some(Rendered { bytes: encode(&page), through, hash_after });
         }
         let record = StatementRecord {
             from: self.from,
@@ -176,6 +208,7 @@ impl Wanted {
             entries: proved.entries.iter().map(Into::into).collect(),
             page: Encoded(page),
         };
-        Some(Json(record).into_response())
+        let bytes = serde_json::to_vec(&record).expect("a record has a form in JSON");
+        Some(Rendered { bytes, through, hash_after })
     }
 }

@@ -1,0 +1,155 @@
+//! An account's payments as a node pushes them.
+
+use std::time::Duration;
+
+use keyturn_api::FollowQuery;
+use keyturn_api::limits::FOLLOW_SILENCE;
+use keyturn_chain::{Height, StatementPage};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::Light;
+use super::incoming::{Cursor, Incoming};
+use crate::{Frames, Node, Result};
+
+/// How long one node's word that nothing is new is believed.
+const MAX_UNPROVED: Duration = Duration::from_secs(10);
+/// A node that is silent for this much longer than it may be counts as gone.
+const SILENCE_MARGIN: Duration = Duration::from_secs(1);
+
+/// Every payment that an account receives after some cursor, verified and in order, through any number
+/// of node failures.
+///
+/// One node pushes them. If that fails, or proves no recent block for 10 s, all nodes are asked.
+#[derive(Debug)]
+pub struct Following {
+    light: Light,
+    cursor: Cursor,
+    source: Source,
+}
+
+#[derive(Debug)]
+enum Source {
+    /// It has to learn the newest height.
+    Unknown,
+    /// It reads pages up to this height.
+    Behind(Height),
+    /// The node must prove a recent block by this time.
+    Pushed(Box<Pages>, Instant),
+}
+
+/// One node's stream, unverified.
+#[derive(Debug)]
+struct Pages {
+    node: Node,
+    frames: Frames<Option<StatementPage>>,
+}
+
+impl Pages {
+    /// `None` once the stream has ended, broken or fallen silent.
+    async fn next(&mut self) -> Option<StatementPage> {
+        loop {
+            let received = self.frames.received();
+            match timeout(FOLLOW_SILENCE + SILENCE_MARGIN, self.frames.next()).await {
+                Ok(Ok(Some(Some(page)))) => return Some(page),
+                Ok(Ok(Some(None))) => {}
+                Err(_) if self.frames.received() > received => {}
+                _ => return None,
+            }
+        }
+    }
+}
+
+impl Light {
+    /// The payments after `cursor`.
+    pub fn follow(&self, cursor: Cursor) -> Following {
+        Following { light: self.clone(), cursor, source: Source::Unknown }
+    }
+
+    /// Returns once there may be entries after `cursor`, and at the latest after some seconds. It
+    /// verifies nothing. [`Self::follow`] takes fewer requests for each payment.
+    pub async fn await_entries(&self, cursor: Cursor) {
+        let quiet = async {
+            let Ok(mut pages) = self.pages_after(cursor).await else {
+                return self.poll_for_entries(cursor).await;
+            };
+            while let Some(page) = pages.next().await {
+                if page.entries.last().is_some_and(|entry| entry.height >= cursor.next) {
+                    return;
+                }
+            }
+            sleep(self.block_time()).await;
+        };
+        let _ = timeout(MAX_UNPROVED, quiet).await;
+    }
+
+    async fn pages_after(&self, cursor: Cursor) -> Result<Pages> {
+        let query = FollowQuery { from: Some(cursor.next), hash_before: cursor.entries_hash };
+        let open = async |node: Node| {
+            Ok(Pages { frames: node.follow(cursor.account, &query).await?, node })
+        };
+        self.pool().ask_expecting(self.block_time(), open).await
+    }
+
+    /// For when no node gives a stream, as in a halt, or on nodes of release 0.3.
+    async fn poll_for_entries(&self, cursor: Cursor) {
+        loop {
+            sleep(self.block_time()).await;
+            let said = self.pool().ask(async |node| node.account(cursor.account).await).await;
+            let hash = said.ok().map(|record| record.proof.0.account.posting.entries_hash);
+            if hash != cursor.entries_hash {
+                return;
+            }
+        }
+    }
+}
+
+impl Following {
+    /// Waits for the next page, which may have no payments. After an error, which means that no node
+    /// could give one, it may be called again. Cancelling it loses nothing.
+    pub async fn next(&mut self) -> Result<Incoming> {
+        loop {
+            if let Some(incoming) = self.step().await? {
+                self.cursor = incoming.cursor;
+                return Ok(incoming);
+            }
+        }
+    }
+
+    async fn step(&mut self) -> Result<Option<Incoming>> {
+        let (light, cursor) = (&self.light, self.cursor);
+        self.source = match &mut self.source {
+            Source::Unknown => Source::Behind(light.tip().await?.height),
+            Source::Behind(tip) => {
+                if let Some(incoming) = light.incoming(cursor, *tip).await? {
+                    return Ok(Some(incoming));
+                }
+                let due = Instant::now() + MAX_UNPROVED;
+                match timeout_at(due, light.pages_after(cursor)).await {
+                    Ok(Ok(pages)) => Source::Pushed(pages.into(), due),
+                    _ => {
+                        let _ = timeout_at(due, light.poll_for_entries(cursor)).await;
+                        Source::Unknown
+                    }
+                }
+            }
+            Source::Pushed(pages, due) => {
+                let read = async {
+                    let page = pages.next().await?;
+                    let incoming = light.incoming_on(&pages.node, cursor, &page).await.ok()?;
+                    Some((incoming, page.header))
+                };
+                if let Ok(Some((incoming, header))) = timeout_at(*due, read).await {
+                    if light.is_recent(&header) {
+                        *due = Instant::now() + MAX_UNPROVED;
+                    }
+                    return Ok(Some(incoming));
+                }
+                // A node that ends each stream at once must not make it spin.
+                self.source = Source::Unknown;
+                sleep(light.block_time() / 2).await;
+                Source::Unknown
+            }
+        };
+        Ok(None)
+    }
+}
