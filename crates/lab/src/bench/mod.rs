@@ -12,6 +12,7 @@ mod page_cache;
 mod references;
 mod regions;
 mod rejoin;
+mod serving;
 mod signer;
 mod spam;
 mod sync;
@@ -30,6 +31,8 @@ pub enum Command {
     Apart(migration::apart::Command),
     /// Finds the rate that validators with cores of their own carry, and overloads them.
     Capacity(capacity::Args),
+    /// Times payers, statements and followers of accounts at one validator, beside other traffic.
+    Serving(serving::Args),
     /// Times each step of the ledger on Zipf traffic, with no network and no disk.
     Ledger(ledger::Args),
     /// Times look-ups, inserts and a restart of the index of references, with no page cache.
@@ -61,6 +64,7 @@ impl Command {
             Self::Ledger(args) => args.run(),
             Self::References(args) => args.run(),
             Self::LongLog(args) => args.run(),
+            Self::Serving(args) => args.run(),
             Self::Rejoin(args) => args.run(),
             Self::Aged(args) => args.run(),
             Self::Archive(args) => args.run(),

@@ -7,6 +7,7 @@ mod history;
 mod key_files;
 mod largest;
 mod migration;
+mod serving;
 
 use std::process::Command;
 
