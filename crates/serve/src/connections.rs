@@ -4,7 +4,7 @@
 //! instead would let one stalled client lock all others out.
 
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::future::poll_fn;
 use std::net::IpAddr;
 use std::pin::pin;
@@ -39,6 +39,10 @@ const STARTS_A_ROUND: usize = 16;
 /// Each connection beyond so many raises the bound on bytes by room for one short request.
 const FEW_CONNECTIONS: usize = 2048;
 const OWN_BYTES: usize = 6 << 10;
+/// A look for the connection that holds most waits for so many new bytes a connection, which pay for it.
+const UNSEEN_BYTES: usize = 64;
+/// A connection that makes more reads than this between two payments is no payer's.
+const PAYERS_READS: usize = 16;
 /// The quietest connection is sought among this many, and the next time among the next.
 const COMPARED_CONNECTIONS: usize = 2048;
 
@@ -54,11 +58,12 @@ pub struct Connections {
     /// One for each socket, which an evicted connection keeps until its task has closed it.
     sockets: Arc<Semaphore>,
     starts: Starts,
-    pub(crate) classify: fn(&Method, &Uri) -> Class,
+    classify: fn(&Method, &Uri) -> Class,
     pub(crate) pace: Pace,
     /// The id from which the next search for the quietest goes on.
     compared_to: AtomicU64,
     count: AtomicUsize,
+    charged_since_look: AtomicUsize,
     shared: Mutex<SharedBlocks>,
     open: Mutex<Open>,
     held: AtomicUsize,
@@ -88,6 +93,7 @@ pub struct Connection {
     pub address: IpAddr,
     pub(crate) all: Arc<Connections>,
     is_open: AtomicBool,
+    reads_since_payment: AtomicUsize,
     held: AtomicUsize,
     /// How many requests are open, and the most that have been.
     requests: AtomicUsize,
@@ -128,7 +134,7 @@ impl Connections {
     }
 
     fn with(most: usize, most_bytes: usize, Sharing { classify, mbit_s }: Sharing) -> Arc<Self> {
-        let (count, compared_to) = Default::default();
+        let (count, compared_to, charged_since_look) = Default::default();
         let (shared, open, held, accepted, evicted) = Default::default();
         // The one more is for the newcomer that takes another's place.
         let sockets = Arc::new(Semaphore::new(most + 1));
@@ -142,6 +148,7 @@ impl Connections {
             pace,
             compared_to,
             count,
+            charged_since_look,
             shared,
             open,
             held,
@@ -165,6 +172,7 @@ impl Connections {
             address,
             all: self.clone(),
             is_open: AtomicBool::new(true),
+            reads_since_payment: AtomicUsize::new(0),
             held: AtomicUsize::new(0),
             requests: AtomicUsize::new(0),
             most_requests: AtomicUsize::new(0),
@@ -208,13 +216,21 @@ impl Connections {
         if self.held.load(Relaxed) <= self.bound() || self.held_bytes() <= self.bound() {
             return;
         }
+        if self.charged_since_look.load(Relaxed) < UNSEEN_BYTES * self.count() {
+            return;
+        }
+        self.charged_since_look.store(0, Relaxed);
         let (mut open, shared) = (self.open.lock(), self.shared.lock());
-        let held = |connection: &Arc<Connection>| connection.held.load(Relaxed);
+        // Of two that read one long block, the first gets to its end.
+        let mut held =
+            BinaryHeap::from_iter(open.values().map(|it| (it.held.load(Relaxed), it.id)));
+        let mut total: usize = held.iter().map(|(bytes, _)| bytes).sum();
         let most = shared.bound(self.bound());
-        while open.values().map(held).sum::<usize>() > most {
-            // Of two that read one long block, the first gets to its end.
-            let worst = open.values().map(|connection| (held(connection), connection.id)).max();
-            worst.into_iter().for_each(|(_, id)| self.evict(&mut open, id));
+        while total > most
+            && let Some((bytes, id)) = held.pop()
+        {
+            self.evict(&mut open, id);
+            total -= bytes;
         }
     }
 
@@ -262,6 +278,17 @@ impl Connection {
 
     fn is_open(&self) -> bool {
         self.is_open.load(Relaxed)
+    }
+
+    /// The class of its next request.
+    pub(crate) fn classify(&self, method: &Method, uri: &Uri) -> Class {
+        let (class, reads) = ((self.all.classify)(method, uri), &self.reads_since_payment);
+        match class {
+            Class::Payment => reads.store(0, Relaxed),
+            Class::Read if reads.fetch_add(1, Relaxed) >= PAYERS_READS => return Class::ManyReads,
+            _ => {}
+        }
+        class
     }
 
     /// Runs a request's handler, in turn with those of other connections. `None` once this connection
@@ -337,6 +364,7 @@ impl Charge {
         self.bytes += bytes;
         self.connection.held.fetch_add(bytes, Relaxed);
         self.connection.all.held.fetch_add(bytes, Relaxed);
+        self.connection.all.charged_since_look.fetch_add(bytes, Relaxed);
     }
 
     fn release(&mut self) {
@@ -440,7 +468,7 @@ mod tests {
 
     #[tokio::test]
     async fn reads_on_many_connections_let_a_payment_go_first() {
-        let (all, served) = (Connections::new(1000), Arc::new(AtomicUsize::new(0)));
+        let (all, served) = (Connections::new(1001), Arc::new(AtomicUsize::new(0)));
         for _ in 0..1000 {
             let (connection, served) = (all.accept(client()), served.clone());
             tokio::spawn(async move {
@@ -451,6 +479,19 @@ mod tests {
         let payment =
             async move { payer.handle(Class::Payment, async { served.load(Relaxed) }).await };
         assert_eq!(tokio::spawn(payment).await.unwrap(), Some(Class::Read.starts_a_round()));
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_keeps_reading_queues_apart_until_it_pays() {
+        let classify = |method: &Method, _: &Uri| {
+            if method == Method::POST { Class::Payment } else { Class::Read }
+        };
+        let all = Connections::shared(1, Sharing { classify, ..Sharing::default() });
+        let connection = all.accept(client());
+        let next = |method| connection.classify(&method, &Uri::default());
+        (0..PAYERS_READS).for_each(|_| assert_eq!(next(Method::GET), Class::Read));
+        let later = [Method::GET, Method::POST, Method::GET].map(next);
+        assert_eq!(later, [Class::ManyReads, Class::Payment, Class::Read]);
     }
 
     #[tokio::test]

@@ -118,7 +118,7 @@ fn answer(
     mut request: Request<Incoming>,
 ) -> impl Future<Output = io::Result<Response<HeldBody>>> + use<> {
     let overhead = connection.open_request(head_bytes(&request));
-    let class = (connection.all.classify)(request.method(), request.uri());
+    let class = connection.classify(request.method(), request.uri());
     request.extensions_mut().insert(connection.clone());
     let handler = router.call(request);
     async move {

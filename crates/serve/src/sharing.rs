@@ -21,23 +21,25 @@ pub enum Class {
     /// A header or a certificate, without which a receipt proves nothing.
     Proof,
     Read,
+    /// A read of a connection that has made many since it last paid. The server finds those itself.
+    ManyReads,
 }
 
 impl Class {
-    const ALL: [Self; 3] = [Self::Payment, Self::Proof, Self::Read];
+    const ALL: [Self; 4] = [Self::Payment, Self::Proof, Self::Read, Self::ManyReads];
 
     /// How many may start before all other waiting tasks have run. An evicted connection keeps its
     /// answers until its task has run.
     pub(crate) fn starts_a_round(self) -> usize {
         match self {
             Self::Payment => 128,
-            Self::Proof | Self::Read => 16,
+            Self::Proof | Self::Read | Self::ManyReads => 16,
         }
     }
 }
 
 /// Lets only so many requests of each class start at once.
-pub(crate) struct Starts([Arc<Semaphore>; 3]);
+pub(crate) struct Starts([Arc<Semaphore>; 4]);
 
 impl Starts {
     pub fn new(most: impl Fn(Class) -> usize) -> Self {
@@ -77,7 +79,7 @@ impl Queue {
             Class::Payment => None,
             _ if bytes <= SHORT_BYTES => Some(Self::Short),
             Class::Proof => Some(Self::Certificates),
-            Class::Read => Some(Self::Long),
+            Class::Read | Class::ManyReads => Some(Self::Long),
         }
     }
 }
