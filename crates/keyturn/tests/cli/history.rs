@@ -86,8 +86,10 @@ pub fn start_home(sandbox: &Sandbox, net: &Localnet, name: &str) -> (Home, Node)
 
 pub fn stop_home(home: Home) {
     let process = keyturn::localnet::Process { log: home.dir().join("log"), home };
-    process.signal(rustix::process::Signal::TERM).unwrap();
-    until("it has stopped", || !process.is_running().unwrap());
+    let pid = process.signal(rustix::process::Signal::TERM).unwrap();
+    // A node frees its home a moment before its data.
+    let has_ended = |pid| process.await_exit(pid, std::time::Instant::now()).is_ok();
+    until("it has stopped", || pid.is_none_or(has_ended));
 }
 
 #[test]
