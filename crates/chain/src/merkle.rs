@@ -153,6 +153,11 @@ impl Levels {
         levels
     }
 
+    /// [`Self::new`], where `above` gives the [`parents`] of a level.
+    pub fn built_by(leaves: Vec<Hash>, above: impl Fn(&[Hash]) -> Vec<Hash>) -> Self {
+        Self(std::iter::successors(Some(leaves), |it| (it.len() > 1).then(|| above(it))).collect())
+    }
+
     /// The tree over the leaves of `subtrees`. All have one size, which is a power of two, except
     /// that the last may be smaller.
     pub fn joined(mut subtrees: Vec<Self>) -> Self {

@@ -38,25 +38,35 @@ fn shard(bits: u16) -> usize {
 
 impl Index {
     /// Indexes about `count` keys with their numbers, or gives the number of one that is `same` as an
-    /// earlier one.
+    /// earlier one. They come in `runs`, which cores can share.
     pub fn new(
-        entries: impl Iterator<Item = (impl Hash, u32)>,
+        runs: Vec<impl Iterator<Item = (impl Hash, u32)> + Send>,
         count: u32,
-        same: impl Fn(u32, u32) -> bool,
+        same: impl Fn(u32, u32) -> bool + Sync,
     ) -> Result<Self, u32> {
-        let mut index = Self { hasher: DefaultHashBuilder::default(), shards: Vec::new() };
+        let index = Self { hasher: DefaultHashBuilder::default(), shards: Vec::new() };
+        let (count, each) = (count as usize, count as usize / runs.len().max(1));
+        let sorted = parallel::map_as_they_come(count, runs.into_iter(), |run| {
+            index.sort_by_shard(run, each)
+        });
+        let mut sorted = Vec::from_iter(sorted.into_iter().map(Vec::into_iter));
+        let lists =
+            (0..SHARDS).map(|_| Vec::from_iter(sorted.iter_mut().filter_map(Iterator::next)));
         // Filled one at a time, a shard stays in the cache.
-        for keys in index.sort_by_shard(entries, count as usize) {
-            let mut shard = Table::with_capacity(keys.len());
-            for (fingerprint, number) in keys {
-                if shard.find(fingerprint, |old| same(old, number)).is_some() {
-                    return Err(number);
+        let shards = parallel::map_as_they_come(count, lists, |lists| {
+            let mut shard = Table::with_capacity(lists.iter().map(Vec::len).sum());
+            for some in lists.iter().flat_map(|list| list.chunks(LOOK_AHEAD)) {
+                some.iter().for_each(|&(fingerprint, _)| shard.warm(fingerprint));
+                for &(fingerprint, number) in some {
+                    if shard.find(fingerprint, |old| same(old, number)).is_some() {
+                        return Err(number);
+                    }
+                    shard.insert(fingerprint, number);
                 }
-                shard.insert(fingerprint, number);
             }
-            index.shards.push(shard);
-        }
-        Ok(index)
+            Ok(shard)
+        });
+        Ok(Self { shards: shards.into_iter().collect::<Result<_, _>>()?, ..index })
     }
 
     /// The number of `key`. `holds_key` says whether a candidate really is that key's.
@@ -146,7 +156,8 @@ mod tests {
 
     #[test]
     fn no_batch_of_new_keys_makes_many_shards_grow() {
-        let mut index = Index::new(std::iter::empty::<(u32, u32)>(), 0, |_, _| false).unwrap();
+        let mut index =
+            Index::new(vec![std::iter::empty::<(u32, u32)>()], 0, |_, _| false).unwrap();
         let sizes = |index: &Index| Vec::from_iter(index.shards.iter().map(Table::bytes));
         index.insert_all((0..400_000).map(|key| (key, key)));
         for first in (400_000..1_000_000).step_by(20_000) {

@@ -42,6 +42,24 @@ pub fn map<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + Sync + Send) -
     }
 }
 
+/// Maps `jobs`, which together are about this many `items`, while this thread makes the later ones.
+pub fn map_as_they_come<T: Send, U: Send>(
+    items: usize,
+    jobs: impl ExactSizeIterator<Item = T>,
+    map: impl Fn(T) -> U + Sync,
+) -> Vec<U> {
+    if cores_for(items) == 1 {
+        return jobs.map(map).collect();
+    }
+    let (mut results, map) = (Vec::from_iter((0..jobs.len()).map(|_| None)), &map);
+    rayon::in_place_scope(|scope| {
+        for (job, result) in jobs.zip(&mut results) {
+            scope.spawn(move |_| *result = Some(map(job)));
+        }
+    });
+    results.into_iter().flatten().collect()
+}
+
 /// A length of at most `longest` that cuts `items` into chunks which keep every core equally busy.
 /// Up to half of that stay in one chunk.
 pub fn even_chunks(items: usize, longest: usize) -> usize {

@@ -99,7 +99,8 @@ impl References {
         let span = Span::new(released, runs.iter().map(|run| &run.digest));
         let held = runs.iter().flat_map(|run| &*run.held).zip(serials(FIRST_SERIAL));
         let count = runs.iter().map(|run| run.digest.count).sum();
-        let index = Index::new(held, count, |_, _| false).expect("no two are taken for the same");
+        let index =
+            Index::new(vec![held], count, |_, _| false).expect("no two are taken for the same");
         let mut references = Self { runs: VecDeque::new(), next_serial: FIRST_SERIAL, index, span };
         runs.into_iter().for_each(|run| references.push(run));
         references

@@ -41,6 +41,8 @@ const GROUPS_AT_A_TIME: usize = 128;
 const WRITTEN_AT_A_TIME: usize = 128;
 /// So few that a repair's patch takes little memory.
 const GROUPS_A_REPAIR: usize = 8192;
+/// What one core indexes at a time, of a whole state.
+const ACCOUNTS_A_RUN: usize = 1 << 17;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Accounts {
@@ -77,14 +79,19 @@ impl Accounts {
         let id =
             |number| records.get(number).map(|record| record.posting.account).unwrap_or_default();
         let (mut holdings, mut supply) = (Holdings::default(), 0_u128);
-        let ids = records.iter().map(|record| {
-            holdings.count_in(record);
-            if record.standing.asset() == AssetId::FIRST {
-                supply += u128::from(record.posting.balance.0);
+        let add_up = || {
+            for record in records.iter() {
+                holdings.count_in(record);
+                if record.standing.asset() == AssetId::FIRST {
+                    supply += u128::from(record.posting.balance.0);
+                }
             }
-            key(&record.posting.account)
-        });
-        let numbers = Index::new(ids.zip(0..), records.len(), |one, other| id(one) == id(other));
+        };
+        let count = records.len();
+        let run = |first: u32| (first..count).take(ACCOUNTS_A_RUN).map(|at| (key(&id(at)), at));
+        let runs = (0..count).step_by(ACCOUNTS_A_RUN).map(run).collect();
+        let index = || Index::new(runs, count, |one, other| id(one) == id(other));
+        let ((), numbers) = parallel::join(count as usize, add_up, index);
         let numbers = numbers.map_err(|number| AllocationError::Repeated(id(number)))?;
         u64::try_from(supply).map_err(|_| AllocationError::Supply)?;
         Ok(Self {
@@ -98,22 +105,8 @@ impl Accounts {
         })
     }
 
-    /// A subtree at a time, which stays in the cache.
     pub fn hash_whole_tree(&mut self) {
-        const LEVELS: usize = 10;
-        let Self { records, tree, widths, .. } = self;
-        let groups = records.len().div_ceil(GROUP_ACCOUNTS) as usize;
-        tree.resize(groups);
-        for first in (0..groups).step_by(1 << LEVELS) {
-            let (some, number) =
-                (first..groups.min(first + (1 << LEVELS)), first as u32 * GROUP_ACCOUNTS);
-            let end = records.len().min(number.saturating_add(GROUP_ACCOUNTS << LEVELS));
-            let leaves = (number..end)
-                .map(|at| widths.leaf(at, records.get(at).expect("it is below the end")));
-            tree.level_mut(0)[some.clone()].copy_from_slice(&group_roots(leaves));
-            tree.rehash(some, 0..LEVELS);
-        }
-        tree.rehash(0..groups, LEVELS..usize::MAX);
+        self.tree = tree::whole(&self.records, &self.widths);
     }
 
     /// Brings the tree up to date with the accounts at `numbers`, which are in order.

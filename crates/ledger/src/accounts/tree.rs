@@ -44,6 +44,27 @@ pub fn path(tree: &Levels, records: &Pages, widths: &KeyWidths, number: u32) -> 
     [within, tree.path(group as usize)].concat()
 }
 
+/// The tree over all `records`. Cores share each level, and the first touch of its memory too.
+pub fn whole(records: &Pages, widths: &KeyWidths) -> Levels {
+    let level = |len: usize, hash: &(dyn Fn(Range<usize>) -> Vec<Hash> + Sync)| {
+        let mut level = parallel::map(&vec![(); len], |()| Hash::default());
+        let jobs = (0..).step_by(ITEMS_A_JOB).zip(level.chunks_mut(ITEMS_A_JOB)).collect();
+        parallel::for_each(len, jobs, |(first, some): (usize, &mut [Hash])| {
+            some.copy_from_slice(&hash(first..first + some.len()));
+        });
+        level
+    };
+    let groups = level(records.len().div_ceil(GROUP_ACCOUNTS) as usize, &|groups| {
+        let numbers = groups.flat_map(|group| members(group as u32, records.len()));
+        group_roots(numbers.filter_map(|at| Some(widths.leaf(at, records.get(at)?))))
+    });
+    Levels::built_by(groups, |below| {
+        level(below.len().div_ceil(2), &|up| {
+            merkle::parents(&below[2 * up.start..below.len().min(2 * up.end)])
+        })
+    })
+}
+
 /// The nodes that one block changes.
 #[derive(Debug, Clone)]
 pub struct Patch {

@@ -14,7 +14,11 @@ use super::{KeySource, ListReader, Manifest, SnapshotError, encode_list};
 use crate::accounts::{Accounts, GROUP_ACCOUNTS, KeyStore, Pages, Subtree, Written, group_roots};
 use crate::holds::{Holds, Page};
 use crate::references::{References, Run};
-use crate::{AllocationError, Redo, State};
+use crate::{AllocationError, Redo, State, parallel};
+
+/// A load takes so many chunks at a time, or so great a part of all if that is more.
+const CHUNKS_A_SLICE: usize = 8;
+const MOST_SLICES: usize = 256;
 
 /// A manifest that was checked, and the chunks so far. A bad chunk costs nothing but itself.
 #[derive(Debug)]
@@ -39,8 +43,7 @@ impl Restore {
         header: Option<&Header>,
     ) -> Result<Self, SnapshotError> {
         manifest.check(genesis, header)?;
-        let mut tree = Levels::new(Vec::new());
-        tree.resize(manifest.accounts.div_ceil(GROUP_ACCOUNTS) as usize);
+        let tree = Levels::new(Vec::new());
         let accounts = manifest.account_chunks().map(|chunk| (chunk, None)).collect();
         let references = manifest.run_chunks().into_iter().map(|chunk| (chunk, None)).collect();
         let keys = manifest.key_chunks().into_iter().map(|chunk| (chunk, None)).collect();
@@ -97,6 +100,32 @@ impl Restore {
     /// [`Self::add`], for a chunk on this node's own disk.
     pub fn add_stored(&mut self, index: u32, part: &[u8]) -> Result<(), SnapshotError> {
         self.add_from(index, part, true)
+    }
+
+    /// [`Self::add_stored`] of the next few chunks. With deferred checks, all cores decode them.
+    pub fn add_some_stored<E: From<SnapshotError>>(
+        &mut self,
+        read: impl Fn(u32) -> Result<Vec<u8>, E>,
+    ) -> Result<(), E> {
+        let slice = self.missing().take(CHUNKS_A_SLICE.max(self.accounts.len() / MOST_SLICES));
+        let (unchecked, others): (Vec<_>, Vec<_>) =
+            slice.partition(|&at| !self.checks_accounts && (at as usize) < self.accounts.len());
+        let (source, mut failure) = (self.key_source(), None);
+        let parts = unchecked
+            .iter()
+            .map(|&at| read(at).map_err(|it| _ = failure.get_or_insert(it)).unwrap_or_default());
+        let decoded = parallel::map_as_they_come(self.manifest.accounts as usize, parts, |part| {
+            let mut records = Pages::decode(ListReader::new(&part, source)?)?;
+            records.store_keys(source.map(|(store, _)| store));
+            Ok::<_, SnapshotError>(records)
+        });
+        failure.map_or(Ok(()), Err)?;
+        for (at, records) in unchecked.into_iter().zip(decoded) {
+            let (subtree, kept) = &mut self.accounts[at as usize];
+            let records = Some(records?).filter(|it| it.len() as usize == subtree.accounts.len());
+            *kept = Some(records.ok_or(SnapshotError::Chunk(at))?);
+        }
+        others.into_iter().try_for_each(|at| Ok(self.add_stored(at, &read(at)?)?))
     }
 
     /// What a node stores for the `chunk` that it has just [added](Self::add).
@@ -197,6 +226,7 @@ impl Restore {
             return false;
         }
         let is_right = !self.checks_accounts || {
+            self.tree.resize(self.manifest.accounts.div_ceil(GROUP_ACCOUNTS) as usize);
             // A bad chunk leaves wrong nodes only where the right one will write.
             let leaves = self.manifest.key_widths.leaves(subtree.accounts.start, records.iter());
             self.tree.level_mut(0)[subtree.groups()].copy_from_slice(&group_roots(leaves));

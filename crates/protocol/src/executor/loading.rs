@@ -162,9 +162,7 @@ impl Loading {
                 return Ok(self.go_on(redo.into(), chain)?);
             }
             Stage::Chunks(mut restore) => {
-                for at in restore.missing().take(CHUNKS_A_SLICE).collect::<Vec<_>>() {
-                    restore.add_stored(at, &part(from, at + 1)?)?;
-                }
+                restore.add_some_stored(|at| part(from, at + 1))?;
                 Stage::Chunks(restore)
             }
             Stage::Increment(rebuild, since_full) if rebuild.next_chunk().is_none() => {
