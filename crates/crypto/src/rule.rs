@@ -55,6 +55,8 @@ pub enum Rule {
     ProposerTime,
     /// There are several assets with issuers, and suspensions, holds and atomic bulks.
     Clearing,
+    /// A block opens sixteen times as many accounts.
+    ManyOpenings,
 }
 
 impl Rule {
@@ -83,6 +85,7 @@ impl Rule {
             | Self::AcceptedHandovers
             | Self::Lineage
             | Self::Clearing
+            | Self::ManyOpenings
             | Self::ProposerTime => ProtocolVersion::V5,
         }
     }

@@ -8,11 +8,12 @@ use keyturn_chain::{
     Amount, Body, Committee, Contents, EpochCursor, Header, LogEntry, Round, StateSummary,
     StoredHeader, TransferId, Tree,
 };
-use keyturn_crypto::{Hash, Rule};
+use keyturn_crypto::Hash;
 use keyturn_governance::Governance;
 
 use crate::clock::Clock;
 use crate::listing::Listing;
+use crate::rules::converted_stretches;
 use crate::settle::{Form, Trace, Writes};
 use crate::simulation::{self, ExecutionKey};
 use crate::{
@@ -258,7 +259,8 @@ impl State {
     ) -> Results<(Changes, T)> {
         let height = self.height().next();
         let change_accounts = || {
-            let change = self.accounts.change(records, self.governance.has(Rule::ShortLeaves));
+            let change =
+                self.accounts.change(records, converted_stretches(self.committee().version));
             (beside(&change), change)
         };
         let change_references = || {

@@ -4,12 +4,12 @@ use keyturn_chain::control::{AccountRules, ClassicalAccounts};
 use keyturn_chain::{AccountId, Action, Floor, Height, Order, Standing, Transfer};
 use keyturn_crypto::{Owner, ProtocolVersion, Rule, Suite};
 
-use crate::accounts::AccountKeys;
+use crate::accounts::{AccountKeys, STRETCH_ACCOUNTS};
 use crate::{Refusal, State};
 
-/// The most accounts that a block opens. It is below the accounts that a block converts to short
-/// leaves, so the conversion catches up with them.
-const MAX_OPENINGS: usize = 1024;
+/// The most accounts that a block opens, before and under [`Rule::ManyOpenings`].
+const FEW_OPENINGS: usize = 1024;
+const MANY_OPENINGS: usize = 16_384;
 /// A block has one outcome at most for each this many of its `max_block_bytes`. A member of a bulk
 /// takes 56 bytes in a batch but several times that in a body, and holds a reference for a window.
 const BLOCK_BYTES_AN_OUTCOME: u32 = 256;
@@ -53,6 +53,19 @@ impl State {
     }
 }
 
+fn max_openings(version: ProtocolVersion) -> usize {
+    if version.has(Rule::ManyOpenings) { MANY_OPENINGS } else { FEW_OPENINGS }
+}
+
+/// How many stretches a block converts to short leaves. They hold more accounts than it opens, so
+/// the conversion catches up with those.
+pub(crate) fn converted_stretches(version: ProtocolVersion) -> usize {
+    match version.has(Rule::ShortLeaves) {
+        true => max_openings(version) / STRETCH_ACCOUNTS as usize + 1,
+        false => 0,
+    }
+}
+
 /// The rules of the open height.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Rules<'a> {
@@ -80,7 +93,7 @@ impl<'a> Rules<'a> {
             if version.has(Rule::Parameters) { governance.account_rules() } else { &UNLIMITED };
         let (max_outcomes, max_openings) = if version.has(Rule::BoundedBlocks) {
             let block_bytes = governance.block_settings().max_block_bytes;
-            ((block_bytes / BLOCK_BYTES_AN_OUTCOME) as usize, MAX_OPENINGS)
+            ((block_bytes / BLOCK_BYTES_AN_OUTCOME) as usize, max_openings(version))
         } else {
             (usize::MAX, usize::MAX)
         };

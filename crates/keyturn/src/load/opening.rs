@@ -1,5 +1,6 @@
 //! Opens test accounts of another suite or kind, each funded by the classical one of its index.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::bail;
@@ -14,6 +15,10 @@ use crate::timeout::Timeout;
 
 /// Few enough that their keys fit in a block or two.
 const ACCOUNTS_AT_ONCE: u64 = 2000;
+/// One in this many of the openings so far may be unanswered, so that only a long run fills the blocks.
+const OPENED_AN_UNANSWERED: u64 = 8;
+/// Those of two full blocks.
+const MOST_UNANSWERED: u64 = 32_768;
 
 pub(super) async fn open(
     client: &Client,
@@ -23,6 +28,7 @@ pub(super) async fn open(
 ) -> Result<()> {
     let (light, allocation) = (client.light(), client.light().genesis().accounts);
     let amount = Amount(allocation.supply.0 / allocation.count.max(1) / 4);
+    let mut unanswered = VecDeque::new();
     for first in (0..accounts.count).step_by(ACCOUNTS_AT_ONCE as usize) {
         let (network, last_valid) = (light.network(), light.last_valid(light.height()));
         let sign = |index| {
@@ -39,7 +45,10 @@ pub(super) async fn open(
         };
         let indexes = first..accounts.count.min(first + ACCOUNTS_AT_ONCE);
         let submit = |index| client.submit(sign(index), None);
-        for mut pending in indexes.into_par_iter().map(submit).collect::<Vec<_>>() {
+        let is_last = indexes.end == accounts.count;
+        let left = if is_last { 0 } else { MOST_UNANSWERED.min(first / OPENED_AN_UNANSWERED) };
+        unanswered.extend(indexes.into_par_iter().map(submit).collect::<Vec<_>>());
+        for mut pending in unanswered.drain(..unanswered.len().saturating_sub(left as usize)) {
             let answer = async { Ok(pending.answer().await) };
             let outcome = match (Timeout { timeout })
                 .wait_for("test accounts to open", answer)

@@ -166,12 +166,12 @@ impl Accounts {
     }
 
     /// The change that gives accounts these `records`, which are in order. New ones follow the old
-    /// with no gap. If it `converts`, one more stretch then gets short leaves.
-    pub fn change(&self, records: Vec<(u32, Record)>, converts: bool) -> Change {
+    /// with no gap. So many more `stretches` then get short leaves.
+    pub fn change(&self, records: Vec<(u32, Record)>, stretches: usize) -> Change {
         let mut widths = self.widths.clone();
         records.iter().for_each(|(number, record)| widths.note(*number, &record.keys));
-        let stretch = if converts { widths.convert_next() } else { 0..0 };
-        Change { records, converted: self.with_long_keys(stretch).collect(), widths }
+        let converted = (0..stretches).flat_map(|_| self.with_long_keys(widths.convert_next()));
+        Change { records, converted: converted.collect(), widths }
     }
 
     /// What a change does to the tree.

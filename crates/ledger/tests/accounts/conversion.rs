@@ -21,7 +21,7 @@ fn is_short(bank: &Bank, state: &State, id: &AccountId) -> bool {
     let (suite, fingerprint) = (account.keys.suite().unwrap(), account.keys.fingerprint());
     let short = ShortAccount {
         posting: &account.posting,
-        standing: &keyturn_chain::Standing::Unrecorded,
+        standing: &account.standing,
         suite,
         fingerprint: &fingerprint,
     };
@@ -58,6 +58,19 @@ fn each_block_of_version_3_converts_one_stretch_and_snapshots_and_redo_follow() 
         &bank.state,
         id
     )));
+}
+
+#[test]
+fn a_block_of_version_5_opens_two_stretches_of_accounts_and_converts_them_at_once() {
+    let mut bank = Bank::of_version_5(funded(3));
+    let (first, last) = (bank.state.clone(), signer_of(Suite::LATTICE, 0));
+    let opened = (10..9 + 2 * STRETCH).map(signer).chain([last.clone(), signer(5)]);
+    let openings =
+        Vec::from_iter((0..).zip(opened).map(|(at, it)| bank.transfer(0, at, open(&it, 0))));
+    assert_eq!(bank.commit(&openings).len() as u32, 2 * STRETCH);
+    for state in [&bank.state, &redo(&first, &bank, &bodies(&bank)).unwrap()] {
+        assert!(is_short(&bank, state, &AccountId::of(&last.keys())));
+    }
 }
 
 #[test]
