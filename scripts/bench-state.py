@@ -1,0 +1,131 @@
+#!/usr/bin/env python3
+"""Measures what a large state costs one real validator, of any build. It needs Linux.
+
+`restart` times starts after a kill. `open` opens a lattice account for each account of genesis, and
+counts what the node writes meanwhile. Each prints one JSON object.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import time
+import urllib.request
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+WORKERS = 8
+
+
+class Network:
+    def __init__(self, directory: Path, args: argparse.Namespace) -> None:
+        accounts, port = int(args.accounts), int(args.port)
+        self.binary, self.directory, self.accounts, self.port = (
+            args.keyturn,
+            directory,
+            accounts,
+            port,
+        )
+        self.data = directory / "node0/data"
+        if not self.data.exists():
+            sizes = ("--validators", 1, "--accounts", accounts, "--epoch-blocks", 7200)
+            place = ("--dir", directory, "--base-port", port, "--workers", WORKERS)
+            init = self.command("localnet", "init", *place, *sizes, "--block-ms", args.block_ms)
+            subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+
+    def command(self, *words: object) -> list[str]:
+        return [str(word) for word in (self.binary, *words)]
+
+    def metric(self, name: str) -> float:
+        """The sum over its labels, or 0 while the node does not answer."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            text = opener.open(f"http://127.0.0.1:{self.port + 1}/metrics").read().decode()
+        except OSError:
+            return 0
+        starts = (f"keyturn_{name} ", f"keyturn_{name}{{")
+        return sum(float(line.split()[-1]) for line in text.splitlines() if line.startswith(starts))
+
+    @contextmanager
+    def voting(self) -> Iterator[Path]:
+        """Runs the node from a cold disk, and gives its folder in /proc."""
+        for path in filter(Path.is_file, self.data.rglob("*")):
+            with path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        with (self.directory / "log").open("a") as log:
+            node = subprocess.Popen(self.command("node", "--home", self.data.parent), stderr=log)
+        try:
+            while not self.metric("voting"):
+                if node.poll() is not None:
+                    raise SystemExit(f"the node has ended: see {log.name}")
+                time.sleep(0.05)
+            yield Path(f"/proc/{node.pid}")
+        finally:
+            node.kill()
+            node.wait()
+
+
+def field(path: Path, name: str) -> int:
+    return next(int(it.split()[1]) for it in path.read_text().splitlines() if it.startswith(name))
+
+
+def restart(network: Network) -> dict[str, float]:
+    began = time.monotonic()
+    with network.voting() as process:
+        return {
+            "voting_s": time.monotonic() - began,
+            "cpu_s": network.metric("cpu_seconds_total"),
+            "peak_gb": field(process / "status", "VmHWM") * 1024 / 1e9,
+        }
+
+
+def open_accounts(network: Network) -> dict[str, float]:
+    count, file = network.accounts, network.directory / "network.json"
+    options = ("--suite", "lattice", "--accounts", count, "--rate", 1, "--seconds", 1)
+    command = network.command("load", "--network", file, "--timeout", 120, *options)
+    environment = os.environ | {"XDG_STATE_HOME": str(network.directory)}
+    samples = []
+    with network.voting() as process:
+        with subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL) as load:
+            while load.poll() is None:
+                samples.append((time.monotonic(), network.metric("accounts") - count))
+                time.sleep(0.1)
+        while list(network.data.glob("*/*.draft")):
+            time.sleep(0.1)
+        if load.returncode or network.metric("accounts") != 2 * count:
+            raise SystemExit("not every account was opened")
+        written = field(process / "io", "write_bytes")
+    (began, first), *_, (ended, last) = (it for it in samples if 0 < it[1] < count)
+    blocks = sum(path.stat().st_size for path in (network.data / "bodies").iterdir())
+    return restart(network) | {
+        "opened_a_second": (last - first) / (ended - began),
+        "blocks_gb": blocks / 1e9,
+        "written_to_blocks": written / blocks,
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("what", choices=["restart", "open"])
+    parser.add_argument("accounts", type=int)
+    parser.add_argument("--keyturn", type=Path, default=Path("target/release/keyturn"))
+    parser.add_argument(
+        "--keep", action="store_true", help="leave the network for the next restart"
+    )
+    parser.add_argument("--port", type=int, default=7600)
+    parser.add_argument("--block-ms", type=int, default=500)
+    args = parser.parse_args()
+    directory = Path(f".scratch/state-{args.what}-{args.accounts}").absolute()
+    network = Network(directory, args)
+    try:
+        figures = restart(network) if args.what == "restart" else open_accounts(network)
+    finally:
+        if not args.keep:
+            shutil.rmtree(directory)
+    print(json.dumps({name: round(value, 2) for name, value in figures.items()}))
+
+
+if __name__ == "__main__":
+    main()
