@@ -222,3 +222,15 @@ impl Suspension {
         matches!(self, Self::Credits | Self::Both)
     }
 }
+
+/// What it stops.
+impl fmt::Display for Suspension {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::None => "nothing",
+            Self::Debits => "debits",
+            Self::Credits => "credits",
+            Self::Both => "debits and credits",
+        })
+    }
+}

@@ -32,8 +32,8 @@ mod wallet;
 pub use error::{Error, Result};
 pub use http::{Frames, Node};
 pub use light::{
-    Commits, Cursor, Following, Incoming, Light, Lookup, Notice, Options, Standing, Statement,
-    Survey,
+    Commits, Cursor, Following, HoldState, Incoming, Light, Lookup, Notice, Options, Standing,
+    Statement, Survey,
 };
 pub use past::{Attempt, EarlierOrders, History, Point, ProvedState, Record, Search, Signed};
 pub use pay::{Attempts, Counts, Drawn, NextPayment, Paid, Payer, Payment, Payments, Teller};

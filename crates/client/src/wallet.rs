@@ -4,10 +4,12 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use futures_util::future::try_join_all;
-use itertools::Itertools;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use itertools::{Itertools, iproduct};
 use keyturn_api::ErrorCode;
-use keyturn_chain::{Account, AccountId, AccountKind, Action, Format, Height, Reference, Rekeying};
+use keyturn_chain::{
+    Account, AccountId, AccountKind, Action, AssetCode, Format, Height, Reference, Rekeying,
+};
 use keyturn_crypto::{Hash, KeyError, Keyring, Keys, Owner, Rule, SecretKey, Signer, Suite};
 use keyturn_files::{FileError, KeyDir, Purpose, files, holds_keys, parse_key_name};
 use serde::{Deserialize, Serialize};
@@ -22,6 +24,8 @@ const REKEYED: &str = "rekeyed";
 const NEW_WALLET: &str = "Replaced keys get no new power: make a new wallet, and name that";
 /// How long a node that cannot answer is waited for.
 pub const RESTART: Duration = Duration::from_secs(10);
+/// Those of eight holders and their joint account, of both kinds, in four assets.
+const ACCOUNTS_AT_ONCE: usize = 72;
 const RESTORE: &str = "If it is damaged, restore it from a backup";
 
 /// The public file `account.json`: all that someone needs to open the account or to pay it.
@@ -34,6 +38,9 @@ pub struct AccountFile {
     pub keys: Owner,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     dated: bool,
+    /// `None` for the network's first asset, whether or not that has a code.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asset: Option<AssetCode>,
 }
 
 impl AccountFile {
@@ -49,7 +56,7 @@ impl AccountFile {
             false => error,
         };
         let file: Self = files::read_json(path, "an account file").map_err(damaged)?;
-        if file.id != AccountId::of_kind(file.kind(), &file.keys) {
+        if file.id != AccountId::in_asset(file.asset, file.kind(), &file.keys) {
             return Err(damaged(FileError::at(path)("the id is not that of the keys")).into());
         }
         // Before protocol version 3 the chain would open such an account, for anyone to empty.
@@ -104,11 +111,15 @@ impl fmt::Debug for Custody {
 impl Wallet {
     /// Makes a wallet with new keys.
     pub fn create(directory: &Path, suite: Suite) -> Result<Self> {
-        Self::create_of_kind(directory, AccountKind::Lasting, suite)
+        Self::create_of_kind(directory, (AccountKind::Lasting, None), suite)
     }
 
-    /// As [`Self::create`], for an account of either kind.
-    pub fn create_of_kind(directory: &Path, kind: AccountKind, suite: Suite) -> Result<Self> {
+    /// As [`Self::create`], for an account of either kind, in any asset.
+    pub fn create_of_kind(
+        directory: &Path,
+        kind: (AccountKind, Option<AssetCode>),
+        suite: Suite,
+    ) -> Result<Self> {
         Self::create_with(directory, kind, || Ok(new_keys(directory, suite)?.keys()))
     }
 
@@ -116,7 +127,7 @@ impl Wallet {
     /// several holders, who keep their own.
     pub fn create_with<K: Into<Owner>, E: From<FileError>>(
         directory: &Path,
-        kind: AccountKind,
+        (kind, asset): (AccountKind, Option<AssetCode>),
         make: impl FnOnce() -> Result<K, E>,
     ) -> Result<Self, E> {
         let path = directory.join(ACCOUNT_FILE);
@@ -129,8 +140,9 @@ impl Wallet {
             return Err(FileError::at(directory)(cause).into());
         }
         let keys = make()?.into();
-        let id = AccountId::of_kind(kind, &keys);
-        let file = AccountFile { format: Format, id, keys, dated: kind == AccountKind::Dated };
+        let id = AccountId::in_asset(asset, kind, &keys);
+        let file =
+            AccountFile { format: Format, id, keys, dated: kind == AccountKind::Dated, asset };
         files::create_json(&path, &file).map_err(FileError::at(&path))?;
         Ok(Self { id, directory: directory.to_owned(), custody: None })
     }
@@ -245,8 +257,8 @@ impl Payer {
 /// Refuses an `owner` with a holder whom its own account, or that of `owner`, has since replaced. A copy
 /// of `account.json` does not show that, and the keys may have been replaced since they were stolen.
 pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
-    let check = async |(first, kind): (Owner, AccountKind)| {
-        let id = AccountId::of_kind(kind, &first);
+    let check = async |(first, kind, asset): (Owner, AccountKind, Option<AssetCode>)| {
+        let id = AccountId::in_asset(asset, kind, &first);
         let keeps_all = |now: &Owner| first.holders().iter().all(|it| now.holders().contains(it));
         match patiently(light, id).await {
             Ok((account, _)) if keeps_all(&account.keys) => Ok(()),
@@ -262,7 +274,10 @@ pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
     let joint = owner.sole().is_none().then(|| owner.clone());
     let holders = owner.holders().iter().cloned().map(Owner::from);
     let kinds = [AccountKind::Lasting, AccountKind::Dated];
-    try_join_all(holders.chain(joint).cartesian_product(kinds).map(check)).await.map(drop)
+    let codes =
+        light.assets().await?.into_iter().skip(1).map(|it| it.terms.map(|terms| terms.code));
+    let accounts = Vec::from_iter(iproduct!(holders.chain(joint), kinds, codes.chain([None])));
+    stream::iter(accounts).map(Ok).try_for_each_concurrent(ACCOUNTS_AT_ONCE, check).await
 }
 
 /// The account `id`. One node of two is not believed on its absence, and the other gets time to

@@ -64,6 +64,10 @@ pub struct Source {
 }
 
 impl Roots {
+    pub fn is_given(&self) -> bool {
+        self.genesis.is_some() || self.network.is_some()
+    }
+
     /// A verifier that asks no node.
     pub fn trust(&self) -> Result<Trust> {
         let (checkpoint, header) = self.checkpoint()?.unzip();

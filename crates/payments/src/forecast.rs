@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use keyturn_chain::{Account, AccountId, Height, Reason, Reference};
+use keyturn_chain::{Account, AccountId, Height, Reason, Reference, Role};
 use keyturn_client::{Attempts, Light, Paid, Search, Standing};
 
 use crate::{Error, Notice, Notify, Payroll, Result, duplicates, judge};
@@ -70,12 +70,19 @@ impl Forecast {
         assert!(height <= through, "a long order must follow only orders that were searched");
         let open = || payroll.rows.iter().zip(&earlier).filter(|(_, paid)| paid.is_none());
         let receivers: HashSet<_> = open().map(|(row, _)| row.to).collect();
-        let standings =
+        let mut standings =
             light.said_standings(&Vec::from_iter(receivers), || notify(Notice::Progress)).await?;
+        // All rows of a list are of one kind.
+        let role =
+            payroll.payments.first().map_or(Role::Payer, |it| it.order(sender, height).role(0));
+        if role == Role::Opener {
+            standings.values_mut().for_each(|standing| *standing = Standing::Open);
+        }
         let to_frozen = open().filter(|(row, _)| standings[&row.to] == Standing::Frozen);
         to_frozen.take(MAX_WARNINGS).for_each(|(row, _)| notify(Notice::FrozenReceiver(row.to)));
         let payable = open().filter(|(row, _)| standings[&row.to] != Standing::Unknown);
-        let due = payable.map(|(row, _)| u128::from(row.amount.0)).sum();
+        let due =
+            payable.filter(|_| role.is_debit()).map(|(row, _)| u128::from(row.amount.0)).sum();
         let duplicates = match purpose {
             Purpose::SignFile => {
                 duplicates::find(light, sender, payroll, (&earlier, through), notify).await?

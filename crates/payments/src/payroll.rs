@@ -84,8 +84,13 @@ impl Payroll {
 
     /// As [`Self::push`], with a memo or a creation time.
     pub fn push_with(&mut self, row: Row, details: Details) {
-        self.total += u128::from(row.amount.0);
         let action = Action::Pay { receiver: row.to, amount: row.amount };
+        self.push_action(row, action, details);
+    }
+
+    /// Adds an order of any kind, whose account and amount are those of `row`.
+    pub fn push_action(&mut self, row: Row, action: Action, details: Details) {
+        self.total += u128::from(row.amount.0);
         self.push_order(row, action, details);
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keyturn_api::FollowQuery;
 use keyturn_api::limits::FOLLOW_SILENCE;
-use keyturn_chain::{Height, StatementPage};
+use keyturn_chain::{Height, Role, StatementPage};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Light;
@@ -24,6 +24,7 @@ const SILENCE_MARGIN: Duration = Duration::from_secs(1);
 pub struct Following {
     light: Light,
     cursor: Cursor,
+    roles: &'static [Role],
     source: Source,
 }
 
@@ -62,7 +63,12 @@ impl Pages {
 impl Light {
     /// The payments after `cursor`.
     pub fn follow(&self, cursor: Cursor) -> Following {
-        Following { light: self.clone(), cursor, source: Source::Unknown }
+        self.follow_entries(cursor, &[Role::Receiver])
+    }
+
+    /// As [`Self::follow`], for the entries with any of these `roles`.
+    pub fn follow_entries(&self, cursor: Cursor, roles: &'static [Role]) -> Following {
+        Following { light: self.clone(), cursor, roles, source: Source::Unknown }
     }
 
     /// Returns once there may be entries after `cursor`, and at the latest after some seconds. It
@@ -116,11 +122,11 @@ impl Following {
     }
 
     async fn step(&mut self) -> Result<Option<Incoming>> {
-        let (light, cursor) = (&self.light, self.cursor);
+        let (light, cursor, roles) = (&self.light, self.cursor, self.roles);
         self.source = match &mut self.source {
             Source::Unknown => Source::Behind(light.tip().await?.height),
             Source::Behind(tip) => {
-                if let Some(incoming) = light.incoming(cursor, *tip).await? {
+                if let Some(incoming) = light.entries_after(cursor, *tip, roles).await? {
                     return Ok(Some(incoming));
                 }
                 let due = Instant::now() + MAX_UNPROVED;
@@ -135,7 +141,8 @@ impl Following {
             Source::Pushed(pages, due) => {
                 let read = async {
                     let page = pages.next().await?;
-                    let incoming = light.incoming_on(&pages.node, cursor, &page).await.ok()?;
+                    let incoming =
+                        light.incoming_on(&pages.node, cursor, &page, roles).await.ok()?;
                     Some((incoming, page.header))
                 };
                 if let Ok(Some((incoming, header))) = timeout_at(*due, read).await {

@@ -42,6 +42,16 @@ impl Light {
 
     /// The next page of payments after `cursor`, or `None` if it is past the verified height `tip`.
     pub async fn incoming(&self, cursor: Cursor, tip: Height) -> Result<Option<Incoming>> {
+        self.entries_after(cursor, tip, &[Role::Receiver]).await
+    }
+
+    /// As [`Self::incoming`], for the entries with any of these `roles`.
+    pub async fn entries_after(
+        &self,
+        cursor: Cursor,
+        tip: Height,
+        roles: &[Role],
+    ) -> Result<Option<Incoming>> {
         if cursor.network != self.network() {
             return Err(Error::OtherCursor);
         }
@@ -51,7 +61,7 @@ impl Light {
         let page = self
             .statement_page_after(cursor.entries_hash, cursor.account, cursor.next, tip)
             .await?;
-        self.received(cursor, page, None).await.map(Some)
+        self.received(cursor, page, roles, None).await.map(Some)
     }
 
     /// The same from a page that `node` has pushed.
@@ -60,11 +70,12 @@ impl Light {
         node: &Node,
         cursor: Cursor,
         page: &StatementPage,
+        roles: &[Role],
     ) -> Result<Incoming> {
         let range = [cursor.next, page.header.height];
         let proved =
             self.verify_page(node, page, cursor.entries_hash, cursor.account, range).await?;
-        self.received(cursor, proved, Some(&page.header)).await
+        self.received(cursor, proved, roles, Some(&page.header)).await
     }
 
     /// `verified` is a header whose time need not be asked for.
@@ -72,6 +83,7 @@ impl Light {
         &self,
         cursor: Cursor,
         page: Statement,
+        roles: &[Role],
         verified: Option<&Header>,
     ) -> Result<Incoming> {
         if cursor.entries_hash.is_some_and(|hash| hash != page.opening_hash) {
@@ -79,7 +91,7 @@ impl Light {
         }
         let (next, entries_hash) = (page.through.next(), Some(page.closing_hash));
         let mut entries = page.entries;
-        entries.retain(|entry| entry.role == Role::Receiver);
+        entries.retain(|entry| roles.contains(&entry.role));
         let times =
             match verified.filter(|it| entries.iter().all(|entry| entry.height == it.height)) {
                 Some(header) => vec![header.time_ms; entries.len()],

@@ -2,6 +2,7 @@
 
 mod acknowledged;
 mod catch_up;
+mod clearing;
 mod commits;
 mod committees;
 mod following;
@@ -32,6 +33,7 @@ use tokio::sync::{Mutex as Turn, watch};
 use tokio::time::{Instant, sleep};
 
 use self::catch_up::CatchUp;
+pub use self::clearing::HoldState;
 pub use self::commits::Commits;
 use self::committees::Anchoring;
 pub use self::following::Following;

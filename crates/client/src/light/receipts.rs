@@ -6,7 +6,7 @@ use itertools::Itertools;
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{ErrorCode, TransferRecord};
 use keyturn_chain::{
-    AccountId, Entry, Height, LogProof, LogReceipt, Order, Outcome, Receipt, Reference, TransferId,
+    AccountId, Entry, Height, LogProof, LogReceipt, Order, Receipt, Reference, TransferId,
 };
 
 use super::Light;
@@ -86,7 +86,7 @@ impl Light {
                 Err(error) => return Err(error),
             }
         }
-        let settled = records.iter().rfind(|record| record.outcome == Outcome::Settled);
+        let settled = records.iter().rfind(|record| !record.outcome.is_rejected());
         let lookup = match (settled.or(records.last()), &gap) {
             (Some(record), _) => {
                 let entry = entries.into_iter().find(|it| it.entry.transfer == record.id);

@@ -1,7 +1,8 @@
 //! What a run learns from protocol version 5 on. The chain then refuses a repeat, so these look-ups
 //! only say what has happened, and no signature waits for them (journal/paying-without-state.md).
 
-use keyturn_chain::{Account, AccountKind, Action, Entry, Height, LogProof, Reference};
+use keyturn_chain::{Account, AccountId, AccountKind, Entry, Height, LogProof, Reference};
+use keyturn_crypto::Rule;
 
 use super::tally::Tally;
 use super::{Paid, Payment, Payments};
@@ -38,14 +39,18 @@ impl Light {
 
 /// The sender has no `kind` before protocol version 5.
 pub(super) fn require_fit(kind: Option<AccountKind>, payments: &[Payment]) -> Result<()> {
-    let misfit = |Payment { action, details, .. }: &Payment| {
-        let is_new = !details.is_none()
-            || matches!(action, Action::Cancel | Action::Open { kind: AccountKind::Dated, .. });
+    let misfit = |payment @ Payment { action, details, .. }: &Payment| {
+        let is_new = || {
+            payment
+                .order(AccountId::default(), Height::GENESIS)
+                .since()
+                .has(Rule::LastingReferences)
+        };
         match (details.created, kind == Some(AccountKind::Dated) && !action.is_always_lasting()) {
             _ if action.is_bulk() => Some("a payment cannot be a bulk"),
-            _ if is_new && kind.is_none() => Some(
-                "a memo, a creation time, a cancellation or a dated account needs protocol \
-                     version 5, which is not in force",
+            _ if kind.is_none() && is_new() => Some(
+                "a memo, a creation time, a cancellation, a hold, an asset or a dated account needs \
+                 protocol version 5, which is not in force",
             ),
             (None, true) => Some("a dated account's payment needs its creation time, `created`"),
             (Some(_), false) => Some("only a dated account's payment takes `created`"),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Checkpoint, Header, Height, Life, Order, Outcome, Reference};
+use keyturn_chain::{AccountId, Checkpoint, Header, Height, Life, Order, Reference};
 use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
@@ -356,7 +356,7 @@ impl Paid {
     /// reported as unpaid.
     fn weight(&self) -> u8 {
         match self {
-            Self::Now(record) | Self::Before(record) if record.outcome == Outcome::Settled => 3,
+            Self::Now(record) | Self::Before(record) if !record.outcome.is_rejected() => 3,
             Self::Now(_) | Self::Before(_) => 2,
             Self::Conflict(_) => 1,
             Self::Refused(_) => 0,

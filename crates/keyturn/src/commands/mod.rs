@@ -7,6 +7,7 @@ mod completions;
 mod demo;
 mod gateway;
 mod genesis;
+mod hold;
 mod homes;
 mod init;
 mod key;
@@ -60,6 +61,9 @@ pub enum Command {
     /// Make, open and rekey accounts, and prove balances and statements
     #[command(subcommand)]
     Account(account::Command),
+    /// Accept, decline and look up money that is reserved by `transfer --hold`
+    #[command(subcommand)]
+    Hold(hold::Command),
     /// Look up receipts, and check them offline
     #[command(subcommand)]
     Receipt(receipt::Command),
@@ -113,6 +117,7 @@ impl Command {
             Self::Payment(command) => command.run(),
             Self::Gateway(args) => args.run(),
             Self::Account(command) => command.run(),
+            Self::Hold(command) => command.run(),
             Self::Receipt(command) => command.run(),
             Self::Light(args) => args.run(),
             Self::Checkpoint(command) => command.run(),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use keyturn_api::{DetailsRecord, OutcomeKind, TransferSummary};
 use keyturn_chain::{
     AccountId, Action, Amount, Checkpoint, Details, Header, Height, LogEntry, LogReceipt, Order,
-    Outcome, Receipt, Reference, Subject, Support, Transfer, TransferId,
+    Outcome, Pledge, Receipt, Reference, Subject, Support, Suspension, Transfer, TransferId,
 };
 use keyturn_client::{Light, Lookup, Paid, Record, ReferenceText};
 use keyturn_payments::judge;
@@ -76,7 +76,7 @@ struct Expected {
     /// Fail unless it pays exactly this amount
     #[arg(long)]
     amount: Option<Amount>,
-    /// Exit with 0 also if the ledger rejected the transfer, so that no money moved
+    /// Exit with 0 also if the transfer paid nobody, such as one that is rejected or only held
     #[arg(long)]
     allow_rejected: bool,
 }
@@ -145,6 +145,11 @@ impl Get {
         out: Option<&Destination>,
     ) -> Result<Report> {
         let record = record_of(&subject).expect("a look-up finds no bare block");
+        let ends_a_hold = order_of(&subject).is_ok_and(|order| order.pledge(0).is_some());
+        if ends_a_hold && (self.expected.to.is_some() || self.expected.amount.is_some()) {
+            let cause = "this reference ended a hold, and is not that of the payment";
+            return Err(failure("invalid", cause));
+        }
         let ok = self.expected.judge(&subject, &self.source.roots)?;
         let described = describe_and_write(light, subject, out).await?;
         Ok(Self::report_all(light, described, record, all).await?.ok_if(ok))
@@ -243,8 +248,10 @@ fn record_of(subject: &Subject) -> Option<Record> {
 /// The sender and the reference.
 fn name_of(subject: &Subject) -> Result<(AccountId, Reference)> {
     match subject {
-        Subject::Logged(it) => Ok((it.proof.sender_id(), it.proof.entry.key.reference)),
-        _ => order_of(subject).map(|order| (order.sender, order.reference)),
+        Subject::Logged(it) if it.order.is_none() => {
+            Ok((it.proof.sender_id(), it.proof.entry.key.reference))
+        }
+        _ => order_of(subject).map(payer_of),
     }
 }
 
@@ -261,7 +268,7 @@ fn order_of(subject: &Subject) -> Result<&Order> {
 /// The receiver and the amount.
 fn payment_of(subject: &Subject) -> Result<(AccountId, Amount)> {
     let order = order_of(subject)?;
-    if !matches!(order.action, Action::Pay { .. } | Action::Open { .. }) {
+    if !matches!(order.action, Action::Pay { .. } | Action::Open { .. } | Action::Accept(_)) {
         return Err(failure("invalid", "the receipt is of an order that pays nobody"));
     }
     let (_, receiver, amount) = order.effect();
@@ -382,26 +389,34 @@ pub fn describe_details(details: &Details) -> impl Iterator<Item = (&'static str
     created.into_iter().chain(memo.map(|text| ("memo", format!("{text:?}"))))
 }
 
-fn describe_order(order: Order, record @ &Record { id, .. }: &Record) -> (Value, String) {
+/// What `order` does, in lines of a name and a value.
+pub fn describe_action(order: &Order) -> String {
     let (_, other, amount) = order.effect();
-    let action = match &order.action {
+    let ends = |verb: &str, hold: &Pledge| {
+        let Pledge { sender, reference, .. } = hold;
+        format!(
+            "{verb:<11}the hold {reference} of {sender}\nto         {other}\namount     {amount}"
+        )
+    };
+    match &order.action {
         Action::Pay { .. } | Action::Bulk { .. } | Action::Atomic { .. } => {
             format!("to         {other}\namount     {amount}")
         }
         Action::Cancel => "cancels    its reference".to_owned(),
-        Action::Hold { .. } => format!("holds for  {other}\namount     {amount}"),
-        Action::Accept(it) | Action::Decline(it) | Action::Expire(it) => {
-            format!(
-                "hold of    {}\nheld under {}\nheld for   {other}\namount     {amount}",
-                it.sender, it.reference
-            )
+        Action::Hold { blocks, terms, .. } => {
+            let bound =
+                terms.as_ref().map(|terms| format!("\nbound to   {terms}")).unwrap_or_default();
+            format!("holds for  {other}\namount     {amount}\nblocks     {blocks}{bound}")
         }
+        Action::Accept(hold) => ends("accepts", hold),
+        Action::Decline(hold) => ends("declines", hold),
+        Action::Expire(hold) => ends("returns", hold),
         Action::Issue { .. } => format!("issues     {amount}"),
         Action::Redeem { .. } => format!("redeems    {amount}"),
-        Action::Suspend { suspension: keyturn_chain::Suspension::None, .. } => {
-            format!("reinstates {other}")
+        Action::Suspend { suspension: Suspension::None, .. } => format!("reinstates {other}"),
+        Action::Suspend { suspension, .. } => {
+            format!("suspends   {other}\nstops      {suspension}")
         }
-        Action::Suspend { .. } => format!("suspends   {other}"),
         Action::Open { .. } => format!("opens      {other}\namount     {amount}"),
         Action::Rekey { keys, .. } | Action::Claim { keys, .. } => {
             format!(
@@ -409,8 +424,20 @@ fn describe_order(order: Order, record @ &Record { id, .. }: &Record) -> (Value,
                 keys.suite().map_or("none".to_owned(), |suite| suite.to_string())
             )
         }
-    };
-    let (outcome, sender, reference) = (describe_outcome(record), order.sender, order.reference);
+    }
+}
+
+/// The sender and the reference of the payment. For the end of a hold they are the hold's, since anyone
+/// could otherwise show it for an invoice of their own.
+fn payer_of(order: &Order) -> (AccountId, Reference) {
+    order.pledge(0).map_or((order.sender, order.reference), Pledge::name)
+}
+
+fn describe_order(order: Order, record @ &Record { id, .. }: &Record) -> (Value, String) {
+    let (outcome, action) = (describe_outcome(record), describe_action(&order));
+    let (sender, reference) = payer_of(&order);
+    let ender =
+        order.pledge(0).map(|_| json!({"sender": order.sender, "reference": order.reference}));
     let mut text = format!(
         "{outcome}\nid         {id}\nfrom       {sender}\n{action}\nreference  {reference}"
     );
@@ -419,6 +446,10 @@ fn describe_order(order: Order, record @ &Record { id, .. }: &Record) -> (Value,
     );
     let mut fields = json!(TransferSummary::new(&Transfer::bare(order), record.outcome));
     (fields["id"], fields["height"]) = (json!(id), json!(record.proved_height()));
+    if let Some(ender) = ender {
+        (fields["sender"], fields["reference"], fields["ended_by"]) =
+            (json!(sender), json!(reference), ender);
+    }
     (fields, text)
 }
 

@@ -1,23 +1,27 @@
 //! `keyturn transfer`, and the sending of any single order.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::FutureExt;
-use keyturn_chain::{Action, Amount, Height, Order, Outcome, Reason, Subject};
+use keyturn_chain::{Action, Amount, Height, Hold, Order, Outcome, Reason, Subject};
 use keyturn_client::Error::TooOld;
 use keyturn_client::{Drawn, Light, Paid, Payment, Record, ReferenceText, Standing, Wallet};
+use keyturn_crypto::Hash;
 use keyturn_payments::{Error, judge};
 
 use super::interruptible;
+use super::payment::Acting;
 use super::receipt::{report_receipt, report_subject, report_without_receipt};
 use super::unfinished::Unfinished;
 use crate::destination::Destination;
-use crate::failure::{Result, code_of, failure};
+use crate::failure::{BAD_INPUT, Result, code_of, failure};
 use crate::output::{Report, progress};
 use crate::party::Party;
 use crate::paying::{DetailOptions, warn_of_frozen};
 use crate::source::Source;
+use crate::timeout::seconds;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -30,8 +34,14 @@ pub struct Args {
     /// A whole number of the smallest unit
     #[arg(long)]
     amount: Amount,
+    /// Only reserve the money. It comes back unless the receiver accepts it within this time
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    hold: Option<Duration>,
+    /// Bind the hold to the terms with this digest, so that it settles only together with all of those
+    #[arg(long, value_name = "DIGEST", requires = "hold")]
+    terms: Option<Hash>,
     #[command(flatten)]
-    sending: Sending,
+    acting: Acting,
     #[command(flatten)]
     source: Source,
 }
@@ -41,20 +51,41 @@ pub struct Sending {
     /// Names this payment, so that running the command again never pays twice [default: a new
     /// one, so that each run is another payment]
     #[arg(long, value_name = "TEXT")]
-    reference: Option<ReferenceText>,
+    pub reference: Option<ReferenceText>,
     #[command(flatten)]
-    details: DetailOptions,
+    pub details: DetailOptions,
     /// Write the receipt to this file, for `receipt verify`
     #[arg(long, value_name = "FILE")]
-    receipt: Option<PathBuf>,
+    pub receipt: Option<PathBuf>,
 }
 
 impl Args {
     pub fn run(self) -> Result<Report> {
-        let roots = &self.source.roots;
-        let action = Action::Pay { receiver: self.to.id(roots)?, amount: self.amount };
-        self.sending.run(&self.source, &self.from, action)
+        let (receiver, amount) = (self.to.id(&self.source.roots)?, self.amount);
+        let action = match self.hold {
+            None => Action::Pay { receiver, amount },
+            Some(time) => {
+                let blocks =
+                    self.source.run("the nodes", async |light| hold_blocks(&light, time).await)?;
+                Action::Hold { receiver, amount, blocks, terms: self.terms.map(Into::into) }
+            }
+        };
+        self.acting.run(&self.source, &self.from, action)
     }
+}
+
+/// The blocks of a hold that lasts for at least `time`.
+pub async fn hold_blocks(light: &Light, time: Duration) -> Result<u32> {
+    light.tip().await?;
+    let most = u32::try_from(Hold::max_blocks(light.genesis().window_blocks)).unwrap_or(u32::MAX);
+    let blocks = u32::try_from(time.as_nanos().div_ceil(light.block_time().as_nanos())).ok();
+    blocks.filter(|blocks| (1..=most).contains(blocks)).ok_or_else(|| {
+        let longest = (light.block_time() * most).as_secs();
+        failure(
+            BAD_INPUT,
+            format_args!("a hold lasts for more than 0 and at most {longest} seconds"),
+        )
+    })
 }
 
 impl Sending {
@@ -65,13 +96,19 @@ impl Sending {
         let reference = named.map_or(drawn.reference(), ReferenceText::reference);
         let mut has_begun = false;
         let work = async |light: Light| {
-            let unfinished =
-                match (sender, &action) {
-                    (Party::Path(wallet), &Action::Pay { receiver, amount }) => Some(
-                        Unfinished::new(&light, wallet, Wallet::open(wallet)?.id, receiver, amount),
-                    ),
-                    _ => None,
-                };
+            let unfinished = match (sender, &action) {
+                (
+                    Party::Path(wallet),
+                    &(Action::Pay { receiver, amount } | Action::Hold { receiver, amount, .. }),
+                ) => Some(Unfinished::new(
+                    &light,
+                    wallet,
+                    Wallet::open(wallet)?.id,
+                    receiver,
+                    amount,
+                )),
+                _ => None,
+            };
             let drawn_note = unfinished.as_ref().filter(|_| named.is_none());
             // An outage must not hide the reference that finishes an earlier run.
             drawn_note.map(Unfinished::require_none).transpose()?;
@@ -205,5 +242,5 @@ pub async fn report_paid(
     if is_earlier {
         report = report.headed("this payment was made before, and is not made again");
     }
-    Ok(report.ok_if(record.outcome == Outcome::Settled))
+    Ok(report.ok_if(!record.outcome.is_rejected()))
 }

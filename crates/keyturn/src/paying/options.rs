@@ -9,13 +9,13 @@ use keyturn_payments::{Created, Purpose};
 #[derive(Debug, clap::Args)]
 pub struct DetailOptions {
     /// Up to 140 bytes that everyone can read, such as an invoice number. A retry must repeat it
-    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, requires = "amount")]
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     #[arg(value_parser = |text: &str| Memo::new(text.as_bytes()))]
     memo: Option<Memo>,
     /// When a dated account's payment was created, such as 2027-01-06T17:00:00Z. A retry must
     /// repeat it, or it is another payment
-    #[arg(long, value_name = "TIME", requires = "amount")]
-    created: Option<Created>,
+    #[arg(long, value_name = "TIME")]
+    pub created: Option<Created>,
 }
 
 impl DetailOptions {

@@ -76,3 +76,17 @@ fn a_bank_gets_from_a_new_account_to_a_reconciled_day() {
         assert!(output.lines().any(|printed| printed == line), "{line:?} is not in:\n{output}");
     }
 }
+
+#[test]
+fn a_clearing_house_gets_from_a_new_asset_to_its_redemption() {
+    let (_sandbox, output) = run_page("clearing.md");
+    for words in [
+        "balance  100000 (1000.00 EUR)",
+        r#""outcome":"held""#,
+        "= closing 0 (0.00 EUR)",
+        "A supply of 0 (0.00 EUR) is proved",
+        "Supply: 0 of EUR",
+    ] {
+        assert!(output.contains(words), "{words:?} is not in:\n{output}");
+    }
+}

@@ -7,6 +7,7 @@ mod approvals;
 mod archives;
 mod auditing;
 mod ceremony;
+mod clearing;
 mod current_state;
 mod dates;
 mod demo;

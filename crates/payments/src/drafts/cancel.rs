@@ -49,13 +49,19 @@ impl Document {
             reference: reference.to_string(),
             memo: String::new(),
             created_ms: None,
+            act: None,
         });
         let empty = Self::empty(light, self.sender, account.keys, height);
         Ok(Self {
             format: Form::Version5,
             cancel: true,
             last_valid: height + longest_life(light),
-            payments: self.payments.iter().cloned().chain(change).collect(),
+            payments: self
+                .payments
+                .iter()
+                .map(|line| Line { act: None, ..line.clone() })
+                .chain(change)
+                .collect(),
             ..empty
         })
     }

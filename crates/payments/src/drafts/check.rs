@@ -89,7 +89,7 @@ impl Check<'_> {
         if !self.pays() {
             return Ok(Cleared(Ground::NoPayments));
         }
-        if document.format == Form::Version5 {
+        if document.format != Form::Early {
             return self.search_before_log(trust).map(|()| Cleared(Ground::History));
         }
         let earliest = if document.has_own_history() || document.is_fresh(payroll, None) {
@@ -145,7 +145,7 @@ impl Check<'_> {
         let (account, height) = proof.verify(trust).map_err(|error| {
             let remedy = match self.document.format {
                 Form::Early => "Give the drafter's --checkpoint, or draft it with --valid-hours",
-                Form::Version5 => "Give the drafter's --checkpoint",
+                Form::Version5 | Form::Act => "Give the drafter's --checkpoint",
             };
             self.to_draft_anew(
                 Error::Unchecked,
@@ -192,7 +192,7 @@ impl Check<'_> {
         if light.has_log() && after.is_some() {
             let cause = "it is void or paid, since it is from before protocol version 5";
             return Err(self.to_draft_anew(Error::Voided, cause));
-        } else if !light.has_log() && document.format == Form::Version5 {
+        } else if !light.has_log() && document.format != Form::Early {
             // It would wake with that version, after payments that this check cannot see.
             let cause = "it needs protocol version 5, which is not in force";
             return Err(Error::Refused(cause.into()));
@@ -245,7 +245,7 @@ impl Check<'_> {
         let cause = format!("the account has used the reference {reference:?} already");
         Err(Error::Conflict(match self.document.format {
             Form::Early => format!("{cause}, so it would be paid twice"),
-            Form::Version5 => {
+            Form::Version5 | Form::Act => {
                 format!("{cause}. Draft the same references anew, which leaves out what is paid")
             }
         }))

@@ -16,6 +16,7 @@ use keyturn_files::files;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::act::Act;
 use super::check::Cleared;
 use super::holders::{Approvals, Signing, signed};
 use crate::{Error, Expected, Payroll, Result, Row};
@@ -29,6 +30,8 @@ pub enum Form {
     /// Its orders are long in the way of protocol version 5, so they count only where the chain
     /// refuses a repeat.
     Version5 = 2,
+    /// The same, for one line with an act. A reader that knows no acts would take that for a payment.
+    Act = 3,
 }
 
 impl From<Form> for u16 {
@@ -41,7 +44,8 @@ impl TryFrom<u16> for Form {
     type Error = Rejection;
 
     fn try_from(number: u16) -> Result<Self, Rejection> {
-        let form = [Self::Early, Self::Version5].into_iter().find(|&it| it as u16 == number);
+        let form =
+            [Self::Early, Self::Version5, Self::Act].into_iter().find(|&it| it as u16 == number);
         form.ok_or(Rejection::UnknownFormat(number))
     }
 }
@@ -117,6 +121,9 @@ pub struct Line {
     pub memo: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub created_ms: Option<u64>,
+    /// What it orders in place of a payment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub act: Option<Act>,
 }
 
 fn is_genesis(height: &Height) -> bool {
@@ -125,11 +132,19 @@ fn is_genesis(height: &Height) -> bool {
 
 impl Line {
     /// It fails for a memo that is no text, since its signers could not read that.
-    pub fn of(row: &Row, details: &Details) -> Result<Self> {
+    pub fn of(row: &Row, Payment { details, action, .. }: &Payment) -> Result<Self> {
         let (&Row { line, to, amount, .. }, reference) = (row, row.reference.as_given().to_owned());
         let memo = str::from_utf8(details.memo.as_bytes());
         let memo = memo.map_err(|_| Error::bad_input("a draft's memo must be text"))?.to_owned();
-        Ok(Self { line, to, amount, reference, memo, created_ms: details.created })
+        Ok(Self {
+            line,
+            to,
+            amount,
+            reference,
+            memo,
+            created_ms: details.created,
+            act: Act::of(action),
+        })
     }
 }
 
@@ -160,34 +175,38 @@ impl Document {
     /// The document, and its payments.
     pub fn read(path: &Path) -> Result<(Self, Payroll)> {
         let document: Self = files::read_json(path, "a file from `payment draft`")?;
+        document.payroll(path).map(|payroll| (document, payroll))
+    }
+
+    /// Its payments. An error names it as `path`.
+    pub fn payroll(&self, path: &Path) -> Result<Payroll> {
         let bad = |cause: &str| Error::bad_input(format_args!("{}: {cause}", path.display()));
-        if !(1..=Order::MAX_MEMBERS).contains(&document.bulk_size) {
+        if !(1..=Order::MAX_MEMBERS).contains(&self.bulk_size) {
             return Err(bad("bulk_size must be from 1 to 256"));
         }
-        let kinds =
-            [document.rekey.is_some(), document.claim.is_some(), !document.payments.is_empty()];
+        let kinds = [self.rekey.is_some(), self.claim.is_some(), !self.payments.is_empty()];
         if kinds.into_iter().filter(|&has| has).count() > 1 {
             return Err(bad("it has more than one of payments, a rekey and a claim"));
         }
-        if document
-            .history
-            .as_ref()
-            .zip(document.after)
-            .is_some_and(|(it, after)| it.0.hash() != after)
-        {
+        if self.history.as_ref().zip(self.after).is_some_and(|(it, after)| it.0.hash() != after) {
             return Err(bad("the file was changed: its history does not lead to its `after`"));
         }
         let has_details = |line: &Line| line.created_ms.is_some() || !line.memo.is_empty();
-        let is_mixed = match document.format {
-            Form::Early => document.cancel || document.payments.iter().any(has_details),
-            Form::Version5 => document.after.is_some(),
+        let is_mixed = match self.format {
+            Form::Early => self.cancel || self.payments.iter().any(has_details),
+            Form::Version5 => self.after.is_some(),
+            Form::Act => self.after.is_some() || self.cancel || self.payments.len() != 1,
         };
-        if is_mixed || (document.cancel && document.new_keys().is_some()) {
+        let is_misplaced = |line: &Line| line.act.is_some() != (self.format == Form::Act);
+        if is_mixed
+            || self.payments.iter().any(is_misplaced)
+            || (self.cancel && self.new_keys().is_some())
+        {
             return Err(bad("the file was changed: it has fields that do not go together"));
         }
         let (mut payroll, mut seen) = (Payroll::default(), HashSet::new());
-        for &Line { line, to, amount, ref reference, ref memo, created_ms: created } in
-            &document.payments
+        for &Line { line, to, amount, ref reference, ref memo, created_ms: created, ref act } in
+            &self.payments
         {
             let text: ReferenceText = reference.parse().map_err(bad)?;
             let row = Row { line, padded: text.padded(), reference: text, to, amount };
@@ -195,12 +214,17 @@ impl Document {
                 return Err(bad(&format!("two payments have the reference {reference:?}")));
             }
             let memo = Memo::new(memo.as_bytes()).map_err(|error| bad(&error.to_string()))?;
-            match document.cancel {
-                true => payroll.push_cancel(row, created),
-                false => payroll.push_with(row, Details { created, memo }),
+            match act {
+                _ if self.cancel => payroll.push_cancel(row, created),
+                Some(act) => payroll.push_action(
+                    row,
+                    act.clone().action(to, amount),
+                    Details { created, memo },
+                ),
+                None => payroll.push_with(row, Details { created, memo }),
             }
         }
-        Ok((document, payroll))
+        Ok(payroll)
     }
 
     /// It fails for a change of keys that too few of the new holders have signed.
@@ -209,7 +233,7 @@ impl Document {
         let payments = payroll.payments.iter().chain(&change);
         let orders = Payment::orders(payments, self.sender, self.last_valid, self.bulk_size);
         Ok(match (self.format, self.after) {
-            (Form::Version5, _) => {
+            (Form::Version5 | Form::Act, _) => {
                 orders.into_iter().map(|it| Order { life: Life::Long, ..it }).collect()
             }
             (Form::Early, Some(sent)) => Order::in_a_row(sent, orders).collect(),
@@ -219,7 +243,7 @@ impl Document {
 
     /// Whether its orders may live for more than a window.
     pub fn is_long(&self) -> bool {
-        self.format == Form::Version5 || self.after.is_some()
+        self.format != Form::Early || self.after.is_some()
     }
 
     pub fn change_of_keys(&self) -> Result<Option<Payment>> {

@@ -2,6 +2,7 @@
 //!
 //! A [`Request`] makes a [`Document`]. Each signer runs a [`Check`] and signs it, and anyone submits it.
 
+mod act;
 mod cancel;
 mod check;
 mod document;
@@ -9,6 +10,7 @@ mod holders;
 mod request;
 mod submit;
 
+pub use self::act::Act;
 pub use cancel::Withdrawal;
 pub use check::{Check, Cleared};
 pub use document::{Claim, Document, Form, Line, Rekey};

@@ -48,7 +48,7 @@ impl Request<'_> {
         }
         let (earlier, account) = (forecast.ended(), &forecast.account);
         let open = (0..payroll.rows.len()).filter(|&place| forecast.earlier[place].is_none());
-        let line = |place: usize| Line::of(&payroll.rows[place], &payroll.payments[place].details);
+        let line = |place: usize| Line::of(&payroll.rows[place], &payroll.payments[place]);
         let mut payments = open.map(line).collect::<Result<Vec<_>>>()?;
         let (mut keys, mut rekey, mut claim) = (account.keys.clone(), None, None);
         if let Some(new) = self.new_keys(light, account).await? {
@@ -72,7 +72,11 @@ impl Request<'_> {
         let proof = if needs_check && is_logged { light.proved_state(sender).await? } else { None };
         let needs_nodes = needs_check && proof.is_none();
         let document = Document {
-            format: if is_logged { Form::Version5 } else { Form::Early },
+            format: match &payments[..] {
+                [Line { act: Some(_), .. }] => Form::Act,
+                _ if is_logged => Form::Version5,
+                _ => Form::Early,
+            },
             last_valid,
             after,
             payments,

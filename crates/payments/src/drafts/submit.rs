@@ -1,7 +1,7 @@
 //! Sends a draft that is signed.
 
 use keyturn_chain::{Height, Transfer};
-use keyturn_client::{Client, Light, Paid, Payments, Search};
+use keyturn_client::{Client, Light, Paid, Payment, Payments, Search};
 
 use super::document::Document;
 use crate::{Error, Result};
@@ -26,8 +26,18 @@ impl Document {
         let change =
             self.change_of_keys()?.ok_or_else(|| Error::bad_input("it changes no keys"))?;
         self.check_new_holders(light).await?;
+        self.send_one(light, change, transfers).await
+    }
+
+    /// Sends the `transfers` of a draft that has only this `order`, and waits for the outcome.
+    pub async fn send_one(
+        &self,
+        light: &Light,
+        order: Payment,
+        transfers: Vec<Transfer>,
+    ) -> Result<Paid> {
         let search = self.search(&transfers, light.genesis().window_blocks);
-        let payments = Payments { list: &[change], former: &[], search: Some(&search) };
+        let payments = Payments { list: &[order], former: &[], search: Some(&search) };
         let client = Client::start_briefly(light.clone());
         let paid = client.pay_signed(transfers, payments, |_, _| ()).await;
         Ok(paid.map_err(Error::of_search)?.remove(0))

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::Context;
-use keyturn_chain::{AccountId, Height};
+use keyturn_chain::{AccountId, Height, Role};
 use keyturn_client::{Cursor, Error, Following, Incoming, Light};
 use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,9 @@ pub struct Args {
     /// End at the newest block, and do not wait for more
     #[arg(long)]
     once: bool,
+    /// Also list the holds for the account, and their ends. Only the `outcome` `settled` is then a payment
+    #[arg(long)]
+    holds: bool,
     #[command(flatten)]
     source: Source,
 }
@@ -163,7 +166,10 @@ impl Args {
             self.source.note_progress();
             match result {
                 Ok(()) if self.once => break,
-                Ok(()) => _ = following.get_or_insert_with(|| light.follow(saved.cursor)),
+                Ok(()) => {
+                    following
+                        .get_or_insert_with(|| light.follow_entries(saved.cursor, self.roles()));
+                }
                 // Once it has worked, a refusal is no slip of the user's. A node that has lost its disk,
                 // say, answers `pruned` until it has the blocks again.
                 Err(error)
@@ -190,6 +196,10 @@ impl Args {
         let fields = json!({"id": saved.cursor.account, "count": count, "through": through});
         let text = format!("{count} new payments through height {through}");
         Ok(verified_report(light.checkpoint(), fields, text))
+    }
+
+    fn roles(&self) -> &'static [Role] {
+        if self.holds { &[Role::Receiver, Role::Creditor] } else { &[Role::Receiver] }
     }
 
     async fn resume(
@@ -235,7 +245,7 @@ impl Args {
             std::fs::remove_file(&self.cursor)?;
             return Err(failure(BAD_INPUT, format!("--from is above the newest height, {tip}")));
         }
-        while let Some(incoming) = light.incoming(saved.cursor, tip).await? {
+        while let Some(incoming) = light.entries_after(saved.cursor, tip, self.roles()).await? {
             *count += incoming.payments.len();
             self.book(incoming, saved, cursor_file, out).await?;
         }

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use keyturn_chain::{AccountId, AccountKind, Transfer};
+use keyturn_chain::{AccountId, AccountKind, AssetCode, Transfer};
 use keyturn_client::{AccountFile, Wallet};
 use keyturn_crypto::{Joint, Owner};
 use serde_json::json;
@@ -25,7 +25,11 @@ impl Holders {
         self.threshold.is_some()
     }
 
-    pub fn create(self, directory: &Path, kind: AccountKind) -> Result<Report> {
+    pub fn create(
+        self,
+        directory: &Path,
+        kind: (AccountKind, Option<AssetCode>),
+    ) -> Result<Report> {
         let keys = |path: &PathBuf| {
             let nested =
                 || format!("{} has several holders itself, and cannot be one", path.display());

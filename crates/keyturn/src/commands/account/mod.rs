@@ -1,6 +1,7 @@
 //! `keyturn account`.
 
 mod follow;
+mod issuing;
 pub mod joint;
 mod keys;
 mod lines;
@@ -11,24 +12,27 @@ mod stream;
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use keyturn_chain::{AccountKind, Action, Amount};
+use keyturn_api::AssetRecord;
+use keyturn_chain::{
+    AccountKind, Action, Amount, Asset, AssetCode, AssetId, AssetTerms, Suspension,
+};
 use keyturn_client::{AccountFile, Wallet};
 use keyturn_crypto::Suite;
 use keyturn_payments::{is_classical, is_frozen};
 use serde_json::json;
 
 pub(super) use self::keys::report_change_of_keys;
+use super::payment::Acting;
 use super::signer::Token;
-use super::transfer::Sending;
 use crate::failure::{BAD_INPUT, Result, WithCode};
-use crate::output::Report;
+use crate::output::{Report, progress};
 use crate::party::Party;
 use crate::period::format_time;
 use crate::source::{Source, verified_report};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Make a wallet with new keys, or an account of several holders. It asks no node
+    /// Make a wallet with new keys, or an account of several holders. Only --asset asks a node
     New {
         /// The directory to make
         wallet: PathBuf,
@@ -39,10 +43,15 @@ pub enum Command {
         /// --created, and it needs protocol version 5
         #[arg(long)]
         dated: bool,
+        /// The code of the account's asset, such as USD [default: the network's first asset]
+        #[arg(long, value_name = "CODE")]
+        asset: Option<AssetCode>,
         #[command(flatten)]
         token: Token,
         #[command(flatten)]
         holders: joint::Holders,
+        #[command(flatten)]
+        source: Source,
     },
     /// Open a new account on the chain, with a first payment from an existing one
     Open(Open),
@@ -63,7 +72,21 @@ pub enum Command {
     Statement(statement::Args),
     /// List the payments that an account receives, verified, as they commit
     Follow(follow::Args),
-    /// Report how much money rests on each suite of keys
+    /// As an asset's issuer, create money in the issuer's own account
+    Issue(issuing::Supplying),
+    /// As an asset's issuer, destroy money of the issuer's own account
+    Redeem(issuing::Supplying),
+    /// As an asset's issuer, stop an account's debits and credits from the next block on
+    Suspend {
+        /// Stop only these, and allow the others
+        #[arg(long)]
+        only: Option<issuing::Direction>,
+        #[command(flatten)]
+        suspending: issuing::Suspending,
+    },
+    /// Lift an account's suspension
+    Reinstate(issuing::Suspending),
+    /// Report each asset's supply, and how much money rests on each suite of keys
     Supply(Source),
 }
 
@@ -78,24 +101,25 @@ pub struct Open {
     #[arg(long)]
     amount: Amount,
     #[command(flatten)]
-    sending: Sending,
+    acting: Acting,
     #[command(flatten)]
     source: Source,
 }
 
 impl Command {
     pub fn run(self) -> Result<Report> {
-        let kind = |dated| if dated { AccountKind::Dated } else { AccountKind::Lasting };
         match self {
-            Self::New { wallet, holders, dated, .. } if holders.are_given() => {
-                holders.create(&wallet, kind(dated))
-            }
-            Self::New { wallet, suite, token, dated, .. } => {
+            Self::New { wallet, suite, dated, asset, token, holders, source } => {
+                let kind = if dated { AccountKind::Dated } else { AccountKind::Lasting };
+                let kind = (kind, code_in_ids(asset, &source)?);
+                if holders.are_given() {
+                    return holders.create(&wallet, kind);
+                }
                 let wallet = match token.settings()? {
-                    Some(token) => Wallet::create_with(&wallet, kind(dated), || {
+                    Some(token) => Wallet::create_with(&wallet, kind, || {
                         token.generate(&wallet, suite).code(BAD_INPUT)
                     })?,
-                    None => Wallet::create_of_kind(&wallet, kind(dated), suite)?,
+                    None => Wallet::create_of_kind(&wallet, kind, suite)?,
                 };
                 let (id, file) = (wallet.id, wallet.account_file());
                 let file = file.to_string_lossy();
@@ -114,6 +138,12 @@ impl Command {
             Self::Claim(args) => args.run(),
             Self::Statement(args) => args.run(),
             Self::Follow(args) => args.run(),
+            Self::Issue(args) => args.run(|amount| Action::Issue { amount }),
+            Self::Redeem(args) => args.run(|amount| Action::Redeem { amount }),
+            Self::Suspend { only, suspending } => {
+                suspending.run(only.map_or(Suspension::Both, Into::into))
+            }
+            Self::Reinstate(suspending) => suspending.run(Suspension::None),
             Self::Supply(source) => supply(&source),
         }
     }
@@ -138,11 +168,37 @@ impl Open {
                 Ok(checked?)
             })?;
         }
-        self.sending.run(
+        self.acting.run(
             &self.source,
             &self.from,
-            Action::Open { keys, amount: self.amount, kind, asset: None },
+            Action::Open { keys, amount: self.amount, kind, asset: file.asset },
         )
+    }
+}
+
+/// The ids of the first asset's accounts cover no code, and only the network knows which asset that is.
+fn code_in_ids(code: Option<AssetCode>, source: &Source) -> Result<Option<AssetCode>> {
+    let Some(code) = code else { return Ok(None) };
+    if !source.roots.is_given() {
+        progress(format_args!("no network is named, so {code} is taken not to be its first asset"));
+        return Ok(Some(code));
+    }
+    let first = source.run("the assets", async |light| {
+        light.tip().await?;
+        Ok(light.asset_terms(AssetId::FIRST).await?)
+    })?;
+    Ok(Some(code).filter(|code| first.is_none_or(|first| first.code != *code)))
+}
+
+/// An amount in the smallest unit, and then as people write it if its asset has `terms`.
+pub fn in_asset(Amount(amount): Amount, terms: Option<AssetTerms>) -> String {
+    match terms {
+        None => amount.to_string(),
+        Some(AssetTerms { code, decimals: 0, .. }) => format!("{amount} {code}"),
+        Some(AssetTerms { code, decimals, .. }) => {
+            let (unit, width) = (10_u64.pow(decimals.into()), usize::from(decimals));
+            format!("{amount} ({}.{:0width$} {code})", amount / unit, amount % unit)
+        }
     }
 }
 
@@ -158,19 +214,35 @@ fn show(account: &Party, source: &Source) -> Result<Report> {
         let frozen = is_frozen(&light, &account).await?;
         let (holders, threshold) = (joint::names(&account.keys), account.keys.threshold());
         let joint = joint::describe(&account.keys).map(|it| format!("\nholders  {it}")).unwrap_or_default();
-        let fields = json!({"id": id, "kind": kind, "balance": balance, "height": height, "time": time, "suite": suite, "entries": entries, "frozen": frozen, "frozen_proved": !is_classical(&account), "threshold": threshold, "holders": holders});
+        let terms = light.asset_terms(account.standing.asset()).await?;
+        let (held, suspension) = (account.standing.held(), account.standing.suspension());
+        let is_suspended = suspension != Suspension::None;
+        let mut money = in_asset(balance, terms);
+        money.extend((held.0 > 0).then(|| format!("\nheld     {}", in_asset(held, terms))));
+        money.extend(is_suspended.then(|| format!("\nsuspended: its issuer has stopped {suspension}")));
+        let fields = json!({"id": id, "kind": kind, "balance": balance, "held": held,
+            "asset": terms.map(|it| it.code), "decimals": terms.map(|it| it.decimals),
+            "suspended": is_suspended, "suspension": suspension,
+            "height": height, "time": time, "suite": suite, "entries": entries, "frozen": frozen, "frozen_proved": !is_classical(&account), "threshold": threshold, "holders": holders});
         let state = match (frozen, is_classical(&account)) {
             (true, _) => "\nfrozen   yes, by the nodes' word, with no proof: it receives, but cannot pay or rekey",
             (false, true) => "\nfrozen   no, by the nodes' word, with no proof",
             (false, false) => "",
         };
-        let text = format!("account  {id}{dated}\nbalance  {balance}\nkeys     {suite}{joint}{state}\nentries  {entries}\nproved at height {height}, of {}", format_time(time));
+        let text = format!("account  {id}{dated}\nbalance  {money}\nkeys     {suite}{joint}{state}\nentries  {entries}\nproved at height {height}, of {}", format_time(time));
         Ok(verified_report(light.checkpoint(), fields, text))
     })
 }
 
 fn supply(source: &Source) -> Result<Report> {
-    let supply = source.run("the supply", async |light| Ok(light.supply().await?))?;
+    let (mut supply, proved) = source
+        .run("the supply", async |light| Ok((light.supply().await?, light.assets().await?)))?;
+    let said = std::mem::take(&mut supply.assets);
+    let suites = |id: AssetId| said.get(id.index()).into_iter().flat_map(|asset| &asset.suites);
+    supply.assets = AssetRecord::all(proved.clone(), |id| {
+        suites(id).map(|it| (it.suite, it.accounts, it.balance))
+    });
+    (supply.proof, supply.header) = (None, None);
     let mut text = format!("{:<28} {:>12} {:>22}\n", "keys", "accounts", "balance");
     for holding in &supply.suites {
         writeln!(text, "{:<28} {:>12} {:>22}", holding.suite, holding.accounts, holding.balance)?;
@@ -181,5 +253,16 @@ fn supply(source: &Source) -> Result<Report> {
         text,
         "{classical} of {total} ({percent:.1}%) rests on classical keys at height {height}"
     )?;
-    Ok(Report::new(&supply, text + "This is one node's word, with no proof."))
+    text += "This is one node's word, with no proof.";
+    for Asset { terms, supply } in proved {
+        let said = |it: AssetTerms| {
+            format!(
+                "\nA supply of {} is proved, with the issuer {}",
+                in_asset(supply, terms),
+                it.issuer
+            )
+        };
+        text.extend(terms.map(said));
+    }
+    Ok(Report::new(&supply, text))
 }

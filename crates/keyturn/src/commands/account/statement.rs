@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use jiff::tz::TimeZone;
 use keyturn_api::EntryRecord;
-use keyturn_chain::{AccountId, Entry, Height, Outcome};
+use keyturn_chain::{AccountId, Entry, Height, Outcome, Role};
 use keyturn_client::Light;
 use keyturn_payments::csv::table;
 use serde_json::{Value, json};
@@ -117,7 +117,12 @@ impl Args {
         csv.map(|(csv, to)| to.blame(csv.finish())?.finish()).transpose()?;
         let (closing, from_time, time) =
             (page.closing_balance, light.time(from).await?, light.time(to).await?);
+        let terms = match light.has_log() {
+            true => light.asset_terms(light.account(id).await?.0.standing.asset()).await?,
+            false => None,
+        };
         let fields = json!({
+            "asset": terms.map(|it| it.code), "decimals": terms.map(|it| it.decimals),
             "id": id, "from": from, "through": to, "from_time": from_time, "time": time,
             "closed": is_closed, "count": count,
             "opening_balance": opening, "closing_balance": closing,
@@ -126,9 +131,10 @@ impl Args {
         let (first, last) = (format_time(from_time), format_time(time));
         let text = format!(
             "account {id}, heights {from} through {to}\nfrom {first} through {last}{}\n\
-             opening {opening} + credits {credits} - debits {debits} = closing {closing}\n\
+             opening {opening} + credits {credits} - debits {debits} = closing {}\n\
              {count} entries, proved complete",
-            if is_closed { "" } else { "; the period is not over" }
+            if is_closed { "" } else { "; the period is not over" },
+            super::in_asset(closing, terms)
         );
         let report = verified_report(light.checkpoint(), fields, text);
         Ok(if self.csv.is_some() { report } else { report.with_list(Entries(kept)) })
@@ -164,6 +170,9 @@ fn write_line(to: &mut dyn Write, entry: &Entry, time: u64) -> io::Result<()> {
     )?;
     describe_details(&entry.details)
         .try_for_each(|(name, value)| write!(to, "  {name} {value}"))?;
+    if !matches!(entry.role, Role::Payer | Role::Opener | Role::Receiver) {
+        write!(to, "  as {}", json!(entry.role).as_str().unwrap_or_default())?;
+    }
     match entry.outcome {
         Outcome::Settled => writeln!(to),
         Outcome::Held => writeln!(to, "  held"),

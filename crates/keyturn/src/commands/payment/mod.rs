@@ -1,6 +1,7 @@
 //! `keyturn payment`: paying with keys that are never on a machine with a network, or that several
 //! holders keep.
 
+mod act;
 mod cancel;
 mod sign;
 mod summary;
@@ -10,12 +11,14 @@ use std::path::PathBuf;
 
 use keyturn_chain::{Amount, Height, Reference};
 use keyturn_client::{AccountFile, Light, ReferenceText};
-use keyturn_payments::drafts::{Document, Drafted, NewKeys, Request};
+use keyturn_payments::drafts::{Document, Drafted, Form, NewKeys, Request};
 use keyturn_payments::{Payroll, Purpose, Row, Run, Sending};
 use serde_json::json;
 
+pub use self::act::Acting;
 use self::summary::VOIDING;
 use super::account::report_change_of_keys;
+use super::transfer::report_paid;
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::operator::grants;
@@ -195,6 +198,15 @@ impl Submit {
             return self.source.run("a receipt", async |light| {
                 let paid = document.change_keys(&light, transfers).await?;
                 report_change_of_keys(&light, document.sender, &change, paid).await
+            });
+        }
+        if let (Form::Act, [act]) = (document.format, &payroll.payments[..]) {
+            if self.results.is_some() {
+                return Err(failure(BAD_INPUT, "the file has no payments, so it has no --results"));
+            }
+            return self.source.run("a receipt", async |light| {
+                let paid = document.send_one(&light, act.clone(), transfers).await?;
+                report_paid(&light, act.order(document.sender, Height::GENESIS), paid, None).await
             });
         }
         if document.cancel && self.results.is_some() {

@@ -3,13 +3,15 @@
 use std::fmt::Write;
 use std::path::PathBuf;
 
+use keyturn_api::TransferSummary;
+use keyturn_chain::{Outcome, Transfer};
 use keyturn_crypto::Owner;
-use keyturn_payments::drafts::{Approvals, Cleared, Document, Rekey};
+use keyturn_payments::drafts::{Approvals, Cleared, Document, Form, Rekey};
 use keyturn_payments::{Payroll, Row};
 use serde_json::json;
 
 use crate::commands::account::joint;
-use crate::commands::receipt::describe_details;
+use crate::commands::receipt::{describe_action, describe_details};
 use crate::failure::Result;
 use crate::output::Report;
 use crate::source::Roots;
@@ -46,10 +48,17 @@ impl Summary<'_> {
         let is_proved = cleared.is_some_and(Cleared::is_proved);
         let Document { sender, last_valid, keys, .. } = document;
         let (rows, total) = (payroll.rows.len(), payroll.total);
+        let act = payroll.payments.first().filter(|_| document.format == Form::Act);
+        let act = act.map(|act| act.order(*sender, *last_valid));
         let mut text = format!("from {sender}\n");
         for (row, payment) in payroll.rows.iter().zip(&payroll.payments).take(most_rows) {
             let Row { to, amount, reference, .. } = row;
-            write!(text, "  to {to}  {amount:>16}  {}", reference.as_str())?;
+            match &act {
+                Some(order) => {
+                    write!(text, "{}\nreference  {}", describe_action(order), reference.as_str())?
+                }
+                None => write!(text, "  to {to}  {amount:>16}  {}", reference.as_str())?,
+            }
             text.extend(
                 describe_details(&payment.details).map(|(name, it)| format!("  {name} {it}")),
             );
@@ -66,6 +75,7 @@ impl Summary<'_> {
             None if document.cancel => {
                 write!(text, "{verb} the withdrawal of these {rows} payments, and moves no money")?
             }
+            None if act.is_some() => write!(text, "{verb} this, and nothing else")?,
             None => write!(text, "{verb} {rows} payments, {total} in all")?,
         }
         write!(text, "\nvalid through height {last_valid}, {}", self.life())?;
@@ -109,6 +119,10 @@ impl Summary<'_> {
             "signed_by": document.approvals.signers(keys), "lacking": lacking,
             "checked": is_proved, "action": action,
         });
+        if let Some(order) = act {
+            fields["action"] =
+                json!(TransferSummary::new(&Transfer::bare(order), Outcome::Settled).action);
+        }
         if let Some(new) = document.new_keys() {
             fields["new_holders"] = json!(joint::names(new));
             fields["new_threshold"] = json!(new.threshold());

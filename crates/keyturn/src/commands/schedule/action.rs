@@ -2,13 +2,17 @@
 
 use std::path::{Path, PathBuf};
 
+use keyturn_api::ErrorCode;
 use keyturn_chain::control::{Change, ClassicalAccounts, Membership, Parameter};
-use keyturn_chain::{AccountId, ValidatorId, Weight};
+use keyturn_chain::{AccountId, AssetCode, AssetTerms, NewAsset, ValidatorId, Weight};
+use keyturn_client::{AccountFile, Node};
 use keyturn_crypto::{ProtocolVersion, Suite};
 
-use crate::failure::{Result, USAGE, failure};
+use crate::failure::{BAD_INPUT, Result, USAGE, failure};
 use crate::operator::{Descriptor, ceremony, grants};
+use crate::party::Party;
 use crate::period::now_ms;
+use crate::source::Roots;
 
 #[derive(Debug, clap::Args)]
 #[group(required = true, multiple = true)]
@@ -66,10 +70,55 @@ pub struct Action {
     /// Limit the lasting references that one account adds in an epoch
     #[arg(long, value_name = "N")]
     lasting_per_account: Option<u32>,
+    /// Give the asset of the issuer's account this code for good, or give the asset with this code
+    /// another issuer
+    #[arg(long, value_name = "CODE", requires_all = ["decimals", "issuer"])]
+    asset: Option<AssetCode>,
+    /// How many decimals its amounts have when people write them. That never changes
+    #[arg(long, value_name = "N", requires = "asset")]
+    decimals: Option<u8>,
+    /// The account that issues and redeems it, and suspends its accounts
+    #[arg(long, value_name = "ACCOUNT", requires = "asset")]
+    issuer: Option<Party>,
+    /// Add the asset. The issuer is a file from `account new --asset`, and becomes its first account
+    #[arg(long, requires = "asset")]
+    new: bool,
 }
 
 impl Action {
-    pub fn change(self) -> Result<Change> {
+    fn asset_change(&self, roots: &Roots) -> Result<Option<Change>> {
+        let (Some(code), Some(decimals), Some(issuer)) = (self.asset, self.decimals, &self.issuer)
+        else {
+            return Ok(None);
+        };
+        match issuer {
+            _ if !self.new => Ok(Some(Change::NameAsset(AssetTerms {
+                code,
+                decimals,
+                issuer: issuer.id(roots)?,
+            }))),
+            Party::Path(path)
+                if let file = AccountFile::read_for_new_use(path)?
+                    && file.asset == Some(code) =>
+            {
+                Ok(Some(Change::NewAsset(NewAsset {
+                    code,
+                    decimals,
+                    kind: file.kind(),
+                    keys: file.keys,
+                })))
+            }
+            _ => {
+                let cause = format!(
+                    "an account's id covers its asset, so give a file from `account new --asset {code}`"
+                );
+                Err(failure(BAD_INPUT, cause))
+            }
+        }
+    }
+
+    pub fn change(self, roots: &Roots) -> Result<Change> {
+        let asset = self.asset_change(roots)?;
         let applicant = |path: &PathBuf| match Descriptor::read(path)? {
             Descriptor::Applicant(applicant) => Ok(applicant),
             other => Err(other.misplaced(path)),
@@ -97,6 +146,7 @@ impl Action {
                 Some(epochs) => Change::SuiteWithWindow(suite, epochs),
                 None => Change::Suite(suite),
             }),
+            asset,
             self.protocol_version.map(Change::Version),
             (members != Membership::default()).then_some(Change::Members(members)),
             self.replace_keys.as_deref().map(replacement).transpose()?,
@@ -114,6 +164,21 @@ impl Action {
         })?;
         Ok(change)
     }
+}
+
+/// Governance knows no accounts, and would give the first asset a mistyped code for good.
+pub async fn check_issuer(node: &Node, change: &Change) -> Result<()> {
+    let Change::NameAsset(AssetTerms { code, issuer, .. }) = change else { return Ok(()) };
+    let cause = match node.account(*issuer).await.map(|account| account.asset) {
+        Ok(Some(other)) if other != *code => {
+            format!("the issuer's account is of the asset {other}, and a code never changes")
+        }
+        Err(error) if error.api_code() == Some(ErrorCode::NotFound) => {
+            "the issuer has no account. Open it first, or add its asset with --new".to_owned()
+        }
+        read => return Ok(read.map(drop)?),
+    };
+    Err(failure(BAD_INPUT, cause))
 }
 
 fn new_weight(text: &str) -> Result<(ValidatorId, Weight), &'static str> {

@@ -18,6 +18,7 @@ use crate::failure::{Result, failure};
 use crate::operator::proposals::{self, Expected};
 use crate::operator::{NodeAccess, OperatorClient, Outcome, Proposed, REFUSED, Terms, grants};
 use crate::output::{Report, progress};
+use crate::source::Roots;
 use crate::timeout::Timeout;
 
 #[derive(Debug, clap::Subcommand)]
@@ -35,6 +36,8 @@ pub enum Command {
         terms: Terms,
         #[command(flatten)]
         via: Via,
+        #[command(flatten)]
+        roots: Box<Roots>,
     },
     /// Check what a proposal does against its id, show that, and approve it
     Approve {
@@ -100,12 +103,13 @@ pub struct Source {
 impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
-            Self::Propose { home, action, confirmed, terms, via } => {
-                let change = action.change()?;
+            Self::Propose { home, action, confirmed, terms, via, roots } => {
+                let change = action.change(&roots)?;
                 proposals::check_keys(&change, &confirmed.keys)?;
                 let summary = change.summary();
                 let operator_client = OperatorClient::open(&home, via.node.as_deref())?;
                 let proposing = via.timeout.wait_for("the commit", async {
+                    action::check_issuer(operator_client.link().node(), &change).await?;
                     let proposed = operator_client.propose(change, terms).await?;
                     Ok((proposed, operator_client.link().view_of(proposed.proposal).await?))
                 });

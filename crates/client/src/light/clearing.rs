@@ -1,0 +1,100 @@
+//! Assets, and what has become of a hold.
+
+use keyturn_api::paths::{self, fill};
+use keyturn_api::{HoldRecord, Supply};
+use keyturn_chain::{Asset, AssetId, AssetTerms, Entry, Height, Hold, Outcome, Role, TransferId};
+use tokio::time::Duration;
+
+use super::{Light, behind};
+use crate::{Error, Node, Result};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum HoldState {
+    /// It has not ended up to this height.
+    Open { through: Height },
+    /// With its sender's entry for that end, whose outcome is `Settled`, `Declined` or `Expired`.
+    Ended(Entry),
+}
+
+impl HoldState {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Open { .. } => "held",
+            Self::Ended(Entry { outcome: Outcome::Settled, .. }) => "accepted",
+            Self::Ended(Entry { outcome: Outcome::Declined, .. }) => "declined",
+            Self::Ended(_) => "expired",
+        }
+    }
+}
+
+impl Light {
+    /// All assets in order of id, proved at a height that is not below any that it has verified. Before
+    /// protocol version 5 there is only that of genesis.
+    pub async fn assets(&self) -> Result<Vec<Asset>> {
+        if self.height() == Height::GENESIS {
+            self.tip().await?;
+        }
+        if !self.has_log_at(self.height()) {
+            return Ok(vec![Asset { terms: None, supply: self.genesis().accounts.supply }]);
+        }
+        let floor = self.floor();
+        let read = async |node: Node| {
+            let Supply { proof, header, .. } = self.current(&node, paths::SUPPLY).await?;
+            let proved = proof.zip(header).filter(|(_, header)| header.0.height >= floor);
+            let (proof, header) = proved.ok_or_else(|| behind(&node, floor))?;
+            proof.0.check(&header.0).map_err(|cause| node.bad_answer(cause))?;
+            self.confirm(&node, &header.0, Duration::ZERO).await.map(|()| proof.0.assets)
+        };
+        self.read(read).await
+    }
+
+    /// `None` while the first asset has no terms.
+    pub async fn asset_terms(&self, asset: AssetId) -> Result<Option<AssetTerms>> {
+        Ok(self.assets().await?.get(asset.index()).and_then(|asset| asset.terms))
+    }
+
+    /// The hold that the order `id` has made, and what has become of it. One that has ended needs the
+    /// blocks of its life.
+    pub async fn hold(&self, id: TransferId) -> Result<(Hold, HoldState)> {
+        let tip = self.tip().await?.height;
+        if let Ok(open) = self.pool().ask(async |node| self.open_hold(&node, id, tip).await).await {
+            return Ok(open);
+        }
+        let receipt = self.receipt(id).await?;
+        let hold = Hold::of(&receipt.transfer.order, receipt.header.height);
+        let hold = hold.filter(|_| receipt.outcome == Outcome::Held);
+        let hold = hold.ok_or(Error::Unfit("this transfer has made no hold"))?;
+        let (mut from, through) = (receipt.header.height, tip.max(receipt.header.height));
+        let mut has_begun = false;
+        while from <= through {
+            let page = self.statement_page(hold.pledge.sender, from, through).await?;
+            from = page.through.next();
+            for entry in page.entries.into_iter().filter(|it| it.reference == hold.pledge.reference)
+            {
+                if has_begun && entry.role == Role::Debtor {
+                    return Ok((hold, HoldState::Ended(entry)));
+                }
+                has_begun |= entry.transfer == id;
+            }
+        }
+        Ok((hold, HoldState::Open { through }))
+    }
+
+    async fn open_hold(
+        &self,
+        node: &Node,
+        id: TransferId,
+        floor: Height,
+    ) -> Result<(Hold, HoldState)> {
+        let HoldRecord { proof, header, .. } = self.current(node, &fill(paths::HOLD, id)).await?;
+        let (proof, header) = (proof.0, header.0);
+        proof.check(&header).map_err(|cause| node.bad_answer(cause))?;
+        if proof.hold.id != id {
+            return Err(node.bad_answer("its proof is of another hold"));
+        } else if header.height < floor {
+            return Err(behind(node, floor));
+        }
+        self.confirm(node, &header, Duration::ZERO).await?;
+        Ok((proof.hold, HoldState::Open { through: header.height }))
+    }
+}

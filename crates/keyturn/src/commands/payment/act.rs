@@ -1,0 +1,58 @@
+//! One order that is sent at once, or else drafted for signers who keep their keys apart.
+
+use std::path::PathBuf;
+
+use keyturn_chain::{Action, Height, Order, Reference};
+use keyturn_payments::drafts::Request;
+use keyturn_payments::{Payroll, Purpose, Row};
+
+use super::summary::Summary;
+use crate::commands::transfer::Sending;
+use crate::destination::Destination;
+use crate::failure::Result;
+use crate::output::Report;
+use crate::party::Party;
+use crate::paying::notices;
+use crate::source::Source;
+
+#[derive(Debug, clap::Args)]
+pub struct Acting {
+    #[command(flatten)]
+    pub sending: Sending,
+    /// Send nothing, and write the order to this file for `payment sign`. That needs no key, and
+    /// is how an account of several holders orders it
+    #[arg(long, value_name = "FILE", conflicts_with = "receipt")]
+    draft: Option<PathBuf>,
+}
+
+impl Acting {
+    pub fn is_draft(&self) -> bool {
+        self.draft.is_some()
+    }
+
+    pub fn run(&self, source: &Source, from: &Party, action: Action) -> Result<Report> {
+        let Some(path) = &self.draft else { return self.sending.run(source, from, action) };
+        let (out, sender, named) =
+            (Destination::new(path)?, from.id(&source.roots)?, &self.sending.reference);
+        let reference = named.clone().unwrap_or_else(|| Reference(rand::random()).into());
+        let (_, to, amount) =
+            Order::new(sender, reference.reference(), Height::GENESIS, action.clone()).effect();
+        let mut payroll = Payroll::default();
+        let row = Row { line: 1, reference, to, amount, padded: Vec::new() };
+        payroll.push_action(row, action, self.sending.details.details());
+        let purpose = if named.is_some() { Purpose::Sign } else { Purpose::SignNew };
+        let (search, payroll) = (&from.search(Height::GENESIS)?, &payroll);
+        let request =
+            Request { sender, search, payroll, purpose, new_keys: None, valid_hours: None };
+        let drafting = async |light| Ok(request.draft(&light, &notices(source)).await?.document);
+        let document = source.run("the nodes", drafting)?;
+        out.write_json(&document)?;
+        let report =
+            Summary { document: &document, payroll: &document.payroll(path)?, cleared: None };
+        let note = match document.is_empty() {
+            true => "it has had its outcome before, and nothing is left to sign".to_owned(),
+            false => format!("the draft is in {}", path.display()),
+        };
+        Ok(report.report("it orders", 1)?.headed(&note))
+    }
+}
