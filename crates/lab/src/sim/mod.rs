@@ -28,6 +28,7 @@ mod trial;
 mod versions;
 mod world;
 
+pub use self::versions::Orders5;
 pub use command::{Args, Run, Summary};
 pub(crate) use disk::MemoryLog;
 pub use group::Group;

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use keyturn_chain::control::ClassicalAccounts::{Closed, Frozen};
-use keyturn_chain::{Action, Height, LastingLimits, Life, Order};
+use keyturn_chain::{
+    Action, Body, Height, LastingLimits, Life, Order, Outcome, Reason, Role, Transfer,
+};
 use keyturn_crypto::{ProtocolVersion, Rule, Scheme};
 use serde::Serialize;
 
@@ -60,7 +62,7 @@ impl Simulation {
         }
     }
 
-    /// Gives most runs a gateway, and some a while with tight limits on the log.
+    /// Gives most runs a gateway, and some a clearing house or a while with tight limits on the log.
     fn draw_version_5(&mut self) {
         let (goals, rng) = (&mut self.agenda.goals, &mut self.clients.rng);
         let raise = goals.iter().position(|goal| *goal == Goal::Version(ProtocolVersion::V5));
@@ -76,6 +78,9 @@ impl Simulation {
         }
         if arrives && rng.percent(70) {
             self.keep_gateway();
+        }
+        if arrives && self.clients.wants_house {
+            self.keep_house();
         }
     }
 
@@ -163,13 +168,16 @@ pub struct Orders5 {
     pub outcomes: BTreeMap<&'static str, u64>,
     /// Members of committed bulks, by the reason.
     pub dropped: BTreeMap<&'static str, u64>,
+    /// The outcomes of a clearing house's orders.
+    pub clearing: BTreeMap<String, u64>,
 }
 
 impl Orders5 {
-    pub(super) fn of(Simulation { judge, .. }: &Simulation) -> Self {
+    pub fn of(Simulation { judge, .. }: &Simulation) -> Self {
         let mut heights = (1..=judge.height().0).map(Height);
         let bodies = heights.clone().flat_map(|height| judge.block(height)).map(|(_, body)| body);
-        let orders = bodies.flat_map(|body| &body.transfers).map(|(it, _)| &it.order);
+        let clearing = clearing_outcomes(bodies.clone().map(|body| &**body));
+        let orders = bodies.flat_map(|body| body.ordered()).map(|(it, _)| &it.order);
         let count = |is_it: fn(&&Order) -> bool| orders.clone().filter(is_it).count() as u64;
         let outcomes = [
             ("long", count(|order| order.life == Life::Long)),
@@ -178,11 +186,20 @@ impl Orders5 {
         ];
         let had_4 = heights.any(|it| judge.committee_at(it).version == ProtocolVersion::V4);
         let raises = (had_4 && judge.committee().version > ProtocolVersion::V4).into();
-        Self { raises, outcomes: outcomes.into(), dropped: judge.references.dropped.clone() }
+        Self {
+            raises,
+            outcomes: outcomes.into(),
+            dropped: judge.references.dropped.clone(),
+            clearing,
+        }
     }
 
     pub(super) fn add(&mut self, other: Self) {
         self.raises += other.raises;
+        other
+            .clearing
+            .into_iter()
+            .for_each(|(kind, count)| *self.clearing.entry(kind).or_default() += count);
         for (sums, more) in
             [(&mut self.outcomes, other.outcomes), (&mut self.dropped, other.dropped)]
         {
@@ -191,12 +208,42 @@ impl Orders5 {
     }
 }
 
+/// How often each reason of assets, holds and atomic bulks was given, and each kind of their orders went through.
+fn clearing_outcomes<'a>(bodies: impl Iterator<Item = &'a Body>) -> BTreeMap<String, u64> {
+    let mut counts = BTreeMap::new();
+    for body in bodies {
+        let signed = body.signed_transfers().unwrap_or_default();
+        let atomic =
+            signed.iter().filter(|it| it.order.is_atomic()).flat_map(|it| it.order.references());
+        let atomic = Vec::from_iter(atomic);
+        for (Transfer { order, .. }, outcome) in &body.transfers {
+            let kind = match (order.role(0), *outcome) {
+                (_, Outcome::Rejected(reason)) if reason as u8 > Reason::Cancelled as u8 => {
+                    format!("{reason:?}")
+                }
+                (_, Outcome::Rejected(_)) => continue,
+                (Role::Ender, _) if atomic.contains(&order.reference) => {
+                    "AcceptedByTerms".to_owned()
+                }
+                (Role::Ender | Role::Reserver, outcome) => format!("{outcome:?}"),
+                (role @ (Role::Issuer | Role::Redeemer | Role::Suspender), _) => {
+                    format!("{role:?}")
+                }
+                _ => continue,
+            };
+            *counts.entry(kind).or_default() += 1;
+        }
+    }
+    counts
+}
+
 impl fmt::Display for Orders5 {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { raises, outcomes, dropped } = self;
+        let Self { raises, outcomes, dropped, clearing } = self;
         write!(
             f,
-            "{raises} went from version 4 to 5. Outcomes under it: {outcomes:?}.\nMembers dropped: {dropped:?}."
+            "{raises} went from version 4 to 5. Outcomes under it: {outcomes:?}.\nMembers dropped: {dropped:?}.\n\
+             Clearing: {clearing:?}."
         )
     }
 }

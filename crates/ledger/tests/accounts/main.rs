@@ -5,6 +5,7 @@ mod assets;
 mod atomic;
 mod bank;
 mod bulks;
+mod conservation;
 mod conversion;
 mod dated;
 mod genesis;

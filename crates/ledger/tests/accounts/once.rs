@@ -84,7 +84,7 @@ fn draw(bank: &Bank, rng: &mut StdRng) -> Transfer {
 }
 
 /// The tip's state, from the snapshot at `height` and an increment.
-fn rebuild(bank: &Bank, height: Height, base: &[Vec<u8>]) -> State {
+pub fn rebuild(bank: &Bank, height: Height, base: &[Vec<u8>]) -> State {
     let mut parts = bank.state.freeze().into_increment(height).map(Result::unwrap);
     let (old, own) = (decode(&base[0]).unwrap(), decode(&parts.next().unwrap()).unwrap());
     let mut rebuild = Rebuild::new(&bank.genesis, old, own, bank.tip().unwrap()).unwrap();

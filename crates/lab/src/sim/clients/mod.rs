@@ -5,6 +5,7 @@
 
 mod gateway;
 mod holders;
+mod house;
 mod owners;
 mod treasury;
 mod trial;
@@ -21,6 +22,7 @@ use keyturn_protocol::Input;
 use keyturn_storage::{ChainReader, Extent, Proofs};
 
 use self::gateway::Gateway;
+use self::house::House;
 use self::owners::{Person, sole};
 use self::treasury::{TREASURER, Treasury};
 use super::judge::{Verdict, require};
@@ -53,6 +55,9 @@ pub struct Clients {
     pub thefts_in_freeze: u64,
     treasury: Option<Treasury>,
     gateway: Option<Gateway>,
+    /// Whether a seeded run gets a clearing house. It takes no draw, so other runs stay as they are.
+    pub wants_house: bool,
+    pub house: Option<House>,
     waiting: Vec<Payment>,
     answered: Vec<Payment>,
     /// What clients were told.
@@ -88,6 +93,8 @@ impl Clients {
             thefts_in_freeze: 0,
             treasury: None,
             gateway: None,
+            wants_house: seed.0 % 4 == 3,
+            house: None,
             waiting: Vec::new(),
             answered: Vec::new(),
             acknowledged: Vec::new(),
@@ -188,6 +195,7 @@ impl Simulation {
         }
         self.tend_treasury();
         self.tend_gateway();
+        self.tend_house();
         let (now, height) = (self.now, self.judge.height());
         for index in 0..self.clients.waiting.len() {
             if self.is_held_up(&self.clients.waiting[index].order.sender) {

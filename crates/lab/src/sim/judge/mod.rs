@@ -5,6 +5,7 @@
 
 mod acceptance;
 mod certificate;
+mod clearing;
 mod conduct;
 mod findings;
 mod handover;
@@ -24,7 +25,7 @@ use keyturn_chain::control::Control;
 use keyturn_chain::{
     AccountId, Amount, Body, Certificate, Committee, Genesis, Header, Height, Schedule,
 };
-use keyturn_crypto::{Hash, Keys, ProtocolVersion};
+use keyturn_crypto::{Hash, Keys};
 use keyturn_ledger::{MemoryIndex, State};
 use keyturn_protocol::{Event, Tip};
 use keyturn_storage::{ChainReader, MemoryChain, Proofs};
@@ -195,9 +196,7 @@ impl Judge {
         let signed = signed.unwrap_or_default();
         signed.iter().try_for_each(|transfer| self.check_holders(height, transfer))?;
         self.sent.enter((height, version), body, &signed)?;
-        let has_rules = version >= ProtocolVersion::V3;
-        let rules = has_rules.then(|| self.state.governance().account_rules());
-        self.books.enter(height, body, rules)?;
+        self.books.enter(&self.state, body, &signed)?;
         self.references.enter(&self.state, &self.books, body, &signed)?;
         let leader = self.state.leaders().of(header.round);
         self.replay(header, body)?;

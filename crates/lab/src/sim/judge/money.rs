@@ -5,17 +5,19 @@ use std::collections::BTreeMap;
 use hashbrown::{HashMap, HashSet};
 use keyturn_chain::control::{AccountRules, ClassicalAccounts};
 use keyturn_chain::{
-    AccountId, Action, Amount, Body, Height, Order, Outcome, Reference, TransferId,
+    AccountId, Action, Amount, Body, Height, Order, Outcome, Reference, Suspension, Transfer,
+    TransferId,
 };
-use keyturn_crypto::{Keys, Owner, Scheme};
+use keyturn_crypto::{Keys, Owner, ProtocolVersion, Scheme};
 use keyturn_ledger::State;
 
+use super::clearing::{AssetName, Clearing};
 use super::holders::is_small_enough;
 use super::{Verdict, require};
 
 pub struct Books {
-    accounts: BTreeMap<AccountId, Account>,
-    supply: u64,
+    pub(super) accounts: BTreeMap<AccountId, Account>,
+    pub(super) clearing: Clearing,
     /// For each account of genesis: what it has opened once the common room was used up.
     quotas_used: BTreeMap<AccountId, usize>,
     /// What the accounts' owners have really signed. It and `outcomes` are only looked into, so their
@@ -26,9 +28,11 @@ pub struct Books {
     former_keys: BTreeMap<AccountId, Owner>,
 }
 
-struct Account {
-    balance: u64,
-    keys: Owner,
+#[derive(Clone)]
+pub(super) struct Account {
+    pub balance: u64,
+    pub keys: Owner,
+    pub asset: AssetName,
 }
 
 /// Schemes were given their ids in order of strength. The weakest holder counts.
@@ -43,14 +47,15 @@ pub fn is_classical(keys: &Owner) -> bool {
 impl Books {
     pub fn new(funds: impl Iterator<Item = (Keys, Amount)>) -> Self {
         let account = |(keys, Amount(balance))| {
-            (AccountId::of(&keys), Account { balance, keys: keys.into() })
+            (AccountId::of(&keys), Account { balance, keys: keys.into(), asset: None })
         };
         let accounts: BTreeMap<_, _> = funds.map(account).collect();
-        let supply = accounts.values().map(|account| account.balance).sum();
+        let mut clearing = Clearing::default();
+        clearing.supplies.insert(None, accounts.values().map(|account| account.balance).sum());
         let quotas_used = accounts.keys().map(|id| (*id, 0)).collect();
         Self {
             accounts,
-            supply,
+            clearing,
             quotas_used,
             authorized: HashSet::new(),
             outcomes: HashMap::new(),
@@ -83,10 +88,14 @@ impl Books {
         self.former_keys.get(account)
     }
 
-    /// `rules` are those from before the block, if it is of version 3 or later.
-    pub fn enter(&mut self, height: Height, body: &Body, rules: Option<&AccountRules>) -> Verdict {
+    /// Judges the block that follows the state `before`. `signed` are its transfers with bulks whole.
+    pub fn enter(&mut self, before: &State, body: &Body, signed: &[Transfer]) -> Verdict {
+        let has_rules = before.committee().version >= ProtocolVersion::V3;
+        let (height, rules) =
+            (before.height().next(), has_rules.then(|| before.governance().account_rules()));
+        self.open_block(before);
         let freezes = rules.is_some_and(|rules| rules.classical == ClassicalAccounts::Frozen);
-        for (transfer, _) in &body.transfers {
+        for (transfer, _) in body.ordered() {
             let Order { sender, reference, action, .. } = &transfer.order;
             let is_frozen = freezes && self.keys_of(sender).is_some_and(is_classical);
             let is_allowed = match action {
@@ -94,8 +103,17 @@ impl Books {
                 _ => !is_frozen,
             };
             require!(is_allowed, Money, "block {height} holds {reference}, against the freeze")?;
+            let is_debit = matches!(
+                action,
+                Action::Pay { .. }
+                    | Action::Open { .. }
+                    | Action::Redeem { .. }
+                    | Action::Hold { .. }
+            );
+            let is_stopped = is_debit && self.clearing.stops(sender, Suspension::Debits);
+            require!(!is_stopped, Money, "block {height} holds {reference}, against a suspension")?;
         }
-        for (transfer, outcome) in &body.transfers {
+        for (transfer, outcome) in body.ordered() {
             let order @ Order { reference, .. } = &transfer.order;
             let is_signed = self.authorized.contains(&order.id());
             require!(is_signed, Money, "block {height} holds the forged payment {reference}")?;
@@ -110,9 +128,25 @@ impl Books {
                 ExactlyOnce,
                 "{reference} has {first:?}, and again at {height}"
             )?;
-            let is_right = self.settle(order, rules) == (*outcome == Outcome::Settled);
-            require!(is_right, Money, "{reference} is {outcome:?} at {height}")?;
         }
+        let (mut rest, mut atomic) =
+            (body.ordered(), signed.iter().filter(|it| it.order.is_atomic()).peekable());
+        while let Some((Transfer { order, .. }, outcome)) = rest.first() {
+            let bulk = atomic.next_if(|it| it.order.reference == order.reference);
+            let taken;
+            (taken, rest) = rest.split_at(bulk.map_or(1, |it| it.order.member_count()));
+            if bulk.is_some() {
+                self.enter_atomic(taken)?;
+                continue;
+            }
+            let due = self
+                .clear(order, None)
+                .or_else(|| self.settle(order, rules).then_some(Outcome::Settled));
+            let is_right =
+                due.map_or(matches!(outcome, Outcome::Rejected(_)), |due| due == *outcome);
+            require!(is_right, Money, "{} is {outcome:?} at {height}", order.reference)?;
+        }
+        self.close_block(before, body.expiries())?;
         body.postings.iter().try_for_each(|posting| {
             let balance = self.accounts.get(&posting.account).map(|account| account.balance);
             let is_right = balance == Some(posting.balance.0);
@@ -121,17 +155,17 @@ impl Books {
     }
 
     /// Whether the order goes through. Owners make only well-formed keys and true proofs.
-    fn settle(&mut self, order: &Order, rules: Option<&AccountRules>) -> bool {
+    pub(super) fn settle(&mut self, order: &Order, rules: Option<&AccountRules>) -> bool {
         let sender = &self.accounts[&order.sender];
         match &order.action {
             action if action.keys().is_some_and(|keys| !is_small_enough(keys)) => false,
             &Action::Pay { receiver, amount } => {
-                let settles = (1..=sender.balance).contains(&amount.0)
-                    && self.accounts.contains_key(&receiver);
+                let settles = amount.0 <= sender.balance
+                    && self.may_receive(&order.sender, &receiver, amount);
                 settles && self.pay(order.sender, receiver, amount)
             }
-            Action::Open { keys, amount, kind, asset: None } => {
-                let id = AccountId::of_kind(*kind, keys);
+            Action::Open { keys, amount, kind, asset } if *asset == sender.asset => {
+                let id = AccountId::in_asset(*asset, *kind, keys);
                 let is_allowed = rules.is_none_or(|rules| {
                     rules.openers.as_ref().is_none_or(|openers| openers.contains(&order.sender))
                         && (rules.classical == ClassicalAccounts::Open || !is_classical(keys))
@@ -143,7 +177,7 @@ impl Books {
                 if rules.is_some_and(|rules| !self.take_room(&order.sender, rules)) {
                     return false;
                 }
-                self.accounts.insert(id, Account { balance: 0, keys: keys.clone() });
+                self.accounts.insert(id, Account { balance: 0, keys: keys.clone(), asset: *asset });
                 self.pay(order.sender, id, *amount)
             }
             Action::Rekey { keys, .. } | Action::Claim { keys, .. } => {
@@ -172,22 +206,24 @@ impl Books {
     }
 
     fn pay(&mut self, from: AccountId, to: AccountId, Amount(amount): Amount) -> bool {
-        self.accounts.entry(from).and_modify(|account| account.balance -= amount);
-        self.accounts.entry(to).and_modify(|account| account.balance += amount);
+        *self.balance(&from) -= amount;
+        *self.balance(&to) += amount;
         true
+    }
+
+    pub(super) fn balance(&mut self, account: &AccountId) -> &mut u64 {
+        &mut self.accounts.get_mut(account).expect("the account is open").balance
     }
 
     /// `state` must be at the height of the last block entered.
     pub fn agree_with(&self, state: &State) -> Verdict {
-        for (id, Account { balance, keys }) in &self.accounts {
+        for (id, Account { balance, keys, .. }) in &self.accounts {
             let account = state.account(id);
             let held = account.as_ref().map(|account| account.posting.balance.0);
             require!(held == Some(*balance), Money, "{id} holds {held:?}, and is owed {balance}")?;
             let has_keys = account.is_some_and(|account| account.keys == *keys);
             require!(has_keys, Money, "{id} has other keys than its owner gave it")?;
         }
-        // The ledger's own total also covers any account that these books do not know.
-        let supply: u64 = state.holdings().values().map(|holding| holding.money.0).sum();
-        require!(supply == self.supply, Money, "the supply is {supply}")
+        self.agree_on_clearing(state)
     }
 }

@@ -72,12 +72,17 @@ impl References {
         signed: &[Transfer],
     ) -> Verdict {
         let settled = body.transfers.iter().filter(|(_, outcome)| *outcome == Outcome::Settled);
-        for (Transfer { order, .. }, _) in settled {
-            let Action::Open { keys, kind, .. } = &order.action else { continue };
+        let opened = settled.filter_map(|(Transfer { order, .. }, _)| match &order.action {
+            Action::Open { keys, kind, asset, .. } => Some((*asset, *kind, keys)),
+            _ => None,
+        });
+        let issuer =
+            before.governance().new_asset().map(|new| (Some(new.code), new.kind, &new.keys));
+        for (asset, kind, keys) in opened.chain(issuer) {
             let (number, floor) =
-                (self.accounts.len() as u32, (*kind == AccountKind::Dated).then_some(0));
+                (self.accounts.len() as u32, (kind == AccountKind::Dated).then_some(0));
             self.accounts.insert(
-                AccountId::of_kind(*kind, keys),
+                AccountId::in_asset(asset, kind, keys),
                 Account { number, floor, ..Account::default() },
             );
         }
@@ -97,7 +102,7 @@ impl References {
             per_block: (u64::from(per_second) * block_ms).div_ceil(1000),
             per_account,
         };
-        for (position, (Transfer { order, .. }, outcome)) in (0..).zip(&body.transfers) {
+        for (position, (Transfer { order, .. }, outcome)) in (0..).zip(body.ordered()) {
             let (reference, objection) = (order.reference, self.objection(order, &allowance));
             require!(
                 objection.is_none(),
@@ -116,12 +121,16 @@ impl References {
                 continue;
             }
             (sender.logged, allowance.per_block) = (sender.logged + 1, allowance.per_block - 1);
-            let outcome: u8 = encode(outcome).iter().sum();
+            let outcome: u8 = match outcome {
+                Outcome::Held => 255,
+                Outcome::Declined => 254,
+                other => encode(other).iter().sum(),
+            };
             let leaf: (u8, u32, _, _, u32, _, _) =
                 (0, sender.number, reference, height, position, id_of(order), outcome);
             self.append(Hash::raw(&encode(&leaf)));
         }
-        let has_room = body.transfers.len() < before.capacity().outcomes;
+        let has_room = body.ordered().len() < before.capacity().outcomes;
         dropped_members(body, signed).filter(|_| has_room).try_for_each(|order| {
             let used = books.outcome_of(&order.reference).and_then(|(used, _)| {
                 match order.details.created {
@@ -144,11 +153,16 @@ impl References {
     /// Why a block must drop a member whose reference is free.
     fn objection(&self, order: &Order, allowance: &Allowance) -> Option<&'static str> {
         let sender = &self.accounts[&order.sender];
-        let changes_keys = matches!(order.action, Action::Rekey { .. } | Action::Claim { .. });
+        let is_lasting = matches!(
+            order.action,
+            Action::Rekey { .. }
+                | Action::Claim { .. }
+                | Action::Issue { .. }
+                | Action::Redeem { .. }
+                | Action::Suspend { .. }
+        );
         Some(match order.details.created {
-            created if created.is_some() != (sender.floor.is_some() && !changes_keys) => {
-                "wrong kind"
-            }
+            created if created.is_some() != (sender.floor.is_some() && !is_lasting) => "wrong kind",
             Some(_) if self.is_too_old(order) => "too old",
             Some(created) if created > allowance.latest_created => "ahead",
             None if sender.logged >= allowance.per_account => "account's limit",

@@ -26,6 +26,10 @@ pub enum Goal {
     Parameters,
     ClassicalAccounts(ClassicalAccounts),
     LastingLimits(LastingLimits),
+    /// One of the clearing house's assets.
+    Asset {
+        is_new: bool,
+    },
     /// New keys for every validator that has none, and for every classical account.
     Grants,
     Version(ProtocolVersion),
@@ -227,6 +231,18 @@ impl Simulation {
                     Parameter::LastingPerAccount(per_account),
                 ];
                 self.propose(Change::Parameters(both.into()), None);
+            }
+            Goal::Asset { is_new }
+                if view.version >= ProtocolVersion::V5
+                    && let Some(house) = &self.clients.house
+                    && self
+                        .judge
+                        .state
+                        .governance()
+                        .asset_terms(keyturn_chain::AssetId(is_new.into()))
+                        .is_none() =>
+            {
+                self.propose(house.proposal(is_new), None);
             }
             Goal::Grants
                 if parameters.is_some()

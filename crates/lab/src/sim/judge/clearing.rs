@@ -1,0 +1,215 @@
+//! The second set of books for issuers, suspensions, holds and atomic bulks.
+//!
+//! It tries an atomic bulk on a copy, where the ledger reasons ahead, and it keeps holds by name alone.
+
+use std::collections::BTreeMap;
+
+use keyturn_chain::{
+    AccountId, Action, Amount, AssetCode, AssetId, Height, Order, Outcome, Pledge, Reference,
+    Suspension, Transfer, TransferId, encode,
+};
+use keyturn_crypto::{Domain, Hash};
+use keyturn_governance::Governance;
+use keyturn_ledger::State;
+
+use super::money::Account;
+use super::sent::id_of;
+use super::{Books, Verdict, require};
+
+/// `None` is the first asset.
+pub type AssetName = Option<AssetCode>;
+
+#[derive(Clone, Default)]
+pub struct Clearing {
+    pub supplies: BTreeMap<AssetName, u64>,
+    holds: BTreeMap<(AccountId, Reference), OpenHold>,
+    /// These three are for the block that is being entered.
+    height: Height,
+    issuers: BTreeMap<AssetName, AccountId>,
+    suspensions: BTreeMap<AccountId, Suspension>,
+    next_suspensions: BTreeMap<AccountId, Suspension>,
+}
+
+#[derive(Clone, Copy)]
+struct OpenHold {
+    id: TransferId,
+    pledge: Pledge,
+    until: Height,
+    terms: Option<Hash>,
+}
+
+impl Clearing {
+    pub fn stops(&self, account: &AccountId, direction: Suspension) -> bool {
+        self.suspensions.get(account).is_some_and(|it| [direction, Suspension::Both].contains(it))
+    }
+}
+
+fn name_of(asset: AssetId, governance: &Governance) -> AssetName {
+    governance.asset_terms(asset).filter(|_| asset.0 > 0).map(|terms| terms.code)
+}
+
+/// The digest of the terms of the atomic bulk of `members`.
+fn terms_of(members: &[(Transfer, Outcome)]) -> Hash {
+    #[derive(borsh::BorshSerialize)]
+    enum Leg {
+        Pay(AccountId, Amount),
+        Accept(AccountId, Reference, AccountId, Amount),
+    }
+    let legs = members.iter().filter_map(|(member, _)| match &member.order.action {
+        Action::Pay { receiver, amount } => Some(Leg::Pay(*receiver, *amount)),
+        Action::Accept(it) => Some(Leg::Accept(it.sender, it.reference, it.receiver, it.amount)),
+        _ => None,
+    });
+    Hash::of(Domain::new("keyturn/1/terms"), &(members[0].0.order.sender, Vec::from_iter(legs)))
+}
+
+impl Books {
+    /// Begins the block that follows `before`.
+    pub(super) fn open_block(&mut self, before: &State) {
+        let (governance, clearing) = (before.governance(), &mut self.clearing);
+        let ids = (0..clearing.supplies.len() as u16).map(AssetId);
+        clearing.issuers = ids
+            .filter_map(|id| Some((name_of(id, governance), governance.asset_terms(id)?.issuer)))
+            .collect();
+        clearing.suspensions.append(&mut clearing.next_suspensions);
+        clearing.height = before.height().next();
+    }
+
+    /// The outcome of an order of an issuer or about a hold, unless it is rejected. `terms` are those of
+    /// its atomic bulk.
+    pub(super) fn clear(&mut self, order: &Order, terms: Option<Hash>) -> Option<Outcome> {
+        let (sender, height) = (order.sender, self.clearing.height);
+        let Account { balance, asset, .. } = self.accounts[&sender];
+        let is_issuer = self.clearing.issuers.get(&asset) == Some(&sender);
+        let open = |pledge: &Pledge| {
+            let hold = self.clearing.holds.get(&(pledge.sender, pledge.reference)).copied();
+            hold.filter(|hold| hold.pledge == *pledge && height <= hold.until)
+        };
+        match order.action {
+            Action::Issue { amount } if is_issuer && self.may_receive(&sender, &sender, amount) => {
+                let supply = self.clearing.supplies[&asset].checked_add(amount.0)?;
+                self.clearing.supplies.insert(asset, supply);
+                *self.balance(&sender) += amount.0;
+            }
+            Action::Redeem { amount } if is_issuer && (1..=balance).contains(&amount.0) => {
+                *self.clearing.supplies.get_mut(&asset)? -= amount.0;
+                *self.balance(&sender) -= amount.0;
+            }
+            Action::Suspend { account, suspension }
+                if is_issuer && self.accounts.get(&account)?.asset == asset =>
+            {
+                self.clearing.next_suspensions.insert(account, suspension);
+            }
+            Action::Hold { receiver, amount, blocks, ref terms }
+                if amount.0 <= balance
+                    && blocks > 0
+                    && self.may_receive(&sender, &receiver, amount) =>
+            {
+                let pledge = Pledge { sender, reference: order.reference, receiver, amount };
+                let (id, until) = (TransferId(id_of(order)), height + u64::from(blocks));
+                let hold = OpenHold { id, pledge, until, terms: terms.as_deref().copied() };
+                self.clearing.holds.insert((sender, order.reference), hold);
+                *self.balance(&sender) -= amount.0;
+                return Some(Outcome::Held);
+            }
+            Action::Accept(ref pledge) => {
+                let bound = open(pledge)?.terms;
+                let may_accept =
+                    if bound.is_some() { bound == terms } else { pledge.receiver == sender };
+                let is_stopped = self.clearing.stops(&pledge.sender, Suspension::Debits)
+                    || self.clearing.stops(&pledge.receiver, Suspension::Credits);
+                (may_accept && !is_stopped).then(|| self.end(pledge, pledge.receiver))?;
+            }
+            Action::Decline(ref pledge) if open(pledge)?.pledge.receiver == sender => {
+                self.end(pledge, pledge.sender);
+                return Some(Outcome::Declined);
+            }
+            _ => return None,
+        }
+        Some(Outcome::Settled)
+    }
+
+    fn end(&mut self, pledge: &Pledge, to: AccountId) {
+        self.clearing.holds.remove(&(pledge.sender, pledge.reference));
+        *self.balance(&to) += pledge.amount.0;
+    }
+
+    pub(super) fn may_receive(&self, from: &AccountId, to: &AccountId, amount: Amount) -> bool {
+        amount.0 > 0
+            && self.accounts.get(to).is_some_and(|to| to.asset == self.accounts[from].asset)
+            && !self.clearing.stops(to, Suspension::Credits)
+    }
+
+    pub(super) fn enter_atomic(&mut self, members: &[(Transfer, Outcome)]) -> Verdict {
+        let (before, terms) = ((self.accounts.clone(), self.clearing.clone()), terms_of(members));
+        let settles = members.iter().all(|(Transfer { order, .. }, _)| match order.action {
+            Action::Pay { .. } => self.settle(order, None),
+            _ => self.clear(order, Some(terms)).is_some(),
+        });
+        if !settles {
+            (self.accounts, self.clearing) = before;
+        }
+        members.iter().try_for_each(|(Transfer { order, .. }, outcome)| {
+            let is_right = if settles {
+                *outcome == Outcome::Settled
+            } else {
+                matches!(outcome, Outcome::Rejected(_))
+            };
+            require!(is_right, Money, "{} of an atomic bulk is {outcome:?}", order.reference)
+        })
+    }
+
+    /// Ends the block that follows `before`. No run has so many holds that one waits to expire.
+    pub(super) fn close_block(
+        &mut self,
+        before: &State,
+        expiries: &[(Transfer, Outcome)],
+    ) -> Verdict {
+        let height = self.clearing.height;
+        for (Transfer { order, .. }, _) in expiries {
+            let is_its = |hold: &&OpenHold| {
+                hold.until == height
+                    && order.action == Action::Expire(hold.pledge.into())
+                    && encode(&(order.sender, order.reference))
+                        == [&[0; 32], &hold.id.0[16..]].concat()
+            };
+            let hold = self.clearing.holds.values().find(is_its).copied();
+            require!(hold.is_some(), Money, "block {height} lets {:?} expire", order.action)?;
+            hold.into_iter().for_each(|hold| self.end(&hold.pledge, hold.pledge.sender));
+        }
+        if let Some(new) = before.governance().new_asset() {
+            let account = Account { balance: 0, keys: new.keys.clone(), asset: Some(new.code) };
+            self.accounts.insert(new.terms().issuer, account);
+            self.clearing.supplies.insert(Some(new.code), 0);
+        }
+        let overdue =
+            self.clearing.holds.values().find(|hold| hold.until <= height).map(|it| it.pledge);
+        require!(overdue.is_none(), Money, "{overdue:?} has not expired at {height}")
+    }
+
+    /// The ledger's own sums also cover any account or hold that these books do not know.
+    pub(super) fn agree_on_clearing(&self, state: &State) -> Verdict {
+        let Clearing { supplies, holds, .. } = &self.clearing;
+        let each = (0..).map(AssetId).zip(state.assets()).map(|(id, asset)| {
+            let sum: u64 = state.holdings_of(id).values().map(|holding| holding.money.0).sum();
+            (name_of(id, state.governance()), [sum, asset.supply.0])
+        });
+        let (found, right) =
+            (BTreeMap::from_iter(each), supplies.iter().map(|(name, it)| (*name, [*it; 2])));
+        require!(found == right.collect(), Money, "the supplies are {found:?}, not {supplies:?}")?;
+        let is_kept = |hold: &OpenHold| {
+            let kept = state.prove_hold(&hold.id).map(|proof| proof.hold);
+            kept.is_some_and(|it| {
+                (it.pledge, it.until, it.terms) == (hold.pledge, hold.until, hold.terms)
+            })
+        };
+        let are_kept = holds.len() == state.open_holds() as usize && holds.values().all(is_kept);
+        require!(are_kept, Money, "other holds are open at {}", state.height())?;
+        self.accounts.keys().try_for_each(|id| {
+            let own = holds.values().filter(|hold| hold.pledge.sender == *id);
+            let right = Amount(own.map(|hold| hold.pledge.amount.0).sum());
+            let held = state.account(id).map(|account| account.standing.held());
+            require!(held == Some(right), Money, "{id} has {held:?} in holds, not {right}")
+        })
+    }
+}
