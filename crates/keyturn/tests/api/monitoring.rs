@@ -12,7 +12,9 @@ async fn every_metric_that_an_alert_names_is_served() {
     net.localnet.kill(&[3]).unwrap();
     let with_one_missing = async || Some(net.metrics(0).await).filter(|it| it.contains("no_link"));
     let metrics = until("a validator to be missing", with_one_missing).await;
-    let words = RULES.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+    // A test of the gateway holds the rules of its group against its own metrics.
+    let (rules, _) = RULES.split_once("- name: keyturn-gateway").unwrap();
+    let words = rules.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
     let names: Vec<_> = words.filter(|word| word.starts_with("keyturn_")).collect();
     assert!(names.len() > 10);
     for name in names {
