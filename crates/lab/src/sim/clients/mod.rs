@@ -146,7 +146,12 @@ impl Simulation {
 
     /// Has an owner ask `machine` for new classical keys.
     pub fn rekey(&mut self, owner: usize, machine: usize) -> Reference {
-        let (reference, signer) = (Reference(self.rng.bytes()), self.new_signer(Suite::CLASSICAL));
+        self.rekey_to(Suite::CLASSICAL, owner, machine)
+    }
+
+    /// The same for keys of any suite.
+    pub fn rekey_to(&mut self, suite: Suite, owner: usize, machine: usize) -> Reference {
+        let (reference, signer) = (Reference(self.rng.bytes()), self.new_signer(suite));
         let action = self.rekeying(owner, reference, sole(&signer));
         self.order_at(machine, owner, reference, action)
     }
