@@ -39,6 +39,10 @@ pub struct Args {
     /// The accounts' suite [default: the scenario's]
     #[arg(long, value_name = "SUITE")]
     accounts: Option<Suite>,
+    /// The time between blocks
+    #[arg(long, value_name = "MS", default_value_t = 500)]
+    #[arg(value_parser = clap::value_parser!(u32).range(100..=2000))]
+    block_ms: u32,
     /// The rate of every machine's link
     #[arg(long, value_name = "MBIT", default_value_t = 1000)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -81,6 +85,7 @@ impl Args {
             rate: self.rate.unwrap_or(usual.rate),
             suite: self.suite.unwrap_or(usual.suite),
             account_suite: self.accounts.unwrap_or(usual.account_suite),
+            block_ms: self.block_ms,
             mbit_s: self.mbit_s,
             steal_percent: self.steal,
             tuning: Tuning {

@@ -70,6 +70,7 @@ pub struct Scenario {
     /// Otherwise the first wave stops cleanly.
     pub begins_with_power_cut: bool,
     pub faults: Vec<Fault>,
+    pub block_ms: u32,
     pub mbit_s: u32,
     /// The time that a host withholds the core, in percent of the time that it is used.
     pub steal_percent: u64,
@@ -173,6 +174,7 @@ impl Scenario {
             },
             overload_ends: (name == Name::Overload).then_some(length * 4 / 7),
             bulk: 1,
+            block_ms: 500,
             version: ProtocolVersion::newest(),
             suite: if migrations.is_empty() { Suite::HYBRID } else { Suite::CLASSICAL },
             account_suite: match name {

@@ -56,9 +56,11 @@ impl<'a> Stage<'a> {
         let funds: Vec<_> = accounts.iter().map(|it| (it.keys(), Amount(1 << 40))).collect();
         let key_bytes: usize = funds[0].0.iter().map(|key| key.bytes.len()).sum();
         let allocation = allocation(funds.clone()).expect("the accounts are distinct");
+        let blocks_for_one = u64::from(500_u32.div_ceil(scenario.block_ms));
         let genesis = Genesis {
-            epoch_blocks: (scenario.length.as_secs() / 15).clamp(10, 40),
-            window_blocks: 120,
+            epoch_blocks: (scenario.length.as_secs() / 15).clamp(10, 40) * blocks_for_one,
+            window_blocks: 120 * blocks_for_one,
+            block_ms: scenario.block_ms,
             suite: scenario.suite,
             version: scenario.version,
             ..Genesis::new(NAME.to_owned(), 1_800_000_000_000, founders.collect(), allocation)
