@@ -7,7 +7,8 @@ use keyturn_api::paths;
 use keyturn_chain::control::Change;
 use keyturn_crypto::{Scheme, Suite};
 use serde_json::{Value, json};
-use tokio::process::Command;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
 
 use crate::harness::{Net, settings, until};
 
@@ -126,6 +127,34 @@ async fn a_validator_that_starts_with_no_key_to_prove_itself_is_not_taken_to_be_
     await_missing(&net, &[(3, "no_link")]).await;
 }
 
+/// Delays each sync of node 3, and writes a line about it to `log`.
+fn slow_down_syncs(net: &Net, delay: &str, log: Stdio) -> Child {
+    let pid = net.localnet.home(3).running_node().unwrap().unwrap().as_raw_nonzero().to_string();
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-p", &pid, "-e", "trace=fdatasync,fsync", "-e"]);
+    strace.arg(format!("inject=fdatasync,fsync:delay_enter={delay}"));
+    strace.stderr(log).kill_on_drop(true).spawn().expect("strace is installed")
+}
+
+#[tokio::test]
+#[ignore = "needs strace, and the right to trace a process"]
+async fn a_slow_disk_does_not_hide_that_a_node_is_held_back() {
+    let net = Net::up(&settings(4)).await;
+    net.localnet.stop(&[2, 3]).unwrap();
+    std::fs::remove_file(net.localnet.home(3).data_dir().join("signing.record")).unwrap();
+    net.localnet.start(&[3]).unwrap();
+    let reason = async || net.node(3).status().await.ok()?.reason;
+    let is_held = |reason: &String| reason.starts_with("held back");
+    until("it is held back", async || reason().await.filter(is_held)).await;
+
+    let mut strace = slow_down_syncs(&net, "400ms", Stdio::piped());
+    let mut lines = BufReader::new(strace.stderr.take().unwrap()).lines();
+    for _ in 0..6 {
+        while !lines.next_line().await.unwrap().unwrap().contains("DELAYED") {}
+    }
+    until("it still says so", async || reason().await.filter(is_held)).await;
+}
+
 #[tokio::test]
 #[ignore = "needs strace, and the right to trace a process"]
 async fn a_disk_that_is_slow_or_hangs_is_named_as_the_cause() {
@@ -133,13 +162,7 @@ async fn a_disk_that_is_slow_or_hangs_is_named_as_the_cause() {
         [("400ms", "a small synced write takes"), ("1000s", "a write has not returned")]
     {
         let net = Net::up(&settings(4)).await;
-        let pid =
-            net.localnet.home(3).running_node().unwrap().unwrap().as_raw_nonzero().to_string();
-        let mut strace = Command::new("strace");
-        strace.args(["-f", "-p", &pid, "-e", "trace=fdatasync,fsync", "-e"]);
-        strace.arg(format!("inject=fdatasync,fsync:delay_enter={delay}"));
-        let _strace =
-            strace.stderr(Stdio::null()).kill_on_drop(true).spawn().expect("strace is installed");
+        let _strace = slow_down_syncs(&net, delay, Stdio::null());
         await_missing(&net, &[(3, "slow_disk")]).await;
         until("the node to blame its disk", async || {
             let said = [

@@ -38,7 +38,9 @@ impl App {
 
     /// The state of the disk, if that is what keeps the node from its work.
     pub fn disk_trouble(&self) -> Option<DiskTrouble> {
-        let lags = !self.is_caught_up();
+        // A quicker disk would not help a node that is held back, and `resume` must see that it is.
+        let is_held = self.handle.view.borrow().status.standing == Standing::HeldBack;
+        let lags = !is_held && !self.is_caught_up();
         self.handle.disk.trouble().filter(|it| lags || matches!(it, DiskTrouble::Hung(_)))
     }
 
