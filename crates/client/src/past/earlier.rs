@@ -51,7 +51,30 @@ impl Listed {
 /// All the orders that one frozen record covers.
 pub struct EarlierOrders(Run<Listed>);
 
+/// Eight bytes of each reference in a list of [`EarlierOrders`], in order.
+#[derive(Debug)]
+pub(crate) struct Sieve(Vec<u64>);
+
+impl Sieve {
+    fn key(reference: Reference) -> u64 {
+        let whole = u128::from_le_bytes(reference.0);
+        whole as u64 ^ ((whole >> 64) as u64).rotate_left(32)
+    }
+
+    /// If not, the list lacks `reference`.
+    pub fn may_have(&self, reference: Reference) -> bool {
+        self.0.binary_search(&Self::key(reference)).is_ok()
+    }
+}
+
 impl EarlierOrders {
+    fn sieve(&self) -> io::Result<Sieve> {
+        let mut keys: Vec<_> =
+            self.0.items().map_ok(|it| Sieve::key(it.reference)).try_collect()?;
+        keys.sort_unstable();
+        Ok(Sieve(keys))
+    }
+
     /// Those of `references` that the account has used.
     pub fn used(&self, references: impl Iterator<Item = Reference>) -> Result<Vec<Reference>> {
         self.references(&Wanted::new(references.map(|reference| (reference, 0))))
@@ -119,6 +142,16 @@ impl Wallet {
 }
 
 impl Light {
+    fn list_dir(&self, wallet: Option<&Path>) -> Option<PathBuf> {
+        wallet.map(Path::to_owned).or_else(|| self.state_dir("sent")).map(|home| home.join(DIR))
+    }
+
+    /// Reads the whole list of `sender`, if an intact one is there.
+    pub(crate) async fn sieve(&self, sender: &Sender, wallet: Option<&Path>) -> Option<Sieve> {
+        let (dir, frozen) = (self.list_dir(wallet)?, sender.account.sent().hash);
+        off_thread(move || EarlierOrders::open(&dir, frozen).ok()??.sieve().ok()).await
+    }
+
     /// Makes the list of `sender`, unless its `wallet` or this machine has it.
     pub(crate) async fn list_earlier_orders(
         &self,
@@ -136,8 +169,7 @@ impl Light {
         wanted: &Wanted,
         wallet: Option<&Path>,
     ) -> Result<Vec<Sent>> {
-        let home = wallet.map(Path::to_owned).or_else(|| self.state_dir("sent"));
-        let (frozen, dir) = (sender.account.sent(), home.map(|home| home.join(DIR)));
+        let (frozen, dir) = (sender.account.sent(), self.list_dir(wallet));
         if frozen.count == 0 {
             return Ok(Vec::new());
         }
@@ -192,6 +224,10 @@ mod tests {
         EarlierOrders::write(dir.path(), frozen, references().rev().map(listed).collect()).unwrap();
         let used = || EarlierOrders::open(dir.path(), frozen).unwrap().unwrap().used(references());
         assert_eq!(used().unwrap().len(), 150);
+        let sieve = || EarlierOrders::open(dir.path(), frozen).unwrap().unwrap().sieve();
+        let whole = sieve().unwrap();
+        assert!(references().all(|it| whole.may_have(it)));
+        assert!(!whole.may_have(Reference(7u128.to_be_bytes())));
         assert!(EarlierOrders::open(dir.path(), Hash::raw(b"other")).unwrap().is_none());
 
         let path = place(dir.path(), frozen, 150).0;
@@ -201,7 +237,7 @@ mod tests {
             flipped[at] ^= 1;
             for damaged in [&flipped, &bytes[..at]] {
                 fs::write(&path, damaged).unwrap();
-                assert!(used().is_err(), "byte {at}");
+                assert!(used().is_err() && sieve().is_err(), "byte {at}");
             }
         }
     }

@@ -24,6 +24,7 @@ use tokio::time::sleep;
 
 pub use self::dormant::{Attempt, Signed};
 pub use self::earlier::EarlierOrders;
+pub(crate) use self::earlier::Sieve;
 pub use self::offline::{History, ProvedState};
 use crate::log::Sender;
 use crate::{Error, Light, Notice, Result};
@@ -136,6 +137,10 @@ impl Wanted {
         self.sorted.extend(references);
         self.sorted.sort_unstable();
         self.sorted.dedup();
+    }
+
+    pub fn references(&self) -> impl Iterator<Item = Reference> {
+        self.sorted.iter().map(|&(reference, _)| reference)
     }
 
     pub fn places(&self, reference: Reference) -> impl Iterator<Item = usize> {

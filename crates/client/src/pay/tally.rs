@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::logged::{Proof, Spellings};
 use super::{Drawn, Paid, Payments};
 use crate::log::Sender;
-use crate::past::{Extent, Sent, Wanted, old_record};
+use crate::past::{Extent, Sent, Sieve, Wanted, old_record};
 use crate::{Error, Light, Record, Result, Search};
 
 /// As in [`Client::pay_rest`](crate::Client::pay_rest).
@@ -124,6 +124,14 @@ impl<'a> Tally<'a> {
         self.learn_state().await?;
         self.require_fit()?;
         Ok(Unused { through })
+    }
+
+    /// As [`Self::search_all`], if `sieve` shows that the sender's earlier orders have no wanted
+    /// reference.
+    pub fn sift(&mut self, sieve: &Sieve) -> Option<Unused> {
+        let through = self.state.as_ref()?.height.max(self.light.height());
+        self.unsearched_through = Some(through);
+        self.wanted.references().all(|it| !sieve.may_have(it)).then_some(Unused { through })
     }
 
     /// Searches all the account's orders through the verified `height`, or through the tip.

@@ -36,6 +36,9 @@ pub struct Args {
     /// Send only the rows that enter at these validators. Runs with the same seed can send the rest
     #[arg(long, value_name = "INDEX", value_delimiter = ',', conflicts_with = "urls")]
     entries: Option<Vec<usize>>,
+    /// Let the client choose near nodes, in place of each row's own
+    #[arg(long, conflicts_with_all = ["urls", "storm"])]
+    near: bool,
     /// Give up a row that has heard nothing but "busy" for this long [default: never]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     give_up: Option<Duration>,
@@ -132,6 +135,7 @@ impl Args {
         Ok(Load {
             gateways: self.gateways.read()?,
             entries: self.entries.clone(),
+            near: self.near,
             busy_patience: self.give_up,
             suite: self.suite,
             kind: if self.dated { AccountKind::Dated } else { AccountKind::Lasting },

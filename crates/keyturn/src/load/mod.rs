@@ -44,6 +44,8 @@ pub struct Load {
     pub gateways: Vec<Endpoint>,
     /// If given, only the rows that enter at one of these are sent. Other runs can send the rest.
     pub entries: Option<Vec<usize>>,
+    /// Whether the client chooses each row's node itself.
+    pub near: bool,
     /// Lower its `count` to use only the first accounts.
     pub accounts: TestAccounts,
     /// The accounts' suite. Accounts of any but the classical one are opened first.
@@ -90,6 +92,7 @@ impl Load {
             nodes: network.apis(),
             gateways: Vec::new(),
             entries: None,
+            near: false,
             accounts: TestAccounts::read(files::directory_of(network_file))?,
             suite: Suite::CLASSICAL,
             kind: AccountKind::Lasting,
@@ -109,7 +112,10 @@ impl Load {
             gateways if is_plain => gateways,
             _ => return Err(failure(BAD_INPUT, "gateways take no bulks, storm or trace")),
         };
-        let rows = self.plan.rows(self.accounts.count, entries, self.entries, self.bulk)?;
+        let mut rows = self.plan.rows(self.accounts.count, entries, self.entries, self.bulk)?;
+        if self.near {
+            rows = Box::new(rows.map(|row| plan::Planned { entry: None, ..row }));
+        }
         // A test network is not worth remembering.
         let options = Options { anchors: None, ..Options::default() };
         let client = Client::start(Light::with_options(

@@ -1,10 +1,11 @@
 //! A teller's work: cutting the queue into bulks, and seeing each through.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, AccountKind, Height, Order, Reference};
+use keyturn_chain::{AccountId, Height, Order, Reference};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as Turn, Notify, oneshot};
 use tokio::task::JoinSet;
@@ -13,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::calls::{Calls, Counts, Job};
 use super::pace::Pace;
 use crate::log::Sender;
+use crate::past::Sieve;
 use crate::pay::logged::require_fit;
 use crate::pay::tally::Tally;
 use crate::pay::turn::Slot;
@@ -20,6 +22,8 @@ use crate::{Client, Error, Light, Paid, Payer, Payment, Payments, Result, Search
 
 /// How often a bulk with no answer checks that someone still waits for it.
 const WANTED_PERIOD: Duration = Duration::from_secs(1);
+/// After this many payments it is worth reading the whole list of the account's earlier orders.
+const MANY_PAYMENTS: usize = 1024;
 
 #[derive(Debug)]
 pub(super) struct Desk {
@@ -33,6 +37,7 @@ pub(super) struct Desk {
     /// The account in some block of protocol version 5. Its kind and its earlier orders never change.
     sender: OnceLock<Sender>,
     learning: Turn<()>,
+    sieve: OnceLock<Sieve>,
     calls: Mutex<Calls>,
     /// Signals that the queue has its first payment, or a whole bulk.
     has_work: Notify,
@@ -58,6 +63,7 @@ impl Desk {
             payer: Turn::new(payer),
             sender: OnceLock::new(),
             learning: Turn::default(),
+            sieve: OnceLock::new(),
             calls: Mutex::default(),
             has_work: Notify::new(),
             pace: Mutex::default(),
@@ -112,6 +118,7 @@ impl Desk {
     /// Sends what is queued, for ever.
     pub async fn gather(self: Arc<Self>) {
         let (light, mut bulks) = (self.light(), JoinSet::new());
+        let (mut payments, mut sifting) = (0, JoinSet::new());
         loop {
             let queued = self.calls.lock().queued();
             let due = self.start + self.pace.lock().next(light.block_time());
@@ -125,6 +132,13 @@ impl Desk {
             if may_send && (queued >= most || due <= Instant::now()) {
                 let jobs = self.calls.lock().take(most);
                 self.pace.lock().note_leaving(self.start.elapsed());
+                payments += jobs.len();
+                if payments >= MANY_PAYMENTS
+                    && sifting.is_empty()
+                    && let Some(sender) = self.sender.get()
+                {
+                    sifting.spawn(self.clone().make_sieve(sender.clone()));
+                }
                 bulks.spawn(self.clone().send(jobs));
                 continue;
             }
@@ -140,6 +154,20 @@ impl Desk {
         }
     }
 
+    async fn make_sieve(self: Arc<Self>, sender: Sender) {
+        if let Some(sieve) = self.light().sieve(&sender, self.search.wallet.as_deref()).await {
+            self.sieve.get_or_init(|| sieve);
+        }
+    }
+
+    /// Whether `job` may take a search, or be refused: it may repeat an order from before version 5, lie
+    /// below the floor, or be dated too far ahead.
+    fn is_unusual(&self, (payment, former): &Job, usual: &RangeInclusive<Duration>) -> bool {
+        let mut references = former.iter().chain([&payment.reference]);
+        payment.details.created.is_some_and(|it| !usual.contains(&Duration::from_millis(it)))
+            || self.sieve.get().is_some_and(|sieve| references.any(|&it| sieve.may_have(it)))
+    }
+
     /// Answers all of `jobs`, so that none fails or holds up the others.
     async fn send(self: Arc<Self>, mut jobs: Vec<Job>) {
         let fail =
@@ -148,16 +176,14 @@ impl Desk {
             Ok(sender) => sender,
             Err(error) => return jobs.iter().for_each(|job| fail(job, error.clone())),
         };
-        let kind: Option<AccountKind> = sender.as_ref().map(|it| it.account.standing.kind());
+        let kind = sender.as_ref().map(|it| it.account.standing.kind());
         jobs.retain(|job| {
             require_fit(kind, std::slice::from_ref(&job.0)).map_err(|it| fail(job, it)).is_ok()
         });
-        // Such a payment may be below the floor, or too far ahead, and so gets the present state.
         let (light, now) = (self.light(), UNIX_EPOCH.elapsed().unwrap_or_default());
-        let usual = light.block_time().mul_f64(light.genesis().window_blocks as f64 / 8.0);
-        let is_unusual = |created| Duration::from_millis(created).abs_diff(now) > usual;
-        let unusual = jobs.extract_if(.., |job| job.0.details.created.is_some_and(is_unusual));
-        let unusual = Vec::from_iter(unusual);
+        let span = light.block_time().mul_f64(light.genesis().window_blocks as f64 / 8.0);
+        let usual = now.saturating_sub(span)..=now + span;
+        let unusual = Vec::from_iter(jobs.extract_if(.., |job| self.is_unusual(job, &usual)));
         tokio::join!(self.see_through(jobs, sender), self.see_through(unusual, None));
     }
 
@@ -209,7 +235,10 @@ impl Bulk<'_> {
         let mut tally = Tally::new(client.light(), *account, self.payments);
         let height = sender.is_some().then(|| client.light().height());
         tally.state = sender;
-        let unused = tally.search_all(height, &mut on_result).await?;
+        let unused = match self.desk.sieve.get().and_then(|sieve| tally.sift(sieve)) {
+            Some(unused) => unused,
+            None => tally.search_all(height, &mut on_result).await?,
+        };
         loop {
             let payer = self.desk.payer.lock().await.clone();
             let sent = client.sign_and_send(&payer, &mut tally, unused, slot, &mut on_result).await;

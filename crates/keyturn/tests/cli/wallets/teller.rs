@@ -111,6 +111,10 @@ fn a_teller_goes_on_through_the_raise_both_migrations_a_rekey_and_the_death_of_a
     ];
     for (number, step) in (0..).zip(steps) {
         step();
+        // So many that it comes to hold its earlier references in memory.
+        let own =
+            (0..400).map(|it| teller.pay(payment(teller.account(), (number + 1) * 400 + it, 1)));
+        assert!(runtime.block_on(join_all(own)).iter().all(is_settled_now), "{number}");
         let so_far = (0..10 * (number + 1)).map(|it| teller.pay(payment(shop, it, 1)));
         let answers = runtime.block_on(join_all(so_far));
         let (old, new) = answers.split_at(answers.len() - 10);
