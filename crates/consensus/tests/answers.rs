@@ -23,7 +23,7 @@ impl Custodian for Limited {
         if message.len() > 200 {
             return Err(Unsigned(format!("{} bytes", message.len())));
         }
-        Ok(Signer::from(key()).sign_encoded(message)?.0)
+        Ok(Signer::from(key()).sign_encoded(message)?.0.to_vec())
     }
 }
 

@@ -64,8 +64,9 @@ impl Owner {
             return Err(SignatureError::TooFewHolders { signed, needed });
         }
         let parts = each.values().take(needed.into());
-        let parts = parts.flat_map(|it| [it.holder].into_iter().chain(it.signatures.0.clone()));
-        Ok(Signatures(parts.collect()))
+        let parts =
+            parts.flat_map(|it| [it.holder].into_iter().chain(it.signatures.0.iter().copied()));
+        Ok(Signatures(Vec::from_iter(parts).into()))
     }
 
     /// What [`Self::join`] has joined: each holder that signed, with its signatures.
@@ -73,7 +74,7 @@ impl Owner {
         &'a self,
         signatures: &'a Signatures,
     ) -> Result<Vec<(&'a Keys, &'a [u8])>, SignatureError> {
-        let (mut rest, mut parts, mut last) = (signatures.0.as_slice(), Vec::new(), None);
+        let (mut rest, mut parts, mut last) = (&signatures.0[..], Vec::new(), None);
         while let Some(&number) = rest.split_off_first() {
             let is_next = last.replace(number) < Some(number) && parts.len() < self.threshold();
             let holder = self.holders().get(usize::from(number)).filter(|_| is_next);

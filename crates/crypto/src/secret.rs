@@ -141,7 +141,7 @@ impl Signer {
                 }
             });
         }
-        Ok(Signatures(signatures))
+        Ok(Signatures(signatures.into()))
     }
 }
 

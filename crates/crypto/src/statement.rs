@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Domain, Hash, Suite};
+use crate::{Domain, Hash, SharedBytes, Suite};
 
 /// A kind of statement. No two kinds share a domain.
 pub trait Signable: BorshSerialize {
@@ -18,7 +18,7 @@ pub trait Signable: BorshSerialize {
 #[derive(
     Clone, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
-pub struct Signatures(#[serde(with = "hex")] pub Vec<u8>);
+pub struct Signatures(#[serde(with = "hex")] pub SharedBytes);
 
 /// The bytes that every scheme of `suite` signs. They name the suite, so a half taken from a hybrid
 /// signature is valid nowhere else.

@@ -32,7 +32,7 @@ pub fn check(input: &[u8]) {
         match step % 8 {
             0..3 => {
                 let statement = Statement { height, round: Round(number), ballot: Ballot::Skip };
-                let signatures = Signatures(vec![step; size % 10_000]);
+                let signatures = Signatures(vec![step; size % 10_000].into());
                 written.push(Vote { signer: ValidatorId(0), statement, signatures });
                 record
                     .append_and_sync(&[Record::Signed(written[written.len() - 1].clone())])

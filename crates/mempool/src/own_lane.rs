@@ -209,7 +209,7 @@ mod tests {
         let (sender, reference) = (AccountId([sender; 32]), Reference([2; 16]));
         let action = Action::Pay { receiver: sender, amount: Amount(1) };
         let order = Order::new(sender, reference, Height(9), action);
-        let transfer = Transfer { order, signatures: Signatures(vec![0; 64]) };
+        let transfer = Transfer { order, signatures: Signatures(vec![0; 64].into()) };
         Bundle { controls: Vec::new(), transfers: vec![transfer; count] }
     }
 
@@ -250,7 +250,7 @@ mod tests {
     fn busy_guests_shut_out_no_quiet_one() {
         assert!(with_busy_guests(4).admits(Peer::Guest(3), &payments(2, 100), 4, LIMITS));
         let (mut lane, mut long) = (with_busy_guests(64), payments(2, 1));
-        long.transfers[0].signatures.0.resize(30_000, 0);
+        long.transfers[0].signatures.0 = vec![0; 30_000].into();
         assert!(lane.admits(Peer::Guest(3), &long, 64, LIMITS));
         (4..63).for_each(|guest| _ = lane.admits(Peer::Guest(guest), &long, 64, LIMITS));
         assert!(lane.admits(Peer::Guest(63), &payments(2, 1), 64, LIMITS));

@@ -109,7 +109,7 @@ fn main() -> anyhow::Result<()> {
 
 fn vote_of(bytes: usize) -> Message {
     let statement = Statement { height: Height(1), round: Round(0), ballot: Ballot::Skip };
-    let (signer, signatures) = (ValidatorId(0), Signatures(vec![7; bytes]));
+    let (signer, signatures) = (ValidatorId(0), Signatures(vec![7; bytes].into()));
     Message::Consensus(Consensus::Vote(Vote { statement, signer, signatures }))
 }
 
@@ -117,7 +117,7 @@ fn batch_of(bytes: usize) -> Message {
     let (sender, reference) = (AccountId([1; 32]), Reference([2; 16]));
     let action = Action::Pay { receiver: sender, amount: Amount(1) };
     let order = Order::new(sender, reference, Height(1), action);
-    let transfers = vec![Transfer { order, signatures: Signatures(vec![7; bytes]) }];
+    let transfers = vec![Transfer { order, signatures: Signatures(vec![7; bytes].into()) }];
     Message::Consensus(Consensus::Forward(Bundle { controls: Vec::new(), transfers }))
 }
 

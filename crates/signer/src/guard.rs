@@ -272,7 +272,7 @@ impl<L: GuardLog> Guard<L> {
 
 /// Whether stored `signatures` answer this request, and not one for other keys or another committee.
 fn is_by(keys: &Signer, message: &[u8], signatures: &Signatures) -> bool {
-    let mut rest = signatures.0.as_slice();
+    let mut rest = &signatures.0[..];
     let all_verify = keys.keys().parts().all(|(scheme, key)| {
         let algorithm = scheme.algorithm().expect("the signer holds this key");
         let signature = rest.split_off(..algorithm.signature_len());

@@ -213,7 +213,7 @@ fn a_long_report_reaches_the_signer_with_its_digest() {
         suite: keys.suite(),
         signer: keys.clone(),
     };
-    let proof = Signatures(vec![0; Signer::SHORT_BYTES]);
+    let proof = Signatures(vec![0; Signer::SHORT_BYTES].into());
     let report = Readiness { proposal: None, activation: Height(10), keys: Vec::new(), proof };
     let version = Rule::SignedDigests.since();
     let control = try_signing(|| author.sign_in(version, Request::Ready(report))).unwrap();

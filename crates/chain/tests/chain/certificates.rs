@@ -31,7 +31,11 @@ fn assert_forged(world: &World, certificate: &Certificate) {
 }
 
 fn changed(mut certificate: Certificate, change: impl Fn(u32, &mut Vec<u8>)) -> Certificate {
-    certificate.signers.iter_mut().for_each(|(id, signatures)| change(id.0, &mut signatures.0));
+    certificate.signers.iter_mut().for_each(|(id, signatures)| {
+        let mut bytes = signatures.0.to_vec();
+        change(id.0, &mut bytes);
+        signatures.0 = bytes.into();
+    });
     certificate
 }
 
@@ -87,7 +91,7 @@ fn an_extra_scheme_is_rejected() {
         let honest = world.signing(world.header(height));
         let suite = if honest.suite == Suite::LATTICE { Suite::CLASSICAL } else { Suite::LATTICE };
         let extra = Signing { suite, ..honest };
-        let certificate = changed(honest.by(0..5), |id, bytes| bytes.extend(extra.of(id).0));
+        let certificate = changed(honest.by(0..5), |id, bytes| bytes.extend(extra.of(id).0.iter()));
         assert_eq!(signature_error(&world, &certificate), SignatureError::WrongSuite(honest.suite));
     }
 }

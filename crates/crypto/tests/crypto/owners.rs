@@ -77,7 +77,8 @@ fn exactly_the_threshold_of_holders_sign_each_once_and_in_order() {
     let mut approvals = [1, 2, 3].map(|seed| approval(&owner, seed));
     approvals.sort_by_key(|it| it.holder);
     let part = |number: u8, by: usize| [&[number], &approvals[by].signatures.0[..]].concat();
-    let verify = |parts: &[Vec<u8>]| owner.verify(&NETWORK, &NOTE, &Signatures(parts.concat()));
+    let verify =
+        |parts: &[Vec<u8>]| owner.verify(&NETWORK, &NOTE, &Signatures(parts.concat().into()));
     assert_eq!(verify(&[part(0, 0), part(2, 2)]), Ok(()));
     assert_eq!(verify(&[]), Err(TooFewHolders { signed: 0, needed: 2 }));
     assert_eq!(verify(&[part(0, 0)]), Err(TooFewHolders { signed: 1, needed: 2 }));
@@ -90,7 +91,10 @@ fn exactly_the_threshold_of_holders_sign_each_once_and_in_order() {
 
     let twice = owner.join([&approvals[0], &approvals[0]]);
     assert_eq!(twice, Err(TooFewHolders { signed: 1, needed: 2 }));
-    assert_eq!(owner.join(approvals.iter().rev()).unwrap().0, [part(0, 0), part(1, 1)].concat());
+    assert_eq!(
+        owner.join(approvals.iter().rev()).unwrap().0[..],
+        [part(0, 0), part(1, 1)].concat()
+    );
 }
 
 #[test]
@@ -124,7 +128,7 @@ impl Custodian for Token {
         if message.len() > Signer::SHORT_BYTES {
             return Err(Unsigned("too long".to_owned()));
         }
-        Ok(self.0.sign_encoded(message)?.0)
+        Ok(self.0.sign_encoded(message)?.0.to_vec())
     }
 }
 

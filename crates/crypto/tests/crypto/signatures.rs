@@ -50,7 +50,10 @@ fn half_of_a_hybrid_signature_is_valid_nowhere() {
 fn two_single_signatures_do_not_make_a_hybrid_one() {
     let halves = [Suite::CLASSICAL, Suite::LATTICE].map(|s| signer(s).sign(&NETWORK, &Note(1)).0);
     let keys = signer(Suite::HYBRID).keys();
-    assert!(keys.verify(&NETWORK, &Note(1), &Signatures(halves.concat())).is_err());
+    assert!(
+        keys.verify(&NETWORK, &Note(1), &Signatures(halves.map(|it| it.to_vec()).concat().into()))
+            .is_err()
+    );
 }
 
 #[test]

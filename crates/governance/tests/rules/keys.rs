@@ -56,7 +56,7 @@ fn duplicate_and_small_order_keys_are_refused() {
     };
     // The neutral point, with a signature that ZIP-215 accepts on any message.
     weak.key.bytes = [&[1][..], &[0; 31]].concat();
-    weak.proof.0 = [&[1][..], &[0; 63]].concat();
+    weak.proof.0 = [&[1][..], &[0; 63]].concat().into();
     assert!(weak.verify(&chain.genesis.hash(), ValidatorId(0), 2).is_ok());
     assert_eq!(chain.all([0], Request::Register(weak)), Ruling::Refused(Refusal::WeakKey));
 }

@@ -20,7 +20,7 @@ fn a_dropped_message_changes_nothing() {
         author.sign(APPROVAL)
     };
     let mut huge = signed(|_| ());
-    huge.signatures.0.resize(Control::MAX_BYTES, 0);
+    huge.signatures.0 = vec![0; Control::MAX_BYTES].into();
     let altered = Control { request: Request::Cancel(ProposalId([1; 32])), ..signed(|_| ()) };
     let cases = [
         (used, Dropped::OutOfSequence(1)),

@@ -115,7 +115,7 @@ struct Token(SecretKey, fn(&[u8]) -> bool);
 impl Custodian for Token {
     fn sign(&self, _: &[&PublicKey], message: &[u8]) -> Result<Vec<u8>, Unsigned> {
         self.1(message).then_some(()).ok_or_else(|| Unsigned("refused".to_owned()))?;
-        Ok(Signer::from(self.0.clone()).sign_encoded(message)?.0)
+        Ok(Signer::from(self.0.clone()).sign_encoded(message)?.0.to_vec())
     }
 }
 

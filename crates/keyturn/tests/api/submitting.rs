@@ -45,7 +45,7 @@ async fn each_refusal_names_its_cause_and_poisons_no_resend() {
             hex_of(&net.sign(0, Order { sender: AccountId([9; 32]), ..order }))
         }),
         (413, "too_large", |_, order| {
-            hex_of(&Transfer { order, signatures: Signatures(vec![0; Transfer::MAX_BYTES]) })
+            hex_of(&Transfer { order, signatures: Signatures(vec![0; Transfer::MAX_BYTES].into()) })
         }),
         (400, "malformed", |net, order| hex_of(&net.sign(0, order)) + "00"),
         (400, "malformed", |_, _| "not hex".to_owned()),

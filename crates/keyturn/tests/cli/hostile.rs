@@ -78,7 +78,7 @@ fn forgeries(net: &Localnet, bytes: usize, last_valid: Height) -> Bundle {
         let reference = Reference(number.to_le_bytes());
         let action = Action::Pay { receiver: account, amount: Amount(1) };
         let order = Order::new(account, reference, last_valid, action);
-        keyturn_chain::Transfer { order, signatures: Signatures(vec![1; 64]) }
+        keyturn_chain::Transfer { order, signatures: Signatures(vec![1; 64].into()) }
     };
     let each = keyturn_chain::encode(&forgery(0)).len();
     Bundle { controls: Vec::new(), transfers: (0..(bytes / each) as u128).map(forgery).collect() }
@@ -101,7 +101,7 @@ fn a_validator_that_floods_small_messages_stops_nothing() {
             turn += 1;
             let (height, round) = (Height(open + turn % 500), Round(turn as u32));
             let statement = Statement { height, round, ballot: Ballot::Skip };
-            let signatures = Signatures(vec![1; 64]);
+            let signatures = Signatures(vec![1; 64].into());
             let vote = Vote { signer: ValidatorId(3), statement, signatures };
             let others = Item::Vote(Vote { signer: ValidatorId(1), ..vote.clone() });
             for message in [

@@ -110,11 +110,10 @@ impl Signers {
             let mut signatures =
                 Vote::sign(network, committee.hash(), statement, id, &signer).signatures;
             if corruption == Some(Kind::StrippedHalf) {
-                let lattice =
-                    signatures.0.split_off(Suite::CLASSICAL.signatures_len().unwrap_or(0));
-                if committee.suite == Suite::LATTICE {
-                    signatures.0 = lattice;
-                }
+                let (classical, lattice) =
+                    signatures.0.split_at(Suite::CLASSICAL.signatures_len().unwrap_or(0));
+                signatures.0 =
+                    if committee.suite == Suite::LATTICE { lattice } else { classical }.into();
             }
             (id, signatures)
         };

@@ -86,8 +86,10 @@ fn one_holder_cannot_pay_even_after_the_order_was_verified_with_two() {
     assert_eq!(bank.state.admit(&genuine), Fit);
 
     let (first, second) = genuine.signatures.0.split_at(65);
-    let with =
-        |parts: &[&[u8]]| Transfer { signatures: Signatures(parts.concat()), ..genuine.clone() };
+    let with = |parts: &[&[u8]]| Transfer {
+        signatures: Signatures(parts.concat().into()),
+        ..genuine.clone()
+    };
     let too_few = SignatureError::TooFewHolders { signed: 1, needed: 2 };
     assert_eq!(bank.state.admit(&with(&[first])), Refused(Refusal::Signature(too_few)));
     let altered = Transfer { order: bank.order(0, 1, pay(1, 11)), ..genuine.clone() };
@@ -120,7 +122,7 @@ fn a_rekey_needs_the_proof_of_enough_new_holders() {
         (Board::new(2, &[Suite::CLASSICAL; 3], 10), Bank::of_version_4(funded(1)));
     let mut order = board.rekey(&bank, 1);
     let Action::Rekey { proof, .. } = &mut order.action else { unreachable!() };
-    proof.0.truncate(65);
+    proof.0 = proof.0[..65].into();
     assert_eq!(bank.commit(&[bank.sign(order, &signer(0))]), [Rejected(Reason::BadProof)]);
 }
 

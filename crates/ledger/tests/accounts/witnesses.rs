@@ -76,7 +76,7 @@ fn the_header_commits_to_the_witnesses_and_an_audit_finds_any_that_a_quorum_fals
             |body| kept(body)[0] = Witness::Single(kept(body)[2].signatures().clone()),
             Mismatch::Dropped(0),
         ),
-        (|body| body.transfers[0].0.signatures.0.push(0), Mismatch::Listing),
+        (|body| body.transfers[0].0.signatures.0 = vec![0].into(), Mismatch::Listing),
         (|body| body.witnesses = Witnesses::Inline, Mismatch::Listing),
     ];
     for (edit, mismatch) in edits {

@@ -63,7 +63,7 @@ fn pay(reference: u8, amount: u64) -> Transfer {
     let action = Action::Pay { receiver: AccountId([2; 32]), amount: Amount(amount) };
     let (sender, reference) = (AccountId([1; 32]), Reference([reference; 16]));
     let order = Order::new(sender, reference, Height(10), action);
-    Transfer { order, signatures: Signatures(vec![7; 64]) }
+    Transfer { order, signatures: Signatures(vec![7; 64].into()) }
 }
 
 fn block(height: Height, transfers: &[&Transfer]) -> Committed {
@@ -241,7 +241,7 @@ fn a_commit_during_the_check_is_not_missed() {
 #[test]
 fn a_forgery_under_the_same_reference_harms_no_one_else() {
     let (mut entry, honest) = (Entry::new(), pay(1, 5));
-    let forged = Transfer { signatures: Signatures(vec![0; 64]), ..honest.clone() };
+    let forged = Transfer { signatures: Signatures(vec![0; 64].into()), ..honest.clone() };
     let (forger, sender) = (entry.send(&[&forged]), entry.send(&[&honest]));
     let refused = Admissibility::Refused(Refusal::Signature(SignatureError::NoKeys));
     let check = entry.unchecked();
@@ -501,7 +501,7 @@ fn a_block_with_no_room_for_another_batch_counts_as_full() {
         entry.census.capacity.bytes = 1 << 20;
         let call = entry.send(&[&pay(1, 5)]);
         entry.admit_all();
-        let other = Transfer { signatures: Signatures(vec![7; 3309]), ..pay(9, 5) };
+        let other = Transfer { signatures: Signatures(vec![7; 3309].into()), ..pay(9, 5) };
         (0..6).for_each(|_| _ = entry.commit(&vec![&other; count]));
         assert_eq!(entry.results(call).is_empty(), is_kept, "beside {count} lattice payments");
     }

@@ -172,7 +172,7 @@ impl keyturn_crypto::Custodian for SlowSigner {
     ) -> Result<Vec<u8>, keyturn_crypto::Unsigned> {
         self.2.store(true, Relaxed);
         drop(self.1.try_lock_for(Duration::from_secs(60)).expect("the mesh waits for its signer"));
-        Ok(self.0.sign_encoded(message)?.0)
+        Ok(self.0.sign_encoded(message)?.0.to_vec())
     }
 }
 

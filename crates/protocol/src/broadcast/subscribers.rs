@@ -197,7 +197,8 @@ mod tests {
             for turn in 0..100 {
                 let ballot = Ballot::Prepare(keyturn_crypto::Hash([turn; 32]));
                 let statement = Statement { height: open, round: Round(u32::from(turn)), ballot };
-                let vote = Vote { signer, statement, signatures: Signatures(vec![0; 16 << 10]) };
+                let vote =
+                    Vote { signer, statement, signatures: Signatures(vec![0; 16 << 10].into()) };
                 subscribers.offer(Item::Vote(vote), Haste::Soon, fx.now);
             }
         }

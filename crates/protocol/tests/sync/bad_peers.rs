@@ -153,7 +153,9 @@ fn no_header_is_taken_on_a_short_stripped_or_repeated_quorum() {
     let forgeries: [fn(&mut Certificate); 4] = [
         |certificate| drop(certificate.signers.pop()),
         |certificate| certificate.signers[2] = certificate.signers[1].clone(),
-        |certificate| certificate.signers.iter_mut().for_each(|(_, both)| both.0.truncate(64)),
+        |certificate| {
+            certificate.signers.iter_mut().for_each(|(_, both)| both.0 = both.0[..64].into())
+        },
         |certificate| {
             let (last, signatures) = certificate.signers[2].clone();
             certificate.signers.push((keyturn_chain::ValidatorId(last.0 + 1), signatures));

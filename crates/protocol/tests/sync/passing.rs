@@ -54,7 +54,7 @@ impl Follower {
     /// Transfers as long as lattice ones, by their numbers.
     fn offer(&mut self, numbers: std::ops::Range<u128>, again: bool) {
         let mut model =
-            Transfer { signatures: Signatures(vec![0; 3309]), ..self.network.transfer() };
+            Transfer { signatures: Signatures(vec![0; 3309].into()), ..self.network.transfer() };
         (model.order.sender.0, model.order.last_valid.0) = ([1; 32], 99);
         let numbered = |number: u128| {
             model.order.reference = Reference(number.to_le_bytes());

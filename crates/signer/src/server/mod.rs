@@ -290,7 +290,7 @@ impl Server {
                 keys.sign_encoded(message)?
             }
         };
-        Ok(Reply::Signed(signatures.0))
+        Ok(Reply::Signed(signatures.0.to_vec()))
     }
 
     fn doubts(&self) -> Doubts {

@@ -27,8 +27,11 @@ impl Start {
 
     fn sign(&mut self, statements: &[Statement], warrant: Warrant) -> Vec<Option<Denied<()>>> {
         let request = |&statement: &Statement| {
-            let vote =
-                Vote { signer: ValidatorId(0), statement, signatures: Signatures(vec![1; 64]) };
+            let vote = Vote {
+                signer: ValidatorId(0),
+                statement,
+                signatures: Signatures(vec![1; 64].into()),
+            };
             (statement, warrant, |_: &[Vote]| Ok(vote))
         };
         let outcomes = self.0.sign(&mut self.1, Vec::new(), statements.iter().map(request));

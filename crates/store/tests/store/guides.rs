@@ -20,7 +20,10 @@ fn large(height: u64) -> Body {
         let action = Action::Pay { receiver: account(at * at % accounts), amount: Amount(at) };
         let (sender, reference) = (account(at % 3 * at % accounts), u128::from(at).to_le_bytes());
         let order = Order::new(sender, Reference(reference), Height(height), action);
-        (Transfer { order, signatures: Signatures(vec![1; at as usize % 70]) }, Outcome::Settled)
+        (
+            Transfer { order, signatures: Signatures(vec![1; at as usize % 70].into()) },
+            Outcome::Settled,
+        )
     };
     let posting = |number| Posting { account: account(number), ..body(1).postings[0] };
     let (transfers, postings) = ((0..200 + height).map(transfer), (0..accounts).map(posting));

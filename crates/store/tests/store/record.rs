@@ -15,7 +15,7 @@ pub const KEEPER: Keeper =
 
 fn vote(height: u64, bytes: usize) -> Record {
     let statement = Statement { height: Height(height), round: Round(0), ballot: Ballot::Skip };
-    let signatures = Signatures(vec![height as u8 | 1; bytes]);
+    let signatures = Signatures(vec![height as u8 | 1; bytes].into());
     Record::Signed(Vote { signer: ValidatorId(0), statement, signatures })
 }
 

@@ -22,7 +22,7 @@ const TIP: u64 = 55;
 /// Protocol version 3 starts at height 10. Epoch 2 takes more than one step.
 fn signed(height: u64) -> Body {
     let bytes = if (20..30).contains(&height) { 1 << 20 } else { 3309 };
-    let kept = Witnesses::Kept(vec![Witness::Single(Signatures(vec![7; bytes])); 2]);
+    let kept = Witnesses::Kept(vec![Witness::Single(Signatures(vec![7; bytes].into())); 2]);
     Body { witnesses: if height < 10 { Witnesses::Inline } else { kept }, ..body(height) }
 }
 

@@ -13,7 +13,7 @@ use crate::support::{Chain, body, files};
 fn large(height: u64, kind: u8) -> Arc<Body> {
     let mut body = body(height);
     let bytes = (0..5_000_000 + 1234 * u32::from(kind)).map(|at| (at % 251) as u8 ^ kind);
-    body.transfers[0].0.signatures.0 = bytes.collect();
+    body.transfers[0].0.signatures.0 = Vec::from_iter(bytes).into();
     Arc::new(body)
 }
 

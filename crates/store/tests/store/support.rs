@@ -93,7 +93,7 @@ impl Chain {
     pub fn certificate(&self, height: u64) -> Certificate {
         let ballot = Ballot::Commit(self.header(height).hash());
         let statement = Statement { height: Height(height), round: Round(0), ballot };
-        Certificate { statement, signers: vec![(ValidatorId(0), Signatures(vec![7; 8]))] }
+        Certificate { statement, signers: vec![(ValidatorId(0), Signatures(vec![7; 8].into()))] }
     }
 
     /// Appends the headers up to `last`, which must be in the store's open epoch.

@@ -38,7 +38,7 @@ impl Judge {
             Hash::of(Domain::new("keyturn/1/keys"), keys),
             Hash::of(Domain::new(KIND), order),
         );
-        let start = (0, signatures.0.as_slice());
+        let start = (0, &signatures.0[..]);
         let rest = (0..keys.threshold()).try_fold(start, |(least, rest), _| {
             let (&number, rest) = rest.split_first().filter(|(number, _)| **number >= least)?;
             let holder = keys.holders().get(usize::from(number))?;

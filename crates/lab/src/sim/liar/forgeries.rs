@@ -150,7 +150,7 @@ impl Simulation {
         let stolen = bundle.transfers.first().map(|transfer| transfer.signatures.clone());
         bundle
             .transfers
-            .push(Transfer { order, signatures: stolen.unwrap_or(Signatures(vec![0])) });
+            .push(Transfer { order, signatures: stolen.unwrap_or(Signatures(vec![0].into())) });
         Batch::new(batch.lane(), batch.height(), bundle)
     }
 }

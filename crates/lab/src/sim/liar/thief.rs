@@ -40,7 +40,7 @@ impl Simulation {
             None => self.stolen_parts(&keys, &order),
         };
         trace!(self, Messages, "the thief sends {order:?}");
-        self.slip_in(Transfer { order, signatures: Signatures(parts.concat()) });
+        self.slip_in(Transfer { order, signatures: Signatures(parts.concat().into()) });
     }
 
     fn stolen_parts(&mut self, keys: &Owner, order: &Order) -> Vec<Part> {
@@ -104,7 +104,7 @@ impl Simulation {
                 _ => parts[rng.index(needed)][1] ^= 1,
             }
         }
-        self.slip_in(Transfer { order, signatures: Signatures(parts.concat()) });
+        self.slip_in(Transfer { order, signatures: Signatures(parts.concat().into()) });
     }
 
     /// The true parts of these holders of `keys`, as they would sign for the policy `named`.
@@ -121,7 +121,7 @@ impl Simulation {
 
     fn part(&self, number: usize, holder: &Signer, named: &Owner, order: &Order) -> Part {
         let signatures = holder.sign(self.judge.network(), &Digest::new(named, order));
-        [vec![number as u8], signatures.0].concat()
+        [&[number as u8], &signatures.0[..]].concat()
     }
 
     /// Gives `transfer` to a liar, who checks nothing, or to any node.

@@ -88,7 +88,7 @@ impl Custodian for Connection {
                 signer.cut_off = signer.cut_off | self.machine.into();
                 anyhow::bail!("the reply is lost");
             }
-            Ok(signatures.0)
+            Ok(signatures.0.to_vec())
         };
         sign().map_err(|error| {
             self.has_failed.store(true, Relaxed);
