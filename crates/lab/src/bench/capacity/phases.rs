@@ -38,7 +38,15 @@ pub struct Climb {
     pub saturation: Option<f64>,
     /// The highest rate of receipts, which the last step may have reached with longer waits.
     pub peak: f64,
-    steps: Vec<Stretch>,
+    steps: Vec<ClimbStep>,
+}
+
+#[derive(Serialize)]
+struct ClimbStep {
+    #[serde(flatten)]
+    held: Stretch,
+    /// If this is large, the limit was the load's and not the network's.
+    max_send_lag_ms: f64,
 }
 
 #[derive(Serialize)]
@@ -93,14 +101,14 @@ impl<'a> Phases<'a> {
     /// Raises the rate from `rate` until it no longer holds.
     pub async fn climb(&mut self, mut rate: f64) -> Result<Climb> {
         let mut climb = Climb { saturation: None, peak: 0.0, steps: Vec::new() };
-        while climb.steps.last().is_none_or(Stretch::holds) {
+        while climb.steps.last().is_none_or(|step| step.held.holds()) {
             let outcome = self.offer(self.rise_to(rate, [(rate, CLIMB_SECONDS)])).await?;
             let step = Stretch::of(&outcome.rows, after_rise(CLIMB_SECONDS));
-            progress(format_args!("Climb: {step}"));
-            self.keep(outcome);
+            let Summary { max_send_lag_ms, .. } = self.keep(outcome);
+            progress(format_args!("Climb: {step}, sent up to {max_send_lag_ms:.0} ms late"));
             climb.saturation = step.holds().then_some(rate).or(climb.saturation);
             climb.peak = climb.peak.max(step.receipts_per_s);
-            climb.steps.push(step);
+            climb.steps.push(ClimbStep { held: step, max_send_lag_ms });
             rate = (rate * CLIMB_FACTOR).ceil();
         }
         Ok(climb)
