@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::control::Control;
-use keyturn_chain::{Height, Transfer, ValidatorId, encode};
+use keyturn_chain::{Height, Transfer, ValidatorId};
 use keyturn_crypto::{Domain, Hash, ProtocolVersion};
 
 use crate::cost;
@@ -40,9 +40,11 @@ pub struct Batch {
 
 impl Batch {
     pub fn new(lane: ValidatorId, height: Height, bundle: Bundle) -> Self {
-        let encoded = encode(&(lane, height, &bundle));
-        let hash = Hash::of(Domain::new("keyturn/1/batch"), &encoded);
-        let bytes = encoded.len().try_into().unwrap_or(u32::MAX);
+        let fields = (lane, height, &bundle);
+        let bytes = borsh::object_length(&fields).expect("measuring writes nothing");
+        let bytes = bytes.try_into().unwrap_or(u32::MAX);
+        // The hash is of the encoding as a list of bytes, which starts with its length.
+        let hash = Hash::of(Domain::new("keyturn/1/batch"), &(bytes, fields));
         let cost = bundle.transfers.iter().map(cost::of_transfer).sum();
         Self { lane, height, bundle, hash, bytes, cost }
     }

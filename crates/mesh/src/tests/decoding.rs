@@ -262,3 +262,10 @@ fn a_batch_above_its_lanes_limit_is_refused_at_its_first_bytes() {
     assert!(start(limit).is_ok());
     assert!(matches!(start(limit + 1024), Err(Fault::TooLong { .. })));
 }
+
+#[test]
+fn a_batch_is_named_by_the_hash_of_its_encoding() {
+    let (batch, domain) = (batch(600), keyturn_crypto::Domain::new("keyturn/1/batch"));
+    let encoded = encode(&batch);
+    assert_eq!((batch.hash(), batch.bytes() as usize), (Hash::of(domain, &encoded), encoded.len()));
+}
