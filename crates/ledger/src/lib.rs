@@ -54,3 +54,4 @@ pub use replay::{Audited, Mismatch, Unaudited};
 pub use rules::Capacity;
 pub use snapshot::{Frozen, Manifest, Rebuild, Restore, SnapshotError, StateSize, named_files};
 pub use state::State;
+pub use verify::verify_in;

@@ -1,10 +1,12 @@
 //! Verifies transfers' signatures, each once a node.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use hashbrown::HashMap;
 use keyturn_chain::{Action, Rekeying, Transfer, Witness, merkle};
 use keyturn_crypto::{Checks, Hash, Scheme, SignatureError};
+use rayon::ThreadPool;
 
 use crate::accounts::{AccountKeys, Loaded};
 use crate::gate::Sender;
@@ -15,6 +17,15 @@ use crate::{cost, parallel};
 const TRANSFERS_A_RUN: usize = 8192;
 /// The least work that is worth handing to another core.
 const LEAST_SHARE: Duration = Duration::from_millis(2);
+
+static POOL: OnceLock<ThreadPool> = OnceLock::new();
+
+/// From now on, this process shares the checks of transfers' signatures among the threads of `pool`. A
+/// pool takes new work only once it has begun all that it has, so in rayon's own, each step of a block's
+/// execution would wait for them (journal/payment-cost.md). Only the first call counts.
+pub fn verify_in(pool: ThreadPool) {
+    POOL.get_or_init(|| pool);
+}
 
 /// What a transfer's signatures are worth under `keys`. It says nothing of the state, so it stands
 /// wherever those are the keys that must have signed.
@@ -98,7 +109,8 @@ impl Verifier {
         remembers: fn(&Sender) -> bool,
     ) -> Vec<Option<Verdict>> {
         let copies = take_copies(&mut jobs);
-        let mut verdicts = parallel::flat_map(&jobs, run_len(&jobs, cores), |run| {
+        let run_len = run_len(&jobs, cores);
+        let verify_run = |run: &[Job<'_, '_>]| {
             let each = run.iter().filter_map(|&(transfer, sender)| Some((transfer, sender?)));
             let mut verdicts = match &self.remembered {
                 Some(remembered) => self.recall_or_check(each, remembered, remembers),
@@ -106,7 +118,10 @@ impl Verifier {
             }
             .into_iter();
             run.iter().map(|(_, sender)| sender.and_then(|_| verdicts.next())).collect()
-        });
+        };
+        let verify = || parallel::flat_map(&jobs, run_len, verify_run);
+        let pool = POOL.get().filter(|_| jobs.len() > run_len);
+        let mut verdicts = pool.map_or_else(verify, |pool| pool.install(verify));
         copies.into_iter().for_each(|(copy, first)| verdicts[copy] = verdicts[first].clone());
         verdicts
     }

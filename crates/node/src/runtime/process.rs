@@ -27,8 +27,14 @@ pub fn prepare(workers: usize) -> Result<()> {
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, std::sync::Arc::default())?;
     keyturn_serve::process::raise_open_files();
     keyturn_accelerator::install();
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(workers);
-    Ok(pool.thread_name(|index| format!("worker-{index}")).build_global()?)
+    let pool = |name: &'static str| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(workers);
+        pool.thread_name(move |index| format!("{name}-{index}"))
+    };
+    if workers > 1 {
+        keyturn_ledger::verify_in(pool("verifier").build()?);
+    }
+    Ok(pool("worker").build_global()?)
 }
 
 /// Starts a thread whose failure stops the node.
