@@ -6,7 +6,7 @@ use keyturn_chain::{Height, Round};
 use keyturn_lab::sim::{Effect, Group, Kind, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::{Consensus, Message, Tuning};
 
-use crate::{ALL, running_with};
+use crate::{ALL, is_commit, running_with};
 
 /// Near validators that send only at the cut. The first is so light that it does not lead.
 fn with_a_light_lane() -> Setup {
@@ -29,6 +29,28 @@ fn a_control_message_that_blocks_have_missed_is_sent_again_by_its_lane() {
         let blocks = network.blocks_until_ruling(0);
         assert!(blocks <= unheard + 2, "{blocks} blocks, of which {unheard} did not hear it");
     }
+}
+
+#[test]
+fn a_batch_is_recorded_before_its_draft_and_its_block_outlasts_a_power_cut_of_all() {
+    let tuning = Tuning { recorded_ahead: Some(1), ..Tuning::default() };
+    let mut network = running_with(1, Setup { tuning, ..with_a_light_lane() });
+    let (open, leader) = (network.height().next(), network.leader(Round(0)));
+    network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Commit]));
+    let payment = network.pay_at(0);
+    let counts =
+        |network: &Simulation| [0, 1, 2, 3, 4].map(|it| network.recorded_batches(it, open));
+    network.wait_for(|network| !counts(network).contains(&0));
+    network.run_for(Duration::from_millis(100));
+    assert_eq!(network.signed_by(leader, open), []);
+
+    network.wait_for(|network| (0..5).all(|it| network.signed_by(it, open).iter().any(is_commit)));
+    assert_eq!(counts(&network), [1; 5]);
+    network.cut_power(0..5);
+    network.start(0..5);
+    network.heal();
+    network.run_until(open);
+    assert_eq!(network.outcome_of(payment).map(|(height, _)| height), Some(open));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use keyturn_ledger::Batch;
 use keyturn_mempool::Limits;
 
 use super::Context;
-use super::tuning::{PULL_GRACE, PULL_RETRY, pull_arrival};
+use super::tuning::{PULL_GRACE, PULL_RETRY, RECORDED_AHEAD_BYTES, pull_arrival};
 use crate::effects::to;
 use crate::{BatchRef, Block, Consensus, Event, Record, Task, Verdict, Want};
 
@@ -36,6 +36,8 @@ struct KnownBlock {
 pub struct Blocks {
     known: BTreeMap<Hash, KnownBlock>,
     recorded_batches: BTreeSet<Hash>,
+    /// The bytes of those that were recorded before any leader named them.
+    bytes_ahead: usize,
     /// The lanes that this node pulled batches of.
     pulled_lanes: BTreeSet<ValidatorId>,
     /// The last round whose leader's draft was taken up, and when the executor was done with it.
@@ -296,6 +298,32 @@ impl Blocks {
     /// If `round` has a draft: when this node had executed it, or never if it is still doing so.
     pub fn speculation_end(&self, round: Round) -> Option<Duration> {
         self.speculated.filter(|(last, _)| *last == round).map(|(_, end)| end)
+    }
+
+    /// Records the batches that the next draft will probably name, so that the prepare vote need not wait
+    /// for them. It stops at the first draft, since votes would queue behind further writes, and at a
+    /// block's bytes, which a faulty leader could have this node write anyway.
+    pub fn record_ahead(&mut self, vote_set: &VoteSet, cx: &mut Context) {
+        if self.has_begun() {
+            return;
+        }
+        let fresh = cx.batch_store.waiting().filter(|batch| {
+            batch.height() <= vote_set.height && !self.recorded_batches.contains(&batch.hash())
+        });
+        let (room, mut bytes) = (cx.limits.block - self.bytes_ahead, 0);
+        let fresh = Vec::from_iter(
+            fresh
+                .take_while(|batch| {
+                    let fits = bytes + batch.bytes() as usize <= room;
+                    bytes += if fits { batch.bytes() as usize } else { 0 };
+                    fits
+                })
+                .cloned(),
+        );
+        if bytes >= cx.tuning.recorded_ahead.unwrap_or(RECORDED_AHEAD_BYTES) {
+            self.bytes_ahead += bytes;
+            self.record_batches(&fresh, vote_set, cx);
+        }
     }
 
     /// Returns whether any of them was not in the record yet.

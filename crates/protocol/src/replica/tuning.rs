@@ -17,6 +17,8 @@ pub struct Tuning {
     pub keeps: Option<usize>,
     /// The longest round trip to a near peer.
     pub reach: Option<Duration>,
+    /// The fewest bytes of batches that are put in the signing record before a draft names them.
+    pub recorded_ahead: Option<usize>,
 }
 
 impl Tuning {
@@ -271,6 +273,11 @@ pub const PULL_RETRY: Duration = ms(100);
 pub fn pull_arrival(bytes: usize, usual: usize, block: Duration) -> Duration {
     block.mul_f64((bytes as f64 / usual.max(1 << 20) as f64).min(1.0))
 }
+
+// Recording batches
+
+/// Fewer bytes than this are not worth a sync of their own, and are written while their block executes.
+pub const RECORDED_AHEAD_BYTES: usize = 2 << 20;
 
 // Sending batches
 

@@ -95,7 +95,7 @@ impl Args {
                     .map_or(self.columns, |_| Some(1)),
                 ticks: self.ticks,
                 keeps: self.keeps.map(usize::from),
-                reach: None,
+                ..Tuning::default()
             },
             traced: self.trace,
             bulk: self.bulk.into(),

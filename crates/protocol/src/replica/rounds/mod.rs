@@ -332,6 +332,9 @@ impl Rounds {
                     cx,
                 );
                 self.propose(cx);
+                if votes {
+                    self.blocks.record_ahead(&self.vote_set, cx);
+                }
                 Outlook::NoProposal
             }
         };
