@@ -20,6 +20,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::os::unix::fs::FileExt;
@@ -34,11 +35,14 @@ use crate::frame::{Framing, Head, Kind, Preamble};
 use crate::label::{FileId, Label};
 use crate::opening::{Found, Keeper};
 use crate::small_files::Mark;
+use crate::staging::Stage;
 
 const KIND: Kind = *b"sign";
 
 /// No two frames share a page, since a power cut may spoil all of a page that is being written.
 const PAGE_BYTES: usize = 4096;
+/// Below this, a second sync costs more than a copy of the frame in the system's cache.
+const MIN_STAGED_BYTES: usize = 2 << 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct RecordFrame<R> {
@@ -90,7 +94,7 @@ impl NeededFrame {
 /// What a validator has signed, and what its signatures rest on.
 #[derive(Debug)]
 pub struct SigningRecord {
-    file: File,
+    file: Arc<File>,
     framing: Framing,
     held: VecDeque<NeededFrame>,
     next_number: u64,
@@ -227,7 +231,7 @@ impl SigningRecord {
         let (held, buffer) = (VecDeque::new(), Vec::new());
         let discard_below = Height(0);
         Self {
-            file,
+            file: Arc::new(file),
             framing,
             held,
             next_number: 0,
@@ -273,7 +277,7 @@ impl SigningRecord {
             old.write_all_at(&[0xff; Head::BYTES], Preamble::BYTES as u64)?;
             old.sync_data()?;
         }
-        record.file = OpenOptions::new().write(true).open(&path)?;
+        record.file = OpenOptions::new().write(true).open(&path)?.into();
         record.mark = Some((open_mark(data)?.0, preamble.owner));
         record.mark_synced().map(|()| record)
     }
@@ -281,6 +285,23 @@ impl SigningRecord {
     fn mark_synced(&self) -> io::Result<()> {
         let Some((mark, owner)) = &self.mark else { return Ok(()) };
         mark.write(&(*owner, self.next_number - 1))
+    }
+
+    /// Writes and syncs a frame, and returns its start and its length.
+    fn write(&mut self, number: u64, payload: &impl BorshSerialize) -> io::Result<(u64, u64)> {
+        let bytes = (Head::BYTES + borsh::object_length(payload)?).next_multiple_of(PAGE_BYTES);
+        let (start, framing) = (self.room_for(bytes as u64), self.framing);
+        if bytes >= MIN_STAGED_BYTES {
+            let head = Stage { file: self.file.clone(), start, framing }.write(number, payload)?;
+            self.file.write_all_at(&framing.head_bytes(head), start)?;
+        } else {
+            self.buffer.clear();
+            framing.push(&mut self.buffer, number, payload)?;
+            // Whole pages spare the kernel from reading the rest of the last one.
+            self.buffer.resize(bytes, 0);
+            self.file.write_all_at(&self.buffer, start)?;
+        }
+        self.file.sync_data().map(|()| (start, bytes as u64))
     }
 
     /// The first place where `bytes` cover no held frame.
@@ -303,18 +324,11 @@ impl Log for SigningRecord {
         let number = self.next_number;
         let needed = self.held.iter().find(|held| held.newest >= Some(self.discard_below));
         let oldest_needed = needed.map_or(number, |held| held.number);
-        self.buffer.clear();
         let entry = RecordFrame { oldest_needed, lost: self.lost, records };
-        match self.id_notes.filter(|notes| *notes != IdNotes::default()) {
-            Some(notes) => self.framing.push(&mut self.buffer, number, &(entry, notes))?,
-            None => self.framing.push(&mut self.buffer, number, &entry)?,
+        let (start, bytes) = match self.id_notes.filter(|notes| *notes != IdNotes::default()) {
+            Some(notes) => self.write(number, &(entry, notes))?,
+            None => self.write(number, &entry)?,
         };
-        // Whole pages spare the kernel from reading the rest of the last one.
-        self.buffer.resize(self.buffer.len().next_multiple_of(PAGE_BYTES), 0);
-        let bytes = self.buffer.len() as u64;
-        let start = self.room_for(bytes);
-        self.file.write_all_at(&self.buffer, start)?;
-        self.file.sync_data()?;
         // Only now is it durable that the older frames may go.
         self.held.retain(|held| held.number >= oldest_needed);
         self.held.push_back(NeededFrame::new(number, start, bytes, records));

@@ -41,7 +41,8 @@ impl Stage {
         Ok(Staging { key, value, stage: self, thread })
     }
 
-    fn write(&self, key: u64, value: &impl BorshSerialize) -> io::Result<Head> {
+    /// Makes all but the frame's head durable, and returns that.
+    pub fn write(&self, key: u64, value: &impl BorshSerialize) -> io::Result<Head> {
         let (mut payload, mut head_bytes) = (Payload::default(), Head::BYTES);
         let inspect = |step: &[u8]| payload.add(&step[std::mem::take(&mut head_bytes)..]);
         let mut writer = uncached::Writer::new(&self.file, self.start, inspect);

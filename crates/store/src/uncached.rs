@@ -12,13 +12,13 @@ use crate::frame::Head;
 const PAGE_BYTES: usize = 4096;
 const STEP_BYTES: usize = MAX_UNSYNCED_BYTES as usize;
 
-/// Writes and syncs `bytes` at `offset`, as a [`Writer`] does.
+/// Writes `bytes` at `offset` as a [`Writer`] does, and syncs after each step.
 pub(crate) fn write(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
-    let mut writer = Writer::new(file, offset, |_| {});
+    let mut writer = Writer { steps_to_sync: usize::MAX, ..Writer::new(file, offset, |_| {}) };
     writer.write_all(bytes).and_then(|()| writer.finish())
 }
 
-/// Writes in rising order, and syncs after each step. Whole pages go straight to the disk where the
+/// Writes in rising order, and syncs after the first step and the last. Whole pages go straight to the disk where the
 /// file system can, since the cache would need a fresh page and a copy for each. All steps pass
 /// through one buffer, so a long value takes no fresh memory either.
 pub(crate) struct Writer<'a, F> {
@@ -32,6 +32,8 @@ pub(crate) struct Writer<'a, F> {
     offset: u64,
     /// Where its whole pages start in the buffer.
     pages_start: usize,
+    /// How many of the next steps are synced. With no direct writes all are, or they would hold up a vote's sync.
+    steps_to_sync: usize,
 }
 
 impl<'a, F: FnMut(&[u8])> Writer<'a, F> {
@@ -42,11 +44,12 @@ impl<'a, F: FnMut(&[u8])> Writer<'a, F> {
         let start = (buffer.as_ptr().addr() + lead as usize).wrapping_neg() % PAGE_BYTES;
         buffer.resize(start, 0);
         let (direct, pages_start) = (open_direct(file), start + lead as usize);
-        Self { file, direct, inspect, buffer, start, offset, pages_start }
+        let steps_to_sync = if direct.is_some() { 1 } else { usize::MAX };
+        Self { file, direct, inspect, buffer, start, offset, pages_start, steps_to_sync }
     }
 
     pub fn finish(mut self) -> io::Result<()> {
-        self.write_step()
+        self.write_step().and_then(|()| self.file.sync_data())
     }
 
     #[inline]
@@ -60,6 +63,10 @@ impl<'a, F: FnMut(&[u8])> Writer<'a, F> {
             let fitting = bytes.split_off(..self.room()).expect("there are more");
             self.buffer.extend_from_slice(fitting);
             self.write_step()?;
+            if self.steps_to_sync > 0 {
+                self.steps_to_sync -= 1;
+                self.file.sync_data()?;
+            }
         }
         self.buffer.extend_from_slice(bytes);
         Ok(())
@@ -83,7 +90,7 @@ impl<'a, F: FnMut(&[u8])> Writer<'a, F> {
         self.offset += step.len() as u64;
         self.start = self.pages_start;
         self.buffer.truncate(self.start);
-        file.sync_data()
+        Ok(())
     }
 }
 

@@ -98,6 +98,30 @@ fn a_write_cut_at_any_byte_costs_only_itself() {
 }
 
 #[test]
+fn large_writes_share_room_with_small_ones_and_count_only_once_their_heads_are_written() {
+    let (data, mut record) = fresh();
+    let of_height =
+        |height| [vote(height, 100), vote(height, (2 << 20) + 700_001 * height as usize)];
+    for height in 1..=5 {
+        record.discard_below(Height(height)).unwrap();
+        of_height(height).into_iter().for_each(|it| record.append_and_sync(&[it]).unwrap());
+    }
+    let mark = data.path().join("signing.mark");
+    let (before, mark_before) = (bytes(&data), fs::read(&mark).unwrap());
+    record.append_and_sync(&[vote(6, 5 << 20)]).unwrap();
+    let mut after = bytes(&data);
+    let found = |data: &TempDir| SigningRecord::find(data.path()).unwrap().recovered;
+    assert_eq!(found(&data).records, [&of_height(5)[..], &[vote(6, 5 << 20)]].concat());
+
+    let mut pages = (0..after.len()).step_by(4096);
+    let head = pages.find(|&at| before.get(at..at + 20) != Some(&after[at..at + 20])).unwrap();
+    after[head..head + 20].fill(0);
+    fs::write(&mark, mark_before).unwrap();
+    let saved = Recovered { records: of_height(5).into(), ..Recovered::default() };
+    assert_eq!(open_bytes(&data, &after), saved);
+}
+
+#[test]
 fn a_last_write_that_was_synced_does_not_pass_for_a_torn_one() {
     let flip = |bytes: &mut Vec<u8>, start: usize| bytes[start + 30] ^= 1;
     let cut = |bytes: &mut Vec<u8>, start: usize| bytes.truncate(start);
