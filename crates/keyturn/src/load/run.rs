@@ -1,12 +1,14 @@
 //! Sends signed rows on time, and records how each ends.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use keyturn_chain::{Height, Order, Outcome as Verdict};
 use keyturn_client::{Answer, Client, Pending};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, sleep_until, timeout_at};
 
@@ -143,18 +145,26 @@ impl Run {
                 let flags = flags.split_off_mut(..bulk.len()).expect("each row has a flag");
                 bulk.iter_mut().zip(flags)
             });
+            let ended = Mutex::new(Vec::new());
             let answers = bulks.map(async |bulk| {
                 for (row, is_open) in bulk {
                     let answer = row.pending.answer().await;
                     *is_open = false;
-                    self.record(row, Ok(answer));
+                    ended.lock().push((row.planned, self.end(row, Ok(answer))));
                 }
             });
+            let mut answers = FuturesUnordered::from_iter(answers).collect::<()>();
+            let recorded = poll_fn(|context| {
+                let progress = answers.poll_unpin(context);
+                self.record(ended.lock().drain(..));
+                progress
+            });
             let is_over = tokio::select! {
-                () = FuturesUnordered::from_iter(answers).collect::<()>() => return,
+                () = recorded => return,
                 () = sleep(self.busy_patience.unwrap_or(Duration::MAX)) => false,
                 _ = give_up.changed() => true,
             };
+            drop(answers);
             let deadline = Instant::now() + LAST_SEND;
             while is_over && Instant::now() < deadline {
                 let open = rows.iter().zip(&is_open).filter(|(_, is_open)| **is_open);
@@ -170,7 +180,8 @@ impl Run {
                 }
                 let is_withdrawn = row.pending.withdraw_if_busy();
                 if is_withdrawn || is_over {
-                    self.record(row, Err(if is_withdrawn { Fate::Busy } else { Fate::Unanswered }));
+                    let fate = if is_withdrawn { Fate::Busy } else { Fate::Unanswered };
+                    self.record([(row.planned, self.end(row, Err(fate)))]);
                 }
                 !(is_withdrawn || is_over)
             });
@@ -178,10 +189,10 @@ impl Run {
     }
 
     /// Ends a row with its answer, or with the fate of one that got none.
-    fn record(&self, Sent { planned, order, .. }: &Sent, answer: Result<Answer, Fate>) {
+    fn end(&self, Sent { planned, order, .. }: &Sent, answer: Result<Answer, Fate>) -> Row {
         let (done_ms, id, (_, to, amount)) =
             (millis(self.start.elapsed()), order.id(), order.effect());
-        let mut log = self.monitor.0.log.lock();
+        let log = &self.monitor.0.log;
         let ended = |verdict, height| {
             (if verdict == Verdict::Settled { Fate::Settled } else { Fate::Rejected }, Some(height))
         };
@@ -191,31 +202,49 @@ impl Run {
                 ended(proof.entry.outcome, proof.entry.height)
             }
             Ok(Answer::Conflict(_) | Answer::Logged(_)) => {
-                log.note_bad(format_args!("another payment holds the fresh reference of {id}"));
+                log.lock()
+                    .note_bad(format_args!("another payment holds the fresh reference of {id}"));
                 (Fate::Unanswered, None)
             }
             Ok(Answer::Refused(error)) => {
-                log.first_refusal.get_or_insert_with(|| error.to_string());
+                log.lock().first_refusal.get_or_insert_with(|| error.to_string());
                 (Fate::Refused, None)
             }
             Err(fate) => (fate, None),
         };
-        if let Some((original, height)) = planned.original.zip(height)
-            && log.shared.insert(original, height).is_some_and(|other| other != height)
-        {
-            log.note_bad(format_args!("{id} has receipts from two blocks"));
+        let (due_ms, done_ms) = (millis(planned.due), height.map(|_| done_ms));
+        Row {
+            row: planned.row,
+            id,
+            from: order.sender,
+            to,
+            amount,
+            due_ms,
+            done_ms,
+            outcome,
+            height,
         }
-        if planned.is_original() {
-            let (due_ms, done_ms) = (millis(planned.due), height.map(|_| done_ms));
-            let (row, from) = (planned.row, order.sender);
-            let row = Row { row, id, from, to, amount, due_ms, done_ms, outcome, height };
-            log.tally.add(&row);
-            if self.keep_rows {
-                log.rows.push(row);
+    }
+
+    /// A block's receipts come to all threads at once. If each row took the lock by itself, the queue for
+    /// that would count as the network's delay.
+    fn record(&self, ended: impl IntoIterator<Item = (Planned, Row)>) {
+        let mut log = self.monitor.0.log.lock();
+        for (planned, row @ Row { id, height, .. }) in ended {
+            if let Some((original, height)) = planned.original.zip(height)
+                && log.shared.insert(original, height).is_some_and(|other| other != height)
+            {
+                log.note_bad(format_args!("{id} has receipts from two blocks"));
             }
-        } else {
-            log.resends.sent += 1;
-            log.resends.answered += u64::from(height.is_some());
+            if planned.is_original() {
+                log.tally.add(&row);
+                if self.keep_rows {
+                    log.rows.push(row);
+                }
+            } else {
+                log.resends.sent += 1;
+                log.resends.answered += u64::from(height.is_some());
+            }
         }
     }
 
