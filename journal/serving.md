@@ -40,7 +40,7 @@ They need a gateway, or a cache in front of the evidence route.
 
 ## Left open
 
-- Only guides and pushing were measured apart. The queues and threads were measured together, and `api_mbit_s` only by a unit test.
+- All changes were measured in one build. Only the row for an entry shows one change alone, and `api_mbit_s` has only a unit test.
 - What guides cost a saturated node was not measured. At 3,000/s its processor time did not change.
 - The search for an account's heights reads each run of the index in the range, and more traffic makes more runs. Statements from an archive, receipts by id and `/sent` still decode others' transfers.
 - Only 14,000 connections were tried, since the machine allowed 20,000 open files. Each takes 35 to 45 KB over HTTP/2.
