@@ -3,7 +3,8 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use keyturn_chain::{Account, AccountId, Height, Reason, Reference, Role};
+use itertools::Itertools;
+use keyturn_chain::{Account, AccountId, Action, Height, Reason, Reference, Role};
 use keyturn_client::{Attempts, Light, Paid, Search, Standing};
 
 use crate::{Error, Notice, Notify, Payroll, Result, duplicates, judge};
@@ -52,6 +53,9 @@ impl Forecast {
     ) -> Result<Self> {
         // The balance comes first, so a row that another run pays meanwhile is never counted twice.
         let (account, height) = light.account(sender).await.map_err(Error::of_sender)?;
+        if payroll.is_atomic() && !light.has_log() {
+            return Err(Error::Refused("an atomic bulk needs protocol version 5".into()));
+        }
         let earlier = match purpose {
             Purpose::Sign | Purpose::SignFile => {
                 payroll.earlier_attempts(light, sender, search).await
@@ -72,7 +76,7 @@ impl Forecast {
         let receivers: HashSet<_> = open().map(|(row, _)| row.to).collect();
         let mut standings =
             light.said_standings(&Vec::from_iter(receivers), || notify(Notice::Progress)).await?;
-        // All rows of a list are of one kind.
+        // An opening is alone in its list.
         let role =
             payroll.payments.first().map_or(Role::Payer, |it| it.order(sender, height).role(0));
         if role == Role::Opener {
@@ -80,9 +84,19 @@ impl Forecast {
         }
         let to_frozen = open().filter(|(row, _)| standings[&row.to] == Standing::Frozen);
         to_frozen.take(MAX_WARNINGS).for_each(|(row, _)| notify(Notice::FrozenReceiver(row.to)));
-        let payable = open().filter(|(row, _)| standings[&row.to] != Standing::Unknown);
-        let due =
-            payable.filter(|_| role.is_debit()).map(|(row, _)| u128::from(row.amount.0)).sum();
+        // The most that the balance falls short of its start. A hold that the sender takes raises it.
+        let (mut spent, mut due) = (0, 0);
+        for place in earlier.iter().positions(Option::is_none) {
+            let (row, payment) = (&payroll.rows[place], &payroll.payments[place]);
+            if matches!(payment.action, Action::Accept(_)) && row.to == sender {
+                spent -= i128::from(row.amount.0);
+            } else if standings[&row.to] != Standing::Unknown
+                && payment.order(sender, height).role(0).is_debit()
+            {
+                spent += i128::from(row.amount.0);
+            }
+            due = spent.max(0).unsigned_abs().max(due);
+        }
         let duplicates = match purpose {
             Purpose::SignFile => {
                 duplicates::find(light, sender, payroll, (&earlier, through), notify).await?
@@ -135,8 +149,15 @@ impl Forecast {
             let remedy = "`account replace` starts its recovery";
             return Some(Error::Frozen(format!("the sender's account is frozen; {remedy}")));
         }
+        if payroll.is_atomic() && self.earlier.contains(&None) && self.ended() > 0 {
+            let cause = "rows have had their outcome, so the others cannot settle with them";
+            return Some(Error::Conflict(format!("{} {cause}", self.ended())));
+        }
         if let Some((place, problem)) = self.problems.first() {
-            let correct = "correct those rows, or leave them out";
+            let correct = match payroll.is_atomic() && self.ended() > 0 {
+                true => "a new attempt needs new references for all rows",
+                false => "correct those rows, or leave them out",
+            };
             let (kind, remedy): (fn(String) -> Error, _) = match self.earlier[*place] {
                 Some(Paid::Conflict(_)) => (
                     Error::Conflict,

@@ -4,6 +4,7 @@
 //! - A [`Forecast`] is what the chain says of its rows before anything is signed.
 //! - A [`Run`] sends the rows that are left, and knows what became of each.
 //! - [`drafts`] carry payments to signers that have no network, or that share an account.
+//! - [`terms`] are payments among several accounts that settle together.
 
 pub mod csv;
 pub mod drafts;
@@ -16,6 +17,7 @@ mod payroll;
 pub mod period;
 mod run;
 mod spellings;
+pub mod terms;
 
 pub use error::{Error, Result};
 pub use forecast::{Forecast, Purpose, is_classical, is_frozen, may_be_frozen};

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::sync::OnceLock;
 
 use jiff::Timestamp;
-use keyturn_chain::{AccountId, Action, Amount, Details, Reference};
+use keyturn_chain::{AccountId, Action, Amount, Details, Height, Order, Reference};
 use keyturn_client::{Payment, Payments, ReferenceText, Search};
 use parking_lot::Mutex;
 
@@ -31,6 +31,7 @@ pub struct Payroll {
     /// The account's references that the rows' columns have been compared with.
     pub(crate) compared: Mutex<HashSet<Reference>>,
     pub total: u128,
+    is_atomic: bool,
 }
 
 /// A payment, as the user wrote it.
@@ -76,6 +77,26 @@ impl Payroll {
     /// Its former references, with those that a search has found.
     pub(crate) fn all_former(&self) -> &[(Reference, u32)] {
         self.former_with_columns.get().unwrap_or(&self.former)
+    }
+
+    /// Has all its rows settle together, or none.
+    pub fn make_atomic(&mut self) -> Result<()> {
+        let is_leg = |it: &Payment| matches!(it.action, Action::Pay { .. } | Action::Accept(_));
+        if self.rows.len() > Order::MAX_MEMBERS || !self.payments.iter().all(is_leg) {
+            return Err(Error::bad_input("only up to 256 payments can settle as one"));
+        }
+        self.is_atomic = true;
+        Ok(())
+    }
+
+    pub fn is_atomic(&self) -> bool {
+        self.is_atomic
+    }
+
+    /// The one order of an atomic list. `None` if it has no rows.
+    pub(crate) fn atomic_order(&self, sender: AccountId, last_valid: Height) -> Option<Order> {
+        let step = |it: &Payment| it.order(sender, last_valid).step().expect("each row is a leg");
+        Order::atomic(sender, last_valid, &Vec::from_iter(self.payments.iter().map(step)))
     }
 
     pub fn push(&mut self, row: Row) {

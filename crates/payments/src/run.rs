@@ -90,6 +90,12 @@ impl Run {
         };
         let payments = self.payroll.payments(&self.search);
         let paid = match sending {
+            Sending::Sign(payer) if self.payroll.is_atomic() => {
+                let order =
+                    self.payroll.atomic_order(self.sender, light.last_valid(light.height()));
+                let signed = payer.sign(light.network(), Vec::from_iter(order)).await?;
+                client.pay_signed(signed, payments, note).await
+            }
             Sending::Sign(payer) => {
                 let columns = |used| self.payroll.new_columns(used);
                 client.pay_rest(&payer, payments, known, columns, note).await

@@ -40,7 +40,7 @@ pub struct Payer {
 
 impl Payer {
     /// Signs on another thread, since a token can take long.
-    async fn sign(&self, network: Hash, orders: Vec<Order>) -> Result<Vec<Transfer>> {
+    pub async fn sign(&self, network: Hash, orders: Vec<Order>) -> Result<Vec<Transfer>> {
         let signer = self.signer.clone();
         let sign = move || orders.into_iter().map(|order| order.sign(&network, &signer)).collect();
         off_thread(|| try_signing(sign)).await.map_err(|cause| Error::Unsigned(cause.to_string()))

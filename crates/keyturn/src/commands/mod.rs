@@ -24,6 +24,7 @@ mod resume;
 mod schedule;
 mod signer;
 mod status;
+mod terms;
 mod transfer;
 mod unfinished;
 
@@ -64,6 +65,9 @@ pub enum Command {
     /// Accept, decline and look up money that is reserved by `transfer --hold`
     #[command(subcommand)]
     Hold(hold::Command),
+    /// Settle payments among several accounts together, or not at all
+    #[command(subcommand)]
+    Terms(terms::Command),
     /// Look up receipts, and check them offline
     #[command(subcommand)]
     Receipt(receipt::Command),
@@ -118,6 +122,7 @@ impl Command {
             Self::Gateway(args) => args.run(),
             Self::Account(command) => command.run(),
             Self::Hold(command) => command.run(),
+            Self::Terms(command) => command.run(),
             Self::Receipt(command) => command.run(),
             Self::Light(args) => args.run(),
             Self::Checkpoint(command) => command.run(),

@@ -1,9 +1,11 @@
 //! The options of commands that pay.
 
+use std::path::Path;
+
 use jiff::ZonedDateTime;
 use keyturn_chain::{AccountId, Details, Memo};
 use keyturn_payments::csv::Reader;
-use keyturn_payments::{Created, Purpose};
+use keyturn_payments::{Created, Payroll, Purpose};
 
 /// What a single payment says of itself, from protocol version 5.
 #[derive(Debug, clap::Args)]
@@ -53,6 +55,9 @@ pub struct FileOptions {
     /// Send the column `memo` with each payment, where everyone can read it
     #[arg(long, requires = "file")]
     public_memos: bool,
+    /// Settle all rows together, or none. It takes up to 256 rows
+    #[arg(long, requires = "file")]
+    atomic: bool,
     /// Pay rows although a run of this file paid their receivers and amounts under other references
     #[arg(long, requires = "file")]
     allow_duplicates: bool,
@@ -61,15 +66,14 @@ pub struct FileOptions {
 }
 
 impl FileOptions {
-    pub fn reader(&self, sender: AccountId) -> Reader {
+    pub fn read(&self, sender: AccountId, file: &Path) -> keyturn_payments::Result<Payroll> {
         let (ignored, expected) = (self.ignore_column.clone(), self.expected.figures());
-        Reader {
-            sender,
-            ignored,
-            has_public_memos: self.public_memos,
-            expected,
-            now: ZonedDateTime::now(),
+        let (has_public_memos, now) = (self.public_memos, ZonedDateTime::now());
+        let mut payroll = Reader { sender, ignored, has_public_memos, expected, now }.read(file)?;
+        if self.atomic {
+            payroll.make_atomic()?;
         }
+        Ok(payroll)
     }
 
     pub fn purpose(&self) -> Purpose {

@@ -83,6 +83,10 @@ fn a_clearing_house_gets_from_a_new_asset_to_its_redemption() {
     for words in [
         "balance  100000 (1000.00 EUR)",
         r#""outcome":"held""#,
+        "2000: missing",
+        "\n0 of 40 payments are settled",
+        "40 of 40 payments are settled",
+        "11000 (110.00 USD): accepted",
         "= closing 0 (0.00 EUR)",
         "A supply of 0 (0.00 EUR) is proved",
         "Supply: 0 of EUR",

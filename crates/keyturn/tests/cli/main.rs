@@ -5,6 +5,7 @@ mod addresses;
 mod anchors;
 mod approvals;
 mod archives;
+mod atomic;
 mod auditing;
 mod ceremony;
 mod clearing;

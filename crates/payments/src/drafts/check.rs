@@ -145,7 +145,7 @@ impl Check<'_> {
         let (account, height) = proof.verify(trust).map_err(|error| {
             let remedy = match self.document.format {
                 Form::Early => "Give the drafter's --checkpoint, or draft it with --valid-hours",
-                Form::Version5 | Form::Act => "Give the drafter's --checkpoint",
+                Form::Version5 | Form::Act | Form::Atomic => "Give the drafter's --checkpoint",
             };
             self.to_draft_anew(
                 Error::Unchecked,
@@ -245,7 +245,7 @@ impl Check<'_> {
         let cause = format!("the account has used the reference {reference:?} already");
         Err(Error::Conflict(match self.document.format {
             Form::Early => format!("{cause}, so it would be paid twice"),
-            Form::Version5 | Form::Act => {
+            Form::Version5 | Form::Act | Form::Atomic => {
                 format!("{cause}. Draft the same references anew, which leaves out what is paid")
             }
         }))

@@ -32,6 +32,8 @@ pub enum Form {
     Version5 = 2,
     /// The same, for one line with an act. A reader that knows no acts would take that for a payment.
     Act = 3,
+    /// The same, for lines that are one atomic bulk.
+    Atomic = 4,
 }
 
 impl From<Form> for u16 {
@@ -44,8 +46,9 @@ impl TryFrom<u16> for Form {
     type Error = Rejection;
 
     fn try_from(number: u16) -> Result<Self, Rejection> {
-        let form =
-            [Self::Early, Self::Version5, Self::Act].into_iter().find(|&it| it as u16 == number);
+        let form = [Self::Early, Self::Version5, Self::Act, Self::Atomic]
+            .into_iter()
+            .find(|&it| it as u16 == number);
         form.ok_or(Rejection::UnknownFormat(number))
     }
 }
@@ -196,10 +199,11 @@ impl Document {
             Form::Early => self.cancel || self.payments.iter().any(has_details),
             Form::Version5 => self.after.is_some(),
             Form::Act => self.after.is_some() || self.cancel || self.payments.len() != 1,
+            Form::Atomic => self.after.is_some() || self.cancel || self.new_keys().is_some(),
         };
         let is_misplaced = |line: &Line| line.act.is_some() != (self.format == Form::Act);
         if is_mixed
-            || self.payments.iter().any(is_misplaced)
+            || (self.format != Form::Atomic && self.payments.iter().any(is_misplaced))
             || (self.cancel && self.new_keys().is_some())
         {
             return Err(bad("the file was changed: it has fields that do not go together"));
@@ -224,6 +228,9 @@ impl Document {
                 None => payroll.push_with(row, Details { created, memo }),
             }
         }
+        if self.format == Form::Atomic {
+            payroll.make_atomic()?;
+        }
         Ok(payroll)
     }
 
@@ -231,9 +238,12 @@ impl Document {
     fn orders(&self, payroll: &Payroll) -> Result<Vec<Order>> {
         let change = self.change_of_keys()?;
         let payments = payroll.payments.iter().chain(&change);
-        let orders = Payment::orders(payments, self.sender, self.last_valid, self.bulk_size);
+        let orders = match self.format {
+            Form::Atomic => Vec::from_iter(payroll.atomic_order(self.sender, self.last_valid)),
+            _ => Payment::orders(payments, self.sender, self.last_valid, self.bulk_size),
+        };
         Ok(match (self.format, self.after) {
-            (Form::Version5 | Form::Act, _) => {
+            (Form::Version5 | Form::Act | Form::Atomic, _) => {
                 orders.into_iter().map(|it| Order { life: Life::Long, ..it }).collect()
             }
             (Form::Early, Some(sent)) => Order::in_a_row(sent, orders).collect(),

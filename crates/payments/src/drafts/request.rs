@@ -73,6 +73,7 @@ impl Request<'_> {
         let needs_nodes = needs_check && proof.is_none();
         let document = Document {
             format: match &payments[..] {
+                _ if payroll.is_atomic() => Form::Atomic,
                 [Line { act: Some(_), .. }] => Form::Act,
                 _ if is_logged => Form::Version5,
                 _ => Form::Early,

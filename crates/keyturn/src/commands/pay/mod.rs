@@ -37,7 +37,7 @@ impl Args {
     pub fn run(self) -> Result<Report> {
         let (source, sender) = (&self.source, self.from.id(&self.source.roots)?);
         let (payroll, search) =
-            (self.options.reader(sender).read(&self.file)?, self.from.search(Height::GENESIS)?);
+            (self.options.read(sender, &self.file)?, self.from.search(Height::GENESIS)?);
         let purpose = self.options.purpose();
         if self.dry_run {
             let ask = async |light| {

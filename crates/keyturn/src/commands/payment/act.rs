@@ -1,6 +1,6 @@
 //! One order that is sent at once, or else drafted for signers who keep their keys apart.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use keyturn_chain::{Action, Height, Order, Reference};
 use keyturn_payments::drafts::Request;
@@ -32,8 +32,7 @@ impl Acting {
 
     pub fn run(&self, source: &Source, from: &Party, action: Action) -> Result<Report> {
         let Some(path) = &self.draft else { return self.sending.run(source, from, action) };
-        let (out, sender, named) =
-            (Destination::new(path)?, from.id(&source.roots)?, &self.sending.reference);
+        let (sender, named) = (from.id(&source.roots)?, &self.sending.reference);
         let reference = named.clone().unwrap_or_else(|| Reference(rand::random()).into());
         let (_, to, amount) =
             Order::new(sender, reference.reference(), Height::GENESIS, action.clone()).effect();
@@ -41,18 +40,27 @@ impl Acting {
         let row = Row { line: 1, reference, to, amount, padded: Vec::new() };
         payroll.push_action(row, action, self.sending.details.details());
         let purpose = if named.is_some() { Purpose::Sign } else { Purpose::SignNew };
-        let (search, payroll) = (&from.search(Height::GENESIS)?, &payroll);
-        let request =
-            Request { sender, search, payroll, purpose, new_keys: None, valid_hours: None };
-        let drafting = async |light| Ok(request.draft(&light, &notices(source)).await?.document);
-        let document = source.run("the nodes", drafting)?;
-        out.write_json(&document)?;
-        let report =
-            Summary { document: &document, payroll: &document.payroll(path)?, cleared: None };
-        let note = match document.is_empty() {
-            true => "it has had its outcome before, and nothing is left to sign".to_owned(),
-            false => format!("the draft is in {}", path.display()),
-        };
-        Ok(report.report("it orders", 1)?.headed(&note))
+        write_draft(source, from, &payroll, purpose, path)
     }
+}
+
+pub fn write_draft(
+    source: &Source,
+    from: &Party,
+    payroll: &Payroll,
+    purpose: Purpose,
+    path: &Path,
+) -> Result<Report> {
+    let (out, sender) = (Destination::new(path)?, from.id(&source.roots)?);
+    let search = &from.search(Height::GENESIS)?;
+    let request = Request { sender, search, payroll, purpose, new_keys: None, valid_hours: None };
+    let drafting = async |light| Ok(request.draft(&light, &notices(source)).await?.document);
+    let document = source.run("the nodes", drafting)?;
+    out.write_json(&document)?;
+    let report = Summary { document: &document, payroll: &document.payroll(path)?, cleared: None };
+    let note = match document.is_empty() {
+        true => "it has had its outcome before, and nothing is left to sign".to_owned(),
+        false => format!("the draft is in {}", path.display()),
+    };
+    Ok(report.report("it orders", usize::MAX)?.headed(&note))
 }

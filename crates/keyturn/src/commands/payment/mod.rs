@@ -15,7 +15,7 @@ use keyturn_payments::drafts::{Document, Drafted, Form, NewKeys, Request};
 use keyturn_payments::{Payroll, Purpose, Row, Run, Sending};
 use serde_json::json;
 
-pub use self::act::Acting;
+pub use self::act::{Acting, write_draft};
 use self::summary::VOIDING;
 use super::account::report_change_of_keys;
 use super::transfer::report_paid;
@@ -107,7 +107,7 @@ impl Draft {
         let (mut payroll, mut out) = (Payroll::default(), Destination::new(&self.out)?);
         if let Some(path) = &self.file {
             out = out.apart_from(path)?;
-            payroll = self.options.reader(self.from.id(&self.source.roots)?).read(path)?;
+            payroll = self.options.read(self.from.id(&self.source.roots)?, path)?;
         }
         if let (Some(to), Some(amount)) = (&self.to, self.amount) {
             if amount == Amount(0) {

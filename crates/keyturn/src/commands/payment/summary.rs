@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::path::PathBuf;
 
 use keyturn_api::TransferSummary;
-use keyturn_chain::{Outcome, Transfer};
+use keyturn_chain::{Action, Outcome, Transfer};
 use keyturn_crypto::Owner;
 use keyturn_payments::drafts::{Approvals, Cleared, Document, Form, Rekey};
 use keyturn_payments::{Payroll, Row};
@@ -59,6 +59,9 @@ impl Summary<'_> {
                 }
                 None => write!(text, "  to {to}  {amount:>16}  {}", reference.as_str())?,
             }
+            if let (Action::Accept(hold), None) = (&payment.action, &act) {
+                write!(text, "  from the hold {} of {}", hold.reference, hold.sender)?;
+            }
             text.extend(
                 describe_details(&payment.details).map(|(name, it)| format!("  {name} {it}")),
             );
@@ -78,6 +81,7 @@ impl Summary<'_> {
             None if act.is_some() => write!(text, "{verb} this, and nothing else")?,
             None => write!(text, "{verb} {rows} payments, {total} in all")?,
         }
+        text.extend(payroll.is_atomic().then_some("; all settle together, or none"));
         write!(text, "\nvalid through height {last_valid}, {}", self.life())?;
         text.extend(document.after.map(|_| VOIDING));
         if rows > 0 && !document.cancel {
@@ -117,7 +121,7 @@ impl Summary<'_> {
             "sender": sender, "rows": rows, "total": total.to_string(),
             "signatures": document.signatures.len(), "last_valid": last_valid,
             "signed_by": document.approvals.signers(keys), "lacking": lacking,
-            "checked": is_proved, "action": action,
+            "checked": is_proved, "action": action, "atomic": payroll.is_atomic(),
         });
         if let Some(order) = act {
             fields["action"] =

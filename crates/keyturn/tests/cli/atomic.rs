@@ -1,0 +1,71 @@
+//! Files and terms that settle whole or not at all.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::paying::write_payments;
+use crate::support::{Sandbox, quick};
+use crate::wallets::{balance, shell, with_bank};
+
+fn texts(list: &Value, field: &str) -> Vec<String> {
+    Vec::from_iter(
+        list.as_array().unwrap().iter().map(|it| it[field].as_str().unwrap_or("").into()),
+    )
+}
+
+#[test]
+fn an_atomic_file_is_paid_once_and_never_in_part() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let pay = "pay day.csv --from bank --atomic";
+    write_payments(&sandbox, 257);
+    sandbox.fails("bad_input", pay);
+    write_payments(&sandbox, 255);
+    sandbox.ok("payment draft day.csv --from bank --atomic --out draft");
+    assert_eq!(sandbox.ok("payment sign draft --from bank --out draft")["atomic"], true);
+    assert_eq!([(); 2].map(|()| sandbox.ok(pay)["earlier"].take()), [0, 255]);
+    assert_eq!(sandbox.ok("payment submit draft")["earlier"], 255);
+    shell(&sandbox, r#"sed -i 's/"format": 4/"format": 2/' draft"#);
+    sandbox.fails("bad_input", "payment submit draft");
+    write_payments(&sandbox, 256);
+    assert!(sandbox.run(pay).1["stopped"].to_string().contains("cannot settle with them"));
+    assert_eq!(balance(&sandbox), 745);
+}
+
+/// Terms in which `bank` gets 5,000 from `test:1` and 7 from `test:2`, and pays `sum` to `test:3`.
+fn draw(sandbox: &Sandbox, sum: u64, out: &str) {
+    let [bank, one, two, three] = ["bank", "test:1", "test:2", "test:3"]
+        .map(|it| sandbox.ok(&format!("account show {it}"))["id"].take());
+    let rows = format!("from,to,amount\n{bank},{three},{sum}\n{one},{bank},5000\n{two},{bank},7\n");
+    fs::write(sandbox.path("legs.csv"), rows).unwrap();
+    sandbox.ok(&format!("terms draw legs.csv --name CYCLE --settler bank --out {out}"));
+}
+
+#[test]
+fn holds_settle_once_and_only_under_the_terms_that_their_payers_saw() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    draw(&sandbox, 5005, "terms");
+    draw(&sandbox, 1, "forged");
+    sandbox.ok("terms hold terms --from test:1 --seconds 600");
+    assert_eq!(texts(&sandbox.ok("terms check terms")["legs"], "state"), ["held", "missing", ""]);
+    let early = sandbox.run("terms settle terms --from bank");
+    sandbox.ok("terms hold terms --from test:2 --seconds 600");
+    for (status, report) in [early, sandbox.run("terms settle forged --from bank --attempt 2")] {
+        assert_eq!((status, texts(&report["unpaid"], "outcome")), (1, vec!["rejected".into(); 3]));
+    }
+    assert_eq!(sandbox.run("terms check forged").1["state"], "failed");
+    assert_eq!(
+        (sandbox.ok("terms check terms")["state"].take(), balance(&sandbox)),
+        ("ready".into(), 1000)
+    );
+
+    sandbox.ok("terms settle terms --from bank --attempt 3 --draft draft");
+    sandbox.ok("payment sign draft --from bank --offline --out draft");
+    sandbox.ok("payment submit draft");
+    assert_eq!(sandbox.ok("terms settle terms --from bank --attempt 3")["earlier"], 3);
+    assert_eq!(sandbox.run("terms settle terms --from bank --attempt 4").1["settled"], 0);
+    assert_eq!(
+        (sandbox.ok("terms check terms")["state"].take(), balance(&sandbox)),
+        ("settled".into(), 1002)
+    );
+}

@@ -1,0 +1,137 @@
+//! Terms: payments among several accounts that settle together or not at all. One account, the
+//! settler, sends them as an atomic bulk. Each other payer first holds its part, bound to their digest.
+
+use std::path::Path;
+
+use keyturn_chain::{AccountId, Action, Amount, Details, Leg, Order, Pledge};
+use keyturn_client::ReferenceText;
+use keyturn_crypto::Hash;
+use keyturn_files::files;
+use serde::{Deserialize, Serialize};
+
+use crate::csv::table::{self, Columns};
+use crate::{Error, Payroll, Result, Row};
+
+const COLUMNS: [&str; 3] = ["from", "to", "amount"];
+
+/// The file that all parties get. Its digest is computed from these fields each time.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(tag = "kind", rename = "keyturn-terms")]
+pub struct Terms {
+    network: Hash,
+    name: String,
+    settler: AccountId,
+    legs: Vec<Part>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Part {
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: Amount,
+}
+
+impl Terms {
+    /// Reads a CSV file. The settler's own payments come last, so that the holds can fund them.
+    pub fn draw(network: Hash, name: &str, settler: AccountId, csv: &Path) -> Result<Self> {
+        let columns = Columns { required: &COLUMNS, quantity: Some("amount") };
+        let mut legs = table::read(csv, columns, |row| {
+            if let Some((name, _)) = row.cells().find(|(name, _)| !COLUMNS.contains(name)) {
+                return Err(Error::bad_input(format_args!(
+                    "the column \"{name:.80}\" is not known"
+                )));
+            }
+            row.require_uncut(|last| last == "amount")?;
+            Ok(Part { from: row.get("from")?, to: row.get("to")?, amount: row.get("amount")? })
+        })?;
+        legs.sort_by_key(|part| part.from == settler);
+        Self { network, name: name.to_owned(), settler, legs }.checked(network)
+    }
+
+    pub fn read(path: &Path, network: Hash) -> Result<Self> {
+        files::read_json::<Self>(path, "a file from `terms draw`")?.checked(network)
+    }
+
+    fn checked(self, network: Hash) -> Result<Self> {
+        self.name
+            .parse::<ReferenceText>()
+            .map_err(|it| Error::BadInput(format!("the name: {it}")))?;
+        let cause = if self.network != network {
+            "the terms are for another network"
+        } else if self.legs.len() > Order::MAX_MEMBERS {
+            "terms have at most 256 legs"
+        } else if self.legs.iter().any(|it| it.amount == Amount(0)) {
+            "a leg's amount is zero"
+        } else if self.holds().next().is_none() {
+            // Only a hold keeps a second attempt from settling them again.
+            "terms need a payer other than their settler. For its own payments, use `pay --atomic`"
+        } else {
+            return Ok(self);
+        };
+        Err(Error::bad_input(cause))
+    }
+
+    pub fn name(&self) -> &str {
+        self.name.trim()
+    }
+
+    pub fn settler(&self) -> AccountId {
+        self.settler
+    }
+
+    /// Each leg after its number.
+    pub fn legs(&self) -> impl Iterator<Item = (u64, Part)> {
+        (1..).zip(self.legs.iter().copied())
+    }
+
+    /// The legs that need a hold.
+    pub fn holds(&self) -> impl Iterator<Item = (u64, Part)> {
+        self.legs().filter(|(_, part)| part.from != self.settler)
+    }
+
+    pub fn hold_reference(&self, number: u64) -> ReferenceText {
+        self.reference(&number.to_string())
+    }
+
+    fn reference(&self, ending: &str) -> ReferenceText {
+        format!("{}/{ending}", self.name()).parse().expect("the name is checked")
+    }
+
+    pub fn pledge(&self, number: u64, Part { from, to, amount }: Part) -> Pledge {
+        Pledge {
+            sender: from,
+            reference: self.hold_reference(number).reference(),
+            receiver: to,
+            amount,
+        }
+    }
+
+    fn leg(&self, (number, part): (u64, Part)) -> Leg {
+        match part.from == self.settler {
+            true => Leg::Pay { receiver: part.to, amount: part.amount },
+            false => Leg::Accept(self.pledge(number, part).into()),
+        }
+    }
+
+    pub fn digest(&self) -> Hash {
+        let legs = self.legs().map(|it| self.leg(it)).collect();
+        keyturn_chain::Terms { sender: self.settler, legs }.digest()
+    }
+
+    /// The settler's bulk. One that is rejected uses up its references, so each `attempt` has its own.
+    pub fn settlement(&self, attempt: u32, created: Option<u64>) -> Result<Payroll> {
+        let mut payroll = Payroll::default();
+        for leg @ (line, Part { to, amount, .. }) in self.legs() {
+            let reference = self.reference(&format!("{line}/{attempt}"));
+            let row = Row { line, reference, to, amount, padded: Vec::new() };
+            payroll.push_action(
+                row,
+                Action::from(self.leg(leg)),
+                Details { created, ..Details::NONE },
+            );
+        }
+        payroll.make_atomic()?;
+        Ok(payroll)
+    }
+}
