@@ -31,3 +31,20 @@ On the chain the two look alike: the same reference and amount, and another rece
 - **The namespace is checked on the body's children.** One sample has the body itself in its envelope's namespace.
 - **A branch's BIC does not fall back to its head office.** That seemed convenient, but separate banks can share the first eight letters.
 - **An instructed agent that is unknown does not fall back to the creditor's agent,** which would pay a bank that gets no message.
+
+The fuzz target ran 3.9 million inputs in three minutes, and found nothing.
+
+## Cost
+
+These are single runs of a debug build on a heavily loaded machine, with a hybrid account and blocks of 500 ms.
+
+| Transactions | Wait | The gateway's processor time |
+|---|---|---|
+| 1 | 0.44 and 0.51 s | |
+| 100 | 0.46 s | 0.02 s |
+| 10,000, in 6 MB | 0.68 s | 0.47 s |
+| The same again | 0.61 s | 0.48 s |
+| 10,000 in a wrong currency | 2.7 s | 2.4 s |
+| 10,000 under the UETRs of other payments | 8.5 s | 2.3 s |
+
+A cancellation cannot go in a bulk, so each takes a signature. A conflict with a settled payment fetches that receipt. If all nodes have pruned it, the whole message gets 503 until a node with an archive is named.

@@ -67,7 +67,7 @@ impl Args {
             let teller = source.wait_for("the account", &light, teller).await?;
             let standing = async {
                 let standing = light.account(teller.account()).await?.0.standing;
-                Ok((standing.kind(), None))
+                Ok((standing.kind(), light.asset_terms(standing.asset()).await?))
             };
             let (kind, asset) = source.wait_for("its asset", &light, standing).await?;
             let messaging =

@@ -5,6 +5,7 @@ use reqwest::Method;
 use serde_json::Value;
 
 use super::{Gateway, ok, refused, send};
+use crate::operators::{activation, pass};
 use crate::paying::short_window;
 use crate::support::{Sandbox, quick, wait_blocks};
 use crate::wallets::{balance, with_bank};
@@ -84,6 +85,17 @@ fn copies_with_different_directories_give_each_transaction_one_status_also_at_on
     });
     assert_eq!(one, other);
     assert_eq!(balance(&sandbox), 900 - one.matches("ACSC").count() as u64);
+}
+
+#[test]
+fn the_chains_own_code_and_decimals_count() {
+    let (sandbox, net) = with_bank(&quick(1));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--asset EUR --decimals 3 --issuer test:0"));
+    let other = "gateway --from bank --token-file token --listen 127.0.0.1:0 --currency USD";
+    assert!(sandbox.fails("bad_input", other).contains("holds EUR"));
+    let gateway = start(&sandbox, "BBBBFRPP", "test:1");
+    assert_eq!(statuses(&gateway, &message(&[(1, "0.125")])), "ACSC");
+    assert_eq!(balance(&sandbox), 875);
 }
 
 #[test]
