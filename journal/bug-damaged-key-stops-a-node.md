@@ -15,5 +15,5 @@ and a caller that dropped it would answer wrongly.
 
 **Cost.** At first, [a read error that passed cost the snapshot too](bug-passing-read-error-cost-a-snapshot.md).
 
-**Tests.** `a_snapshot_whose_keys_cannot_be_read_is_set_aside_until_a_start_can_read_it`, `a_damaged_account_key_ends_the_process_with_a_remedy_and_no_word_of_a_bug`, `a_start_reads_no_key_and_a_damaged_one_is_found_later_and_never_used`.
+**Tests.** `a_file_of_keys_that_could_not_be_read_is_taken_back_with_its_increment_once_it_can`, `a_damaged_account_key_ends_the_process_with_a_remedy_and_no_word_of_a_bug`, `a_start_reads_no_key_and_a_damaged_one_is_found_later_and_never_used`.
 Expected to fail: `known_limit_a_damaged_key_is_reported_with_no_panic`.

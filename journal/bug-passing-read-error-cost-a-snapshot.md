@@ -12,4 +12,4 @@
 
 **Cost.** A start reads such a file once more, up to any bad sector.
 
-**Test.** `a_snapshot_whose_keys_cannot_be_read_is_set_aside_until_a_start_can_read_it`.
+**Test.** `a_file_of_keys_that_could_not_be_read_is_taken_back_with_its_increment_once_it_can`.

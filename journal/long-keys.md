@@ -20,7 +20,7 @@ From version 3 a leaf holds the suite and a fingerprint. It is 119 bytes for one
 | A durable store of keys by fingerprint | A start need not read the keys. Snapshots could shrink | A second source of truth to keep in step with snapshots through crashes, a second thing to sync from peers, and garbage to collect after rekeys |
 | **A nameless scratch file, filled again at each start** | Nothing to recover. A place is freed when its last owner drops it, be that a state, an execution or a snapshot | A start writes what it does not keep in memory, and snapshots stay at 2 KB an account |
 
-Only the second was built. The first 256 MB of keys stay in memory, so a network of up to 130,000 lattice accounts never writes the
+Only the second was built at first, and [files that snapshots name](key-files.md) have since replaced it. The first 256 MB of keys stay in memory, so a network of up to 130,000 lattice accounts never writes the
 file. A key that is read back is checked against its fingerprint, since a damaged one would make this node alone drop valid transfers.
 
 One real node, with its files in memory and no link-time optimisation, opened a million lattice accounts beside a million classical

@@ -26,9 +26,10 @@ impl Trusted for Only {
 }
 
 /// Payments among 200 accounts, some to their own senders, and long orders among them.
+/// No account has the id of zeros, which stands for the chain itself.
 fn body(rng: &mut StdRng) -> Body {
     let payment = |_| {
-        let [sender, receiver] = [(); 2].map(|()| AccountId([rng.random_range(0..200); 32]));
+        let [sender, receiver] = [(); 2].map(|()| AccountId([rng.random_range(1..=200); 32]));
         let receiver = if rng.random_bool(0.1) { sender } else { receiver };
         let action = Action::Pay { receiver, amount: Amount(1) };
         let (reference, after) =
@@ -82,7 +83,7 @@ fn excerpts_give_the_entries_that_whole_bodies_do_in_a_tenth_of_the_bytes() {
     }
     let (root, finder) = (Only(keys.put_index().unwrap()), Finder::new(archive.clone(), lineage()));
     let (tables, mut read_bytes, mut whole_bytes) = (Tables::new(archive.clone(), lineage()), 0, 0);
-    for account in (0..200).map(|number| AccountId([number; 32])) {
+    for account in (1..=200).map(|number| AccountId([number; 32])) {
         let heights = Height(10)..=Height(19);
         let mut search = finder.search(&root, Key::account(&account), heights, Direction::Rising);
         for (height, body) in (10..).map(Height).zip(&bodies) {
