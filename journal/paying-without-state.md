@@ -48,6 +48,6 @@ What this costs before version 5: a payment's time grows with the account's orde
 If there is none, no fix exists, since a hash does not show which references are under it: `known_limit_a_wallet_pays_though_nodes_have_pruned_its_orders_from_before_version_5`.
 
 **A wrong guess.** Former spellings seemed needless in the log, since only old releases sign them. But a cell such as ` "A"` still keeps its quotes, and a spreadsheet then saves it as `A`. That paid twice whenever `pay` did not read the statement.
-The log is now asked for them too, which costs `transfer` one more request. That a spelling is absent is one node's word, unless the statement was read.
+The log is now asked for them too, which costs `transfer` one more request. Only the statement proves that a spelling is absent. Where that is not read, the client takes the word of two nodes, since one liar could otherwise get the payment made again.
 
 **Tests.** `wallets::old_records` and `wallets::signing` run the real release 0.3 to write records and drafts.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keyturn_api::ErrorCode;
 use keyturn_api::LogProofs;
@@ -12,13 +13,15 @@ use keyturn_chain::{
     Role,
 };
 use keyturn_crypto::Rule;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::past::Sent;
 use crate::{Light, Node, Notice, Result};
 
 /// How many look-ups in the log are under way at once.
 const REQUESTS_AT_ONCE: usize = 4;
+/// How long a node's answer waits for another's.
+const SECOND_ANSWER: Duration = Duration::from_secs(5);
 
 /// An account as a block of protocol version 5 left it.
 #[derive(Debug, Clone)]
@@ -95,6 +98,35 @@ impl Light {
         while let Some((proofs, done)) = answers.try_next().await? {
             proofs.into_iter().flat_map(|(_, proofs)| proofs).for_each(&mut on_entry);
             self.notify(Notice::References { done, all: references.len() });
+        }
+        Ok(())
+    }
+
+    /// As [`Self::log_entries`], where a hidden entry would cost money. It takes the answers of two
+    /// nodes if two answer in time, so an entry may come twice.
+    pub(crate) async fn log_entries_from_two(
+        &self,
+        sender: AccountId,
+        references: &[Reference],
+        mut on_entry: impl FnMut(LogProof),
+    ) -> Result<()> {
+        let pool = self.pool();
+        for (some, count) in references.chunks(MAX_REFERENCES).zip(1..) {
+            let ask = |node: usize| self.entries_from(&pool.nodes[node], sender, some);
+            let mut asked =
+                FuturesUnordered::from_iter(pool.by_nearness().into_iter().take(3).map(ask));
+            let mut answers = 0;
+            while answers < 2
+                && let Ok(Some(answer)) = timeout(SECOND_ANSWER, asked.next()).await
+            {
+                answers += usize::from(answer.is_ok());
+                answer.into_iter().flatten().flat_map(|(_, proofs)| proofs).for_each(&mut on_entry);
+            }
+            if answers == 0 {
+                self.log_entries(sender, some, &mut on_entry).await?;
+            }
+            let all = references.len();
+            self.notify(Notice::References { done: all.min(count * MAX_REFERENCES), all });
         }
         Ok(())
     }

@@ -117,10 +117,12 @@ impl Tally<'_> {
         let may_be_logged = |&(_, place): &(Reference, u32)| {
             self.is_open(place as usize) && list[place as usize].details.created.is_none()
         };
-        let asked = own.chain(former.iter().copied()).filter(may_be_logged);
-        let (lasting, mut found) = (Vec::from_iter(asked.map(|it| it.0)), Vec::new());
-        let note = |proof: LogProof| found.push(Sent::logged(&proof.entry));
-        self.light.log_entries(self.sender, &lasting, note).await?;
+        let own = Vec::from_iter(own.filter(may_be_logged).map(|it| it.0));
+        let former = Vec::from_iter(former.iter().copied().filter(may_be_logged).map(|it| it.0));
+        let mut found = Vec::new();
+        let mut note = |proof: LogProof| found.push(Sent::logged(&proof.entry));
+        self.light.log_entries(self.sender, &own, &mut note).await?;
+        self.light.log_entries_from_two(self.sender, &former, &mut note).await?;
         self.judge_all(found, on_result).await
     }
 

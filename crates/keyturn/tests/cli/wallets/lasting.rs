@@ -177,3 +177,12 @@ fn the_log_shows_a_payment_under_a_former_spelling_where_no_statement_does() {
     super::files_of_payments::write(&sandbox, "to,amount,reference\nTO,1,rent\n");
     assert_eq!(sandbox.ok(&format!("pay day.csv --from bank --node {}", gone.url))["earlier"], 1);
 }
+
+#[test]
+fn one_node_cannot_hide_a_former_spelling_though_it_answers_first() {
+    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
+    let first = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"rent\"");
+    let liar = Relay::new(api(&net, 0), crate::relay::LOG, Fault::empty_log());
+    let far = Relay::new(api(&net, 0), "/v1/accounts", Fault::Thin);
+    assert_eq!(sandbox.ok(&format!("{RENT} 1 --node {},{}", liar.url, far.url))["id"], first["id"]);
+}
