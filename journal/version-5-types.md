@@ -81,10 +81,6 @@ The first try set the tight limits at the end of a run's agenda, where clients h
 
 | Feature | Addition |
 |---|---|
-| Assets, suspension, held money | Fields of `Profile`: `asset`, `suspended`, `held`, `open_holds`. An account with no profile has asset 0 and none of the rest. An opener's asset is the new account's, so `Open` stays |
-| `Issue`, `Redeem`, `Suspend`, `Hold`, `Accept`, `Decline` | Variants of the action, from 6, in version 5's form alone, each with a role. They are lasting or dated as a payment is, and those that must ignore the floor are lasting as a change of keys is |
-| `held`, which must never verify as paid | A variant of `Outcome`. The log's outcome byte takes it from 255 downward, so reasons can still grow |
-| Open holds, supplies | Hashes beside `LogSummary`, under the state's one mark, and parts of the manifest beside its log |
-| Atomic bulks and terms | A variant of the action with its own witness. Settlement tries it on the tallies and takes those back, before any entry is made |
+| Assets, suspension, holds and atomic bulks | Fields of `Profile`, actions from 6, and hashes beside `LogSummary`. See [clearing-ledger](clearing-ledger.md) |
 | Closing and freezing by scheme | Governance's state. The gate asks `Rules::freezes(suite)` and `Rules::is_open_to(suite)`, and no order or leaf changes |
 | Longer signatures | `Transfer::max_bytes(version)` |

@@ -3,6 +3,9 @@
 pub const PAYMENTS: &str = "/v1/payments";
 pub const PAYMENT: &str = "/v1/payments/{reference}";
 pub const RECEIPT: &str = "/v1/payments/{reference}/receipt";
+pub const HOLD: &str = "/v1/holds/{id}";
+pub const ACCEPT: &str = "/v1/holds/{id}/accept";
+pub const DECLINE: &str = "/v1/holds/{id}/decline";
 pub const ACCOUNT: &str = "/v1/account";
 pub const INCOMING: &str = "/v1/incoming";
 pub const ISO_20022: &str = "/v1/iso20022";

@@ -11,6 +11,7 @@ pub mod drafts;
 mod duplicates;
 mod error;
 mod forecast;
+mod holds;
 mod lookup;
 mod notice;
 mod payroll;
@@ -21,6 +22,7 @@ pub mod terms;
 
 pub use error::{Error, Result};
 pub use forecast::{Forecast, Purpose, is_classical, is_frozen, may_be_frozen};
+pub use holds::hold_blocks;
 pub use keyturn_chain::format_time;
 pub use lookup::{Found, find};
 pub use notice::{Notice, Notify};

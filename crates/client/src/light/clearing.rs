@@ -17,6 +17,13 @@ pub enum HoldState {
 }
 
 impl HoldState {
+    /// The block that ended it, or else one up to which it is open.
+    pub fn height(&self) -> Height {
+        match *self {
+            Self::Open { through: height } | Self::Ended(Entry { height, .. }) => height,
+        }
+    }
+
     pub fn name(&self) -> &'static str {
         match self {
             Self::Open { .. } => "held",

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use keyturn_chain::Suspension;
 
 use crate::refusal::Answer;
 use crate::wire::AccountAnswer;
@@ -16,5 +17,8 @@ pub async fn account(State(app): State<Arc<App>>) -> Answer<Json<AccountAnswer>>
     let (account, block) =
         app.read(async { Ok(app.light().account_with_block(id).await?) }).await?;
     let (kind, balance) = (account.standing.kind(), account.posting.balance);
-    Ok(Json(AccountAnswer { id, kind, balance, height: block.height, time: block.time_ms }))
+    let (held, suspended) =
+        (account.standing.held(), account.standing.suspension() != Suspension::None);
+    let (height, time) = (block.height, block.time_ms);
+    Ok(Json(AccountAnswer { id, kind, balance, held, suspended, height, time }))
 }

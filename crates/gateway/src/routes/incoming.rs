@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use keyturn_chain::Height;
+use keyturn_chain::{Height, Role};
 use keyturn_client::{Cursor, Error, Incoming, Light};
 use keyturn_serve::extract::Query;
 use serde::Deserialize;
@@ -29,6 +29,9 @@ pub struct After {
     cursor: Option<String>,
     /// If there is no payment yet, wait this many seconds for one. More than 30 count as 30.
     wait: Option<f64>,
+    /// Also list the holds for this account, and those that are declined or expire. These move no money.
+    #[serde(default)]
+    holds: bool,
 }
 
 /// The payments that the account has received after the cursor, in their order.
@@ -41,17 +44,18 @@ pub async fn incoming(
     let wait = wait.map_err(|_| Refusal::malformed("wait: expected a number of seconds"))?;
     let (light, account, end) =
         (app.light(), app.teller().account(), Instant::now() + wait.min(MAX_WAIT));
+    let roles = if after.holds { &[Role::Receiver, Role::Creditor][..] } else { &[Role::Receiver] };
     let read = async {
         let start = match after.cursor.as_deref().unwrap_or_default() {
             "" => light.cursor(account, Height::GENESIS),
             "now" => light.cursor_now(account).await?,
             text => cursor::read(text, light.network(), account).ok_or(Error::OtherCursor)?,
         };
-        let (mut found, mut more) = catch_up(light, start).await?;
+        let (mut found, mut more) = catch_up(light, start, roles).await?;
         while found.payments.is_empty() && !more && Instant::now() < end {
             let next = async {
                 light.await_entries(found.cursor).await;
-                catch_up(light, found.cursor).await
+                catch_up(light, found.cursor, roles).await
             };
             let Ok(next) = timeout_at(end, next).await else { break };
             (found, more) = next?;
@@ -63,12 +67,12 @@ pub async fn incoming(
 }
 
 /// The payments after `cursor`, and whether they end before the newest block.
-async fn catch_up(light: &Light, cursor: Cursor) -> Answer<(Incoming, bool)> {
+async fn catch_up(light: &Light, cursor: Cursor, roles: &[Role]) -> Answer<(Incoming, bool)> {
     let tip = light.tip().await?.height;
     let (mut found, start) = (Incoming { payments: Vec::new(), cursor }, Instant::now());
     while found.payments.len() < ENOUGH_PAYMENTS
         && start.elapsed() < ENOUGH_TIME
-        && let Some(page) = light.incoming(found.cursor, tip).await?
+        && let Some(page) = light.entries_after(found.cursor, tip, roles).await?
     {
         found.payments.extend(page.payments);
         found.cursor = page.cursor;

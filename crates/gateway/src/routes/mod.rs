@@ -1,6 +1,7 @@
 //! The routes. One list gives both the router and its OpenAPI description, so they cannot differ.
 
 mod account;
+mod holds;
 mod incoming;
 mod iso20022;
 mod lookup;
@@ -47,6 +48,9 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(pay::pay))
         .routes(routes!(lookup::payment))
         .routes(routes!(lookup::receipt))
+        .routes(routes!(holds::hold))
+        .routes(routes!(holds::accept))
+        .routes(routes!(holds::decline))
         .routes(routes!(account::account))
         .routes(routes!(incoming::incoming))
         .routes(routes!(iso20022::transfer))

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::State;
 use keyturn_api::limits::COMMIT_TIMEOUT;
-use keyturn_chain::{Floor, Height};
+use keyturn_chain::{Action, Floor, Height};
 use keyturn_client::{Light, Paid, Payment, ReferenceText};
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::Payload;
@@ -35,7 +35,11 @@ pub async fn pay(
             "created lies too far ahead, so this request has sent nothing; check your clock";
         return Err(Refusal::new(400, "created_ahead", cause));
     }
-    let payment = request.payment();
+    let mut payment = request.payment();
+    if let Some(time) = request.hold {
+        let (receiver, amount, blocks) = (request.to, request.amount, app.hold_blocks(time).await?);
+        payment.action = Action::Hold { receiver, amount, blocks, terms: None };
+    }
     let (record, earlier) = match app.pay(payment.clone(), Some(&request.reference.0)).await? {
         Paid::Now(record) => (record, false),
         Paid::Before(record) => (record, true),

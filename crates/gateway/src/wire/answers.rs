@@ -2,9 +2,10 @@
 
 use keyturn_api::{DetailsRecord, EntryRecord, OutcomeKind};
 use keyturn_chain::{
-    AccountId, AccountKind, Action, Amount, Details, Entry, Height, Reason, Reference, TransferId,
+    AccountId, AccountKind, Action, Amount, Details, Entry, Height, Hold, Pledge, Reason,
+    Reference, TransferId,
 };
-use keyturn_client::Record;
+use keyturn_client::{HoldState, Record};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -58,7 +59,9 @@ impl PaymentAnswer {
 
     pub(crate) fn ordering(self, action: &Action, details: &Details) -> Self {
         let (to, amount) = match *action {
-            Action::Pay { receiver, amount } => (Some(receiver), Some(amount)),
+            Action::Pay { receiver, amount } | Action::Hold { receiver, amount, .. } => {
+                (Some(receiver), Some(amount))
+            }
             _ => (None, None),
         };
         Self { to, amount, details: details.into(), ..self }
@@ -74,10 +77,48 @@ pub struct AccountAnswer {
     pub kind: AccountKind,
     #[schema(value_type = String)]
     pub balance: Amount,
+    /// The money in its open holds, which `balance` leaves out.
+    #[schema(value_type = String)]
+    pub held: Amount,
+    /// Whether the issuer has stopped its debits, its credits or both.
+    pub suspended: bool,
     /// The block that the balance is proved at.
     pub height: Height,
     /// That block's time, in milliseconds since 1970.
     pub time: u64,
+}
+
+/// What has become of a hold.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct HoldAnswer {
+    #[schema(value_type = String)]
+    pub id: TransferId,
+    /// `held`, `accepted`, `declined` or `expired`. All but the first are final.
+    pub state: String,
+    /// The block that ended it, or else one up to which it is open.
+    pub height: Height,
+    #[schema(value_type = String)]
+    pub sender: AccountId,
+    #[schema(value_type = String)]
+    pub receiver: AccountId,
+    #[schema(value_type = String)]
+    pub amount: Amount,
+    /// Its sender's reference as statements show it, in hex.
+    #[schema(value_type = String)]
+    pub reference: Reference,
+    /// The last height at which it can be accepted or declined.
+    pub until: Height,
+}
+
+impl HoldAnswer {
+    pub(crate) fn new(hold: &Hold, state: &str, height: Height) -> Self {
+        let Hold { id, pledge: Pledge { sender, reference, receiver, amount }, until, .. } = *hold;
+        Self { id, state: state.to_owned(), height, sender, receiver, amount, reference, until }
+    }
+
+    pub(crate) fn of((hold, state): &(Hold, HoldState)) -> Self {
+        Self::new(hold, state.name(), state.height())
+    }
 }
 
 /// One entry of the account's statement.

@@ -1,6 +1,7 @@
 //! A request to pay. Whatever could be read in two ways is refused.
 
 use std::str::FromStr;
+use std::time::Duration;
 
 use keyturn_chain::{AccountId, Action, Amount, Details, Memo};
 use keyturn_client::{Payment, ReferenceText};
@@ -37,6 +38,10 @@ pub struct PaymentRequest {
     /// When a dated account's payment was created: RFC 3339, or milliseconds since 1970.
     #[schema(value_type = Option<String>)]
     pub created: Option<Time>,
+    /// Only reserve the money. It comes back unless the receiver accepts it within this many seconds.
+    #[schema(value_type = u64, required = false)]
+    #[serde(default, deserialize_with = "hold")]
+    pub hold: Option<Duration>,
 }
 
 /// A reference, in a body or a path.
@@ -56,6 +61,7 @@ impl PaymentRequest {
         serde_json::from_slice(body).map_err(|error| error.to_string())
     }
 
+    /// The payment, were it not to be held.
     pub fn payment(&self) -> Payment {
         let pay = Action::Pay { receiver: self.to, amount: self.amount };
         let details = Details { created: self.created.map(|it| it.0), memo: self.memo.clone() };
@@ -98,6 +104,12 @@ fn memo<'de, D: Deserializer<'de>>(from: D) -> Result<Memo, D::Error> {
         Value::Null => Ok(Memo::default()),
         _ => Memo::new(text(value)?.as_bytes()).map_err(|error| error.to_string()),
     })
+}
+
+/// A null is refused, since a caller who meant to hold must never pay.
+fn hold<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
+    let rule = "expected a whole number of seconds";
+    field(from, "hold", |value| Ok(Some(Duration::from_secs(whole_number(value).ok_or(rule)?))))
 }
 
 /// Reads one value, and names it in any error.

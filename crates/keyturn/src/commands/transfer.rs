@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::FutureExt;
-use keyturn_chain::{Action, Amount, Height, Hold, Order, Outcome, Reason, Subject};
+use keyturn_chain::{Action, Amount, Height, Order, Outcome, Reason, Subject};
 use keyturn_client::Error::TooOld;
 use keyturn_client::{Drawn, Light, Paid, Payment, Record, ReferenceText, Standing, Wallet};
 use keyturn_crypto::Hash;
@@ -16,7 +16,7 @@ use super::payment::Acting;
 use super::receipt::{report_receipt, report_subject, report_without_receipt};
 use super::unfinished::Unfinished;
 use crate::destination::Destination;
-use crate::failure::{BAD_INPUT, Result, code_of, failure};
+use crate::failure::{Result, code_of, failure};
 use crate::output::{Report, progress};
 use crate::party::Party;
 use crate::paying::{DetailOptions, warn_of_frozen};
@@ -77,15 +77,7 @@ impl Args {
 /// The blocks of a hold that lasts for at least `time`.
 pub async fn hold_blocks(light: &Light, time: Duration) -> Result<u32> {
     light.tip().await?;
-    let most = u32::try_from(Hold::max_blocks(light.genesis().window_blocks)).unwrap_or(u32::MAX);
-    let blocks = u32::try_from(time.as_nanos().div_ceil(light.block_time().as_nanos())).ok();
-    blocks.filter(|blocks| (1..=most).contains(blocks)).ok_or_else(|| {
-        let longest = (light.block_time() * most).as_secs();
-        failure(
-            BAD_INPUT,
-            format_args!("a hold lasts for more than 0 and at most {longest} seconds"),
-        )
-    })
+    Ok(keyturn_payments::hold_blocks(light, time)?)
 }
 
 impl Sending {

@@ -1,6 +1,7 @@
 //! The gateway, as a bank's systems call it.
 
 mod copies;
+mod holds;
 mod iso20022;
 mod keys;
 mod requests;

@@ -1,0 +1,108 @@
+//! Reading a hold, and ending one that is for the account.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use keyturn_chain::{AccountKind, Action, Hold, Outcome, Pledge, TransferId};
+use keyturn_client::{Drawn, HoldState, Paid, Payment};
+use keyturn_serve::extract::Path;
+
+use crate::refusal::{Answer, Refusal};
+use crate::wire::{ErrorBody, HoldAnswer};
+use crate::{App, paths};
+
+/// Whether a hold is open, or how it has ended.
+#[utoipa::path(get, path = paths::HOLD, tag = "holds", params(("id" = String, Path)), responses((status = OK, body = HoldAnswer)))]
+pub async fn hold(
+    State(app): State<Arc<App>>,
+    Path(id): Path<TransferId>,
+) -> Answer<Json<HoldAnswer>> {
+    Ok(Json(HoldAnswer::of(&app.hold(id).await?)))
+}
+
+/// Takes the money that is held for the account. It is safe to repeat.
+#[utoipa::path(post, path = paths::ACCEPT, tag = "holds", params(("id" = String, Path)), responses(
+    (status = OK, body = HoldAnswer),
+    (status = CONFLICT, body = ErrorBody, description = "It has ended otherwise, or the chain has rejected this."),
+))]
+pub async fn accept(
+    State(app): State<Arc<App>>,
+    Path(id): Path<TransferId>,
+) -> Answer<Json<HoldAnswer>> {
+    app.end_hold(id, Action::Accept, "accepted").await.map(Json)
+}
+
+/// Gives that money back to its sender. It is safe to repeat.
+#[utoipa::path(post, path = paths::DECLINE, tag = "holds", params(("id" = String, Path)), responses(
+    (status = OK, body = HoldAnswer),
+    (status = CONFLICT, body = ErrorBody, description = "It has ended otherwise, or the chain has rejected this."),
+))]
+pub async fn decline(
+    State(app): State<Arc<App>>,
+    Path(id): Path<TransferId>,
+) -> Answer<Json<HoldAnswer>> {
+    app.end_hold(id, Action::Decline, "declined").await.map(Json)
+}
+
+impl App {
+    pub(super) async fn hold_blocks(&self, time: Duration) -> Answer<u32> {
+        if self.light().newest().is_none() {
+            self.read(async { Ok(self.light().tip().await?) }).await?;
+        }
+        Ok(keyturn_payments::hold_blocks(self.light(), time)?)
+    }
+
+    async fn hold(&self, id: TransferId) -> Answer<(Hold, HoldState)> {
+        self.read(async { Ok(self.light().hold(id).await?) }).await
+    }
+
+    /// Succeeds only if the hold's state is then `wanted`.
+    async fn end_hold(
+        &self,
+        id: TransferId,
+        end: fn(Arc<Pledge>) -> Action,
+        wanted: &str,
+    ) -> Answer<HoldAnswer> {
+        let (light, own) = (self.light(), self.teller().account());
+        let both = async { Ok(tokio::try_join!(light.hold(id), light.account_with_block(own))?) };
+        let ((hold, mut state), (account, block)) = self.read(both).await?;
+        if hold.pledge.receiver != own {
+            return Err(Refusal::malformed(format_args!(
+                "the hold is for {}",
+                hold.pledge.receiver
+            )));
+        }
+        if let HoldState::Open { .. } = state {
+            // A hold ends only once, so each attempt may have a name of its own.
+            let mut payment = Payment::new(Drawn::random().reference(), end(hold.pledge.into()));
+            payment.details.created =
+                (account.standing.kind() == AccountKind::Dated).then_some(block.time_ms);
+            let record = match self.pay(payment, None).await? {
+                Paid::Now(record) | Paid::Before(record) => record,
+                Paid::Refused(error) => return Err(Refusal::new(503, &error.code(), error)),
+                Paid::Conflict(_) => return Err(Refusal::busy("orders")),
+            };
+            let Outcome::Rejected(reason) = record.outcome else {
+                return Ok(HoldAnswer::new(&hold, wanted, record.height));
+            };
+            (_, state) = self.hold(id).await?;
+            if let HoldState::Open { .. } = state {
+                return Err(Refusal::new(
+                    409,
+                    "rejected",
+                    format_args!("the hold is still open: {reason}"),
+                ));
+            }
+        }
+        if state.name() != wanted {
+            return Err(Refusal::new(
+                409,
+                state.name(),
+                format_args!("the hold is {} already", state.name()),
+            ));
+        }
+        Ok(HoldAnswer::of(&(hold, state)))
+    }
+}

@@ -1,0 +1,67 @@
+//! One bank's gateway holds money, and another's decides.
+
+use std::thread;
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::{Gateway, earlier, ok, refused, send, with};
+use crate::support::{quick, until};
+use crate::wallets::with_bank;
+
+#[test]
+fn a_hold_ends_once_and_only_that_end_is_ever_answered_with_200() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sandbox.ok("account new shop --dated");
+    sandbox.ok("account open shop --from test:1 --amount 0");
+    let [bank, shop] = ["bank", "shop"].map(|it| Gateway::start(&sandbox, &format!("--from {it}")));
+    let to = shop.read("/v1/account")["id"].take();
+    let cursor = shop.read("/v1/incoming")["cursor"].as_str().unwrap().to_owned();
+    let incoming =
+        |more| shop.read(&format!("/v1/incoming?cursor={cursor}{more}"))["payments"].take();
+    let order = |name: &str| json!({"reference": name, "to": to, "amount": 100, "hold": 600});
+    let path = |held: &Value| format!("/v1/holds/{}", held["id"].as_str().unwrap());
+    let end = |by: &Gateway, held, verb| {
+        send(by.request(Method::POST, &format!("{}/{verb}", path(held))))
+    };
+
+    for time in [json!(0), json!(null), json!(1.5), json!(true), json!(u32::MAX)] {
+        refused(400, "malformed", bank.pay(&with(&order("A"), "hold", time)));
+    }
+    let [taken, returned, raced] = ["A", "B", "C"].map(|name| ok(bank.pay(&order(name))));
+    assert_eq!(json!([taken["outcome"], taken["amount"]]), json!(["held", "100"]));
+    assert_eq!(ok(bank.pay(&order("A"))), earlier(&taken));
+    assert_eq!(bank.read("/v1/account")["held"], "300");
+    assert_eq!(bank.read(&path(&taken))["state"], "held");
+    assert_eq!(incoming(""), json!([]));
+    assert_eq!(incoming("&holds=true")[0]["transfer"], taken["id"]);
+
+    refused(400, "malformed", end(&bank, &taken, "decline"));
+    for (held, verb, other, state) in
+        [(&taken, "accept", "decline", "accepted"), (&returned, "decline", "accept", "declined")]
+    {
+        let ended = ok(end(&shop, held, verb));
+        assert_eq!(ended["state"], state);
+        assert_eq!(ok(end(&shop, held, verb)), ended);
+        assert_eq!(bank.read(&path(held)), ended);
+        refused(409, state, end(&shop, held, other));
+    }
+    let [accepted, declined] = thread::scope(|scope| {
+        let (end, shop, raced) = (&end, &shop, &raced);
+        ["accept", "decline"]
+            .map(|verb| scope.spawn(move || end(shop, raced, verb).0))
+            .map(|it| it.join().unwrap())
+    });
+    assert!(matches!((accepted, declined), (200, 409) | (409, 200)), "{accepted}, {declined}");
+
+    let brief = ok(bank.pay(&with(&order("D"), "hold", 1)));
+    until("it expires", || bank.read(&path(&brief))["state"] == "expired");
+    refused(409, "expired", end(&shop, &brief, "accept"));
+    let paid = if accepted == 200 { 2 } else { 1 };
+    assert_eq!(incoming("").as_array().unwrap().len(), paid);
+    let account = bank.read("/v1/account");
+    assert_eq!(
+        json!([account["balance"], account["held"]]),
+        json!([(1000 - 100 * paid).to_string(), "0"])
+    );
+}
