@@ -9,7 +9,7 @@ use keyturn_api::paths::{self, fill};
 use keyturn_api::{
     BINARY, CommitQuery, CommitRecord, HandoverDiffs, JSON_LINES, NextCommittee, Span,
 };
-use keyturn_chain::{Body, Certificate, HeaderRun, Height, History, encode};
+use keyturn_chain::{Action, Amount, Body, Certificate, HeaderRun, Height, History, Order, encode};
 use keyturn_client::Frames;
 use keyturn_crypto::{ProtocolVersion, Suite};
 use serde_json::json;
@@ -30,10 +30,15 @@ async fn every_described_route_answers_as_described() {
     let net = Net::up(&Init { protocol_version: Some(ProtocolVersion::V5), ..settings(1) }).await;
     let transfer = net.pay(0, 1, 5, 1);
     net.submit(0, &transfer).await.ok();
+    let (receiver, amount) = (net.accounts.id(0), Amount(7));
+    let action = Action::Hold { receiver, amount, blocks: 5_000, terms: None };
+    let hold = net.sign(1, Order { action, ..net.order(1, 0, 7, 1) });
+    net.submit(0, &hold).await.ok();
     let activation = net.localnet.migrate(Suite::HYBRID, Terms::default()).await.unwrap();
     let (sender, tip) = (transfer.order.sender, net.height(0).await);
     let in_json = [
         fill(paths::TRANSFER, transfer.order.id()),
+        fill(paths::HOLD, hold.order.id()),
         fill(paths::ACCOUNT, sender),
         format!("{}?ids={sender},{}", paths::STANDINGS, "ab".repeat(32)),
         fill(&fill(paths::REFERENCE, sender), transfer.order.reference),
