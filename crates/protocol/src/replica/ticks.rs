@@ -160,14 +160,13 @@ impl Ticks {
         let (block, first_cut) = (cx.pacemaker.block, cx.pacemaker.due.saturating_sub(cx.lead));
         let is_owed = self.cut < open;
         let passed = self.last.saturating_sub(first_cut).div_duration_f64(block) as u32;
-        let even = cx.tuning.even_ticks(cx.columns, cx.batch_store.last_block_cost, block);
-        let is_rate_first = even.is_some() || cx.is_backlogged();
         for cycle in if is_owed { 0 } else { passed }.. {
             let (cut, mut earlier) = (first_cut + block * cycle, 1.0);
-            for &before in even.unwrap_or(cx.tuning.ticks(cx.columns)) {
+            for &before in cx.tuning.ticks(cx.columns) {
                 // Batches would hold up the open block's last votes, so they give those some time.
-                // Near the limit the rate matters more, and the verifiers must not idle.
-                let before = if cycle > 0 && !is_rate_first { before * PUT_OFF } else { before };
+                // In a backlog the rate matters more, and the verifiers must not idle.
+                let before =
+                    if cycle > 0 && !cx.is_backlogged() { before * PUT_OFF } else { before };
                 (self.next, self.part) =
                     (cut.saturating_sub(block.mul_f64(before)), earlier - before);
                 self.cuts = (before == 0.0).then_some(open + u64::from(cycle > 0));

@@ -42,18 +42,6 @@ impl Tuning {
         }
     }
 
-    /// What takes their place in a small committee whose last block `cost` much of a `block` time. The
-    /// verifiers would otherwise idle in the long gap after the cut (journal/payment-cost.md).
-    pub(super) fn even_ticks(
-        self,
-        columns: Columns,
-        cost: Duration,
-        block: Duration,
-    ) -> Option<&'static [f64]> {
-        const EVEN: &[f64] = &[0.75, 0.5, 0.25, 0.0];
-        (self.ticks(columns).len() == EVEN.len() && cost > block / 2).then_some(EVEN)
-    }
-
     /// As much as its link soon carries to a column. If most lanes have more than half of that,
     /// passing would only move transfers around, so it is at least twice the mean: that of the last
     /// block, for the `part` of a block time that the tick covers.
