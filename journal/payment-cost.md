@@ -1,0 +1,65 @@
+# What a payment costs a validator
+
+**Problem.** In release 0.3 a payment cost two to four times its floor. On one core of a Xeon with AVX-512, a lattice transfer took 96 µs against 44, an Ed25519
+transfer 12 against 3.9, and a payment in a bulk of 16 took 3.6 against 0.8. The prepare vote also waited 20 to 40 ms for a block's batches to reach the signing record.
+The aim was 1.4 times 0.3's rate for lattice transfers on four validators of two cores, and 1.5 times for the other two on four cores. **All three are missed.**
+
+## The roofline
+
+These are single climbs of `keyturn-lab bench capacity --validators 4 --max-block-bytes 67108864` with 0.3's nodes, on a quiet AMD EPYC with no AVX-512.
+
+| Release 0.3 | Held; failed | Cores in use at the failure | µs a payment | Of that, verifying | With no idle core |
+|---|---|---|---|---|---|
+| Lattice, two cores | 18,400; 21,160 | 82% | 78 | About 62 | 25,600 |
+| Ed25519, four cores | 120,000 failed, with 100,600 answered | 73% | 29 | About 22 | 138,000 |
+| Bulks of 16, four cores | 330,000; 379,500 | 55% | 5.9 | 1.7 | 524,288, a block's limit |
+
+So on that processor, lattice transfers reach 1.4 times only if no core ever idles, and Ed25519 ones do not reach 1.5 times even then. For bulks, 1.5 times is within 6% of what blocks can hold.
+
+## Verifying ML-DSA-65
+
+No quicker verifier can be had. These are the best of many short rounds, on an EPYC with AVX-512.
+
+| Option | µs | Verdict |
+|---|---|---|
+| aws-lc-rs 1.20, the newest release | 42.8 | In use. Keccak takes 59%: 36 four at a time with AVX2, for the matrix, and 23 one at a time |
+| The same with a parsed key | 42.6 | It keeps neither the matrix nor the key's hash |
+| The same with the key's hash kept, as "external mu" | About 6 less, calculated | Only the C interface has it, which would take unsafe code |
+| RustCrypto's ml-dsa 0.1 with an expanded key, built for that very processor | 46.1 | Slower even so |
+| mldsa-native 0.1.0; mldsa-native-rs 0.0.1-alpha.6 | Not timed | Portable C alone; no Keccak for AVX-512 |
+| rscrypto 0.12, which has prepared keys and vector code | Not timed | It needs Rust 1.100. It is the first to try again |
+
+## What each change gains by itself
+
+| Change | Gain | Cost |
+|---|---|---|
+| Clones share a signature's bytes | A lattice transfer executes in 1.75 to 1.93 µs, against 2.85 to 3.06. Pre-verifying takes 64.6 to 66.8, against 68.1 to 68.6 | Rust programs build `Signatures` with `.into()` |
+| A batch is hashed without being encoded first | Receiving takes 4.0 to 4.3 µs against 4.2 to 4.6, which is within the noise | |
+| Batches go to the signing record as they arrive | The prepare vote leaves 7 to 9 ms sooner, and the p99 is 838 to 848 ms against 847 to 861 | More syncs. A batch that misses its block is written again. A skip vote may queue behind a write |
+| The record's large frames bypass the system's cache, and staged frames are synced twice and not every 2 MiB | The record's thread took 2.1 µs a lattice transfer against 3.2 on a busy machine. The quiet one showed no gain | A large frame takes three syncs, and not one |
+| Transfers are verified in a pool of their own, so no step of an execution queues behind them | Not measured apart | As many threads again |
+| `load` records receipts a task at a time | Not measured apart | |
+
+The first two rows are three runs each of `bench ledger --suite lattice --accounts 2000 --transfers 3000 --threads 1`, in test builds on a busy machine. The third is simulated:
+three seeds of `predict lattice-accounts --validators 16 --rate 3000 --seconds 10 --steal 1`, whose blocks have 5 MB.
+
+## Options that were not taken
+
+| Option | Why not |
+|---|---|
+| Signatures as slices of the message that brought them | One small batch would keep a peer's whole message alive, beyond its lane's allowance. It would spare one copy |
+| Writing signatures only once | A block names batches by hash, dropped transfers included, so a body cannot stand in for them. It also exists only after the execution. Bodies would have to point into a file of batches, which changes sync, pruning and archives, for about 1.5 µs of 78 |
+| Hashing signatures only once | A batch's hash would have to cover the witnesses' leaves, which takes a second form of batch. It would spare about 2.5 µs |
+| Evenly spaced ticks while blocks cost much, in commit a9911cc2 | With four simulated validators of one core near their limit, the p99 was shorter in three runs and longer in four |
+| No second copy of a large batch for a leader that has had it | It shortened the p99 a little by itself, and with even ticks it went either way |
+| Twice the outcomes in a block | It doubles the bound on held references |
+
+## Wrong guesses, and what is left
+
+- Copies were expected to be worth a tenth of a node. They were worth 4 µs of 78.
+- Builds without link-time optimisation verify Ed25519 three times as slowly, so the first profiles misled.
+- `load` signs fast enough: at 379,500 payments a second it sent at most 41 ms late. But every receipt took one lock that all its threads share.
+- The consensus thread still decrypts, decodes and hashes every batch, at 9 µs a lattice transfer.
+- **Nodes fail with a fifth to a half of their cores idle, and the cause is not proved.** A leader stops verifying after `MAX_BUILD_PATIENCE`, and leaves out the longest batches. Their lanes send
+  them again, and pass more to peers, which verify that on the executor's thread. In the step that failed, the consensus thread's time rose from 17% of a core to 29, and the executor's from under 3 to 13.
+- With 150 validators and the default block of 32 MiB, a batch holds about 32 lattice transfers. By calculation, lanes then carry 13,400 a second while 30% of them are down. A network that needs 12,000 should take 64 MiB.
