@@ -4,6 +4,7 @@ mod aged;
 mod archive;
 mod background;
 mod capacity;
+mod gateway;
 mod homes;
 mod ledger;
 mod long_log;
@@ -33,6 +34,8 @@ pub enum Command {
     Capacity(capacity::Args),
     /// Times payers, statements and followers of accounts at one validator, beside other traffic.
     Serving(serving::Args),
+    /// Compares the waits of one gateway's callers with those of clients that sign for themselves.
+    Gateway(gateway::Args),
     /// Times each step of the ledger on Zipf traffic, with no network and no disk.
     Ledger(ledger::Args),
     /// Times look-ups, inserts and a restart of the index of references, with no page cache.
@@ -61,6 +64,7 @@ impl Command {
             Self::Migration(args) => args.run(),
             Self::Apart(command) => command.run(),
             Self::Capacity(args) => args.run(),
+            Self::Gateway(args) => args.run(),
             Self::Ledger(args) => args.run(),
             Self::References(args) => args.run(),
             Self::LongLog(args) => args.run(),

@@ -27,6 +27,14 @@ impl Cores {
         Ok(Self { validators: cores.chunks(each).map(<[_]>::to_vec).collect(), load })
     }
 
+    /// Takes `count` cores from the load, for whatever `start` starts.
+    pub fn start_apart<T>(&mut self, count: usize, start: impl FnOnce() -> Result<T>) -> Result<T> {
+        let Self { validators: taken, load } = Self::among(self.load.clone(), 1, count)?;
+        system::pin(&taken[0])?;
+        self.load = load;
+        start().and_then(|started| self.make_way().map(|()| started))
+    }
+
     /// Keeps this thread, and all that it starts from now on, off the validators' cores.
     pub fn make_way(&self) -> Result<()> {
         system::pin(&self.load)

@@ -23,6 +23,7 @@ pub use self::figures::Stretch;
 use self::phases::{Climb, Hold, Overload, Phases, Storm};
 use super::migration::clients::{Record, Traffic};
 use super::migration::disk::DiskNeed;
+use super::migration::gateways::Gateways;
 use super::migration::testbed::Testbed;
 use super::migration::topology::Topology;
 use super::migration::verdict::Verdict;
@@ -71,6 +72,8 @@ pub struct Args {
     builds: Builds,
     #[command(flatten)]
     traffic: Traffic,
+    #[command(flatten)]
+    gateways: Gateways,
     #[command(flatten)]
     links: Links,
 }
@@ -127,6 +130,10 @@ impl Args {
         testbed.enter_client(topology.0[0].region())?;
         let mut phases =
             Phases::new(&localnet, self.traffic, seed, Duration::from_millis(self.give_up_ms));
+        block_on(interruptible(localnet.wait_until_voting(&localnet.all())))?;
+        let place = (&testbed, topology.0[0].region());
+        let gateways = self.gateways.start(place, &localnet, self.traffic)?;
+        phases.gateways.clone_from(&gateways.endpoints);
         let measured = block_on(interruptible(self.drive(&localnet, &mut phases)))?;
 
         progress("Auditing from genesis");
@@ -164,7 +171,6 @@ impl Args {
     }
 
     async fn drive(&self, localnet: &Localnet, phases: &mut Phases<'_>) -> Result<Measured> {
-        localnet.wait_until_voting(&localnet.all()).await?;
         localnet.migrate(Suite::HYBRID, Terms::default()).await?;
         let (mut measured, rate) = (Measured::default(), f64::from(self.rate.get()));
         for phase in &self.phases {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keyturn::failure::Result;
-use keyturn::load::{Load, Monitor, Outcome, Plan, Resends, Step, Summary};
+use keyturn::load::{Endpoint, Load, Monitor, Outcome, Plan, Resends, Step, Summary};
 use keyturn::localnet::Localnet;
 use keyturn::output::progress;
 use serde::Serialize;
@@ -68,6 +68,7 @@ pub struct Storm {
 pub struct Phases<'a> {
     localnet: &'a Localnet,
     traffic: Traffic,
+    pub gateways: Vec<Endpoint>,
     seed: u64,
     /// How long a sender goes on against "busy".
     busy_patience: Duration,
@@ -82,7 +83,7 @@ impl<'a> Phases<'a> {
         seed: u64,
         busy_patience: Duration,
     ) -> Self {
-        Self { localnet, traffic, seed, busy_patience, records: Vec::new() }
+        Self { localnet, traffic, gateways: Vec::new(), seed, busy_patience, records: Vec::new() }
     }
 
     pub async fn hold(&mut self, rate: f64, seconds: u64) -> Result<Hold> {
@@ -145,7 +146,7 @@ impl<'a> Phases<'a> {
     }
 
     async fn offer(&self, plan: Plan) -> Result<Outcome> {
-        let load = self.traffic.load(self.localnet, plan)?;
+        let load = self.traffic.load(self.localnet, plan, &self.gateways)?;
         Load { busy_patience: Some(self.busy_patience), ..load }.run(&Monitor::default()).await
     }
 

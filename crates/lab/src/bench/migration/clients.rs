@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use keyturn::failure::Result;
-use keyturn::load::{Load, Monitor, Outcome, Plan, Row, Summary};
+use keyturn::load::{Endpoint, Load, Monitor, Outcome, Plan, Row, Summary};
 use keyturn::localnet::Localnet;
 use keyturn_chain::{AccountKind, Order};
 use keyturn_crypto::{ProtocolVersion, Rule, Suite};
@@ -46,12 +46,16 @@ impl Traffic {
         self.dated.then(|| Rule::LastingReferences.since())
     }
 
-    pub fn load(self, localnet: &Localnet, plan: Plan) -> Result<Load> {
+    /// With `gateways`, only their own accounts are of this kind.
+    pub fn load(self, localnet: &Localnet, plan: Plan, gateways: &[Endpoint]) -> Result<Load> {
+        let load = Load { bulk: self.bulk.into(), ..Load::new(&localnet.network_file(), plan)? };
+        if !gateways.is_empty() {
+            return Ok(Load { gateways: gateways.into(), ..load });
+        }
         Ok(Load {
             suite: self.suite,
             kind: if self.dated { AccountKind::Dated } else { AccountKind::Lasting },
-            bulk: self.bulk.into(),
-            ..Load::new(&localnet.network_file(), plan)?
+            ..load
         })
     }
 }
@@ -73,7 +77,7 @@ impl Clients {
     pub async fn send(
         self,
         plan: Plan,
-        traffic: Traffic,
+        (traffic, gateways): (Traffic, &[Endpoint]),
         testbed: &Testbed,
         localnet: &Localnet,
         topology: &Topology,
@@ -84,7 +88,7 @@ impl Clients {
         };
         let (mut outcomes, mut watched) = (Vec::new(), Vec::new());
         for (region, entries) in entries.into_iter().enumerate() {
-            let load = Load { entries, ..traffic.load(localnet, plan.clone())? };
+            let load = Load { entries, ..traffic.load(localnet, plan.clone(), gateways)? };
             let ((sender, outcome), progress) = (oneshot::channel(), Monitor::default());
             watched.push(progress.clone());
             outcomes.push(outcome);

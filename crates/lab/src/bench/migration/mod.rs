@@ -3,6 +3,7 @@
 pub mod apart;
 pub(super) mod clients;
 pub(super) mod disk;
+pub(super) mod gateways;
 mod laggards;
 pub(super) mod meter;
 mod operators;
@@ -31,6 +32,7 @@ use tokio::task::spawn_blocking;
 
 use self::clients::{Clients, Record, Traffic};
 use self::disk::{DiskNeed, PRUNED_WINDOW_BLOCKS};
+use self::gateways::Gateways;
 use self::laggards::Laggards;
 use self::meter::Usage;
 use self::operators::{Intent, Timetable};
@@ -96,11 +98,14 @@ pub struct Args {
     builds: Builds,
     #[command(flatten)]
     traffic: Traffic,
+    #[command(flatten)]
+    gateways: Gateways,
     /// How deep the audit goes. A build with other state roots than this one passes only `seals`
     #[arg(long, value_name = "DEPTH", default_value_t = Depth::Transfers)]
     audit_depth: Depth,
     /// Where the transfers come from
     #[arg(long, value_enum, default_value_t = Clients::Far, requires = "round_trip_ms")]
+    #[arg(conflicts_with_all = ["count", "urls"])]
     clients: Clients,
     #[command(flatten)]
     links: Links,
@@ -209,7 +214,9 @@ impl Args {
     ) -> Result<(Record, Course)> {
         let length = Duration::from_secs(self.seconds);
         let plan = Plan::Rate { rate: self.rate, seconds: length.as_secs_f64(), seed };
-        let sending = self.clients.send(plan, self.traffic, testbed, localnet, topology).await?;
+        let gateways = self.gateways.start((testbed, 0), localnet, self.traffic)?;
+        let traffic = (self.traffic, &gateways.endpoints[..]);
+        let sending = self.clients.send(plan, traffic, testbed, localnet, topology).await?;
         let span = (sending.start, length);
         let usual_times = match self.upgrade || self.scenario.is_some() {
             true => vec![Duration::ZERO],

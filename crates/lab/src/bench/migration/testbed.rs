@@ -1,9 +1,10 @@
 //! Where the processes of a benchmark run: on loopback, or on machines in regions.
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::thread;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use keyturn::failure::Result;
 use keyturn::files;
 use keyturn::localnet::{Builds, Localnet};
@@ -64,6 +65,16 @@ impl Testbed {
     /// Moves this thread to the client's machine of `region`.
     pub fn enter_client(&self, region: usize) -> Result<()> {
         self.enter(self.validators + region)
+    }
+
+    /// As [`Self::enter_client`], for a client that also calls a process on its own machine.
+    pub fn enter_bank(&self, region: usize) -> Result<()> {
+        self.enter_client(region)?;
+        if self.regions.is_some() {
+            let up = Command::new("ip").args(["link", "set", "lo", "up"]).status();
+            ensure!(up.context("cannot run ip")?.success(), "the machine's loopback stays down");
+        }
+        Ok(())
     }
 
     /// Starts each validator on its machine, all at once.

@@ -86,12 +86,12 @@ impl Verdict {
 impl Reconciliation<'_> {
     fn read(&mut self, height: Height, body: &Body) {
         for (transfer, outcome) in &body.transfers {
-            if let Action::Open { keys, amount, .. } = &transfer.order.action {
+            if let Action::Open { amount, .. } = &transfer.order.action {
                 // A load opens its accounts of other suites, which had nothing in genesis.
                 if *outcome == Outcome::Settled {
                     let amount = i128::from(amount.0);
                     self.moved.entry(transfer.order.sender).or_default().0 -= amount;
-                    self.moved.entry(AccountId::of_owner(keys)).or_default().0 +=
+                    self.moved.entry(transfer.order.effect().1).or_default().0 +=
                         amount - self.opening_balance;
                 }
                 continue;
