@@ -94,3 +94,20 @@ fn a_clearing_house_gets_from_a_new_asset_to_its_redemption() {
         assert!(output.contains(words), "{words:?} is not in:\n{output}");
     }
 }
+
+#[test]
+#[ignore = "needs curl"]
+fn a_bank_pays_once_through_two_gateways_and_hears_of_a_payment_with_curl() {
+    let (_sandbox, output) = run_page("gateway.md");
+    for (words, count) in [
+        (r#""earlier":false"#, 1),
+        (r#""earlier":true"#, 2),
+        (r#""code":"unpaid""#, 1),
+        ("verified by a certificate", 1),
+        (r#"{"payments":[{"#, 1),
+        (r#""kind":"lasting","balance":"998200""#, 1),
+        (r#""closing_balance":"998200""#, 2),
+    ] {
+        assert_eq!(output.matches(words).count(), count, "{words} in:\n{output}");
+    }
+}

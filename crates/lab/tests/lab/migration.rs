@@ -48,3 +48,11 @@ fn the_steps_for_separate_machines_migrate_nodes_that_run_in_copies_of_the_homes
         assert_eq!((status.suite, status.voting), (Suite::LATTICE, true));
     }
 }
+
+#[test]
+fn the_chain_has_every_answer_of_two_dated_gateways_through_both_migrations() {
+    let small = "--validators 4 --seconds 45 --rate 100 --accounts 1000 --seed 1 --block-ms 250";
+    let gateways = "--gateways 2 --suite lattice --dated";
+    let figures = lab(&format!("bench migration {small} --no-waves --migrate-at 8 20 {gateways}"));
+    assert_eq!((&figures["settled"], &figures["wrong_balances"]), (&4500.into(), &0.into()));
+}
