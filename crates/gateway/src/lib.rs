@@ -8,6 +8,7 @@ pub mod paths;
 mod readiness;
 mod refusal;
 mod routes;
+mod times;
 mod tls;
 mod token;
 pub mod wire;
@@ -28,6 +29,7 @@ pub use self::messaging::Messaging;
 use self::metrics::Metrics;
 use self::readiness::Readiness;
 use self::refusal::{Answer, Refusal};
+use self::times::Times;
 pub use self::tls::read_tls;
 pub use self::token::Token;
 
@@ -62,6 +64,7 @@ struct App {
     connections: Arc<Connections>,
     readiness: Readiness,
     metrics: Metrics,
+    times: Times,
     reads: Semaphore,
     statements: Semaphore,
 }
@@ -77,6 +80,7 @@ impl Gateway {
             connections: connections.clone(),
             readiness: Readiness::default(),
             metrics: Metrics::default(),
+            times: Times::default(),
             reads: Semaphore::new(MAX_READS),
             statements: Semaphore::new(MAX_STATEMENTS),
         });

@@ -44,7 +44,7 @@ pub async fn payment(
         let (order, time) = (&receipt.transfer.order, Some(receipt.header.time_ms));
         answer = PaymentAnswer { time, ..answer.ordering(&order.action, &order.details) };
     } else {
-        answer.time = app.time_of(answer.height).await;
+        answer.time = app.times.of(app.light(), answer.height).await;
     }
     Ok(Json(answer))
 }

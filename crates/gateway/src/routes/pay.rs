@@ -1,12 +1,12 @@
 //! Paying.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::Json;
 use axum::extract::State;
 use keyturn_api::limits::COMMIT_TIMEOUT;
-use keyturn_chain::{Action, Floor, Height};
+use keyturn_chain::{Action, Floor};
 use keyturn_client::{Light, Paid, Payment, ReferenceText};
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::Payload;
@@ -15,9 +15,6 @@ use tokio::time::timeout;
 use crate::refusal::{Answer, Refusal};
 use crate::wire::{ErrorBody, MAX_PAYMENT_BYTES, PaymentAnswer, PaymentRequest};
 use crate::{App, paths};
-
-/// A verified outcome waits no longer than this for its block's time.
-const TIME_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Pays once, however often and through whichever copy it is sent, and waits for the outcome.
 #[utoipa::path(post, path = paths::PAYMENTS, tag = "payments", request_body = PaymentRequest, responses(
@@ -53,7 +50,11 @@ pub async fn pay(
     };
     let answer =
         PaymentAnswer::of(&record, payment.reference).ordering(&payment.action, &payment.details);
-    Ok(Json(PaymentAnswer { earlier, time: app.time_of(answer.height).await, ..answer }))
+    Ok(Json(PaymentAnswer {
+        earlier,
+        time: app.times.of(app.light(), answer.height).await,
+        ..answer
+    }))
 }
 
 /// Nodes would refuse a later time for now, and the order could still take effect once it has come.
@@ -82,14 +83,5 @@ impl App {
         }
         let doubt = "no outcome came in time, and one still may; send the same again";
         paid.ok_or_else(|| Refusal::new(504, "undecided", doubt))
-    }
-
-    /// A block's verified time, unless no node proves it soon.
-    pub(super) async fn time_of(&self, height: Option<Height>) -> Option<u64> {
-        match self.light().newest().filter(|newest| Some(newest.height) == height) {
-            Some(newest) => Some(newest.time_ms),
-            // Boxed, or each waiting payment would carry room for a whole read.
-            None => Box::pin(timeout(TIME_PATIENCE, self.light().time(height?))).await.ok()?.ok(),
-        }
     }
 }

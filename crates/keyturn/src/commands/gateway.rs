@@ -59,6 +59,7 @@ impl Args {
         self.logs.start()?;
         signals::ignore_reloads()?;
         exit_on_panic();
+        super::node::keep_freed_memory();
         let (source, search) = (&self.source, self.from.search(Height::GENESIS)?);
         let light = source.light(source.notice_logger())?;
         block_on(async {

@@ -40,7 +40,7 @@ impl Run {
 
 /// Every block frees megabytes that the next one needs again, and on a virtual machine a page that
 /// was given back is dear to get. The allocator waits four times this long, so a minute.
-fn keep_freed_memory() {
+pub(super) fn keep_freed_memory() {
     if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 15_000);
     }

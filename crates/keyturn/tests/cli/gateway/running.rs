@@ -8,7 +8,9 @@ use reqwest::Method;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{Gateway, ok, orders, refused, send};
-use crate::support::{ask, quick, until};
+use crate::operators::api;
+use crate::relay::{Fault, Relay};
+use crate::support::{ask, quick, until, wait_blocks};
 use crate::wallets::{balance, shell, with_bank};
 
 #[test]
@@ -53,6 +55,21 @@ fn in_a_halt_it_is_not_ready_and_a_stop_waits_for_the_payment_that_it_has_taken(
     net.resume(&[0]).unwrap();
     assert_eq!(ok(caller.join().unwrap())["outcome"], "settled");
     assert!(gateway.process.wait().unwrap().success());
+}
+
+#[test]
+fn answers_that_name_an_earlier_block_share_one_request_for_its_time() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let rent = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference rent");
+    wait_blocks(&net, 0, 2);
+    let relay = Relay::new(api(&net, 0), "no route", Fault::Hang);
+    let gateway = Gateway::start(&sandbox, &format!("--from bank --node {}", relay.url));
+    let (order, block) = (orders(&sandbox)("rent", 1), format!("/v1/blocks/{}/", rent["height"]));
+    let repeat = || assert_eq!(ok(gateway.pay(&order))["time"], rent["time"]);
+    repeat();
+    let asked = relay.requests(&block).len();
+    (0..5).for_each(|_| repeat());
+    assert!(asked > 0 && relay.requests(&block).len() == asked, "{:?}", relay.requests(&block));
 }
 
 #[test]
