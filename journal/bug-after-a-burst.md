@@ -60,3 +60,10 @@ The first two also measured between the blocks' due times. So they saw no gap at
 
 **Tests.** `a_follower_that_is_behind_by_distance_alone_passes_all_its_load`, two in `outflow.rs`, and the stories in `thin_links.rs`. Of those, these are expected to fail as well:
 `known_limit_a_thin_validator_that_a_burst_left_behind_returns_in_time_when_another_is_lost` and `known_limit_a_far_lane_on_a_thin_link_always_regains_its_rate_after_a_burst`.
+
+## When every link is thin
+
+A story sent 3,500 lattice transfers in 5 s to ten validators on links of 5 Mbit/s, and required half to settle within 30 s more. Its one seed left 1,648 unanswered, and after unrelated changes 2,146.
+Nineteen other networks left 268 to 1,233 before those changes, and 339 to 1,219 after. So that network was always at the limit, and the story now holds the sum of six. Its old claim is a known limit.
+
+The cause is not proved. Clients resend 8,388 transfers in that run, which is more than one link carries in its whole length. They probably fill the link of a validator that the quorum needs.

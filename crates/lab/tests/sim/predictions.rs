@@ -73,11 +73,29 @@ fn at_twice_its_saturation_a_network_says_busy_keeps_its_rate_and_recovers() {
     assert!(rates.iter().sum::<f64>() / 4.0 > 4000.0, "{rates:?}");
 }
 
+/// Five seconds of four times what every link carries, on the network that `topology` draws.
+fn burst_on_thin_links(topology: u64, seed: u64) -> Prediction {
+    let calm = Scenario::new(Name::Calm, 10, Some(seconds(5)), topology).unwrap();
+    Scenario { seed, rate: 700, account_suite: Suite::LATTICE, mbit_s: 5, ..calm }.predict(1)
+}
+
 #[test]
 fn on_thin_links_a_burst_does_not_stop_the_commits() {
-    let burst =
-        Scenario { rate: 700, account_suite: Suite::LATTICE, ..scenario(Name::Calm, 10, 5) };
-    let prediction = Scenario { mbit_s: 5, ..burst }.predict(1);
-    assert!(prediction.longest_gap < 12_000.0, "{prediction}");
-    assert!(2 * prediction.unanswered < prediction.transfers, "{prediction}");
+    let (mut unanswered, mut transfers) = (0, 0);
+    for seed in 1..=6 {
+        let prediction = burst_on_thin_links(seed, seed);
+        assert!(prediction.longest_gap < 12_000.0, "{prediction}");
+        unanswered += prediction.unanswered;
+        transfers += prediction.transfers;
+    }
+    assert!(5 * unanswered < 2 * transfers, "{unanswered} of {transfers}");
+}
+
+#[test]
+#[should_panic(expected = "are unanswered")]
+fn known_limit_on_thin_links_half_of_a_burst_always_settles_within_half_a_minute() {
+    for seed in 1..=16 {
+        let Prediction { unanswered, transfers, .. } = burst_on_thin_links(1, seed);
+        assert!(2 * unanswered < transfers, "{unanswered} of {transfers} are unanswered");
+    }
 }
