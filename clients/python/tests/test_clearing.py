@@ -141,7 +141,11 @@ def test_a_hold_ends_once_and_only_its_acceptance_verifies_as_paid(network, clie
         with pytest.raises(Rejected):
             client.receipt(unpaid.order.id)
     back = client.hold(shop, bank.account, 1, "D", created=datetime.now(UTC), seconds=600)
-    assert client.accept_hold(bank, back.order.id).state == "accepted"
+    assert client.decline_hold(bank, back.order.id).state == "declined"
+    wait_for(client, back.height + client.genesis.window_blocks + 1)
+    twin = client.hold(shop, bank.account, 1, "D", created=datetime.now(UTC), seconds=600)
+    assert client.accept_hold(bank, back.order.id).state == "declined"
+    assert client.hold_state(twin.order.id).state == "held"
 
 
 def test_a_netting_cycle_settles_whole_or_not_at_all(network, client, bank, tmp_path):

@@ -142,8 +142,11 @@ class ClearingCalls(ABC):
         return held, HoldState(pledge, held.height + action.blocks, action.terms, None)
 
     def _end(self, receiver: Wallet, hold: bytes, kind: type[Accept | Decline]) -> HoldState:
-        _, state = self._reserved(hold)
+        state = self.hold_state(hold)
         require(state.pledge.receiver == receiver.account, "the hold is for another account")
+        # A dated sender may since have made another hold with the same pledge.
+        if state.end is not None:
+            return state
         # A hold ends once, so each try may have a reference and a time of its own.
         new = self.new_reference(receiver)
         details = Details.of(created=datetime.now(UTC) if new.drawn_after.dated else None)
