@@ -22,6 +22,7 @@ pub fn check(input: &[u8]) {
     assert_eq!(take("reference"), request.reference.0.as_given());
     assert_eq!(take("memo").as_bytes(), details.memo.as_bytes());
     assert_eq!(take("created").is_empty(), details.created.is_none());
+    assert_eq!(take("hold").parse().ok(), request.hold.map(|time| time.as_secs()));
     assert!(fields.is_empty(), "{fields:?} was ignored");
 }
 
@@ -29,7 +30,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let inputs = [
         r#"{"reference": "INV-1", "to": "@", "amount": 25, "created": 1799254800250}"#,
         r#"{"to":"@","amount":"1250","memo":"M\u00e4rz","reference":"a/b","created":"2027-01-06T18:00:00.25+01:00"}"#,
-        r#"{"reference":"urn:uuid:8a562c67-ca16-48ba-b074-65581be6f011","to":"@","amount":1,"memo":null}"#,
+        r#"{"reference":"urn:uuid:8a562c67-ca16-48ba-b074-65581be6f011","to":"@","amount":1,"memo":null,"hold":60}"#,
         "17-@-0011223344556677",
     ];
     inputs.map(Vec::from).into()

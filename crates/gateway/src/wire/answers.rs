@@ -2,8 +2,8 @@
 
 use keyturn_api::{DetailsRecord, EntryRecord, OutcomeKind};
 use keyturn_chain::{
-    AccountId, AccountKind, Action, Amount, Details, Entry, Height, Hold, Pledge, Reason,
-    Reference, TransferId,
+    AccountId, AccountKind, Action, Amount, AssetCode, Details, Entry, Height, Hold, Pledge,
+    Reason, Reference, TransferId,
 };
 use keyturn_client::{HoldState, Record};
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,11 @@ pub struct AccountAnswer {
     /// `lasting`, or `dated` if its payments need `created`.
     #[schema(value_type = String)]
     pub kind: AccountKind,
+    /// The code of its asset, if that has one.
+    #[schema(value_type = Option<String>)]
+    pub asset: Option<AssetCode>,
+    /// How many digits of an amount then stand after the point.
+    pub decimals: Option<u8>,
     #[schema(value_type = String)]
     pub balance: Amount,
     /// The money in its open holds, which `balance` leaves out.

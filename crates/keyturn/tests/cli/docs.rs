@@ -105,7 +105,7 @@ fn a_bank_pays_once_through_two_gateways_and_hears_of_a_payment_with_curl() {
         (r#""code":"unpaid""#, 1),
         ("verified by a certificate", 1),
         (r#"{"payments":[{"#, 1),
-        (r#""kind":"lasting","balance":"998200""#, 1),
+        (r#""balance":"998200","held":"0""#, 1),
         (r#""closing_balance":"998200""#, 2),
     ] {
         assert_eq!(output.matches(words).count(), count, "{words} in:\n{output}");
