@@ -26,8 +26,7 @@ pub async fn find(
         let probe = Payment { details, ..Payment::new(text.reference(), Action::Cancel) };
         return find_dated(light, sender, probe).await;
     }
-    let references = [vec![text.reference()], light.former(text)].concat();
-    Ok(match light.outcomes(sender, &references, search).await?.0 {
+    Ok(match light.lookup_as(sender, text, search).await? {
         Lookup::Found(it) => Found::Outcome(Record::of(&it), Some(Subject::Transfer(it))),
         Lookup::Logged(it) => {
             Found::Outcome(Record::logged(&it.proof.entry), Some(Subject::Logged(it)))

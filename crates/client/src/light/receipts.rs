@@ -12,7 +12,7 @@ use keyturn_chain::{
 use super::Light;
 use crate::log::Sender;
 use crate::past::{Extent, Record, Search, Sent, Wanted};
-use crate::{Error, Node, Result};
+use crate::{Error, Node, ReferenceText, Result};
 
 /// With no statement, nodes are asked about only the first few spellings of a reference.
 const MAX_HOLDER_REQUESTS: usize = 16;
@@ -63,6 +63,29 @@ impl Light {
         references: &[Reference],
         search: &Search,
     ) -> Result<(Lookup, Option<Vec<Record>>)> {
+        self.outcomes_under(sender, references, references, search).await
+    }
+
+    /// As [`Self::lookup`], with only the former spellings that [`Teller::pay_as`](crate::Teller::pay_as)
+    /// heeds: those from before protocol version 5.
+    pub async fn lookup_as(
+        &self,
+        sender: AccountId,
+        text: &ReferenceText,
+        search: &Search,
+    ) -> Result<Lookup> {
+        let references = [vec![text.reference()], self.former(text)].concat();
+        Ok(self.outcomes_under(sender, &references, &references[..1], search).await?.0)
+    }
+
+    /// Under protocol version 5 only the `logged` ones count, and only the first if the log has that.
+    async fn outcomes_under(
+        &self,
+        sender: AccountId,
+        references: &[Reference],
+        logged: &[Reference],
+        search: &Search,
+    ) -> Result<(Lookup, Option<Vec<Record>>)> {
         self.tip().await?;
         let through = self.end_of_search(search.since).await?;
         let wanted = Wanted::new(references.iter().map(|&reference| (reference, 0)));
@@ -75,7 +98,11 @@ impl Light {
         }
         let (mut later, mut entries) = (Ok(Vec::new()), Vec::new());
         if let Some(state) = self.sender(sender).await? {
-            self.log_entries(sender, references, |proof| entries.push(proof)).await?;
+            self.log_entries(sender, logged, |proof| entries.push(proof)).await?;
+            if entries.first().map(|it| &it.entry.key.reference) == logged.first() {
+                entries.truncate(1);
+            }
+            let wanted = Wanted::new(logged.iter().map(|&reference| (reference, 0)));
             later = self.later_outcomes(&state, &wanted, &entries, search.since).await;
         }
         let (mut records, mut gap) = (Vec::new(), None);

@@ -112,17 +112,22 @@ impl Tally<'_> {
             return Ok(());
         }
         let Payments { list, former, .. } = self.payments;
-        let own =
-            list.iter().map(|it| it.reference).zip(0..).filter(|_| spellings == Spellings::All);
+        let own = list.iter().map(|it| it.reference).zip(0..);
         let may_be_logged = |&(_, place): &(Reference, u32)| {
             self.is_open(place as usize) && list[place as usize].details.created.is_none()
         };
         let own = Vec::from_iter(own.filter(may_be_logged).map(|it| it.0));
         let former = Vec::from_iter(former.iter().copied().filter(may_be_logged).map(|it| it.0));
         let mut found = Vec::new();
-        let mut note = |proof: LogProof| found.push(Sent::logged(&proof.entry));
-        self.light.log_entries(self.sender, &own, &mut note).await?;
-        self.light.log_entries_from_two(self.sender, &former, &mut note).await?;
+        let (light, sent) = (self.light, |proof: LogProof| Sent::logged(&proof.entry));
+        if spellings == Spellings::All {
+            light.log_entries(self.sender, &own, |it| found.push(sent(it))).await?;
+        }
+        light.log_entries_from_two(self.sender, &former, |it| found.push(sent(it))).await?;
+        // Another payment under a former spelling must not hide this one's own outcome.
+        if spellings == Spellings::Former && !found.is_empty() {
+            light.log_entries(self.sender, &own, |it| found.push(sent(it))).await?;
+        }
         self.judge_all(found, on_result).await
     }
 

@@ -198,3 +198,19 @@ fn a_refusal_of_one_payment_is_not_given_to_the_others_of_its_bulk() {
     let answers = answers.unwrap();
     assert!(matches!(answers[..], [Paid::Refused(_), Paid::Now(_)]), "{answers:?}");
 }
+
+#[test]
+fn a_payment_under_a_quoted_reference_does_not_pass_for_the_bare_one() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let pay = |reference, amount| {
+        let options = format!("--reference {reference} --amount {amount}");
+        sandbox.ok(&format!("transfer --from bank --to test:1 {options}"))["id"].take()
+    };
+    let (bare, _, _) = (pay("rent", 1), pay("\"rent\"", 2), pay("\"tax\"", 3));
+    assert_eq!(pay("rent", 1), bare);
+    assert_eq!(sandbox.ok("receipt get --from bank --reference rent")["id"], bare);
+    let (bank, tax) = (Wallet::open(&sandbox.path("bank")).unwrap().id, "tax".parse().unwrap());
+    let look_up =
+        async { Ok(sandbox.light(&net).lookup_as(bank, &tax, &Default::default()).await?) };
+    assert!(matches!(block_on(look_up).unwrap(), keyturn_client::Lookup::Absent { .. }));
+}
