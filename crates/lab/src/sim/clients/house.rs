@@ -113,6 +113,7 @@ impl Simulation {
             9 => self.agree_on_terms(&mut house),
             10..13 => self.present_terms(&house),
             13 if self.clients.rng.percent(30) => self.race_a_suspension(&mut house),
+            14 if self.clients.rng.percent(40) => self.agree_on_a_cycle(&mut house),
             _ => {}
         }
         house.holds.truncate(REMEMBERED);
@@ -212,6 +213,18 @@ impl Simulation {
         for pledge in pledges {
             self.place_hold(house, pledge, Some(terms.digest()));
         }
+        house.terms.push_front(terms);
+    }
+
+    /// Its settler pays out far more than it has, from the hold that it accepts.
+    fn agree_on_a_cycle(&mut self, house: &mut House) {
+        let drawn @ Pledge { sender: settler, .. } = self.draw_pledge(house);
+        let (issuer, amount) = (house.issuer_for(settler), Amount(5_000));
+        let pledge = Pledge { sender: issuer, receiver: settler, amount, ..drawn };
+        let legs = [Leg::Accept(pledge.into()), Leg::Pay { receiver: issuer, amount }];
+        let terms = Terms { sender: settler, legs: legs.into() };
+        self.act(house, issuer, Action::Issue { amount });
+        self.place_hold(house, pledge, Some(terms.digest()));
         house.terms.push_front(terms);
     }
 
