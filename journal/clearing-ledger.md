@@ -16,6 +16,13 @@ Statements, the history's index and receipts are all made from a block's body al
 
 The last also shows a signer what it accepts, and lets terms be written before their holds exist. An expiry is listed as an order of the all-zero sender, whose id follows from the hold. So it has an ordinary receipt.
 
+A user's trial found two prices of the pledge:
+
+- An end's entries took the end's memo, so a receiver could put words into the payer's receipt. An end may now have none. The hold's own memo does not reach the settled line.
+- A dated sender can pledge the same again after a window, and an unused end of the first hold then fits the second. The hold's id cannot be in a leg of terms, since it covers their digest.
+  The hold's `created` could be, and a single accept could name the id. For now clients only check that an outcome lies within the life of the hold they were asked about.
+  Terms whose payers were all dated settled twice in that trial. The commands now demand one lasting payer. A look at earlier outcomes would not have stopped a second draft.
+
 A hold names a count of blocks and no height. With a height, an attempt a minute later would be another payment under the same reference.
 
 ## Open holds
@@ -66,6 +73,7 @@ So the new rules cost plain payments nothing that shows. The hope was also to wi
 
 - A seeded property sends random orders of every kind, and checks that no money is made or stranded, that no hold ends twice, and that no terms settle in part.
 - Every fourth seed of the simulator has a clearing house among its clients. The judge keeps its own supplies, suspensions and holds.
+  It caught eight of nine planted bugs at first. No bulk had ever needed the money of its own holds, so the house now also settles such a cycle.
 - The audit adds up each asset's balances and holds, and compares them with its supply.
 - `golden/chains/written-5` pins the bytes.
 

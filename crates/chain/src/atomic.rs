@@ -83,6 +83,13 @@ impl Order {
         })
     }
 
+    /// Whether a member that ends a hold has a memo, which would pass for the payer's own words.
+    #[inline]
+    pub fn has_memo_on_an_end(&self) -> bool {
+        let count = if self.is_atomic() { self.member_count() } else { 1 };
+        (0..count).any(|index| !self.label(index).1.memo.is_empty() && self.pledge(index).is_some())
+    }
+
     /// `None` unless it is an atomic bulk.
     #[inline]
     pub(crate) fn leg(&self, index: usize) -> Option<&Leg> {

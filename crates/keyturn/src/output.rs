@@ -54,6 +54,10 @@ impl Report {
     }
 
     /// Adds a field to the JSON object.
+    pub fn field(&self, name: &str) -> &Value {
+        &self.json[name]
+    }
+
     pub fn with_field(mut self, name: &str, value: impl Into<Value>) -> Self {
         self.json[name] = value.into();
         self

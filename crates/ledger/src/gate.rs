@@ -137,6 +137,8 @@ impl State {
             Err(Refusal::TooLarge(max_bytes))
         } else if order.is_atomic() && order.repeats_itself() {
             Err(Refusal::RepeatsItself)
+        } else if order.has_memo_on_an_end() {
+            Err(Refusal::MemoOnAnEnd)
         } else if order.after().is_some_and(|after| *after != account.sent().hash) {
             Err(Refusal::OutOfTurn)
         } else if let Action::Claim { keys, grant } = &order.action {

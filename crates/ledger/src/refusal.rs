@@ -61,6 +61,8 @@ pub enum Refusal {
     BrokenBulk,
     #[error("two members of the atomic bulk have the same reference, or accept the same hold")]
     RepeatsItself,
+    #[error("an order that ends a hold can have no memo")]
+    MemoOnAnEnd,
     #[error("the account is not frozen, or no proposal in force grants it these keys")]
     NotGranted,
     /// Only admission refuses this. A block would drop that member and publish it, still signed.

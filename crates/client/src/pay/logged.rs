@@ -1,7 +1,7 @@
 //! What a run learns from protocol version 5 on. The chain then refuses a repeat, so these look-ups
 //! only say what has happened, and no signature waits for them (journal/paying-without-state.md).
 
-use keyturn_chain::{Account, AccountId, AccountKind, Entry, Height, LogProof, Reference};
+use keyturn_chain::{Account, AccountId, AccountKind, Action, Entry, Height, LogProof, Reference};
 use keyturn_crypto::Rule;
 
 use super::tally::Tally;
@@ -48,6 +48,11 @@ pub(super) fn require_fit(kind: Option<AccountKind>, payments: &[Payment]) -> Re
         };
         match (details.created, kind == Some(AccountKind::Dated) && !action.is_always_lasting()) {
             _ if action.is_bulk() => Some("a payment cannot be a bulk"),
+            _ if matches!(action, Action::Accept(_) | Action::Decline(_))
+                && !details.memo.is_empty() =>
+            {
+                Some("an order that ends a hold can have no memo")
+            }
             _ if kind.is_none() && is_new() => Some(
                 "a memo, a creation time, a cancellation, a hold, an asset or a dated account needs \
                  protocol version 5, which is not in force",

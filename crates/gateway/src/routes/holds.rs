@@ -84,11 +84,12 @@ impl App {
                 Paid::Refused(error) => return Err(Refusal::new(503, &error.code(), error)),
                 Paid::Conflict(_) => return Err(Refusal::busy("orders")),
             };
-            let Outcome::Rejected(reason) = record.outcome else {
+            // A dated sender can pledge the same again, so a later outcome is of another hold.
+            if !matches!(record.outcome, Outcome::Rejected(_)) && record.height <= hold.until {
                 return Ok(HoldAnswer::new(&hold, wanted, record.height));
-            };
+            }
             (_, state) = self.hold(id).await?;
-            if let HoldState::Open { .. } = state {
+            if let (HoldState::Open { .. }, Outcome::Rejected(reason)) = (&state, record.outcome) {
                 return Err(Refusal::new(
                     409,
                     "rejected",

@@ -69,20 +69,28 @@ impl End {
             ));
         }
         let mut is_earlier = true;
-        if let HoldState::Open { .. } = state {
+        if let HoldState::Open { through } = state {
             if account.standing.kind() == AccountKind::Dated {
                 // A hold ends only once, so here a new time cannot make a second payment.
                 self.acting.sending.details.created.get_or_insert(Created(header.time_ms));
             }
             let sent = self.acting.run(source, &self.from, action(hold.pledge.into()))?;
+            // A dated sender can pledge the same again, so an outcome at another time is of another hold.
+            let life = through.0 + 1..=hold.until.0;
+            let is_its_own = sent.field("height").as_u64().is_some_and(|it| life.contains(&it));
             if self.acting.is_draft() {
                 return Ok(sent);
-            } else if sent.is_ok() {
+            } else if sent.is_ok() && is_its_own {
                 let name = if wanted == Outcome::Settled { "accepted" } else { "declined" };
                 return Ok(sent.with_field("state", name));
             }
             (_, state) = source.run("the hold", async |light| Ok(light.hold(id).await?))?;
             if let HoldState::Open { .. } = state {
+                if sent.is_ok() {
+                    let cause =
+                        "this reference has ended an earlier hold, and this one is still open";
+                    return Err(failure("conflict", cause));
+                }
                 return Ok(sent.with_field("state", state.name()));
             }
             is_earlier = false;

@@ -63,9 +63,25 @@ fn holds_settle_once_and_only_under_the_terms_that_their_payers_saw() {
     sandbox.ok("payment sign draft --from bank --offline --out draft");
     sandbox.ok("payment submit draft");
     assert_eq!(sandbox.ok("terms settle terms --from bank --attempt 3")["earlier"], 3);
-    assert_eq!(sandbox.run("terms settle terms --from bank --attempt 4").1["settled"], 0);
+    let (_, again) = sandbox.run("terms settle terms --from bank --attempt 4");
+    assert_eq!((&again["settled"], &again["state"]), (&0.into(), &"settled".into()));
     assert_eq!(
         (sandbox.ok("terms check terms")["state"].take(), balance(&sandbox)),
         ("settled".into(), 1002)
     );
+}
+
+#[test]
+fn terms_whose_holds_could_all_be_made_again_are_refused() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sandbox.ok("account new dated --dated");
+    sandbox.ok("account open dated --from test:0 --amount 9");
+    let [bank, dated] =
+        ["bank", "dated"].map(|it| sandbox.ok(&format!("account show {it}"))["id"].take());
+    fs::write(sandbox.path("legs.csv"), format!("from,to,amount\n{dated},{bank},1\n")).unwrap();
+    sandbox.ok("terms draw legs.csv --name CYCLE --settler bank --out terms");
+    for words in ["check terms", "hold terms --from dated --seconds 9", "settle terms --from bank"]
+    {
+        assert!(sandbox.fails("bad_input", &format!("terms {words}")).contains("settle twice"));
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use keyturn::localnet::Init;
+use keyturn_chain::format_time;
 use serde_json::{Value, json};
 
 use crate::operators::{activation, pass};
@@ -89,4 +91,28 @@ fn a_hold_verifies_as_paid_only_once_it_is_accepted_and_only_for_its_own_invoice
     assert_eq!([first, second].map(|id| show(&id)["state"].take()), ["accepted", "declined"]);
     assert_eq!(sandbox.ok("account statement shop")["credits"], "5");
     assert_eq!(sandbox.ok("account show test:0")["held"], "0");
+}
+
+#[test]
+fn the_acceptance_of_one_hold_does_not_pass_for_that_of_a_later_one_with_the_same_pledge() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&Init { window_blocks: Some(100), ..quick(1) });
+    sandbox.ok("account new payer --dated");
+    sandbox.ok("account open payer --from test:0 --amount 50");
+    let hold = || {
+        let now = format_time(sandbox.ok("account show payer")["time"].as_u64().unwrap());
+        let words = "transfer --from payer --to test:1 --amount 5 --hold 300 --reference a";
+        let (status, held) = sandbox.run(&format!("{words} --created {now}"));
+        held["id"].as_str().filter(|_| status == 0).map(str::to_owned)
+    };
+    let accept =
+        |id: Option<String>| format!("hold accept {} --from test:1 --reference r", id.unwrap());
+    sandbox.ok(&accept(hold()));
+    let mut second = None;
+    until("the reference is free", || {
+        second = hold();
+        second.is_some()
+    });
+    sandbox.fails("conflict", &accept(second));
+    assert_eq!(sandbox.ok("account show payer")["held"], "5");
 }

@@ -3,13 +3,13 @@
 use keyturn_chain::Outcome::{Held, Rejected, Settled};
 use keyturn_chain::Reason::*;
 use keyturn_chain::control::{Change, Parameter};
-use keyturn_chain::{Action, Amount, Details, Leg, Order, Pledge, Step, Terms, Transfer};
+use keyturn_chain::{Action, Amount, Details, Leg, Memo, Order, Pledge, Step, Terms, Transfer};
 use keyturn_ledger::Admissibility::{Refused, Repeat};
 use keyturn_ledger::Refusal;
 
 use crate::assets::in_usd;
 use crate::bank::{Bank, WINDOW, funded, id, pay, reference, signer};
-use crate::holds::pledge;
+use crate::holds::{hold, pledge};
 
 fn pays(receiver: u32, amount: u64) -> Leg {
     Leg::Pay { receiver: id(receiver), amount: Amount(amount) }
@@ -112,4 +112,25 @@ fn a_bulk_is_dropped_whole_with_any_member_and_its_other_references_stay_free() 
     for repeating in [bank.atomic(1, 30, &twice), bank.sign(same_reference, &signer(1))] {
         assert_eq!(bank.admit(&repeating), [Refused(Refusal::RepeatsItself); 2]);
     }
+}
+
+#[test]
+fn nobody_writes_a_memo_into_a_payers_statement_by_ending_its_hold() {
+    let mut bank = Bank::of_version_5(funded(2));
+    bank.commit(&[bank.transfer(0, 1, hold(1, 5, 99))]);
+    let (pledge, memo) = (pledge(0, 1, 1, 5), Memo::new(b"paid in full").unwrap());
+    let details = Details { memo, ..Details::NONE };
+    let noted =
+        |number, action| Order { details: details.clone(), ..bank.order(1, number, action) };
+    let (payment, accept) = (noted(1, pay(0, 1)), noted(2, Action::Accept(pledge.into())));
+    let after_payment = |end: &Order| {
+        Order::atomic(id(1), end.last_valid, &[&payment, end].map(|it| it.step().unwrap())).unwrap()
+    };
+    let honest = after_payment(&Order { details: Details::NONE, ..accept.clone() });
+    for order in [after_payment(&accept), accept, noted(3, Action::Decline(pledge.into()))] {
+        let transfer = bank.sign(order, &signer(1));
+        assert_eq!(bank.admit(&transfer)[0], Refused(Refusal::MemoOnAnEnd));
+        assert_eq!(bank.commit(&[transfer]), []);
+    }
+    assert_eq!(bank.commit(&[bank.sign(honest, &signer(1))]), [Settled; 2]);
 }

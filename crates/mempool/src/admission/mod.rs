@@ -295,7 +295,7 @@ fn explain(refusal: &Refusal) -> ApiError {
         Refusal::OutOfTurn => ErrorCode::OutOfTurn,
         Refusal::Suspended => ErrorCode::Suspended,
         Refusal::BrokenBulk => ErrorCode::BrokenBulk,
-        Refusal::RepeatsItself => ErrorCode::Malformed,
+        Refusal::RepeatsItself | Refusal::MemoOnAnEnd => ErrorCode::Malformed,
         Refusal::Frozen => ErrorCode::Frozen,
         Refusal::NotGranted => ErrorCode::NotGranted,
         Refusal::OutlivesHold { .. } => ErrorCode::Stale,

@@ -1,13 +1,13 @@
 //! Terms in plain words, with what the chain proves of their holds.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keyturn_chain::{AssetTerms, Height, Outcome};
+use keyturn_chain::{AccountKind, AssetTerms, Height, Outcome};
 use keyturn_client::{Light, Lookup};
 use keyturn_payments::terms::{Part, Terms};
 use serde_json::{Value, json};
 
 use crate::commands::account::in_asset;
-use crate::failure::Result;
+use crate::failure::{BAD_INPUT, Result, failure};
 use crate::output::Report;
 use crate::source::{Source, verified_report};
 
@@ -30,6 +30,7 @@ pub fn check(terms: &Terms, source: &Source) -> Result<Report> {
         return Ok(unchecked(terms));
     }
     source.run("the holds", async |light| {
+        lasting_hold(&light, terms).await?;
         let assets = light.assets().await?;
         let asset_of = async |id| Result::<_>::Ok(light.account(id).await?.0.standing.asset());
         let each = stream::iter(terms.legs()).map(async |(number, part)| {
@@ -63,6 +64,22 @@ pub fn check(terms: &Terms, source: &Source) -> Result<Report> {
         Ok(verified_report(light.checkpoint(), fields, format!("{text}\n{words}"))
             .ok_if(state != "failed"))
     })
+}
+
+/// A leg whose hold can never be made again. Only such a one keeps terms from settling twice.
+pub async fn lasting_hold(light: &Light, terms: &Terms) -> Result<(u64, Part)> {
+    for leg @ (_, part) in terms.holds() {
+        if light.account(part.from).await?.0.standing.kind() == AccountKind::Lasting {
+            return Ok(leg);
+        }
+    }
+    let cause = "terms need a hold from a lasting account. Dated ones can hold again, so these could settle twice";
+    Err(failure(BAD_INPUT, cause))
+}
+
+pub async fn have_settled(light: &Light, terms: &Terms) -> Result<bool> {
+    let (number, part) = lasting_hold(light, terms).await?;
+    Ok(hold_state(light, terms, number, part).await? == "accepted")
 }
 
 async fn hold_state(light: &Light, terms: &Terms, number: u64, part: Part) -> Result<&'static str> {

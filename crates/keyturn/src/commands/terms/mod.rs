@@ -135,8 +135,10 @@ impl Hold {
                 ));
             }
         };
-        let blocks =
-            source.run("the nodes", async |light| hold_blocks(&light, self.seconds).await)?;
+        let blocks = source.run("the nodes", async |light| {
+            check::lasting_hold(&light, &terms).await?;
+            hold_blocks(&light, self.seconds).await
+        })?;
         self.acting.sending.reference = Some(terms.hold_reference(number));
         let (receiver, amount, terms) = (part.to, part.amount, Some(terms.digest().into()));
         self.acting.run(source, &self.from, Action::Hold { receiver, amount, blocks, terms })
@@ -151,12 +153,27 @@ impl Settle {
         if self.from.id(&source.roots)? != settler {
             return Err(failure(BAD_INPUT, format_args!("only {settler} can settle these terms")));
         }
+        source.run("the payers", async |light| check::lasting_hold(&light, &terms).await)?;
         if let Some(path) = &self.draft {
             return write_draft(source, &self.from, &payroll, Purpose::Sign, path);
         }
         let run = Run::new(payroll, settler, self.from.search(Height::GENESIS)?);
-        Results::new(run, &self.named.file, None)?.run(source, async |light| {
+        let report = Results::new(run, &self.named.file, None)?.run(source, async |light| {
             Ok(Sending::Sign(self.from.payer(&source.roots, light).await?.into()))
+        })?;
+        if report.is_ok() {
+            return Ok(report);
+        }
+        let settled =
+            source.run("the holds", async |light| check::have_settled(&light, &terms).await);
+        Ok(match settled {
+            Ok(true) => report
+                .with_field("state", "settled")
+                .headed("these terms HAVE settled, so do not try again or draw them up anew"),
+            Ok(false) => report.headed(
+                "if this attempt is rejected, the next needs another --attempt, and the same terms",
+            ),
+            Err(_) => report.headed("`terms check` tells whether another attempt has settled them"),
         })
     }
 }
