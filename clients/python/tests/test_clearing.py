@@ -25,7 +25,7 @@ from keyturn import (
 from keyturn.assets import AssetsProof
 from keyturn.bodies import Body
 from keyturn.encoding import decode, decode_frames, encode
-from local_network import Meddler
+from local_network import Gone, Meddler
 from test_payments import wait_for
 
 VERSION = 5
@@ -118,6 +118,8 @@ def test_a_hold_ends_once_and_only_its_acceptance_verifies_as_paid(network, clie
     assert client.hold(bank, shop.account, 100, "A", seconds=600).earlier
     assert (client.hold_state(taken.order.id).state, money(client, bank)) == ("held", [(799, 200)])
 
+    with network.client(transport=Gone(receipts=True)) as pruned:
+        assert pruned.accept_hold(shop, taken.order.id).state == "accepted"
     accepted = client.accept_hold(shop, taken.order.id)
     declined = client.decline_hold(shop, refused.order.id)
     assert client.decline_hold(shop, taken.order.id) == accepted

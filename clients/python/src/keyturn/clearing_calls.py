@@ -12,7 +12,7 @@ from .assets import Asset
 from .clearing import Accept, Decline, Hold, Issue, Pledge, Redeem, Suspend, Suspension
 from .details import NO_DETAILS, Details
 from .encoding import Hash, encode
-from .errors import Invalid, Rejected, require
+from .errors import Invalid, NodeError, Rejected, require
 from .intents import Intent, NewReference
 from .paying import pay_together
 from .queries import Queries
@@ -90,7 +90,14 @@ class ClearingCalls(ABC):
         return self._once(wallet, action, reference, 0, Details.of(memo, created))
 
     def hold_state(self, hold: bytes) -> HoldState:
-        """What has become of the hold with that id, by its sender's verified statement."""
+        """What has become of the hold with that id. Its end needs nodes that have the blocks."""
+        encode(hold, Hash)
+        try:
+            shown = self._queries.ask_newest(lambda reader: reader.open_hold(hold))
+            return HoldState(shown.pledge, shown.until, shown.terms, None)
+        except NodeError as error:
+            if error.code != "not_found":
+                raise
         held, state = self._reserved(hold)
         pledge, place = state.pledge, (held.height, held.position)
         sender = self._queries.account(pledge.sender, at_least=held.height)
@@ -133,7 +140,6 @@ class ClearingCalls(ABC):
         ]
 
     def _reserved(self, hold: bytes) -> tuple[VerifiedReceipt, HoldState]:
-        encode(hold, Hash)
         held = self._queries.receipt(hold)
         order, action = held.order, held.order.action
         if not isinstance(action, Hold) or held.hold is not Unpaid.HELD:

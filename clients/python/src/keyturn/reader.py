@@ -13,6 +13,7 @@ from .blocks import Evidence, Header
 from .caching import cached_property
 from .clearing import Suspension
 from .errors import KeyturnError, NodeError, require
+from .holds import HoldProof, OpenHold
 from .node import Node, encoded_field, field
 from .owners import Owner
 from .proofs import ProofFile
@@ -211,6 +212,15 @@ class Reader:
         self.trust.prove(self.node, header)
         self._check_current(header)
         return proof.assets
+
+    def open_hold(self, hold: bytes) -> OpenHold:
+        answer = self.node.get(f"/v1/holds/{hold.hex()}")
+        proof = encoded_field(answer, "proof", HoldProof)
+        self._check_recent(proof.state.height)
+        proof.check(header := encoded_field(answer, "header", Header), hold)
+        self.trust.prove(self.node, header)
+        self._check_current(header)
+        return proof.hold
 
     def statement_page(
         self, account: bytes, first: int, last: int, limit: int, known: bytes | None
