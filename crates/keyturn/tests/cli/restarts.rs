@@ -139,11 +139,16 @@ fn two_of_four_with_empty_disks_are_held_back_until_an_operator_resumes_them() {
         until("both are held back", || is_held(2) && is_held(3));
         // For all that a script knows, validator 1 has later blocks.
         assert!(sandbox.fails("refused", "resume --home net/node2").contains("--at"));
-        let last = crate::history::status(&net.node(0).unwrap()).unwrap();
-        let resume = format!("resume --at {}:{} --home net/node", last.height, last.hash);
-        assert_eq!(sandbox.ok(&format!("{resume}2"))["voting"], true);
-        assert!(is_held(3));
-        assert_eq!(sandbox.ok(&format!("{resume}3"))["voting"], true);
+        let resume = |index| {
+            let last = crate::history::status(&net.node(0).unwrap()).unwrap();
+            format!("resume --at {}:{} --home net/node{index}", last.height, last.hash)
+        };
+        assert_eq!(sandbox.ok(&resume(2))["voting"], true);
+        // Votes of the killed may now complete one more block, after which it is held back anew.
+        until("it is still held back", || is_held(3));
+        until("it is resumed", || sandbox.keyturn(&resume(3)).output().unwrap().status.success());
+        let log = fs::read_to_string(sandbox.path("net/logs/node3.log")).unwrap();
+        assert!(log.contains("the operator asks to resume"), "{log}");
         wait_blocks(net, 0, 3);
     });
 }
