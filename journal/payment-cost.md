@@ -16,6 +16,23 @@ These are single climbs of `keyturn-lab bench capacity --validators 4 --max-bloc
 
 So on that processor, lattice transfers reach 1.4 times only if no core ever idles, and Ed25519 ones do not reach 1.5 times even then. For bulks, 1.5 times is within 6% of what blocks can hold.
 
+## Old against new
+
+One audited climb each, in turn, on that machine, with release builds. **The new build held no higher rate.** It ran protocol version 5 for lattice transfers, and version 4 for the others.
+`load` still took its lock for each receipt, which may have limited the bulks of both: blocks were stored 220 ms after they were due, which explains a p99 of only about 800 ms.
+
+| Offered a second | 0.3: answered; p99 | New: answered; p99 |
+|---|---|---|
+| Lattice, 16,000 | 16,007; 761 ms | 16,016; 720 ms |
+| Lattice, 18,400 | 18,336; 803 ms | 18,331; **1,244 ms** |
+| Lattice, 21,160 | 18,230; 3,995 ms | **17,335**; over 1% gave up |
+| Ed25519, 120,000 | 100,631; 2,814 ms | **77,732**; over 1% gave up |
+| Bulks, 330,000 | 328,433; 1,225 ms | 321,789; 1,239 ms |
+| Bulks, 379,500 | 372,030; 1,917 ms | 370,255; 1,832 ms |
+
+At 18,400 lattice transfers, the prepare vote followed the execution by 1 ms against 20, and the proposal followed the draft by 21 ms against 34. But the draft was 97 ms later, and the node used a tenth more processor time.
+In the two climbs that were worse, the host withheld cores for over 2 s in all, against 0.3 s at most for 0.3. So one run cannot tell noise from a loss. The second pool is the first suspect, and for lattice transfers also the log of references.
+
 ## Verifying ML-DSA-65
 
 No quicker verifier can be had. These are the best of many short rounds, on an EPYC with AVX-512.
