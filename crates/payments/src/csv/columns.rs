@@ -21,7 +21,7 @@ pub enum Column {
     Outcome,
     /// It only describes the row, or the user has said so.
     Text,
-    /// It has no name, and must be empty.
+    /// It has no name, and must be empty, since that is where the rest of a split cell goes.
     Spare,
 }
 
@@ -36,6 +36,7 @@ impl Column {
                 (Some(Self::To | Self::Amount | Self::Reference | Self::Hex), true) => {
                     return Err(Error::BadInput(format!("the column {name} cannot be ignored")));
                 }
+                (Some(Self::Spare), _) => columns.push(Self::Spare),
                 (_, true) => columns.push(Self::Text),
                 (Some(column), false) => columns.push(column),
                 (None, false) => unknown.push(name),

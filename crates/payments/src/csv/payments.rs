@@ -79,10 +79,16 @@ impl Reader {
         require_uncut(row, columns)?;
         require_unshiftable(row, columns)?;
         for ((name, cell), &column) in row.cells().zip(columns).filter(|it| !it.0.1.is_empty()) {
-            if let Some(cause) = self.objection(column, cell) {
-                let shown = if name.is_empty() { "a column with no name" } else { name };
+            if column == Column::Spare {
                 return Err(row.error(format_args!(
-                    "{shown} is \"{cell:.80}\", {cause}. If that column does not matter, give {}",
+                    "a column with no name holds \"{cell:.80}\". A spreadsheet may have split a cell \
+                     and changed the reference, so the row could be paid twice. Use the file as it \
+                     was first written. If that has this column too, give it a name"
+                )));
+            }
+            if let Some(cause) = self.objection(column, cell) {
+                return Err(row.error(format_args!(
+                    "{name} is \"{cell:.80}\", {cause}. If that column does not matter, give {}",
                     option_to_ignore(name)
                 )));
             }
@@ -120,7 +126,6 @@ impl Reader {
             Column::Outcome if !OUTCOMES.iter().any(|it| it.eq_ignore_ascii_case(cell)) => {
                 Some("which no run reports".to_owned())
             }
-            Column::Spare => Some("and every row is paid as it stands".to_owned()),
             _ => None,
         }
     }
@@ -240,7 +245,8 @@ fn reference_of(row: &table::Row) -> Result<ReferenceText> {
     let written: ReferenceText = row.padded("reference").parse().map_err(|it| row.error(it))?;
     let text = written.as_str();
     let Some(hex) = row.optional::<Reference>("reference_hex")? else {
-        let Some(meaning) = spreadsheet::other_meaning(text) else { return Ok(written) };
+        let split = row.may_be_split(text).then_some("two cells to some spreadsheets");
+        let Some(meaning) = spreadsheet::other_meaning(text).or(split) else { return Ok(written) };
         return Err(row.error(format_args!(
             "the reference {text:?} reads as {meaning}, so the row could be paid again once the file \
              is saved or mended. If no run has paid the row in any spelling, give it a reference \

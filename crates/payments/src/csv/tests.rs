@@ -42,7 +42,6 @@ fn a_column_that_is_not_understood_stops_the_file_until_it_is_ignored() {
         ("time", "2031-01-01", "time"),
         ("from", "@", "from"),
         ("Value Date", "2031-01-01", "value_date"),
-        ("", "do not pay", ""),
     ] {
         assert_refused(&with(column, cell), &format!("--ignore-column '{name}'"));
         for given in [column, name] {
@@ -140,7 +139,32 @@ fn a_reference_passes_only_if_it_means_nothing_but_its_text() {
     }
     assert_refused("to,amount,reference,note\n@,5,A;B,\n", "may split");
     assert_refused("to;amount;name;reference;note\n@;5;Lee, Ann;A;\n", "may split");
-    assert_eq!(total(&reader(), "reference,to,amount,note\nA;B,@,5,\n"), Ok(5));
+}
+
+#[test]
+fn a_reference_that_a_spreadsheet_could_split_needs_its_hex() {
+    assert_refused("to,amount,reference\n@,5,A\tB\n", "may hold only");
+    for (own, others) in [(",", ";"), (";", ","), ("\t", ",;")] {
+        for text in others.chars().flat_map(|it| [format!("A{it}B"), format!("A{it}")]) {
+            let file = |shape: &str| shape.replace(' ', own).replace('*', &text);
+            assert_refused(&file("to amount reference\n@ 5 *\n"), "two cells");
+            assert_refused(&file("reference to amount\n\"*\" @ 5\n"), "two cells");
+            let hex = text.parse::<keyturn_client::ReferenceText>().unwrap().reference();
+            let named = file(&format!("to amount reference reference_hex\n@ 5 * {hex}\n"));
+            assert_eq!(total(&reader(), &named), Ok(5));
+        }
+    }
+    assert_eq!(total(&reader(), "to,amount,reference\n@,5,\"A,B\"\n"), Ok(5));
+}
+
+#[test]
+fn a_filled_column_with_no_name_cannot_be_ignored() {
+    for ignored in [vec![], vec![String::new()]] {
+        let reader = Reader { ignored, ..reader() };
+        let cause = total(&reader, "to,amount,reference,\n@,5,INV-1,INV-2\n").unwrap_err();
+        assert!(cause.contains("paid twice") && !cause.contains("--ignore-column"), "{cause}");
+        assert_eq!(total(&reader, "to,amount,reference,\n@,5,INV-1,\n"), Ok(5));
+    }
 }
 
 #[test]

@@ -342,3 +342,15 @@ fn a_row_that_release_0_1_pays_from_a_column_after_the_forecast_is_not_paid_agai
     assert_eq!(sandbox.ok(&format!("{PAY} --node {}", slow.url))["earlier"], 1);
     assert_eq!(balance(&sandbox), 999);
 }
+
+#[test]
+#[should_panic(expected = "it is paid again")]
+fn known_limit_a_reference_that_has_lost_its_last_separator_is_not_paid_again() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    // As release 0.3 paid it from a file.
+    let hex = "BILL-7;".parse::<ReferenceText>().unwrap().reference();
+    sandbox.ok(&format!("transfer --from bank --to test:1 --amount 1 --reference {hex}"));
+    write(&sandbox, "to,amount,reference\nTO,1,BILL-7\n");
+    sandbox.run(PAY);
+    assert_eq!(balance(&sandbox), 999, "it is paid again");
+}
