@@ -11,7 +11,16 @@ The gateway keeps no state, and that copy may have another directory or another 
 | Look the reference up first | An earlier order may still be on its way. Only a statement proves absence, and that grows with the account. And a replay pays a future-dated transaction after its refund |
 | Cancel the reference, and report the first outcome | Chosen. It costs one signed order, and the answer is proved and final. A corrected transaction needs a new UETR |
 
-Three refusals have no order, since none could name the transaction: it has no UETR or `TxId`, or for a dated account its `AccptncDtTm` is missing or far ahead.
+No order can name a transaction that has no UETR or `TxId`, or whose `AccptncDtTm` is missing or far ahead for a dated account. These first got `RJCT` with no proof, which was wrong.
+A paid UETR that came again without its time was rejected, and one whose time lay ahead was rejected and later paid. Now the whole message gets 400.
+
+## Another time of acceptance
+
+The chain names a dated payment by its reference and its exact time. So a paid UETR that came again after its window, with the time cut to whole seconds, got `AB03`.
+Before it answers so, the gateway now reads the statement for settled payments of that reference whose time is within a minute. It does that once for a message.
+
+Two cases are open. A time that is over a minute earlier can still get `AB03`. A later time that is above the floor is a new payment, whatever the first one's status was.
+To find those, each payment would need a search of the whole statement, which is the cost that dated accounts avoid. The second has the test `known_limit_a_dated_accounts_uetr_is_paid_once_whatever_its_time`, and the first has none.
 
 ## The same transaction, or another under its UETR
 

@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 
 use keyturn_chain::Action;
-use keyturn_iso20022::{Currency, Directory, Ending, Message, Scheme, Status};
+use keyturn_iso20022::{Currency, Directory, Ending, Message, Scheme};
 
 pub fn check(input: &[u8]) {
     let Ok(message) = Message::parse(input) else { return };
@@ -19,13 +19,11 @@ pub fn check(input: &[u8]) {
     for latest_created in [None, Some(u64::MAX)] {
         let now = "2027-01-05T00:00Z[UTC]".parse().expect("it is a time");
         let plan = Scheme { currency, directory: &directory, now, latest_created }.plan(&message);
+        let Ok(plan) = plan else { continue };
         let (mut seen, mut paid) =
-            (HashSet::new(), plan.iter().flatten().filter(|it| it.action != Action::Cancel));
+            (HashSet::new(), plan.iter().filter(|it| it.action != Action::Cancel));
         assert!(paid.all(|it| seen.insert(it.reference)), "a reference is paid twice");
-        let statuses = Vec::from_iter(plan.into_iter().map(|planned| match planned {
-            Ok(instruction) => instruction.status(Ending::TooOld),
-            Err(fault) => Status::Rejected(fault, None),
-        }));
+        let statuses = Vec::from_iter(plan.iter().map(|it| it.status(Ending::TooOld)));
         assert_eq!(message.report(&statuses, 0, 0).matches("<TxSts>").count(), statuses.len());
     }
 }

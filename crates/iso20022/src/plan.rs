@@ -2,7 +2,8 @@
 //!
 //! A bank refunds its customer on `RJCT`. But an earlier send of the transaction may be paid or under
 //! way, and a later one may meet another directory or date. So a transaction that cannot be paid is
-//! cancelled, and its status is whichever outcome the chain gives its reference first.
+//! cancelled, and its status is whichever outcome the chain gives its reference first. One that no
+//! order can name has no such outcome, so its whole message is refused.
 
 use itertools::Itertools;
 use jiff::{Timestamp, ZonedDateTime, civil};
@@ -16,7 +17,7 @@ use crate::directory::ids;
 use crate::money::Decimal;
 use crate::report::{Code, Fault, Status};
 use crate::scan::Fields;
-use crate::{Currency, Directory, Message};
+use crate::{Currency, Directory, Error, Message};
 
 /// How one account takes messages.
 #[derive(Debug, Clone)]
@@ -55,20 +56,24 @@ pub enum Ending {
     Own(Proved),
     /// Another order has it. That order must be given if it has settled.
     Other(Proved, Option<Box<Order>>),
-    /// It has had no outcome, and is at or below the account's floor.
+    /// It has had no outcome, and is at or below the account's floor. Nor has its reference settled
+    /// with a time near its own.
     TooOld,
 }
 
 type Name = (Reference, Option<u64>);
 
 impl Scheme<'_> {
-    /// For each transaction its instruction, or why no order can name it.
-    pub fn plan(&self, message: &Message) -> Vec<Result<Instruction, Fault>> {
+    /// Each transaction's instruction. It fails if no order can name one of them.
+    pub fn plan(&self, message: &Message) -> Result<Vec<Instruction>, Error> {
         let (header, transactions) = (&message.0.header, &message.0.transactions);
-        let names = transactions.iter().map(|it| self.name(it)).collect_vec();
-        let (uses, totals) = (names.iter().flatten().counts_by(|it| it.0), message.check_totals());
-        let instruction = |(fields, name): (&Fields, Result<Name, Fault>)| {
-            let ((reference, created), agent) = (name?, paid_agent(header, fields));
+        let name = |(fields, number): (&Fields, usize)| {
+            self.name(fields).map_err(|cause| Error::new(format!("transaction {number}: {cause}")))
+        };
+        let names: Vec<_> = transactions.iter().zip(1..).map(name).try_collect()?;
+        let (uses, totals) = (names.iter().counts_by(|it| it.0), message.check_totals());
+        let instruction = |(fields, (reference, created)): (&Fields, Name)| {
+            let agent = paid_agent(header, fields);
             let terms = terms(fields, &agent);
             let payment = totals.clone().and_then(|()| {
                 if uses[&reference] > 1 {
@@ -80,18 +85,18 @@ impl Scheme<'_> {
             });
             let memo = terms.clone().filter(|_| payment.is_ok()).unwrap_or_default();
             let (fault, action) = (payment.clone().err(), payment.unwrap_or(Action::Cancel));
-            Ok(Instruction { reference, action, details: Details { created, memo }, fault, terms })
+            Instruction { reference, action, details: Details { created, memo }, fault, terms }
         };
-        transactions.iter().zip(names).map(instruction).collect()
+        Ok(transactions.iter().zip(names).map(instruction).collect())
     }
 
-    fn name(&self, fields: &Fields) -> Result<Name, Fault> {
+    fn name(&self, fields: &Fields) -> Result<Name, &'static str> {
         let reference = reference(fields)?;
         let Some(latest) = self.latest_created else { return Ok((reference, None)) };
         let time = fields.get("AccptncDtTm").and_then(|it| it.parse::<Timestamp>().ok());
         match time.and_then(|it| u64::try_from(it.as_millisecond()).ok()) {
-            None => Err(Code::Missing.because("a dated account needs AccptncDtTm, with its zone")),
-            Some(ms) if ms > latest => Err(Code::WrongDate.because("AccptncDtTm lies ahead")),
+            None => Err("a dated account needs AccptncDtTm, with its zone"),
+            Some(ms) if ms > latest => Err("AccptncDtTm lies too far ahead; check your clock"),
             created => Ok((reference, created)),
         }
     }
@@ -143,16 +148,15 @@ impl Scheme<'_> {
 }
 
 /// `MsgId` changes on a resend and `EndToEndId` repeats, so neither names a payment.
-fn reference(fields: &Fields) -> Result<Reference, Fault> {
+fn reference(fields: &Fields) -> Result<Reference, &'static str> {
     if let Some(uetr) = fields.get("PmtId/UETR") {
         let uuid = Uuid::try_parse(uetr).ok().filter(|it| !it.is_nil());
-        let uuid = uuid.ok_or_else(|| Code::Missing.because("its UETR is no UUID"))?;
+        let uuid = uuid.ok_or("its UETR is no UUID")?;
         return Ok(Reference(uuid.into_bytes()));
     }
     let id = fields.get("PmtId/TxId").filter(|it| !it.eq_ignore_ascii_case("NOTPROVIDED"));
     let Some((agent, id)) = ids(fields, "DbtrAgt").into_iter().next().zip(id) else {
-        return Err(Code::Missing
-            .because("it needs a UETR, or a TxId and its debtor agent's BIC or member id"));
+        return Err("it needs a UETR, or a TxId and its debtor agent's BIC or member id");
     };
     let hash = Hash::raw(format!("{agent}/{id}").as_bytes());
     Ok(Reference(*hash.0.first_chunk().expect("a hash has 32 bytes")))

@@ -1,5 +1,6 @@
 //! Credit transfers in ISO 20022.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -8,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::ZonedDateTime;
 use keyturn_chain::{AccountKind, Outcome};
 use keyturn_client::{Paid, Payment, Record};
-use keyturn_iso20022::{Ending, Fault, Instruction, MAX_BYTES, Message, Proved, Scheme, Status};
+use keyturn_iso20022::{Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status};
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::{Payload, typed};
 
@@ -19,11 +20,13 @@ use crate::{App, paths};
 
 pub const XML: &str = "application/xml";
 const RECEIPTS_AT_ONCE: usize = 32;
+/// How far a system may move `AccptncDtTm` by rounding it.
+const ROUNDING_MS: u64 = 60_000;
 
 /// Pays each transaction of a pacs.008 once, and answers with a pacs.002 once all have their outcome.
 #[utoipa::path(post, path = paths::ISO_20022, tag = "payments", request_body(content = String, content_type = XML), responses(
     (status = OK, body = String, content_type = XML, description = "A pacs.002.001.10, with ACSC or RJCT for each transaction."),
-    (status = BAD_REQUEST, body = ErrorBody, description = "It is no pacs.008, and nothing was sent."),
+    (status = BAD_REQUEST, body = ErrorBody, description = "It is no pacs.008, or a transaction lacks what names it. This request has sent nothing."),
 ))]
 pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> Answer {
     app.gateway.messaging.require_directory()?;
@@ -34,8 +37,12 @@ pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> 
     // The body counts toward the limit on memory for as long as its transactions wait.
     let read = move || Ok((reader.plan(&body.bytes)?, body));
     let ((message, plan), _body) = off_thread(read).await?;
-    let sent = join_all(plan.into_iter().map(|planned| app.send(planned))).await;
-    let statuses = stream::iter(sent).map(|sent| app.status(sent)).buffered(RECEIPTS_AT_ONCE);
+    let paid = join_all(plan.iter().map(|instruction| app.send(instruction))).await;
+    let mut paid = paid.into_iter().collect::<Answer<Vec<_>>>()?;
+    app.find_rounded(&plan, &mut paid).await?;
+    let statuses = stream::iter(plan.into_iter().zip(paid))
+        .map(|(instruction, paid)| app.status(instruction, paid))
+        .buffered(RECEIPTS_AT_ONCE);
     let statuses: Vec<_> = statuses.try_collect().await?;
     off_thread(move || Ok(typed(XML, message.report(&statuses, rand::random(), now_ms())))).await
 }
@@ -47,39 +54,48 @@ pub async fn off_thread<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.map_err(|error| Refusal::new(500, "internal", error))?
 }
 
-type Planned = Result<Instruction, Fault>;
-type Sent = Result<(Instruction, Answer<Paid>), Fault>;
-
 impl App {
-    fn plan(&self, bytes: &[u8]) -> Answer<(Message, Vec<Planned>)> {
+    fn plan(&self, bytes: &[u8]) -> Answer<(Message, Vec<Instruction>)> {
         let (light, messaging) = (self.light(), &self.gateway.messaging);
         let message = Message::parse(bytes).map_err(Refusal::malformed)?;
-        // An order that nodes refuse as too early lives for a window, and may take effect in it.
-        let window_ms = light.genesis().window_blocks * light.block_time().as_millis() as u64;
         let scheme = Scheme {
             currency: messaging.currency()?,
             directory: &messaging.directory,
             now: ZonedDateTime::now(),
             latest_created: (self.gateway.kind == AccountKind::Dated)
-                .then(|| latest_created(light) + window_ms),
+                .then(|| latest_created(light)),
         };
-        let plan = scheme.plan(&message);
+        let plan = scheme.plan(&message).map_err(Refusal::malformed)?;
         Ok((message, plan))
     }
 
-    async fn send(&self, planned: Planned) -> Sent {
-        let instruction = planned?;
+    async fn send(&self, instruction: &Instruction) -> Answer<Paid> {
         let Instruction { reference, action, details, .. } = instruction.clone();
-        Ok((instruction, self.pay(Payment { reference, action, details }, None).await))
+        self.pay(Payment { reference, action, details }, None).await
     }
 
-    async fn status(&self, sent: Sent) -> Answer<Status> {
-        let (instruction, paid) = match sent {
-            Ok(sent) => sent,
-            Err(fault) => return Ok(Status::Rejected(fault, None)),
-        };
+    /// "Too old" speaks only of a transaction's exact time. One whose reference has settled with a
+    /// time near that gets that payment as its rival.
+    async fn find_rounded(&self, plan: &[Instruction], paid: &mut [Paid]) -> Answer<()> {
+        let mut old = Vec::from_iter(plan.iter().zip(paid));
+        old.retain(|it| matches!(it.1, Paid::Refused(keyturn_client::Error::TooOld)));
+        let times = Vec::from_iter(old.iter().filter_map(|it| it.0.details.created));
+        let Some((first, last)) = times.iter().min().zip(times.iter().max()) else { return Ok(()) };
+        let near = first.saturating_sub(ROUNDING_MS)..=last + ROUNDING_MS;
+        let references = HashSet::from_iter(old.iter().map(|it| it.0.reference));
+        let search = self.light().settled_around(self.teller().account(), &references, near);
+        let settled = HashMap::<_, _>::from_iter(self.read(async { Ok(search.await?) }).await?);
+        for (instruction, paid) in old {
+            if let Some(record) = settled.get(&instruction.reference) {
+                *paid = Paid::Conflict(*record);
+            }
+        }
+        Ok(())
+    }
+
+    async fn status(&self, instruction: Instruction, paid: Paid) -> Answer<Status> {
         let proved = |Record { id, height, outcome }| Proved { id, height, outcome };
-        Ok(instruction.status(match paid? {
+        Ok(instruction.status(match paid {
             Paid::Now(record) | Paid::Before(record) => Ending::Own(proved(record)),
             Paid::Conflict(first) if first.outcome == Outcome::Settled => {
                 let receipt =

@@ -3,9 +3,7 @@ mod reading;
 mod schemas;
 
 use keyturn_chain::{AccountId, Action, Amount, Height, Outcome, TransferId};
-use keyturn_iso20022::{
-    Currency, Directory, Ending, Fault, Instruction, Message, Proved, Scheme, Status,
-};
+use keyturn_iso20022::{Currency, Directory, Ending, Instruction, Message, Proved, Scheme, Status};
 
 const TRANSFER: &str = include_str!("transfer.xml");
 const UETR: &str = "<UETR>3f2b8c1e-7a45-4d09-9b6e-000000000001</UETR>";
@@ -52,7 +50,7 @@ impl Bank {
     }
 
     /// It is 5 January 2027 in its zone, and still the day before in UTC.
-    fn plan(&self, text: &str) -> Vec<Result<Instruction, Fault>> {
+    fn plan(&self, text: &str) -> keyturn_iso20022::Result<Vec<Instruction>> {
         let Self { currency, directory, latest_created } = self;
         let now = "2027-01-05T08:00+11:00[+11:00]".parse().unwrap();
         let scheme = Scheme { currency, directory, now, latest_created: *latest_created };
@@ -60,19 +58,18 @@ impl Bank {
     }
 
     fn only(&self, text: &str) -> Instruction {
-        self.plan(text).remove(0).unwrap()
+        self.plan(text).unwrap().remove(0)
     }
 
     /// The statuses on a chain that takes each instruction.
     fn statuses(&self, text: &str) -> Vec<Status> {
-        let status = |planned: Result<Instruction, Fault>| match planned {
-            Ok(it) if it.action == Action::Cancel => {
-                it.status(Ending::Own(proved(Outcome::Rejected(keyturn_chain::Reason::Cancelled))))
-            }
-            Ok(it) => it.status(Ending::Own(proved(Outcome::Settled))),
-            Err(fault) => Status::Rejected(fault, None),
+        let status = |it: Instruction| {
+            it.status(Ending::Own(proved(match it.action {
+                Action::Cancel => Outcome::Rejected(keyturn_chain::Reason::Cancelled),
+                _ => Outcome::Settled,
+            })))
         };
-        self.plan(text).into_iter().map(status).collect()
+        self.plan(text).unwrap().into_iter().map(status).collect()
     }
 
     fn codes(&self, text: &str) -> Vec<&'static str> {

@@ -90,7 +90,7 @@ fn only_the_uetr_or_the_debtor_agents_own_id_names_a_payment() {
     for text in
         [by_id.replace("TX-1", "NOTPROVIDED"), by_id.replace("AAAADEFF", ""), edited("3f2b", "")]
     {
-        assert_eq!(bank.plan(&text).remove(0).unwrap_err().code, "CH21");
+        assert!(bank.plan(&text).unwrap_err().to_string().contains("UETR"));
     }
 
     let created = 1_735_981_200_250;
@@ -99,8 +99,9 @@ fn only_the_uetr_or_the_debtor_agents_own_id_names_a_payment() {
         dated.only(&edited("09:00:00.250Z", "10:00:00.25+01:00")).details.created,
         Some(created)
     );
-    assert_eq!(dated.codes(&edited(".250Z", ".250")), ["CH21"]);
-    assert_eq!(dated.codes(&edited(".250Z", ".251Z")), ["DT01"]);
+    for (end, cause) in [(".250", "with its zone"), (".251Z", "too far ahead")] {
+        assert!(dated.plan(&edited(".250Z", end)).unwrap_err().to_string().contains(cause));
+    }
 }
 
 #[test]

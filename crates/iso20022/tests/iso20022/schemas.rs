@@ -62,8 +62,7 @@ fn every_public_sample_is_paid_in_its_currency_and_in_no_other() {
 fn a_report_is_valid_whatever_the_message_holds() {
     let bank = Bank::usual();
     assert_valid("pacs.008.001.08", TRANSFER);
-    let odd =
-        [edited("-4d09-", "-1d09-"), edited("3f2b", "3F2B"), edited(UETR, "").replace("TX-1", "")];
+    let odd = [edited("-4d09-", "-1d09-"), edited("3f2b", "3F2B"), edited(UETR, "")];
     faulty().into_iter().map(|it| it.0).chain(odd).for_each(|text| _ = valid_report(&bank, &text));
     let markup =
         edited("INV-1", "<![CDATA[<TxSts>ACSC</TxSts>&\u{ffff}]]>").replace("BBBBFRPP", "&lt;é");

@@ -98,21 +98,51 @@ fn the_chains_own_code_and_decimals_count() {
     assert_eq!(balance(&sandbox), 875);
 }
 
-#[test]
-fn a_dated_accounts_transaction_is_named_by_its_time_of_acceptance() {
+/// As [`message`], with `time` as each transaction's time of acceptance.
+fn accepted_at(time: u64, transactions: &[(u32, &str)]) -> String {
+    message(transactions).replace("2025-01-04T09:00:00.250Z", &format_time(time))
+}
+
+/// A dated account that has paid transaction 1 over a window ago, and that transaction's time.
+fn with_released_payment() -> (Sandbox, keyturn::localnet::Localnet, Gateway, u64) {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&short_window(1));
     sandbox.ok("account new bank --suite classical --dated");
     let opened =
         sandbox.ok("account open bank --from test:0 --amount 1000")["time"].as_u64().unwrap();
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
-    let at = |time, transactions: &[_]| {
-        let text = message(transactions).replace("2025-01-04T09:00:00.250Z", &format_time(time));
-        statuses(&gateway, &text)
-    };
-    assert_eq!(at(opened, &[(1, "1")]), "ACSC");
+    assert_eq!(statuses(&gateway, &accepted_at(opened, &[(1, "1")])), "ACSC");
     wait_blocks(&net, 0, 45);
-    assert_eq!(at(opened, &[(1, "1"), (2, "1"), (3, "0")]), "ACSC RJCT AB03 RJCT AM12");
-    assert_eq!(at(opened + 86_400_000, &[(4, "1")]), "RJCT DT01");
+    (sandbox, net, gateway, opened)
+}
+
+#[test]
+fn a_dated_accounts_old_transaction_is_found_though_its_time_is_rounded() {
+    let (sandbox, _net, gateway, time) = with_released_payment();
+    for cut in [0, 250, 59_999] {
+        let at = |transactions: &[_]| statuses(&gateway, &accepted_at(time - cut, transactions));
+        assert_eq!(at(&[(1, "1"), (2, "1"), (3, "0")]), "ACSC RJCT AB03 RJCT AM12", "{cut}");
+        assert_eq!(at(&[(1, "2")]), "RJCT AM05", "{cut}");
+    }
     assert_eq!(balance(&sandbox), 900);
+}
+
+#[test]
+fn a_transaction_that_no_order_can_name_gets_no_status_and_stops_its_message() {
+    let (sandbox, _net, gateway, time) = with_released_payment();
+    let both = accepted_at(time + 1, &[(1, "1"), (2, "1")]);
+    let element = |time| format!("<AccptncDtTm>{}</AccptncDtTm>", format_time(time));
+    for first in [String::new(), element(time + 86_400_000)] {
+        refused(400, "malformed", post(&gateway, &both.replacen(&element(time + 1), &first, 1)));
+    }
+    refused(400, "malformed", post(&gateway, &both.replacen("3f2b", "", 1)));
+    assert_eq!(balance(&sandbox), 900);
+}
+
+#[test]
+#[should_panic(expected = "it is paid again")]
+fn known_limit_a_dated_accounts_uetr_is_paid_once_whatever_its_time() {
+    let (sandbox, _net, gateway, time) = with_released_payment();
+    statuses(&gateway, &accepted_at(time + 1, &[(1, "1")]));
+    assert_eq!(balance(&sandbox), 900, "it is paid again");
 }
