@@ -69,6 +69,15 @@ These are nanoseconds a payment for execution and for redo, on one thread of a b
 So the new rules cost plain payments nothing that shows. The hope was also to win back the tenth that version 5 had lost, and that mostly failed: execution is still 3 to 11% slower than in 0.3, and a redo of bulks by half.
 `Details` still takes 32 bytes.
 
+`keyturn-lab bench ledger --processor-time --accounts 200000 --blocks 30` agrees. These are thousands of payments a second, as the median and the range of seven runs in turns, on a busy machine.
+The ranges are wider than the 5% that the new rules may cost, so a quiet machine has yet to confirm it.
+
+| `--bulk` | Before, at a5487e71 | After, at 83177d30 |
+|---|---|---|
+| 1 | 129 (122 to 164) | 133 (125 to 153) |
+| 16 | 340 (326 to 395) | 340 (324 to 362) |
+| 256 | 403 (396 to 458) | 397 (380 to 486) |
+
 ## How it is checked
 
 - A seeded property sends random orders of every kind, and checks that no money is made or stranded, that no hold ends twice, and that no terms settle in part.
@@ -81,3 +90,4 @@ So the new rules cost plain payments nothing that shows. The hope was also to wi
 
 - Only payments share a plain bulk's signature, so a gateway signs each hold and each accept singly.
 - The forecast of `pay` does not foresee a receiver that is suspended, or of another asset. Such a row is rejected.
+- If all nodes have pruned a hold's block, it can still be ended, but its end cannot be read. `hold show`, `terms check` and a repeated accept then fail with `pruned`.
