@@ -179,18 +179,30 @@ impl Body {
         let start = <(u64, Hash, [u8; 4], u8)>::deserialize(&mut bytes);
         matches!(start, Ok((_, _, WITNESS_MARK, PRUNED)))
     }
+
+    /// The length of its encoding up to the end of its witnesses.
+    pub fn witnesses_end(&self) -> usize {
+        borsh::object_length(&UpToWitnesses(self)).expect("counting cannot fail")
+    }
 }
 
 impl BorshSerialize for Body {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.clock_ms, self.batches).serialize(writer)?;
-        let apart = match &self.witnesses {
+        (UpToWitnesses(self), &self.controls, &self.transfers, &self.postings).serialize(writer)
+    }
+}
+
+struct UpToWitnesses<'a>(&'a Body);
+
+impl BorshSerialize for UpToWitnesses<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.0.clock_ms, self.0.batches).serialize(writer)?;
+        let apart = match &self.0.witnesses {
             Witnesses::Inline => None,
             Witnesses::Kept(list) => Some(Apart::Kept(list)),
             Witnesses::Pruned(tree) => Some(Apart::Pruned(*tree)),
         };
-        write_marked(writer, WITNESS_MARK, apart)?;
-        (&self.controls, &self.transfers, &self.postings).serialize(writer)
+        write_marked(writer, WITNESS_MARK, apart)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The signatures of a block's transfers, which from protocol version 3 stand apart from them.
 
-use keyturn_crypto::Signatures;
+use keyturn_crypto::{Signatures, Suite};
 
 use crate::{Action, Body, Order, Payment, Transfer, Tree};
 
@@ -128,6 +128,15 @@ impl Body {
             Witnesses::Kept(all) => all.iter().map(|it| it.signatures().0.len()).sum(),
             Witnesses::Pruned(_) => 0,
         }
+    }
+
+    /// Whether its witnesses are longer than if one transfer in eight had a lattice signature. They are
+    /// then over twice all else. Shorter ones are not worth fetching apart.
+    pub fn is_mostly_signatures(&self) -> bool {
+        let length = |suite: Suite| suite.signatures_len().expect("every build knows it");
+        let least = (7 * length(Suite::CLASSICAL) + length(Suite::LATTICE)) / 8;
+        matches!(self.witnesses, Witnesses::Kept(_))
+            && self.signature_bytes() > least * self.transfers.len()
     }
 
     /// Drops the witnesses, if they stand apart. The body then still gives its contents, receipts,

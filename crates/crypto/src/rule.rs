@@ -47,6 +47,8 @@ pub enum Rule {
     LastingReferences,
     /// The state names the process that may sign for each validator.
     Seats,
+    /// Every node can be asked for bodies without their long signatures.
+    LeanBodies,
     /// A committee takes over only once a quorum of it has accepted.
     AcceptedHandovers,
     /// Committees list the retired schemes, and the heights at which the time was set back.
@@ -82,6 +84,7 @@ impl Rule {
             | Self::NoDeadEnds => ProtocolVersion::V4,
             Self::LastingReferences
             | Self::Seats
+            | Self::LeanBodies
             | Self::AcceptedHandovers
             | Self::Lineage
             | Self::Clearing

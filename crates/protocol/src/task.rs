@@ -54,6 +54,18 @@ pub enum Task {
     /// Fetch no body above this height, since the replica gets the batches of those blocks. `None`
     /// lifts the limit.
     FetchUpTo(Option<Height>),
+    FetchFor(Purpose),
+}
+
+/// What a node fetches blocks for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// Sync brings it every block, so a body should come only once.
+    Following,
+    /// It is on its way to a vote, so all that can wait does.
+    Returning,
+    /// It votes, or the chain has stalled.
+    Voting,
 }
 
 /// Where a new block's clock comes from.

@@ -6,6 +6,7 @@
 mod epoch_tree;
 mod gap;
 mod guard;
+mod lean;
 mod memory;
 mod mend;
 mod proofs;
@@ -28,6 +29,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::Hash;
 pub use keyturn_ledger::{KeyDisk, KeySizes, KeyStore, NamedFiles, named_files};
+pub use lean::{WitnessNote, lean_body, unchecked_lean_body};
 pub use memory::{MemoryChain, MemoryKeys, MemoryLog, Pool, Traffic};
 pub use mend::{Mended, Mending};
 pub use proofs::{KeptBlocks, Missing, Proofs, receipt_at};
@@ -148,6 +150,11 @@ pub trait ChainReader {
     /// As much of `range` as lies within [`Self::body_bytes`]. Damage in it may go unnoticed.
     fn body_part(&self, height: Height, range: Range<usize>) -> io::Result<Option<Vec<u8>>>;
 
+    /// What [`ChainWriter::note_witnesses`] was told, unless that is forgotten. It may be damaged.
+    fn witness_note(&self, _height: Height) -> Option<WitnessNote> {
+        None
+    }
+
     /// All the bodies that are held.
     fn stock(&self) -> Stock;
 
@@ -189,6 +196,9 @@ pub trait ChainWriter: ChainReader {
     /// Adds the body of a held header, in any order of heights. A repeat is harmless, and one with
     /// its signatures takes the place of one without.
     fn put_body(&mut self, height: Height, body: &Body) -> io::Result<()>;
+
+    /// A hint about a body that was just put.
+    fn note_witnesses(&mut self, _height: Height, _note: WitnessNote) {}
 
     /// Tells of a body that is being voted on. The store may write it meanwhile, so that little is
     /// left if [`Self::put_body`] then gets that very one. Until then it is not held, also after a crash.

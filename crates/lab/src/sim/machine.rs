@@ -123,10 +123,13 @@ impl Machine {
         remote.map_or(&self.keyring, |remote| remote.tenure.keyring())
     }
 
-    /// Whether its disk holds the body of every block up to `height`.
+    /// Whether its disk holds the body of every block up to `height`, with its signatures.
     pub fn holds_bodies(&self, height: Height) -> bool {
         let extent = self.disk.chain.extent();
-        extent.bodies_from <= Height(1) && height < extent.bodies_end
+        extent.bodies_from <= Height(1)
+            && height < extent.bodies_end
+            && (height == Height::GENESIS
+                || self.disk.chain.stock().signed.get(&1).is_some_and(|run| height.0 < run.end))
     }
 
     /// Whether it can be relied on for every body up to `height`.

@@ -20,10 +20,12 @@ const REPLY_TIME: Duration = Duration::from_millis(200);
 pub fn is_for_archive(store: &ChainStore, request: &Request) -> bool {
     let has = |stock: Stock| match request.ask {
         Ask::Bodies { first, .. } => stock.signed.contains(&first.0),
-        Ask::AnyBodies { first, .. } => stock.bodies.contains(&first.0),
+        Ask::AnyBodies { first, .. } | Ask::LeanBodies { first, .. } => {
+            stock.bodies.contains(&first.0)
+        }
         _ => false,
     };
-    matches!(request.ask, Ask::Bodies { .. } | Ask::AnyBodies { .. })
+    matches!(request.ask, Ask::Bodies { .. } | Ask::AnyBodies { .. } | Ask::LeanBodies { .. })
         && !has(store.stock())
         && has(store.kept_for_good())
 }

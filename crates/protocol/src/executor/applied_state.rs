@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use keyturn_chain::{Body, Certificate, EpochCursor, Genesis, Header, Height, Verified};
+use keyturn_chain::{Body, Certificate, EpochCursor, Genesis, Header, Height, Verified, Witnesses};
 use keyturn_ledger::{Execution, Mismatch, State, StateSize};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
@@ -31,6 +31,8 @@ pub(crate) struct AppliedState {
     stored: Range<Height>,
     /// The last height whose body was looked for on disk in vain.
     not_stored: Height,
+    /// Whether the last block that was applied is mostly signatures, or came without them.
+    pub has_long_signatures: bool,
 }
 
 impl AppliedState {
@@ -47,6 +49,7 @@ impl AppliedState {
             unsettled: Vec::new(),
             stored: Range::default(),
             not_stored: Height::GENESIS,
+            has_long_signatures: false,
         }
     }
 
@@ -116,6 +119,7 @@ impl AppliedState {
         certificate: Option<Certificate>,
     ) -> Result<u64, Failure> {
         let header = chain.add_body(height, &body, certificate)?;
+        self.has_long_signatures = has_long_signatures(&body);
         let loading = self.loading.take().expect("a load awaits the body");
         let step = loading.add_missed(chain, &mut self.snapshots, (&header, &body));
         self.go_on(chain, step)?;
@@ -260,7 +264,7 @@ impl AppliedState {
     ) -> Result<u64, Stop> {
         // Also for a block that this node has not voted on, that is the cheaper way to write.
         chain.storage.stage_body(header.height, execution.body.clone())?;
-        chain.put_body(&header, &execution.body)?;
+        chain.put_body(&header, &execution.body, &execution.contents)?;
         chain.storage.note_body_in_memory(
             header.height,
             Arc::downgrade(&execution.body),
@@ -289,6 +293,7 @@ impl AppliedState {
             position.push(hash);
         }
         self.logging.add(&execution.logged)?;
+        self.has_long_signatures = has_long_signatures(&execution.body);
         let mut shared = self.shared.write();
         let applied = shared.as_mut().expect("a block is applied to a state");
         applied.state.apply(execution);
@@ -308,4 +313,8 @@ impl AppliedState {
         self.unsettled.drain(..).map(Output::Committed).for_each(out);
         Ok(())
     }
+}
+
+fn has_long_signatures(body: &Body) -> bool {
+    matches!(body.witnesses, Witnesses::Pruned(_)) || body.is_mostly_signatures()
 }

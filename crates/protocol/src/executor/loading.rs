@@ -215,7 +215,10 @@ impl Loading {
                 return Ok(LoadStep::Going(Self { stage: Stage::StoredBodies(redo), ..self }));
             }
             let height = redo.height().next();
-            match chain.storage.body(height).map_err(damage_or_stop) {
+            // The state's root shows any damage in it.
+            let lean = keyturn_storage::unchecked_lean_body(&*chain.storage, height);
+            let body = lean.map_or_else(|| chain.storage.body(height), |body| Ok(Some(body)));
+            match body.map_err(damage_or_stop) {
                 Ok(Some(body)) => {
                     self.logged.extend(redo.add(chain.header(height)?.round, &body));
                     let work = snapshots::work(&body);

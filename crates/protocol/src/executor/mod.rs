@@ -202,7 +202,10 @@ impl Executor {
     fn perform(&mut self, now: Now, task: Task, out: &mut dyn FnMut(Output)) -> Result<(), Stop> {
         // A task that needs the state waits for the rest of a load.
         while self.applied_state.is_loading()
-            && !matches!(task, Task::PeerAt(..) | Task::PeerGone(_) | Task::FetchUpTo(_))
+            && !matches!(
+                task,
+                Task::PeerAt(..) | Task::PeerGone(_) | Task::FetchUpTo(_) | Task::FetchFor(_)
+            )
         {
             self.applied_state.load_some(&mut self.chain)?;
         }
@@ -232,6 +235,7 @@ impl Executor {
             Task::PeerAt(peer, height) => self.fetcher.peer_at(peer, height),
             Task::PeerGone(peer) => self.fetcher.peer_gone(peer),
             Task::FetchUpTo(last) => self.fetcher.last_to_fetch = last,
+            Task::FetchFor(purpose) => self.fetcher.purpose = purpose,
         }
         Ok(())
     }

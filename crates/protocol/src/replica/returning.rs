@@ -9,7 +9,7 @@ use keyturn_mempool::AHEAD_BLOCKS;
 
 use super::Replica;
 use super::tuning::{FAR_BEHIND_BLOCKS, REJOINING_BLOCKS};
-use crate::Task;
+use crate::{Purpose, Standing, Task};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 enum Stage {
@@ -27,6 +27,7 @@ pub struct Returning {
     stage: Stage,
     /// What the executor was last told.
     last_to_fetch: Option<Height>,
+    purpose: Option<Purpose>,
 }
 
 impl Replica {
@@ -53,6 +54,16 @@ impl Replica {
             open.back(is_at_hand.into())
         });
         self.returning.stage = stage;
+        let is_on_its_way = stage == Stage::Behind
+            || matches!(cx.core.standing(), Standing::CatchingUp | Standing::Claiming);
+        let purpose = match cx.lane() {
+            None => Purpose::Following,
+            Some(_) if is_on_its_way && !self.roll_call.stalled => Purpose::Returning,
+            Some(_) => Purpose::Voting,
+        };
+        if self.returning.purpose.replace(purpose) != Some(purpose) {
+            cx.fx.task(Task::FetchFor(purpose));
+        }
         if std::mem::replace(&mut self.returning.last_to_fetch, last_to_fetch) != last_to_fetch {
             cx.fx.task(Task::FetchUpTo(last_to_fetch));
         }

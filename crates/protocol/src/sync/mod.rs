@@ -6,6 +6,7 @@ mod server;
 mod wire;
 
 pub use server::{serve, serve_bodies_from};
+pub(crate) use wire::Copies;
 pub use wire::{
     Ask, EpochStartProof, Holdings, Piece, REPLY_BYTES, Reply, Request, Response, Stretch,
 };

@@ -3,11 +3,11 @@
 use std::io;
 
 use borsh::BorshSerialize;
-use keyturn_chain::{Body, Committee, Height};
+use keyturn_chain::{Body, Committee, Height, encode};
 
-use super::wire::{MAX_ITEMS, PIECE_BYTES, REPLY_BYTES};
+use super::wire::{Copies, MAX_ITEMS, PIECE_BYTES, REPLY_BYTES};
 use super::{Ask, EpochStartProof, Holdings, Piece, Reply, Request, Response, Stretch};
-use keyturn_storage::{ChainReader, Proofs};
+use keyturn_storage::{ChainReader, Proofs, lean_body};
 
 /// Answers any request, however wild, with a bounded amount of reading.
 pub fn serve<R: ChainReader + ?Sized>(chain: &R, request: Request) -> io::Result<Response> {
@@ -32,16 +32,16 @@ fn answer<R: ChainReader + ?Sized>(
     archive: Option<Archived<'_>>,
 ) -> io::Result<Response> {
     let holdings = holdings(chain);
-    let gives_unsigned = matches!(request.ask, Ask::AnyBodies { .. });
-    let mut reading =
-        Reading { chain, archive, tip: holdings.extent.headers, bytes: 0, gives_unsigned };
+    let copies = request.ask.copies();
+    let mut reading = Reading { chain, archive, tip: holdings.extent.headers, bytes: 0, copies };
     let reply = match request.ask {
         Ask::Holdings => Reply::Nothing,
         Ask::Next { after, committees, bodies } => reading.next(after, committees, bodies)?,
         Ask::Handovers { first } => reading.handovers(first)?,
         Ask::Runs { first, count } => reading.runs(first, count)?,
         Ask::Bodies { first, count, offset, certificates }
-        | Ask::AnyBodies { first, count, offset, certificates } => {
+        | Ask::AnyBodies { first, count, offset, certificates }
+        | Ask::LeanBodies { first, count, offset, certificates } => {
             Reply::Bodies(reading.pieces(first, count.into(), offset, certificates)?)
         }
         Ask::Stock => {
@@ -85,8 +85,7 @@ struct Reading<'a, R: ?Sized> {
     archive: Option<Archived<'a>>,
     tip: Height,
     bytes: usize,
-    /// Whether the asker takes bodies without their signatures.
-    gives_unsigned: bool,
+    copies: Copies,
 }
 
 impl<R: ChainReader + ?Sized> Reading<'_, R> {
@@ -196,15 +195,19 @@ impl<R: ChainReader + ?Sized> Reading<'_, R> {
     /// A body from `offset` to its end, or to beyond a piece's. Only the first piece has all of it
     /// read, which finds any damage.
     fn body_from(&self, height: Height, offset: usize) -> io::Result<Option<Vec<u8>>> {
-        let suits = |bytes: &Vec<u8>| self.gives_unsigned || !Body::is_pruned_encoding(bytes);
+        let gives_unsigned = self.copies != Copies::Signed;
+        let suits = |bytes: &Vec<u8>| gives_unsigned || !Body::is_pruned_encoding(bytes);
         if let Some(archive) = self.archive {
             return Ok(archive(height)
                 .filter(suits)
                 .and_then(|it| Some(it.get(offset..)?.to_vec())));
+        } else if self.copies == Copies::Lean {
+            let bytes = lean_body(self.chain, height)?.map(|body| encode(&body));
+            return Ok(bytes.and_then(|it| Some(it.get(offset..)?.to_vec())));
         } else if offset == 0 {
             return Ok(self.chain.body_bytes(height)?.filter(suits));
         }
         let part = self.chain.body_part(height, offset..offset + PIECE_BYTES + 1)?;
-        Ok(part.filter(|_| self.gives_unsigned || self.chain.stock().signed.contains(&height.0)))
+        Ok(part.filter(|_| gives_unsigned || self.chain.stock().signed.contains(&height.0)))
     }
 }

@@ -55,6 +55,8 @@ pub enum Ask {
     /// A segment of the log of references, as that stood with `size` entries. Only a chain of protocol
     /// version 5 has any, and every peer that has reached it can read this.
     LogSegment { number: u64, size: u64 },
+    /// As `AnyBodies`, but one that is mostly signatures comes without them. It too needs protocol version 5.
+    LeanBodies { first: Height, count: u8, offset: u32, certificates: bool },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -142,14 +144,35 @@ pub struct Piece {
     pub certificate: Option<Certificate>,
 }
 
+/// Which copies of a body will do.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Copies {
+    #[default]
+    Signed,
+    /// Also one without its signatures, which gives receipts and the state, but fails an audit.
+    Any,
+    /// The same, and long signatures are left out.
+    Lean,
+}
+
 impl Ask {
+    pub(crate) fn copies(&self) -> Copies {
+        match self {
+            Self::AnyBodies { .. } => Copies::Any,
+            Self::LeanBodies { .. } => Copies::Lean,
+            _ => Copies::Signed,
+        }
+    }
+
     pub(crate) fn is_bulk(&self) -> bool {
         matches!(self, Self::Runs { .. } | Self::Part { .. } | Self::LogSegment { .. })
             || self.bodies().is_some()
     }
 
     pub(crate) fn bodies(&self) -> Option<Range<Height>> {
-        let (Self::Bodies { first, count, .. } | Self::AnyBodies { first, count, .. }) = *self
+        let (Self::Bodies { first, count, .. }
+        | Self::AnyBodies { first, count, .. }
+        | Self::LeanBodies { first, count, .. }) = *self
         else {
             return None;
         };

@@ -43,6 +43,7 @@ struct Disk {
     certificates_from: Height,
     bodies: BTreeMap<Height, Arc<[u8]>>,
     stock: Stock,
+    witness_notes: BTreeMap<Height, crate::WitnessNote>,
     snapshots: BTreeMap<Height, Arc<Snapshot>>,
     increment: Option<(Height, Arc<Snapshot>)>,
     /// Its parts by index, in the order in which they came.
@@ -120,6 +121,7 @@ impl MemoryChain {
             certificates_from: Height(1),
             bodies: BTreeMap::new(),
             stock: Stock::default(),
+            witness_notes: BTreeMap::new(),
             snapshots: BTreeMap::new(),
             increment: None,
             download: None,

@@ -125,6 +125,10 @@ impl ChainReader for MemoryChain {
         Ok(part)
     }
 
+    fn witness_note(&self, height: Height) -> Option<crate::WitnessNote> {
+        self.0.lock().witness_notes.get(&height).copied()
+    }
+
     fn stock(&self) -> Stock {
         let disk = self.0.lock();
         let held = |set| within(set, disk.headers_from().0..u64::MAX);

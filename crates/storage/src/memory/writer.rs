@@ -47,6 +47,10 @@ impl ChainWriter for MemoryChain {
         Ok(())
     }
 
+    fn note_witnesses(&mut self, height: Height, note: crate::WitnessNote) {
+        self.0.lock().witness_notes.insert(height, note);
+    }
+
     fn put_certificate(&mut self, certificate: &Certificate) -> io::Result<()> {
         let (mut disk, height) = (self.writable()?, certificate.statement.height);
         assert!(height <= disk.tip(), "a certificate comes after its header");

@@ -17,6 +17,7 @@ mod synced;
 mod uncertified;
 mod unsigned;
 mod upkeep;
+mod witnesses;
 
 use std::io;
 use std::ops::{Range, RangeInclusive};
@@ -32,7 +33,7 @@ use keyturn_crypto::Hash;
 use keyturn_files::AnchorFile;
 use keyturn_storage::{
     Append, ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, GapWriter,
-    KeySizes, KeyStore, Missing, ReferenceLog, SnapshotDraft, Stock, within,
+    KeySizes, KeyStore, Missing, ReferenceLog, SnapshotDraft, Stock, WitnessNote, within,
 };
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -51,6 +52,7 @@ use self::sealed::Sealed;
 use self::signatures::SignaturePruner;
 use self::synced::{SyncMark, Synced};
 use self::upkeep::Pruning;
+use self::witnesses::WitnessNotes;
 use crate::durable::{self, MAX_UNSYNCED_BYTES};
 use crate::guides::Guides;
 use crate::index::Index;
@@ -79,6 +81,7 @@ pub(crate) struct Parts {
     handovers: Arc<Handovers>,
     headers: Headers,
     pub bodies: Bodies,
+    witnesses: WitnessNotes,
     signatures: SignaturePruner,
     snapshots: Arc<Snapshots>,
     increments: Arc<Snapshots>,
@@ -169,6 +172,7 @@ impl ChainStore {
             window_blocks: genesis.window_blocks,
             signatures: SignaturePruner::open(data, network, epochs, &bodies)?,
             bodies,
+            witnesses: WitnessNotes::new(data),
             snapshots: snapshots(SNAPSHOTS)?.into(),
             increments: snapshots(INCREMENTS)?.into(),
             download: Download::open(Folder::new(data, network, DOWNLOAD))?.into(),
@@ -327,6 +331,10 @@ impl ChainReader for ChainStore {
         if height < self.0.headers.first() { Ok(None) } else { self.0.bodies.part(height, range) }
     }
 
+    fn witness_note(&self, height: Height) -> Option<WitnessNote> {
+        self.0.witnesses.get(height)
+    }
+
     fn snapshots(&self) -> Vec<Height> {
         self.0.snapshots.heights()
     }
@@ -353,6 +361,12 @@ impl ChainWriter for ChainStore {
     fn put_body(&mut self, height: Height, body: &Body) -> io::Result<()> {
         assert!(height <= self.0.headers.tip(), "a body comes after its header");
         self.0.bodies.put(height, body)
+    }
+
+    fn note_witnesses(&mut self, height: Height, note: WitnessNote) {
+        if let Err(error) = self.0.witnesses.put(height, note) {
+            tracing::debug!(%error, "cannot note where a body's witnesses end");
+        }
     }
 
     fn stage_body(&mut self, height: Height, body: Arc<Body>) -> io::Result<()> {

@@ -64,6 +64,10 @@ pub struct Args {
     /// Keep every validator up
     #[arg(long)]
     no_waves: bool,
+    /// Keep each wave down for this long, and begin none that would not be back in time [default: a
+    /// fifteenth of the run]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    down_for: Option<Duration>,
     /// In place of the waves, about 30% of the weight registers its lattice key only after the
     /// hybrid activation
     #[arg(long)]
@@ -242,7 +246,15 @@ impl Args {
             match self.no_waves || self.laggards || self.scenario.is_some() {
                 true => Ok(Vec::new()),
                 false => {
-                    waves::roll(testbed, localnet, topology, &timetable, span, self.upgrade).await
+                    waves::roll(
+                        testbed,
+                        localnet,
+                        topology,
+                        &timetable,
+                        (span.0, span.1, self.down_for),
+                        self.upgrade,
+                    )
+                    .await
                 }
             }
         };

@@ -28,7 +28,7 @@ pub struct Wave {
     pub voting_s: f64,
 }
 
-/// Takes waves down in turn from a sixth of `length` to five sixths, each for a fifteenth of it.
+/// Takes waves down in turn from a sixth of `length` to five sixths, each for `down_for` or else a fifteenth.
 ///
 /// In an upgrade each comes back on this build, and those in no wave follow the last one.
 pub async fn roll(
@@ -36,14 +36,16 @@ pub async fn roll(
     localnet: &Localnet,
     topology: &Topology,
     timetable: &Timetable,
-    (start, length): (Instant, Duration),
+    (start, length, down_for): (Instant, Duration, Option<Duration>),
     is_upgrade: bool,
 ) -> Result<Vec<Wave>> {
     sleep_until(start + length / 6).await;
     let (mut waves, now) = (Vec::new(), || start.elapsed().as_secs_f64());
-    while start.elapsed() < length * 5 / 6 || (is_upgrade && waves.len() < WAVES) {
+    while start.elapsed() + down_for.unwrap_or_default() < length * 5 / 6
+        || (is_upgrade && waves.len() < WAVES)
+    {
         let (members, down_s) = (topology.wave(waves.len() % WAVES), now());
-        let until = Instant::now() + length / 15;
+        let until = Instant::now() + down_for.unwrap_or(length / 15);
         // Shifting by one each time round gives each wave every kind of failure.
         let kind = match (waves.len() + waves.len() / WAVES) % 3 {
             0 => localnet.stop(&members).map(|_| "clean stop"),

@@ -183,7 +183,7 @@ impl Judge {
         let (height, hash) = (header.height, header.hash());
         if let Some((_, known)) = self.block(height) {
             self.agrees(height, hash)?;
-            return require!(known == body, Replay, "block {height} has two bodies");
+            return require!(is_copy_of(known, body), Replay, "block {height} has two bodies");
         }
         let follows = height == self.height().next() && self.hashes.last() == Some(&header.parent);
         require!(follows, Agreement, "block {height} does not follow the committed chain")?;
@@ -271,8 +271,16 @@ impl Judge {
         (1..=tip.0).map(Height).try_for_each(|height| {
             let held = chain.body(height).map_err(|error| refused(error.to_string()))?;
             let right = self.block(height).map(|(_, right)| &**right);
-            let is_right = held.is_none_or(|held| right == Some(&held));
+            let is_right =
+                held.is_none_or(|held| right.is_some_and(|right| is_copy_of(right, &held)));
             require!(is_right, Durability, "a disk holds another body of block {height}")
         })
     }
+}
+
+/// Whether `copy` is the `right` body, with its signatures or with only their tree.
+fn is_copy_of(right: &Body, copy: &Body) -> bool {
+    let unsigned =
+        |tree| Body { witnesses: keyturn_chain::Witnesses::Pruned(tree), ..right.clone() };
+    right == copy || right.witnesses.tree().is_some_and(|tree| unsigned(tree) == *copy)
 }

@@ -6,11 +6,11 @@ use std::io;
 use std::sync::Arc;
 
 use keyturn_chain::{
-    Body, Certificate, CheckedRun, Checkpoint, Committee, EpochCursor, Epochs, Handover, Header,
-    HeaderRun, Height, History, Rejection, Schedule, StoredHeader, Verified,
+    Body, Certificate, CheckedRun, Checkpoint, Committee, Contents, EpochCursor, Epochs, Handover,
+    Header, HeaderRun, Height, History, Rejection, Schedule, StoredHeader, Verified,
 };
 use keyturn_crypto::{Hash, ProtocolVersion};
-use keyturn_storage::{Append, ChainWriter, EpochStart, Proofs, damaged};
+use keyturn_storage::{Append, ChainWriter, EpochStart, Proofs, WitnessNote, damaged};
 
 pub(crate) use self::start::Landing;
 use super::trusted::{RequiredBlock, Trusted};
@@ -221,8 +221,17 @@ impl Chain {
     }
 
     /// Stores a body that matches `header`.
-    pub fn put_body(&mut self, header: &Header, body: &Body) -> io::Result<()> {
-        self.writer().put_body(header.height, body)
+    pub fn put_body(
+        &mut self,
+        header: &Header,
+        body: &Body,
+        contents: &Contents,
+    ) -> io::Result<()> {
+        self.writer().put_body(header.height, body)?;
+        if let Some(note) = WitnessNote::of(body, contents.witnesses) {
+            self.storage.note_witnesses(header.height, note);
+        }
+        Ok(())
     }
 
     /// Verifies and stores a peer's body of `height`, with its certificate if that came too.
@@ -233,9 +242,10 @@ impl Chain {
         certificate: Option<Certificate>,
     ) -> Result<Header, Failure> {
         let header = self.header(height)?;
-        body.contents().check(&header)?;
+        let contents = body.contents();
+        contents.check(&header)?;
         self.own_certificate(&header, certificate)?;
-        self.put_body(&header, body)?;
+        self.put_body(&header, body, &contents)?;
         Ok(header)
     }
 

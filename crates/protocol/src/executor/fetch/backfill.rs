@@ -1,5 +1,6 @@
 //! Fetches what a node that took a snapshot still lacks: older bodies, newest first since resends
-//! look for those, and the genesis accounts, which auditors and empty nodes need from someone.
+//! look for those, and the genesis accounts, which auditors and empty nodes need from someone. It also
+//! fetches the signatures that a node left out to catch up sooner.
 //!
 //! It passes over bodies that no peer offers, and takes one without its signatures only where no
 //! peer offers those. Last come the bodies that only its archive needs.
@@ -10,11 +11,12 @@ use std::time::Duration;
 use keyturn_chain::{Height, decode};
 use keyturn_ledger::Manifest;
 
-use super::bodies::{Bodies, Copies, Fetched};
+use super::bodies::{Bodies, Fetched};
 use super::peers::{Peers, Worth};
 use super::stocks;
+use crate::Purpose;
 use crate::executor::{AppliedState, Chain, Failure, Output, Stop};
-use crate::sync::Ask;
+use crate::sync::{Ask, Copies};
 use keyturn_storage::{KeptBlocks, Missing, Proofs, SnapshotDraft, Stock, within, without};
 
 /// A slice ends after this many bytes or bodies, and the next waits for [`PAUSE`]. So a consensus
@@ -22,6 +24,11 @@ use keyturn_storage::{KeptBlocks, Missing, Proofs, SnapshotDraft, Stock, within,
 const SLICE_BYTES: usize = 256 << 10;
 const SLICE_BODIES: usize = 64;
 const PAUSE: Duration = Duration::from_millis(20);
+/// A voter stores a body's signatures of this length only just after a block, when consensus needs the
+/// executor least. So they come no faster than new ones do.
+const LONG_BYTES: usize = 1 << 20;
+/// With no block for this long, it waits for none.
+const QUIET: Duration = Duration::from_secs(1);
 /// Pending requests for old bodies.
 const WINDOW: usize = 3;
 
@@ -33,6 +40,9 @@ pub(super) struct Backfill {
     has_accounts: bool,
     accounts: Option<Accounts>,
     next_slice_at: Duration,
+    wants_signatures: bool,
+    /// The chain's height, and when this first saw it.
+    last_block: (Height, Duration),
 }
 
 /// The genesis snapshot so far. It goes straight to disk, since it may be as large as the state.
@@ -44,8 +54,17 @@ struct Accounts {
 
 impl Backfill {
     pub fn new(kept: KeptBlocks) -> Self {
-        let (missing, copies, next_slice_at) = Default::default();
-        Self { kept, missing, copies, has_accounts: false, accounts: None, next_slice_at }
+        let (missing, copies, next_slice_at, wants_signatures, last_block) = Default::default();
+        Self {
+            kept,
+            missing,
+            copies,
+            has_accounts: false,
+            accounts: None,
+            next_slice_at,
+            wants_signatures,
+            last_block,
+        }
     }
 
     /// The state has jumped, which leaves a new gap.
@@ -71,9 +90,10 @@ impl Backfill {
         &mut self,
         (chain, applied_state): (&mut Chain, &AppliedState),
         peers: &mut Peers,
-        bodies: &mut Bodies,
+        (bodies, purpose): (&mut Bodies, Purpose),
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
+        self.wants_signatures = purpose != Purpose::Returning;
         // What is found damaged is missing again, so this is never done for good.
         self.has_accounts = chain.storage.snapshots().contains(&Height::GENESIS);
         if self.look_up(chain, peers).is_empty() && self.has_accounts {
@@ -83,7 +103,18 @@ impl Backfill {
             peers.wake_by(self.next_slice_at);
             return Ok(());
         }
-        if self.store_bodies(chain, peers, bodies)? {
+        let is_after_a_block =
+            std::mem::replace(&mut self.last_block.0, chain.height()) < chain.height();
+        if is_after_a_block {
+            self.last_block.1 = peers.now();
+        }
+        let quiet_at = self.last_block.1 + QUIET;
+        let next = self.missing.end.back(1);
+        let is_long = bodies.length_of(next) > Some(LONG_BYTES)
+            && chain.storage.stock().bodies.contains(&next.0);
+        if is_long && purpose != Purpose::Following && !is_after_a_block && peers.now() < quiet_at {
+            peers.wake_by(quiet_at);
+        } else if self.store_bodies(chain, peers, bodies)? {
             chain.sync()?;
             self.next_slice_at = peers.now() + PAUSE;
             peers.wake_by(self.next_slice_at);
@@ -95,9 +126,13 @@ impl Backfill {
     }
 
     fn look_up(&mut self, chain: &Chain, peers: &mut Peers) -> Range<Height> {
-        let kept = chain.storage.missing(self.kept, chain.height());
-        let run = newest_offered(kept, chain, peers)
-            .or_else(|| newest_offered(lacking_for_archive(chain), chain, peers));
+        let mut kept = chain.storage.missing(self.kept, chain.height());
+        if !self.wants_signatures {
+            kept.signatures.clear();
+        }
+        let run = newest_offered(kept, chain, peers).or_else(|| {
+            newest_offered(self.wants_signatures.then(|| lacking_for_archive(chain))?, chain, peers)
+        });
         let (run, copies) = run.unwrap_or_default();
         (self.missing, self.copies) = (Height(run.start)..Height(run.end), copies);
         self.missing.clone()

@@ -9,7 +9,7 @@ use keyturn_chain::{Body, Certificate, Genesis, Height, Rejection, Schedule};
 use super::certificates::Certificates;
 use super::peers::{Peers, Worth};
 use crate::Peer;
-use crate::sync::{Ask, MAX_ITEMS, PIECE_BYTES, Piece};
+use crate::sync::{Ask, Copies, MAX_ITEMS, PIECE_BYTES, Piece};
 
 /// Small requests spread over more peers, whose links each start slowly.
 const REQUEST_BYTES: usize = 512 << 10;
@@ -28,15 +28,6 @@ pub(super) struct Fetched {
     pub peer: Peer,
     pub bytes: Vec<u8>,
     pub certificate: Option<Certificate>,
-}
-
-/// Which copies of a body will do.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Copies {
-    #[default]
-    Signed,
-    /// Also one without its signatures, which gives receipts but cannot be executed.
-    Any,
 }
 
 #[derive(Debug)]
@@ -121,6 +112,7 @@ impl Bodies {
         match copies {
             Copies::Signed => Ask::Bodies { first, count, offset, certificates },
             Copies::Any => Ask::AnyBodies { first, count, offset, certificates },
+            Copies::Lean => Ask::LeanBodies { first, count, offset, certificates },
         }
     }
 
@@ -128,6 +120,12 @@ impl Bodies {
     /// holds it.
     fn resume(&self, peers: &mut Peers, first: Height, copies: Copies) -> bool {
         let rest = |(&(height, sender), bytes): (&(Height, Peer), &Vec<u8>)| {
+            // The rest must be of the same copy, and one with its signatures is cheaper to cut up.
+            let copies = match (copies, Body::is_pruned_encoding(bytes)) {
+                (Copies::Lean, false) => Copies::Signed,
+                (Copies::Signed, true) => return None,
+                _ => copies,
+            };
             let ask = self.request(copies, first, 1, bytes.len() as u32);
             let holds_it =
                 || peers.sources().any(|(peer, it)| peer == sender && it.suits(&ask, first));
@@ -171,6 +169,12 @@ impl Bodies {
             if copies == Copies::Signed && offset == 0 && Body::is_pruned_encoding(&piece.bytes) {
                 return Err(Rejection::Malformed("a body lacks its signatures".to_owned()));
             }
+            let is_another_copy = |begun: &Vec<u8>| {
+                Body::is_pruned_encoding(begun) != Body::is_pruned_encoding(&piece.bytes)
+            };
+            if offset == 0 && self.begun.get(&(height, peer)).is_some_and(is_another_copy) {
+                self.begun.remove(&(height, peer));
+            }
             let held = self.begun.get(&(height, peer)).map_or(0, Vec::len);
             if held == offset && is_wanted(height) && !self.whole.contains_key(&height) {
                 self.add(peer, height, piece);
@@ -198,6 +202,11 @@ impl Bodies {
         } else {
             self.begun.insert((height, peer), bytes);
         }
+    }
+
+    /// The length of the body that waits for its turn at `height`.
+    pub fn length_of(&self, height: Height) -> Option<usize> {
+        self.whole.get(&height).map(|body| body.bytes.len())
     }
 
     pub fn take(&mut self, height: Height) -> Option<Fetched> {

@@ -126,10 +126,15 @@ impl Source {
             (Ask::Bodies { first, .. }, Some(stock)) if stock.signed.contains(&first.0) => {
                 return self.claim >= height;
             }
+            (Ask::LeanBodies { first, .. }, Some(stock)) if stock.bodies.contains(&first.0) => {
+                return self.claim >= height;
+            }
             _ => {}
         }
         let lacks = self.holdings.as_ref().is_some_and(|(holdings, _)| match ask {
-            Ask::Bodies { first, .. } => *first < holdings.extent.bodies_from,
+            Ask::Bodies { first, .. } | Ask::LeanBodies { first, .. } => {
+                *first < holdings.extent.bodies_from
+            }
             Ask::Part { height, .. } => !holdings.snapshots.contains(height),
             Ask::Certificate { height } => *height < holdings.extent.certificates_from,
             _ => false,

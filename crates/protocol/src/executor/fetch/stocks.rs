@@ -22,6 +22,14 @@ pub(super) fn refresh(peers: &mut Peers) {
     old.into_iter().for_each(|peer| peers.ask_aside(peer, Ask::Stock));
 }
 
+/// As [`refresh`], for a node that gets no block meanwhile.
+pub(super) fn keep_fresh(peers: &mut Peers) {
+    refresh(peers);
+    if peers.sources().next().is_some() {
+        peers.wake_by(peers.now() + LEAST_PAUSE);
+    }
+}
+
 /// Asks `peer` to read back the oldest run of `epochs`, and the newest too, since it may claim an epoch
 /// that it can never read. Each answer about its stock brings a call.
 pub(super) fn ask_for_promise(peers: &mut Peers, peer: Peer, epochs: &RangeSet<u64>) {

@@ -3,13 +3,15 @@
 mod replies;
 mod state;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use keyturn_chain::{Genesis, Height};
+use keyturn_crypto::Rule;
 use keyturn_storage::KeptBlocks;
 
 use super::backfill::Backfill;
-use super::bodies::{Bodies, Copies};
+use super::bodies::Bodies;
 use super::headers::Headers;
 use super::log::LogFetch;
 use super::past::Past;
@@ -17,14 +19,17 @@ use super::peers::Peers;
 use super::snapshot::Snapshot;
 use super::trail::Trail;
 use super::{mend, stocks};
-use crate::Peer;
 use crate::executor::{AppliedState, Chain, Now, Output, RequiredBlock, Settings, Stop};
+use crate::sync::Copies;
+use crate::{Peer, Purpose};
 
 /// Up to this many bodies come with their headers. More are better fetched from several peers.
 const BODIES_WITH_HEADERS: u8 = 4;
 /// Bodies are of no use before the state is loaded, so they come at leisure. A whole wave that asked
 /// for all of them at once would slow the blocks of those who serve it.
 const REQUESTS_WHILE_LOADING: usize = 4;
+/// A follower that is further behind than this takes lean bodies first, as a validator always does.
+const NEAR_BLOCKS: u64 = 16;
 const LOG_EVERY: Duration = Duration::from_secs(5);
 
 pub(crate) struct Fetcher {
@@ -40,6 +45,7 @@ pub(crate) struct Fetcher {
     backfill: Backfill,
     /// As [`Task::FetchUpTo`](crate::Task::FetchUpTo) has last said.
     pub last_to_fetch: Option<Height>,
+    pub purpose: Purpose,
     /// The height whose body is needed next, and since when.
     waiting: Option<(Height, Duration)>,
     /// Whether the next block needs a header of which peers have yet to give another copy.
@@ -67,6 +73,7 @@ impl Fetcher {
                 window: genesis.window_blocks,
             }),
             last_to_fetch: None,
+            purpose: settings.validator.map_or(Purpose::Following, |_| Purpose::Voting),
             waiting: None,
             is_held_by_damage: false,
             load_tried_from: None,
@@ -114,8 +121,12 @@ impl Fetcher {
         }
         self.log.step(chain, applied_state, &mut self.peers)?;
         if applied_state.height() == Some(chain.height()) {
-            let filled =
-                self.backfill.step((chain, applied_state), &mut self.peers, &mut self.bodies, out);
+            let filled = self.backfill.step(
+                (chain, applied_state),
+                &mut self.peers,
+                (&mut self.bodies, self.purpose),
+                out,
+            );
             unless_mendable(chain, filled)?;
             if chain.storage.awaits_keeper() {
                 stocks::refresh(&mut self.peers);
@@ -157,6 +168,7 @@ impl Fetcher {
     fn plan(&mut self, chain: &Chain, applied_state: &AppliedState, out: &mut dyn FnMut(Output)) {
         let with_headers = match applied_state.height() == Some(chain.height()) {
             true if self.last_to_fetch.is_some() => 0,
+            true if self.purpose != Purpose::Following && applied_state.has_long_signatures => 0,
             true if self.archive => 1,
             true => BODIES_WITH_HEADERS,
             false => 0,
@@ -179,9 +191,39 @@ impl Fetcher {
             let heights = (first.0..=last.0).map(Height);
             let window =
                 if applied_state.is_loading() { REQUESTS_WHILE_LOADING } else { usize::MAX };
-            self.bodies.plan(&mut self.peers, heights, Copies::Signed, window);
+            let copies = self.choose_copies(chain, applied_state, first..last.next());
+            self.bodies.plan(&mut self.peers, heights, copies, window);
         }
         self.send(out);
+    }
+
+    /// Which copies of the bodies of `heights` bring the state forward. The backfill fetches the
+    /// signatures that lean ones lack.
+    fn choose_copies(
+        &mut self,
+        chain: &Chain,
+        applied_state: &AppliedState,
+        heights: Range<Height>,
+    ) -> Copies {
+        // A peer of an earlier release stops before any block of that version.
+        if heights.is_empty()
+            || !chain.schedule().committee_at(chain.height()).version.has(Rule::LeanBodies)
+        {
+            return Copies::Signed;
+        }
+        // A peer that lacks some signatures names the bodies up to those only when it is asked.
+        let is_offered =
+            self.peers.sources().any(|(_, it)| it.signed_run().contains(&heights.start.0));
+        let is_scarce =
+            !is_offered || (!applied_state.is_loading() && self.is_stuck(chain, applied_state));
+        if is_scarce {
+            stocks::keep_fresh(&mut self.peers);
+        }
+        let is_near = heights.end.since(heights.start) <= NEAR_BLOCKS;
+        match self.purpose {
+            Purpose::Following if is_near && !is_scarce => Copies::Signed,
+            _ => Copies::Lean,
+        }
     }
 
     fn send(&mut self, out: &mut dyn FnMut(Output)) {

@@ -5,12 +5,11 @@ use keyturn_storage::Proofs;
 
 use super::{Fetcher, is_ahead, unless_mendable};
 use crate::Peer;
-use crate::executor::fetch::bodies::Copies;
 use crate::executor::fetch::headers::Headers;
 use crate::executor::fetch::peers::{Flight, Worth};
 use crate::executor::fetch::{fork, mend, stocks};
 use crate::executor::{AppliedState, Chain, Failure, Stop};
-use crate::sync::{Ask, Piece, Reply, Response};
+use crate::sync::{Ask, Copies, Piece, Reply, Response};
 
 impl Fetcher {
     pub fn on_response(
@@ -96,16 +95,15 @@ impl Fetcher {
             (Ask::EpochStart { .. }, Reply::EpochStart(proof)) => {
                 self.trail.on_epoch_start(chain, *proof)
             }
-            (Ask::Bodies { first, count, offset, .. }, Reply::Bodies(pieces)) => self.on_pieces(
+            (
+                Ask::Bodies { first, count, offset, .. }
+                | Ask::AnyBodies { first, count, offset, .. }
+                | Ask::LeanBodies { first, count, offset, .. },
+                Reply::Bodies(pieces),
+            ) => self.on_pieces(
                 (chain, applied_state),
                 peer,
-                (first, count, offset, Copies::Signed),
-                pieces,
-            ),
-            (Ask::AnyBodies { first, count, offset, .. }, Reply::Bodies(pieces)) => self.on_pieces(
-                (chain, applied_state),
-                peer,
-                (first, count, offset, Copies::Any),
+                (first, count, offset, flight.ask.copies()),
                 pieces,
             ),
             (Ask::Stock, Reply::Stock { held, kept_for_good }) => {
@@ -149,7 +147,9 @@ impl Fetcher {
         // A body's longest length is its own committee's.
         chain.cover(first)?;
         let is_wanted = |height| match copies {
-            Copies::Signed => is_ahead(chain, applied_state, height) || self.backfill.wants(height),
+            Copies::Signed | Copies::Lean => {
+                is_ahead(chain, applied_state, height) || self.backfill.wants(height)
+            }
             Copies::Any => self.backfill.takes_unsigned(height),
         };
         let (asked, offset) = ((first..first + count.into(), copies), offset as usize);
