@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyturn_crypto::Suite;
+use keyturn_crypto::{ProtocolVersion, Suite};
 use keyturn_lab::sim::timed::{Fault, Name, Prediction, Scenario, Trouble};
 
 use crate::predictions::scenario;
@@ -56,10 +56,10 @@ fn a_validator_whose_uplink_alone_is_thin_keeps_settling_after_a_burst() {
 
 /// The longest gap between blocks, if a burst of `burst_s` settles without a validator that gets only
 /// 5 Mbit/s, and another is then lost.
-fn gap_after_a_burst(seed: u64, burst_s: u64) -> f64 {
+fn gap_after_a_burst(version: ProtocolVersion, seed: u64, burst_s: u64) -> f64 {
     let mut run = burst(seed, 400, 4, &[(2, Trouble::ThinWaysIn { kbit_s: 1700 })]);
     (run.length, run.entry_weights[2]) = (seconds(burst_s), 0.0);
-    run.max_drain = seconds(120);
+    (run.max_drain, run.version) = (seconds(120), version);
     let span = run.length - seconds(1)..seconds(3600);
     run.faults.push(Fault { trouble: Trouble::Split, validators: vec![3], span });
     let prediction = run.predict(1);
@@ -71,7 +71,15 @@ fn gap_after_a_burst(seed: u64, burst_s: u64) -> f64 {
 #[should_panic(expected = "no block for")]
 fn known_limit_a_thin_validator_that_a_burst_left_behind_returns_in_time_when_another_is_lost() {
     for seed in SEEDS {
-        let gap = gap_after_a_burst(seed, 8);
+        let gap = gap_after_a_burst(ProtocolVersion::V4, seed, 8);
+        assert!(gap < 30.0, "no block for {gap} s");
+    }
+}
+
+#[test]
+fn from_version_5_a_thin_validator_that_a_burst_left_behind_returns_in_time() {
+    for seed in SEEDS {
+        let gap = gap_after_a_burst(ProtocolVersion::V5, seed, 8);
         assert!(gap < 30.0, "no block for {gap} s");
     }
 }
@@ -86,7 +94,7 @@ fn least_gap_after_a_burst(burst_s: u64) -> f64 {
 #[test]
 fn the_mean_wait_for_a_thin_validator_after_a_burst_is_near_what_its_link_needs() {
     for (burst_s, excess_s) in [(8, 28.0), (20, 34.0)] {
-        let gaps = SEEDS.map(|seed| gap_after_a_burst(seed, burst_s));
+        let gaps = SEEDS.map(|seed| gap_after_a_burst(ProtocolVersion::V4, seed, burst_s));
         let least = least_gap_after_a_burst(burst_s);
         assert!(
             (least..least + excess_s).contains(&mean(&gaps)),

@@ -31,8 +31,8 @@ pub(crate) struct AppliedState {
     stored: Range<Height>,
     /// The last height whose body was looked for on disk in vain.
     not_stored: Height,
-    /// Whether the last block that was applied is mostly signatures, or came without them.
-    pub has_long_signatures: bool,
+    /// The work of the last block, if that is mostly signatures or came without them.
+    pub long_block_work: Option<u64>,
 }
 
 impl AppliedState {
@@ -49,7 +49,7 @@ impl AppliedState {
             unsettled: Vec::new(),
             stored: Range::default(),
             not_stored: Height::GENESIS,
-            has_long_signatures: false,
+            long_block_work: None,
         }
     }
 
@@ -119,7 +119,7 @@ impl AppliedState {
         certificate: Option<Certificate>,
     ) -> Result<u64, Failure> {
         let header = chain.add_body(height, &body, certificate)?;
-        self.has_long_signatures = has_long_signatures(&body);
+        self.long_block_work = long_block_work(&body);
         let loading = self.loading.take().expect("a load awaits the body");
         let step = loading.add_missed(chain, &mut self.snapshots, (&header, &body));
         self.go_on(chain, step)?;
@@ -293,7 +293,7 @@ impl AppliedState {
             position.push(hash);
         }
         self.logging.add(&execution.logged)?;
-        self.has_long_signatures = has_long_signatures(&execution.body);
+        self.long_block_work = long_block_work(&execution.body);
         let mut shared = self.shared.write();
         let applied = shared.as_mut().expect("a block is applied to a state");
         applied.state.apply(execution);
@@ -315,6 +315,7 @@ impl AppliedState {
     }
 }
 
-fn has_long_signatures(body: &Body) -> bool {
-    matches!(body.witnesses, Witnesses::Pruned(_)) || body.is_mostly_signatures()
+fn long_block_work(body: &Body) -> Option<u64> {
+    let is_long = matches!(body.witnesses, Witnesses::Pruned(_)) || body.is_mostly_signatures();
+    is_long.then(|| snapshots::work(body))
 }

@@ -5,6 +5,7 @@
 //! sync brings, or in a batch.
 
 use keyturn_chain::Height;
+use keyturn_crypto::Rule;
 use keyturn_mempool::AHEAD_BLOCKS;
 
 use super::Replica;
@@ -61,7 +62,8 @@ impl Replica {
             Some(_) if is_on_its_way && !self.roll_call.stalled => Purpose::Returning,
             Some(_) => Purpose::Voting,
         };
-        if self.returning.purpose.replace(purpose) != Some(purpose) {
+        let matters = rounds.vote_set.committee.version.has(Rule::LeanBodies);
+        if matters && self.returning.purpose.replace(purpose) != Some(purpose) {
             cx.fx.task(Task::FetchFor(purpose));
         }
         if std::mem::replace(&mut self.returning.last_to_fetch, last_to_fetch) != last_to_fetch {

@@ -24,11 +24,11 @@ use keyturn_storage::{KeptBlocks, Missing, Proofs, SnapshotDraft, Stock, within,
 const SLICE_BYTES: usize = 256 << 10;
 const SLICE_BODIES: usize = 64;
 const PAUSE: Duration = Duration::from_millis(20);
-/// A voter stores a body's signatures of this length only just after a block, when consensus needs the
-/// executor least. So they come no faster than new ones do.
+/// See [`Pace`].
 const LONG_BYTES: usize = 1 << 20;
+const BLOCKS_A_LONG_BODY: u32 = 4;
 /// With no block for this long, it waits for none.
-const QUIET: Duration = Duration::from_secs(1);
+const QUIET: Duration = Duration::from_secs(3);
 /// Pending requests for old bodies.
 const WINDOW: usize = 3;
 
@@ -41,8 +41,38 @@ pub(super) struct Backfill {
     accounts: Option<Accounts>,
     next_slice_at: Duration,
     wants_signatures: bool,
-    /// The chain's height, and when this first saw it.
-    last_block: (Height, Duration),
+    /// Whether it lacks only the signatures of the newest of those.
+    is_refill: bool,
+    pace: Pace,
+}
+
+/// When a voter stores the signatures of a long body: just after a block, when consensus needs the
+/// executor least, and at a fraction of the rate at which new ones come (journal/lean-bodies.md).
+#[derive(Default)]
+struct Pace {
+    height: Height,
+    blocks_to_wait: u32,
+    quiet_at: Duration,
+}
+
+impl Pace {
+    /// Returns whether `height` is new. Its block `is_busy` if that has long signatures too.
+    fn note(&mut self, height: Height, is_busy: bool, now: Duration) -> bool {
+        let is_new = std::mem::replace(&mut self.height, height) < height;
+        if is_new {
+            self.blocks_to_wait = if is_busy { self.blocks_to_wait.saturating_sub(1) } else { 0 };
+            self.quiet_at = now + QUIET;
+        }
+        is_new
+    }
+
+    fn take_turn(&mut self, is_after_a_block: bool, now: Duration) -> bool {
+        let is_due = (is_after_a_block && self.blocks_to_wait == 0) || now >= self.quiet_at;
+        if is_due {
+            self.blocks_to_wait = BLOCKS_A_LONG_BODY;
+        }
+        is_due
+    }
 }
 
 /// The genesis snapshot so far. It goes straight to disk, since it may be as large as the state.
@@ -54,7 +84,8 @@ struct Accounts {
 
 impl Backfill {
     pub fn new(kept: KeptBlocks) -> Self {
-        let (missing, copies, next_slice_at, wants_signatures, last_block) = Default::default();
+        let (missing, copies, next_slice_at, wants_signatures, is_refill, pace) =
+            Default::default();
         Self {
             kept,
             missing,
@@ -63,7 +94,8 @@ impl Backfill {
             accounts: None,
             next_slice_at,
             wants_signatures,
-            last_block,
+            is_refill,
+            pace,
         }
     }
 
@@ -94,6 +126,8 @@ impl Backfill {
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
         self.wants_signatures = purpose != Purpose::Returning;
+        let is_busy = applied_state.long_block_work.is_some();
+        let is_after_a_block = self.pace.note(chain.height(), is_busy, peers.now());
         // What is found damaged is missing again, so this is never done for good.
         self.has_accounts = chain.storage.snapshots().contains(&Height::GENESIS);
         if self.look_up(chain, peers).is_empty() && self.has_accounts {
@@ -103,24 +137,25 @@ impl Backfill {
             peers.wake_by(self.next_slice_at);
             return Ok(());
         }
-        let is_after_a_block =
-            std::mem::replace(&mut self.last_block.0, chain.height()) < chain.height();
-        if is_after_a_block {
-            self.last_block.1 = peers.now();
+        if self.is_paced(purpose)
+            && bodies.length_of(self.missing.end.back(1)) > Some(LONG_BYTES)
+            && !self.pace.take_turn(is_after_a_block, peers.now())
+        {
+            peers.wake_by(self.pace.quiet_at);
+            return Ok(());
         }
-        let quiet_at = self.last_block.1 + QUIET;
-        let next = self.missing.end.back(1);
-        let is_long = bodies.length_of(next) > Some(LONG_BYTES)
-            && chain.storage.stock().bodies.contains(&next.0);
-        if is_long && purpose != Purpose::Following && !is_after_a_block && peers.now() < quiet_at {
-            peers.wake_by(quiet_at);
-        } else if self.store_bodies(chain, peers, bodies)? {
+        if self.store_bodies(chain, peers, bodies)? {
             chain.sync()?;
             self.next_slice_at = peers.now() + PAUSE;
             peers.wake_by(self.next_slice_at);
         }
         let missing = self.look_up(chain, peers);
-        bodies.plan(peers, (missing.start.0..missing.end.0).rev().map(Height), self.copies, WINDOW);
+        let (window, ahead) = match self.is_paced(purpose) {
+            true => (1, (LONG_BYTES / bodies.usual_bytes()).max(1)),
+            false => (WINDOW, usize::MAX),
+        };
+        let heights = (missing.start.0..missing.end.0).rev().map(Height).take(ahead);
+        bodies.plan(peers, heights, self.copies, window);
         self.plan_accounts(applied_state, peers, out);
         Ok(())
     }
@@ -135,7 +170,12 @@ impl Backfill {
         });
         let (run, copies) = run.unwrap_or_default();
         (self.missing, self.copies) = (Height(run.start)..Height(run.end), copies);
+        self.is_refill = !run.is_empty() && chain.storage.stock().bodies.contains(&(run.end - 1));
         self.missing.clone()
+    }
+
+    fn is_paced(&self, purpose: Purpose) -> bool {
+        self.is_refill && purpose != Purpose::Following
     }
 
     /// Verifies and stores a slice of bodies, and says whether there was any.

@@ -73,7 +73,7 @@ impl Fetcher {
                 window: genesis.window_blocks,
             }),
             last_to_fetch: None,
-            purpose: settings.validator.map_or(Purpose::Following, |_| Purpose::Voting),
+            purpose: settings.validator.map_or(Purpose::Following, |_| Purpose::Returning),
             waiting: None,
             is_held_by_damage: false,
             load_tried_from: None,
@@ -121,10 +121,11 @@ impl Fetcher {
         }
         self.log.step(chain, applied_state, &mut self.peers)?;
         if applied_state.height() == Some(chain.height()) {
+            let purpose = self.purpose(chain);
             let filled = self.backfill.step(
                 (chain, applied_state),
                 &mut self.peers,
-                (&mut self.bodies, self.purpose),
+                (&mut self.bodies, purpose),
                 out,
             );
             unless_mendable(chain, filled)?;
@@ -168,7 +169,11 @@ impl Fetcher {
     fn plan(&mut self, chain: &Chain, applied_state: &AppliedState, out: &mut dyn FnMut(Output)) {
         let with_headers = match applied_state.height() == Some(chain.height()) {
             true if self.last_to_fetch.is_some() => 0,
-            true if self.purpose != Purpose::Following && applied_state.has_long_signatures => 0,
+            true if self.purpose(chain) != Purpose::Following
+                && applied_state.long_block_work.is_some() =>
+            {
+                0
+            }
             true if self.archive => 1,
             true => BODIES_WITH_HEADERS,
             false => 0,
@@ -205,10 +210,7 @@ impl Fetcher {
         applied_state: &AppliedState,
         heights: Range<Height>,
     ) -> Copies {
-        // A peer of an earlier release stops before any block of that version.
-        if heights.is_empty()
-            || !chain.schedule().committee_at(chain.height()).version.has(Rule::LeanBodies)
-        {
+        if heights.is_empty() || !has_lean_bodies(chain) {
             return Copies::Signed;
         }
         // A peer that lacks some signatures names the bodies up to those only when it is asked.
@@ -226,11 +228,20 @@ impl Fetcher {
         }
     }
 
+    fn purpose(&self, chain: &Chain) -> Purpose {
+        if has_lean_bodies(chain) { self.purpose } else { Purpose::Following }
+    }
+
     fn send(&mut self, out: &mut dyn FnMut(Output)) {
         for (peer, request) in self.peers.take_requests() {
             out(Output::Send(peer, request));
         }
     }
+}
+
+/// A peer of an earlier release stops before any block of such a version.
+fn has_lean_bodies(chain: &Chain) -> bool {
+    chain.schedule().committee_at(chain.height()).version.has(Rule::LeanBodies)
 }
 
 /// Whether `height` has a stored header, and lies ahead of the state.

@@ -78,7 +78,11 @@ impl Fetcher {
 
     /// Whether a snapshot would bring the state to the last header sooner than bodies.
     pub(super) fn is_far(&self, chain: &Chain, applied_state: &AppliedState) -> bool {
-        let block_work = BLOCK_WORK + self.bodies.usual_bytes() as u64 / BODY_BYTES_A_WORK;
+        let by_length = BLOCK_WORK + self.bodies.usual_bytes() as u64 / BODY_BYTES_A_WORK;
+        let block_work = applied_state
+            .long_block_work
+            .filter(|_| super::has_lean_bodies(chain))
+            .unwrap_or(by_length);
         let shown = || applied_state.state().map(|state| (state.height(), state.size()));
         applied_state.awaits_after().or_else(shown).is_none_or(|(height, size)| {
             let work = chain.height().since(height).saturating_mul(block_work);
