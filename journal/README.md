@@ -49,6 +49,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [serving](serving.md) | Guides into bodies, pushed statement pages, and queues in which payments pass reads |
 | [reference-index](reference-index.md) | Lasting references are found by hashed runs with filters, which beat fjall and redb |
 | [seals](seals.md), [growth](growth.md) | One certificate is kept for each epoch, and what still grows |
+| [lean-bodies](lean-bodies.md) | A node catches up without long signatures, and fetches them once it votes |
 | [sync](sync.md), [past](past.md), [increments](increments.md) | A node catches up by evidence, votes first, and checks the past afterwards |
 | [damage](damage.md), [idle-disk](idle-disk.md) | A start deletes nothing that a crash cannot explain, and an idle node tests its disk |
 | [archive](archive.md) | History lives in an object store, with indexes that prove absence |

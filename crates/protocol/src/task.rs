@@ -62,10 +62,16 @@ pub enum Task {
 pub enum Purpose {
     /// Sync brings it every block, so a body should come only once.
     Following,
-    /// It is on its way to a vote, so all that can wait does.
-    Returning,
-    /// It votes, or the chain has stalled.
+    /// It keeps up with the votes, or the chain has stalled.
     Voting,
+    /// It is on its way back to the tip, or has a backlog. So all that can wait does.
+    Hurrying,
+}
+
+impl Purpose {
+    pub(crate) fn usual(validator: Option<ValidatorId>) -> Self {
+        validator.map_or(Self::Following, |_| Self::Voting)
+    }
 }
 
 /// Where a new block's clock comes from.

@@ -59,6 +59,22 @@ fn a_killed_validator_votes_again_from_its_intact_disk() {
 }
 
 #[test]
+fn a_validator_that_missed_lattice_payments_gets_their_signatures_even_across_a_second_kill() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    net.kill(&[3]).unwrap();
+    sandbox.ok("load --suite lattice --accounts 8 --rate 100 --seconds 2 --timeout 150");
+    start_until_voting(&net);
+    net.kill(&[3]).unwrap();
+    start_until_voting(&net);
+    let node = net.node(3).unwrap();
+    let is_whole = |status: keyturn_api::Status| status.caught_up && status.history_gaps.is_empty();
+    until("it shows no gap", || crate::history::status(&node).is_some_and(is_whole));
+    let api = &net.network.validators[3].api;
+    sandbox.ok(&format!("audit --genesis net/genesis.json --depth transfers --node {api}"));
+}
+
+#[test]
 fn a_paused_validator_sleeps_through_an_activation() {
     survives(|sandbox, net| {
         sandbox.ok("key register --home net/node3 --scheme ml-dsa-65");

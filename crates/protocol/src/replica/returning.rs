@@ -10,7 +10,7 @@ use keyturn_mempool::AHEAD_BLOCKS;
 
 use super::Replica;
 use super::tuning::{FAR_BEHIND_BLOCKS, REJOINING_BLOCKS};
-use crate::{Purpose, Standing, Task};
+use crate::{Purpose, Task};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 enum Stage {
@@ -55,15 +55,14 @@ impl Replica {
             open.back(is_at_hand.into())
         });
         self.returning.stage = stage;
-        let is_on_its_way = stage == Stage::Behind
-            || matches!(cx.core.standing(), Standing::CatchingUp | Standing::Claiming);
+        let is_returning = stage != Stage::AtTheTip && !self.roll_call.stalled;
         let purpose = match cx.lane() {
-            None => Purpose::Following,
-            Some(_) if is_on_its_way && !self.roll_call.stalled => Purpose::Returning,
-            Some(_) => Purpose::Voting,
+            Some(_) if is_returning || cx.is_backlogged() => Purpose::Hurrying,
+            lane => Purpose::usual(lane),
         };
-        let matters = rounds.vote_set.committee.version.has(Rule::LeanBodies);
-        if matters && self.returning.purpose.replace(purpose) != Some(purpose) {
+        let told = self.returning.purpose.unwrap_or(Purpose::usual(cx.me));
+        if purpose != told && rounds.vote_set.committee.version.has(Rule::LeanBodies) {
+            self.returning.purpose = Some(purpose);
             cx.fx.task(Task::FetchFor(purpose));
         }
         if std::mem::replace(&mut self.returning.last_to_fetch, last_to_fetch) != last_to_fetch {

@@ -79,6 +79,7 @@ fn of_a_validator() -> Settings {
 /// A validator that has caught up with `network`, and has yet to vote.
 fn returned(network: &Network, disk: &MemoryChain) -> Node {
     let mut node = Node::start(&network.genesis, disk.backup(), of_a_validator());
+    node.perform(Task::FetchFor(Purpose::Hurrying));
     node.link(&network.node.disk);
     node.catch_up_with(&network.node.disk);
     node
@@ -160,8 +161,8 @@ fn a_peer_can_neither_forge_a_lean_body_nor_keep_its_signatures_from_a_node() {
 
 #[test]
 fn a_wrong_note_of_where_witnesses_end_costs_only_time() {
-    let (mut network, before) = with_lattice_payments(10);
-    for (right, spoilt) in [(10, 11), (1, 12)] {
+    let (mut network, before) = with_lattice_payments(3);
+    for (right, spoilt) in [(10, 11), (25, 12)] {
         let note = network.node.disk.witness_note(Height(right)).unwrap();
         network.node.disk.note_witnesses(Height(spoilt), note);
     }

@@ -125,7 +125,7 @@ impl Backfill {
         (bodies, purpose): (&mut Bodies, Purpose),
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
-        self.wants_signatures = purpose != Purpose::Returning;
+        self.wants_signatures = purpose != Purpose::Hurrying;
         let is_busy = applied_state.long_block_work.is_some();
         let is_after_a_block = self.pace.note(chain.height(), is_busy, peers.now());
         // What is found damaged is missing again, so this is never done for good.

@@ -73,7 +73,7 @@ impl Fetcher {
                 window: genesis.window_blocks,
             }),
             last_to_fetch: None,
-            purpose: settings.validator.map_or(Purpose::Following, |_| Purpose::Returning),
+            purpose: Purpose::usual(settings.validator),
             waiting: None,
             is_held_by_damage: false,
             load_tried_from: None,
