@@ -93,6 +93,8 @@ fn start_and_run(home: &Home) -> Result<()> {
         archive: config.retention.keep_certificates,
         body_blocks: config.retention.body_blocks,
         signature_blocks: config.retention.signature_blocks,
+        // It uploads each epoch as soon as it has it.
+        needs_signatures_first: config.archive.is_some(),
         checkpoint: home.checkpoint(&genesis, &config, &store)?,
         old_vote: voted_at.filter(|_| !recovered.strange_keys.is_empty()),
         workers: config.workers,

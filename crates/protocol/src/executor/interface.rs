@@ -27,6 +27,8 @@ pub struct Settings {
     pub body_blocks: Option<u64>,
     /// The same for the signatures in those bodies.
     pub signature_blocks: Option<u64>,
+    /// Whether it catches up with all signatures if any peer gives them, as a node with an archive does.
+    pub needs_signatures_first: bool,
     /// The least work between two snapshots, where a transfer is 1 and a block 50. Nodes can share
     /// a snapshot only if they agree on this, so only tests change it.
     pub snapshot_work: u64,
@@ -50,6 +52,7 @@ impl Default for Settings {
             archive: false,
             body_blocks: None,
             signature_blocks: None,
+            needs_signatures_first: false,
             snapshot_work: 200_000,
             checkpoint: None,
             old_vote: None,

@@ -170,3 +170,14 @@ fn a_wrong_note_of_where_witnesses_end_costs_only_time() {
     let restarted = Node::start(&network.genesis, network.node.disk.backup(), Settings::default());
     assert_eq!(restarted.height(), Some(network.height()));
 }
+
+#[test]
+fn a_node_with_an_archive_catches_up_with_all_signatures() {
+    let (network, before) = with_lattice_payments(700);
+    let settings = Settings { needs_signatures_first: true, ..of_a_validator() };
+    let mut node = Node::start(&network.genesis, before, settings);
+    node.perform(Task::FetchFor(Purpose::Hurrying));
+    node.link(&network.node.disk);
+    node.catch_up_with(&network.node.disk);
+    assert_eq!(node.disk.stock(), network.node.disk.stock());
+}

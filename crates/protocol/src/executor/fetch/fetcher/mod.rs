@@ -34,6 +34,7 @@ const LOG_EVERY: Duration = Duration::from_secs(5);
 
 pub(crate) struct Fetcher {
     archive: bool,
+    needs_signatures_first: bool,
     salt: u64,
     peers: Peers,
     trail: Trail,
@@ -61,6 +62,7 @@ impl Fetcher {
             trail: Trail::new(chain, settings.skip_blocks)?,
             past: Past::new(genesis.committee()),
             archive: settings.archive,
+            needs_signatures_first: settings.needs_signatures_first,
             salt: settings.validator.map_or(0, |id| u64::from(id.0) << 20),
             peers: Peers::default(),
             headers: Headers::default(),
@@ -222,10 +224,9 @@ impl Fetcher {
             stocks::keep_fresh(&mut self.peers);
         }
         let is_near = heights.end.since(heights.start) <= NEAR_BLOCKS;
-        match self.purpose {
-            Purpose::Following if is_near && !is_scarce => Copies::Signed,
-            _ => Copies::Lean,
-        }
+        let wants_signed =
+            self.needs_signatures_first || (self.purpose == Purpose::Following && is_near);
+        if wants_signed && !is_scarce { Copies::Signed } else { Copies::Lean }
     }
 
     fn purpose(&self, chain: &Chain) -> Purpose {
