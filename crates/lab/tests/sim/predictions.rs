@@ -92,8 +92,7 @@ fn on_thin_links_a_burst_does_not_stop_the_commits() {
 }
 
 #[test]
-#[should_panic(expected = "are unanswered")]
-fn known_limit_on_thin_links_half_of_a_burst_always_settles_within_half_a_minute() {
+fn on_thin_links_half_of_a_burst_always_settles_within_half_a_minute() {
     for seed in 1..=16 {
         let Prediction { unanswered, transfers, .. } = burst_on_thin_links(1, seed);
         assert!(2 * unanswered < transfers, "{unanswered} of {transfers} are unanswered");
