@@ -1,0 +1,51 @@
+# The gateway
+
+**Problem.** The network settled 15,000 payments a second for its load generator, and none for a bank's core system, which speaks HTTP and JSON. To pay, a program had to sign Borsh and verify certificates.
+
+**Decision.** `keyturn gateway` is a shell around a [teller](gathering-payments.md) and a light client. It stores nothing, since the chain refuses a repeat. It shares the node's HTTP server, which became the crate `serve`.
+Callers act on a status without reading further, so 200, 404, 409 and 410 each need a proof.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| A node's refusal | Pass its status on; always 503 | 503. A node gives 410 for `pruned` and 404 for what it lacks, which a caller would read as "too old" and "unpaid" |
+| A path with an unescaped slash, as `/v1/payments/INV/1` | The usual 404; 400 | 400, for the same reason |
+| A dated reference that another `created` holds | 503, since it is not final; 409 | 409 `reused`. A 503 asks for a repeat, which pays again once the hold lapses |
+| A `created` far ahead | Let nodes refuse it; refuse it before signing | Before signing. A signed order could take effect when its time comes, after the caller has heard 400 |
+| An address that others can reach | Warn; need a proxy; speak TLS | TLS of its own, or an explicit option. The token alone spends the money |
+| The cursor of incoming payments | A height; a name for stored state; the height, the running hash and a checksum | The last. Any copy takes it, and another account's is refused |
+| A long statement | Stream it; cut it with a mark; refuse it | Refused unless the caller asks for parts, since a program that misses the mark would reconcile half a day |
+| Proving "unpaid" | The statement; an index of the account's references in the gateway | The statement, from `since` on. A debug build read 168,000 entries in 0.7 s, so a day at 500 a second would not fit in a request. An index would take as long to build at each start. A repeat of the payment needs neither |
+
+## Speed
+
+[The performance page](../docs/performance.md#the-gateway) has the runs. At 10,000 a second over HTTP/2, the callers' p99 was from 43 ms under `load`'s to 107 ms over it, and within 100 ms in 11 of 12 measurements.
+
+**The roofline.** Two cores give 200 µs for each of 10,000 payments a second. The teller needs about 16 µs, which would allow 125,000. The gateway takes about 60 µs when it is busy, which allows 33,000, and that is where it saturated.
+So the bottleneck is HTTP, and not signing. This is a profile at 5,000 a second, on a busy machine:
+
+| HTTP/2 | Kernel | Allocating and copying | Tasks and timers | Routing | The client | JSON | Hashes and signatures | Other |
+|---|---|---|---|---|---|---|---|---|
+| 22% | 19% | 20% | 12% | 7% | 5% | 4% | 3% | 8% |
+
+No function but the allocator's has more than 5%. A request lives for half a second and holds about 10 KB, so its memory has probably left the cache by the time of its answer.
+A route that takes many payments in one request should come near the teller's cost. It was not built.
+
+## What failed
+
+- **A block's time seemed free**, since the light client had just verified that header. But it asks a node for a hash path to any header but its newest. A gateway that fell one block behind made one such request for each answer, and fell further behind.
+  On a busy machine, 10,000 a second then got 474 answers a second, in 1.1 GB. Answers now share one look-up for each block (e4be082e). After that, a halt of 8 s under 6,000 a second filled the 32,768 places, memory stayed under 390 MB,
+  and the backlog was gone within about 6 s. The two runs differ in rate and in the machine's load, so only the test of the count of requests isolates this change.
+- The gateway also keeps freed memory for a minute, as a node does, because page faults showed in the profile of that collapse. Its gain was not measured by itself.
+- The benchmarks' judge booked a dated account's opening to the lasting account of the same keys.
+
+## Not done
+
+- Over HTTP/1.1 the p99 is 120 to 196 ms over `load`'s. The gateway's processor time is no higher there, and the callers sent up to 95 ms late. The rest is not explained.
+- "No slower after many earlier orders" is measured after one million, and not after a day's 43 million. No run had 40 gateways or 150 validators.
+- Two copies that get one payment at once can both say that it is not `earlier`.
+- A hold is given in seconds and signed in blocks. After a change of the block time, its repeat is a `conflict` that names the hold itself.
+- Two seconds after all nodes of a pruned network had restarted, one gateway answered 13 new dated payments with 503 `pruned`. That is safe, and its cause was not found.
+- There is one token, so no caller can be limited to reading. A new token or certificate takes a restart.
+
+**Tests.** `gateway::`, the guide's commands, and `the_chain_has_every_answer_of_two_dated_gateways_through_both_migrations`. The fuzz target `requests` ran 846,000 inputs in 150 s, and found nothing.
+The 429 for payments and the parts of a long statement were seen only in a run by hand.
