@@ -38,11 +38,13 @@ Both networks ran at once on one AMD EPYC of 32 cores, and shared its disk. The 
 The newer build has other changes too, which bear on the waits. Its third run was slow in both networks, for a cause that was not found.
 At 12,000 a second it reaches the tip after 3.1 to 3.4 s, and the claim and the first vote take the rest.
 
+Where every link has 5 Mbit/s, half of a [burst](bug-after-a-burst.md#when-every-link-is-thin) now settles within half a minute in all of 16 seeds.
+
 ## What failed
 
 - **Fetching the signatures as fast as new ones come.** A node that has just returned is needed in the next wave. In `predict waves --validators 10 --seconds 60 --accounts lattice`, one run each, the p99 was 1,952 ms with a body every block,
   1,855 with one in four, and 1,519 with none after the first. With 40 validators, a body every block gave 6,720 ms, where the build before had 1,708 in half as many waves. It is now one in four, with one request under way. That run was not repeated.
-- **Fetching them during a backlog.** On links of 5 Mbit/s they took two thirds of the bytes, and most of a burst went unanswered. They now wait until the backlog is gone.
+- **Fetching them during a backlog.** On links of 5 Mbit/s they took two thirds of the bytes, and most of a burst went unanswered. They now wait for it to end, but only for 45 s: in seed 297, two liars kept a node in a backlog for good.
 - **Lean bodies on a node with an archive.** It uploaded the missed epochs without their signatures, and raised an alert until it had mended them. With `discard_last_copy` it did not mend them. Such a node now catches up the slow way, unless no peer has begun to give a body within 2 s. The uploader should wait for the signatures instead.
 - **Telling the executor of every start.** That one more input changed the timing of stories in which nothing is fetched. It is told only of a node that is behind.
 

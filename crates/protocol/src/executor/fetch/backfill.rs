@@ -24,6 +24,8 @@ use keyturn_storage::{KeptBlocks, Missing, Proofs, SnapshotDraft, Stock, within,
 const SLICE_BYTES: usize = 256 << 10;
 const SLICE_BODIES: usize = 64;
 const PAUSE: Duration = Duration::from_millis(20);
+/// Liars can keep a node in a backlog for good, so signatures wait no longer than this.
+const MAX_DELAY: Duration = Duration::from_secs(45);
 /// See [`Pace`].
 const LONG_BYTES: usize = 1 << 20;
 const BLOCKS_A_LONG_BODY: u32 = 4;
@@ -41,6 +43,8 @@ pub(super) struct Backfill {
     accounts: Option<Accounts>,
     next_slice_at: Duration,
     wants_signatures: bool,
+    /// Since when some body has lacked its signatures.
+    unsigned_since: Option<Duration>,
     /// Whether it lacks only the signatures of the newest of those.
     is_refill: bool,
     pace: Pace,
@@ -94,6 +98,7 @@ impl Backfill {
             accounts: None,
             next_slice_at,
             wants_signatures,
+            unsigned_since: None,
             is_refill,
             pace,
         }
@@ -125,7 +130,8 @@ impl Backfill {
         (bodies, purpose): (&mut Bodies, Purpose),
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
-        self.wants_signatures = purpose != Purpose::Hurrying;
+        let is_overdue = self.unsigned_since.is_some_and(|since| peers.now() >= since + MAX_DELAY);
+        self.wants_signatures = purpose != Purpose::Hurrying || is_overdue;
         let is_busy = applied_state.long_block_work.is_some();
         let is_after_a_block = self.pace.note(chain.height(), is_busy, peers.now());
         // What is found damaged is missing again, so this is never done for good.
@@ -162,6 +168,8 @@ impl Backfill {
 
     fn look_up(&mut self, chain: &Chain, peers: &mut Peers) -> Range<Height> {
         let mut kept = chain.storage.missing(self.kept, chain.height());
+        self.unsigned_since =
+            self.unsigned_since.or(Some(peers.now())).filter(|_| !kept.signatures.is_empty());
         if !self.wants_signatures {
             kept.signatures.clear();
         }
