@@ -64,6 +64,6 @@ The first two also measured between the blocks' due times. So they saw no gap at
 ## When every link is thin
 
 A story sent 3,500 lattice transfers in 5 s to ten validators on links of 5 Mbit/s, and required half to settle within 30 s more. Its one seed left 1,648 unanswered, and after unrelated changes 2,146.
-Nineteen other networks left 268 to 1,233 before those changes, and 339 to 1,219 after. So that network was always at the limit, and the story now holds the sum of six. Its old claim is a known limit.
+Nineteen other networks left 268 to 1,233 before those changes, and 339 to 1,219 after. So that network was always at the limit, and the story now holds the sum of six. Its old claim became a known limit.
 
-The cause is not proved. Clients resend 8,388 transfers in that run, which is more than one link carries in its whole length. They probably fill the link of a validator that the quorum needs.
+The first guess blamed clients. They resend 8,388 transfers in that run, which is more than one link carries in its whole length. But once nodes that fall behind fetched no signatures during the backlog, the old claim held for all of 16 seeds, and it is an ordinary test again.

@@ -106,6 +106,12 @@ async fn the_page_warns_of_no_margin_and_says_at_once_that_the_chain_has_halted(
         until(name, async || (net.metric(0, name).await == value).then_some(())).await;
     };
     net.localnet.kill(&[3]).unwrap();
+    // One that has only just begun to vote may still count as missing too.
+    until("only validator 3 is missing", async || {
+        let missing = net.get(0, paths::NETWORK).await.ok()["missing"].take();
+        (missing.as_array()?.len() == 1 && missing[0]["validator"] == 3).then_some(())
+    })
+    .await;
     await_metric("keyturn_voting_weight", 3.0).await;
     let page = render(&stand_in(&net, |_, _| {}).await).await;
     assert_has(part(&page, "health"), &["pill warn", "At risk"]);
