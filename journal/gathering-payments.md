@@ -7,6 +7,14 @@ A lattice signature also costs every validator 3.3 KB and 55 µs, so forty banks
 It adds only what a long life needs: calls for one payment share it, a rival under the same reference waits its turn, keys are read again when nodes call a signature forged, and 32,768 calls is the limit.
 It writes nothing but the list of earlier orders. A second paying loop with a task for each payment was rejected on paper, since it would have repeated the rules for the raise and for dated accounts.
 
+These are three runs each of `pay_concurrently`, for 10 s on two cores of a quiet machine, with no delay on the network.
+
+| Build and rate | Settled | p99, ms |
+|---|---|---|
+| Before the teller (057a788f), 5,000/s | 7,414 of 50,000 once. Twice it had not ended after 30 s | 21,000 |
+| With it, 5,000/s | All | 539, 536, 535 |
+| With it, 30,000/s | All | 648, 621, 626 |
+
 ## When a bulk leaves
 
 No node says when a block closes, and the moment differs by entry node. But it lies between the last bulk that made one block and the first that did not. Around that moment a bulk leaves every 10 ms, and otherwise every 75 ms, with blocks of 500 ms.
