@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use keyturn::localnet::{Init, free_ports};
 use keyturn_api::{ScheduleReport, Status};
 use keyturn_chain::Height;
+use keyturn_chain::control::Request;
 use serde_json::{Value, json};
 
 use crate::operators::{activation, api, get, homes, pass};
@@ -134,7 +135,9 @@ fn a_long_registration_is_signed_by_its_digest() {
         let bodies = node.get_frames::<keyturn_chain::Body>(keyturn_api::paths::BODIES, &span);
         Ok(bodies.await?.next().await?)
     });
-    let (registration, _) = &body.unwrap().unwrap().controls[0];
+    // The node's claim of its seat may be in the same block.
+    let mut controls = body.unwrap().unwrap().controls.into_iter().map(|(control, _)| control);
+    let registration = controls.find(|it| !matches!(it.request, Request::Notice(_))).unwrap();
     assert!(registration.signatures.are_on_digest(keyturn_crypto::Suite::CLASSICAL));
 }
 

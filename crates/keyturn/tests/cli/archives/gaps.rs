@@ -262,7 +262,8 @@ fn a_pruning_node_archives_skipped_bodies_that_its_peer_has_only_in_its_own_arch
 #[test]
 fn a_stream_of_transfers_goes_on_when_its_node_skips_to_a_snapshot() {
     let sandbox = Sandbox::new();
-    let net = sandbox.voting_network(&pruning(1, directory(&sandbox)));
+    // From version 5 on, a node that is only so far behind replays the bodies.
+    let net = sandbox.voting_network(&version_4(pruning(1, directory(&sandbox))));
     let node = follower(&sandbox, &net, "follower", |_| ());
     let process = Process { home: Home::new(sandbox.path("follower")), log: sandbox.path("log") };
     await_status(&node, "it has caught up", |now| now.caught_up);
