@@ -123,6 +123,8 @@ pub fn open_wallet(path: &Path) -> Result<Wallet> {
         return Ok(wallet);
     }
     let token = keyturn_signer::local_store(path).code(BAD_INPUT)?;
+    // Otherwise a leftover task may unload the token's library while the process's exit cleans that up too.
+    let token = &*Box::leak(Box::new(token));
     Ok(wallet.with_keys(move || token.keyring().map_err(|error| format!("{error:#}"))))
 }
 
