@@ -80,3 +80,15 @@ three seeds of `predict lattice-accounts --validators 16 --rate 3000 --seconds 1
 - **Nodes fail with a fifth to a half of their cores idle, and the cause is not proved.** A leader stops verifying after `MAX_BUILD_PATIENCE`, and leaves out the longest batches. Their lanes send
   them again, and pass more to peers, which verify that on the executor's thread. In the step that failed, the consensus thread's time rose from 17% of a core to 29, and the executor's from under 3 to 13.
 - With 150 validators and the default block of 32 MiB, a batch holds about 32 lattice transfers. By calculation, lanes then carry 13,400 a second while 30% of them are down. A network that needs 12,000 should take 64 MiB.
+
+## Three runs of each build past saturation
+
+A quiet AMD EPYC ran release 0.3 and this work in turn, with four validators, blocks of 64 MiB and 9 s of load. The figures are payments answered a second. The new build's runs with bulks were cut off before their audits.
+
+| Offered | Release 0.3 | This work |
+|---|---|---|
+| 21,000 lattice, two cores | 15,329; 16,436; 18,196 | 18,991; 17,352; 17,747, under version 5 |
+| 108,000 Ed25519, four cores | 95,442; 94,239; 95,612 | 91,231; 88,625; 86,908 |
+| 420,000 in bulks of 16, four cores | 348,490; 414,473; 291,227 | 380,288; 335,719; 272,418 |
+
+**Singly signed Ed25519 payments have lost 7%.** The other two differences lie within the ranges. The verifiers' own pool and the slower execution are the suspects, and neither has been measured alone.
