@@ -11,7 +11,8 @@ use pkcs8::{
 };
 use zeroize::Zeroizing;
 
-use crate::{Hash, Scheme, SecretKey, Seed};
+use crate::registry::{Entry, FileForm};
+use crate::{Hash, Scheme, SecretKey};
 
 /// Limits on the work that a file may ask for: 256 MiB for scrypt, and a few seconds for PBKDF2.
 const MAX_SCRYPT_BLOCKS: u128 = 1 << 21;
@@ -46,7 +47,7 @@ pub enum PemError {
     CostlyEncryption,
     #[error("its algorithm, {0}, is not a scheme that this build knows")]
     UnknownAlgorithm(String),
-    #[error("it does not hold the key's 32-byte seed")]
+    #[error("it does not hold the key's seed")]
     NoSeed,
     #[error("it is damaged: its seed does not give the {0} that is stored beside it")]
     Inconsistent(&'static str),
@@ -79,19 +80,7 @@ impl SecretKey {
         let oid = info.algorithm.oid.to_string();
         let entry = Scheme::known().find(|entry| entry.oid == oid);
         let entry = entry.ok_or(PemError::UnknownAlgorithm(oid))?;
-        let private = info.private_key.as_bytes();
-        let (seed, expanded) = match private.strip_prefix(&seed_prefix(entry.seed_tag)) {
-            Some(seed) => (seed, None),
-            None => {
-                let (seed, expanded) = seed_and_expanded(private).map_err(|_| PemError::NoSeed)?;
-                (seed, Some(expanded))
-            }
-        };
-        let key = Self::from_seed(entry.scheme, seed.try_into().map_err(|_| PemError::NoSeed)?);
-        // Another program might read the other part, and so take the file for another key.
-        if expanded.is_some_and(|expanded| !key.expands_to(expanded)) {
-            return Err(PemError::Inconsistent("expanded key"));
-        }
+        let key = Self::from_private_bytes(entry, info.private_key.as_bytes())?;
         if info.public_key.is_some_and(|public| public.as_bytes() != Some(&key.public().bytes)) {
             return Err(PemError::Inconsistent("public key"));
         }
@@ -101,10 +90,35 @@ impl SecretKey {
         Ok(key)
     }
 
+    /// Another program might read the part beside the seed, and so take the file for another key.
+    /// That part must therefore agree.
+    fn from_private_bytes(entry: &Entry, private: &[u8]) -> Result<Self, PemError> {
+        let derive = |seed| Self::from_own_seed(entry.scheme, seed).ok_or(PemError::NoSeed);
+        let seed_len = entry.scheme.algorithm().expect("it is in the registry").seed_len();
+        match entry.file_form {
+            FileForm::Tagged(tag) => {
+                if let Some(seed) = private.strip_prefix(&[tag, seed_len as u8]) {
+                    return derive(seed);
+                }
+                let (seed, expanded) = seed_and_expanded(private).map_err(|_| PemError::NoSeed)?;
+                let key = derive(seed)?;
+                key.expands_to(expanded)
+                    .then_some(key)
+                    .ok_or(PemError::Inconsistent("expanded key"))
+            }
+            FileForm::Whole { shared } => {
+                let (seed, rest) = private.split_at_checked(seed_len).ok_or(PemError::NoSeed)?;
+                let key = derive(seed)?;
+                let agrees = key.public().bytes[shared..] == *rest;
+                agrees.then_some(key).ok_or(PemError::Inconsistent("public key"))
+            }
+        }
+    }
+
     fn encode(&self, passphrase: Option<&str>) -> pkcs8::Result<Zeroizing<String>> {
         let entry = self.public().scheme.entry().expect("only known schemes have secret keys");
         let oid = ObjectIdentifier::new_unwrap(entry.oid);
-        let private = Zeroizing::new([&seed_prefix(entry.seed_tag), &self.seed()[..]].concat());
+        let private = self.private_bytes();
         let algorithm = AlgorithmIdentifierRef { oid, parameters: None };
         let info = PrivateKeyInfoRef::new(algorithm, OctetStringRef::new(&private)?);
         let (document, label) = match passphrase {
@@ -121,10 +135,6 @@ impl SecretKey {
 /// Files of earlier releases and of other programs state none.
 fn stated_fingerprint(file: &[u8]) -> Option<Hash> {
     str::from_utf8(file).ok()?.lines().next()?.strip_prefix(FINGERPRINT_LABEL)?.parse().ok()
-}
-
-fn seed_prefix(tag: u8) -> [u8; 2] {
-    [tag, size_of::<Seed>() as u8]
 }
 
 fn new_encryption() -> pkcs8::Result<Parameters> {

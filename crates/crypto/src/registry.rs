@@ -3,17 +3,22 @@
 use std::cell::Cell;
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchCheck, Seed, SuiteError, schemes};
+use crate::{BatchCheck, SuiteError, schemes};
 
-const REGISTRY: &[Entry] = &[
+pub(crate) const REGISTRY: &[Entry] = &[
     schemes::ed25519::ENTRY,
     schemes::ml_dsa_65::ENTRY,
     #[cfg(feature = "protocol-2")]
     schemes::ml_dsa_87::ENTRY,
+    #[cfg(feature = "protocol-2")]
+    schemes::slh_dsa::FAST,
+    #[cfg(feature = "protocol-2")]
+    schemes::slh_dsa::SMALL,
 ];
 
 /// A scheme's permanent id. Any id decodes, so that every binary refuses an unknown one alike.
@@ -45,11 +50,38 @@ pub struct Entry {
     pub since: ProtocolVersion,
     /// The NIST post-quantum category, or 0 for a classical scheme.
     pub strength: u8,
+    /// Whether it signs quickly enough for a committee's suite. Accounts may use every scheme.
+    pub can_vote: bool,
+    pub key_len: usize,
+    pub signature_len: usize,
+    /// The time to sign, on one ordinary core. Both times are for pacing and for the simulator, and
+    /// no verdict rests on them.
+    pub signing: Duration,
+    /// The time to verify one signature alone.
+    pub verifying: Duration,
     /// The algorithm's identifier in PKCS#8 files.
     pub oid: &'static str,
-    /// The ASN.1 tag of the seed in those files.
-    pub seed_tag: u8,
+    pub file_form: FileForm,
+    pub token_form: TokenForm,
     pub algorithm: &'static dyn Algorithm,
+}
+
+/// How a PKCS#8 file holds a private key.
+#[derive(Clone, Copy)]
+pub enum FileForm {
+    /// The seed under this ASN.1 tag.
+    Tagged(u8),
+    /// The scheme's whole private key, which starts with the seed and ends with the public key.
+    /// The two have this many bytes in common.
+    Whole { shared: usize },
+}
+
+/// A key's type in PKCS#11, with the number of its parameter set.
+#[derive(Clone, Copy)]
+pub enum TokenForm {
+    Ed25519,
+    MlDsa(u8),
+    SlhDsa(u8),
 }
 
 /// One signature to check.
@@ -64,6 +96,10 @@ pub struct Claim<'a> {
 pub trait Algorithm: Sync {
     fn signature_len(&self) -> usize;
 
+    fn seed_len(&self) -> usize {
+        32
+    }
+
     /// Whether `key` is well formed, and binds a signature to its holder.
     fn accepts_key(&self, key: &[u8]) -> bool;
 
@@ -73,8 +109,8 @@ pub trait Algorithm: Sync {
         false
     }
 
-    /// Expands a seed into the public key and its private half.
-    fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>);
+    /// Expands a seed of [`Self::seed_len`] bytes into the public key and its private half.
+    fn expand(&self, seed: &[u8]) -> (Vec<u8>, Box<dyn Sign>);
 
     fn verify(&self, claim: Claim<'_>) -> bool;
 
@@ -119,6 +155,8 @@ impl ProtocolVersion {
 impl Scheme {
     pub const ED25519: Self = schemes::ed25519::ENTRY.scheme;
     pub const ML_DSA_65: Self = schemes::ml_dsa_65::ENTRY.scheme;
+    pub const SLH_DSA_128F: Self = schemes::slh_dsa::FAST.scheme;
+    pub const SLH_DSA_128S: Self = schemes::slh_dsa::SMALL.scheme;
 
     pub fn known() -> impl Iterator<Item = &'static Entry> {
         REGISTRY.iter()

@@ -3,16 +3,17 @@
 use std::fmt;
 use std::sync::Arc;
 
+use sha2::{Digest, Sha512};
 use zeroize::Zeroizing;
 
 use crate::custody::fail_attempt;
-use crate::registry::Sign;
+use crate::registry::{FileForm, Sign};
 use crate::{
     Custodian, Hash, Keys, PublicKey, Scheme, Signable, Signatures, Suite, SuiteError, Unsigned,
     signed_bytes,
 };
 
-/// Every scheme derives its key pair from 32 bytes.
+/// Enough to derive a key of any scheme.
 pub type Seed = [u8; 32];
 
 /// A private key. Clones share one copy, and `Debug` shows only the public half.
@@ -20,17 +21,37 @@ pub type Seed = [u8; 32];
 pub struct SecretKey(Arc<(PublicKey, Private)>);
 
 enum Private {
-    InMemory(Zeroizing<Seed>, Box<dyn Sign>),
+    InMemory(Zeroizing<Vec<u8>>, Box<dyn Sign>),
     InCustody(Arc<dyn Custodian>),
 }
 
 impl SecretKey {
+    /// A scheme whose own seed is longer takes it from the SHA-512 of its id and `seed`.
+    ///
     /// # Panics
     /// If this binary does not know `scheme`.
     pub fn from_seed(scheme: Scheme, seed: &Seed) -> Self {
-        let (bytes, private) = scheme.algorithm().expect("a known scheme").expand(seed);
-        let public = PublicKey { scheme, bytes };
-        Self(Arc::new((public, Private::InMemory(Zeroizing::new(*seed), private))))
+        Self::filled(scheme, |own| match own.len() {
+            32 => own.copy_from_slice(seed),
+            len => {
+                let stretched = Sha512::new_with_prefix([scheme.0]).chain_update(seed).finalize();
+                own.copy_from_slice(&stretched[..len]);
+            }
+        })
+    }
+
+    /// The key whose [`Self::seed`] this is, if the scheme is known and takes one of that length.
+    pub fn from_own_seed(scheme: Scheme, seed: &[u8]) -> Option<Self> {
+        let fits = scheme.algorithm()?.seed_len() == seed.len();
+        fits.then(|| Self::filled(scheme, |own| own.copy_from_slice(seed)))
+    }
+
+    fn filled(scheme: Scheme, fill: impl FnOnce(&mut [u8])) -> Self {
+        let algorithm = scheme.algorithm().expect("a known scheme");
+        let mut seed = Zeroizing::new(vec![0; algorithm.seed_len()]);
+        fill(&mut seed);
+        let (bytes, private) = algorithm.expand(&seed);
+        Self(Arc::new((PublicKey { scheme, bytes }, Private::InMemory(seed, private))))
     }
 
     /// A key that `custodian` keeps. Sign with it only through [`try_signing`](crate::try_signing).
@@ -40,20 +61,30 @@ impl SecretKey {
 
     /// A new key from the system's random source. Panics as [`Self::from_seed`] does.
     pub fn generate(scheme: Scheme) -> Self {
-        let mut seed = Zeroizing::new(Seed::default());
-        aws_lc_rs::rand::fill(seed.as_mut()).expect("the system has a random source");
-        Self::from_seed(scheme, &seed)
+        let fill = |seed: &mut [u8]| aws_lc_rs::rand::fill(seed);
+        Self::filled(scheme, |seed| fill(seed).expect("the system has a random source"))
     }
 
     pub fn public(&self) -> &PublicKey {
         &self.0.0
     }
 
+    /// What the scheme's standard derives the key from.
+    ///
     /// # Panics
     /// If a custodian keeps it.
-    pub fn seed(&self) -> &Seed {
+    pub fn seed(&self) -> &[u8] {
         let Private::InMemory(seed, _) = &self.0.1 else { panic!("its custodian keeps the seed") };
         seed
+    }
+
+    /// The private key in its scheme's [`FileForm`]. Panics as [`Self::seed`] does.
+    pub fn private_bytes(&self) -> Zeroizing<Vec<u8>> {
+        let (PublicKey { scheme, bytes }, seed) = (self.public(), self.seed());
+        Zeroizing::new(match scheme.entry().expect("only known schemes have seeds").file_form {
+            FileForm::Tagged(tag) => [&[tag, seed.len() as u8], seed].concat(),
+            FileForm::Whole { shared } => [seed, &bytes[shared..]].concat(),
+        })
     }
 
     pub(crate) fn expands_to(&self, expanded: &[u8]) -> bool {

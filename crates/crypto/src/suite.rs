@@ -5,6 +5,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::registry::REGISTRY;
 use crate::{ProtocolVersion, Scheme};
 
 /// One to three schemes, in rising order of id.
@@ -33,6 +34,26 @@ impl Suite {
     pub const CLASSICAL: Self = Self::single(Scheme::ED25519);
     pub const HYBRID: Self = Self { schemes: [Scheme::ED25519, Scheme::ML_DSA_65, UNUSED], len: 2 };
     pub const LATTICE: Self = Self::single(Scheme::ML_DSA_65);
+    pub const LATTICE_AND_HASH: Self =
+        Self { schemes: [Scheme::ML_DSA_65, Scheme::SLH_DSA_128F, UNUSED], len: 2 };
+    pub const HASH_BASED: Self = Self::single(Scheme::SLH_DSA_128F);
+
+    /// The most that one validator's signatures take in any suite.
+    pub const LONGEST_VOTE: usize = {
+        // The longest so far, in falling order.
+        let (mut longest, mut rest) = ([0; Self::MAX_SCHEMES], REGISTRY);
+        while let [entry, others @ ..] = rest {
+            let ([a, b, c], len) = (longest, if entry.can_vote { entry.signature_len } else { 0 });
+            longest = match len {
+                _ if len > a => [len, a, b],
+                _ if len > b => [a, len, b],
+                _ if len > c => [a, b, len],
+                _ => longest,
+            };
+            rest = others;
+        }
+        longest[0] + longest[1] + longest[2]
+    };
 
     pub const fn single(scheme: Scheme) -> Self {
         Self { schemes: [scheme, UNUSED, UNUSED], len: 1 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyturn_chain::Genesis;
-use keyturn_crypto::Scheme;
+use keyturn_crypto::Suite;
 use keyturn_ledger::Manifest;
 pub use keyturn_mempool::MESSAGE_COST_BYTES;
 use keyturn_mempool::{GUEST_BYTES_A_SECOND, Limits};
@@ -125,8 +125,7 @@ impl Allowance {
 
     /// For validators and configured peers.
     pub fn known(genesis: &Genesis, credentials: &Credentials) -> Self {
-        let algorithms = Scheme::known().map(|entry| entry.algorithm);
-        let vote_bytes = ITEM_BYTES + algorithms.map(|each| each.signature_len()).sum::<usize>();
+        let vote_bytes = ITEM_BYTES + Suite::LONGEST_VOTE;
         // The newest committee may not have begun, and a smaller one has larger batches.
         let lanes = credentials
             .committees

@@ -148,7 +148,11 @@ impl KeyStore for Client {
     }
 
     fn import(&self, secret: SecretKey) -> Result<KeyFile> {
-        self.add(&Request::Import(secret.public().scheme, *secret.seed()))
+        let (scheme, seed) = (secret.public().scheme, secret.seed());
+        self.add(&match seed.try_into() {
+            Ok(short) => Request::Import(scheme, short),
+            Err(_) => Request::ImportLong(scheme, seed.to_vec()),
+        })
     }
 
     fn erase(&self, key: &KeyFile) -> Result<Erased> {

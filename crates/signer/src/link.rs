@@ -63,6 +63,8 @@ pub enum Request {
     GenerateFrom(Scheme, u32) = 9,
     /// A node of release 0.3 asks for these keys to be listed. They stay strange.
     VouchFor(Vec<Hash>) = 10,
+    /// As `Import`, for a scheme whose seed has another length.
+    ImportLong(Scheme, Vec<u8>) = 11,
 }
 
 /// What a node must know of its signer's keys, by their fingerprints.

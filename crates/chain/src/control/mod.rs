@@ -116,7 +116,10 @@ impl Control {
         network: &Hash,
         keys: &Keys,
     ) -> Result<(), SignatureError> {
-        if let Self { validator, suite, request: Request::Notice(notice), .. } = *self {
+        // A claim brings its own keys, and a build that lacks their scheme must reach the same verdict.
+        if !keys.suite().is_some_and(|suite| suite.usable_in(version)) {
+            Err(SignatureError::NoKeys)
+        } else if let Self { validator, suite, request: Request::Notice(notice), .. } = *self {
             keys.verify(network, &UnsignedNotice { validator, suite, notice }, &self.signatures)
         } else if version.has(Rule::SignedDigests) {
             Owner::from(keys.clone()).verify(network, &self.authorization(), &self.signatures)

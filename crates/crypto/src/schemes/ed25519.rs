@@ -2,20 +2,28 @@
 //!
 //! Another library signs, in under half the time. RFC 8032 fixes the bytes of keys and signatures.
 
+use std::time::Duration;
+
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 
-use crate::registry::{Algorithm, Claim, Entry, Sign};
-use crate::{BatchCheck, ProtocolVersion, Scheme, Seed};
+use crate::registry::{Algorithm, Claim, Entry, FileForm, Sign, TokenForm};
+use crate::{BatchCheck, ProtocolVersion, Scheme};
 
 pub const ENTRY: Entry = Entry {
     scheme: Scheme(1),
     name: "ed25519",
     since: ProtocolVersion(1),
     strength: 0,
+    can_vote: true,
+    key_len: 32,
+    signature_len: 64,
+    signing: Duration::from_micros(20),
+    verifying: Duration::from_micros(38),
     oid: "1.3.101.112",
-    seed_tag: 0x04,
+    file_form: FileForm::Tagged(0x04),
+    token_form: TokenForm::Ed25519,
     algorithm: &Ed25519,
 };
 
@@ -38,7 +46,7 @@ impl Algorithm for Ed25519 {
         point.is_some_and(|point| !point.is_small_order() && point.compress().as_bytes() == key)
     }
 
-    fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>) {
+    fn expand(&self, seed: &[u8]) -> (Vec<u8>, Box<dyn Sign>) {
         let key = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
         (key.public_key().as_ref().to_vec(), Box::new(key))
     }

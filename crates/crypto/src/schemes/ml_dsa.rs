@@ -4,7 +4,6 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::encoding::AsRawBytes;
 use aws_lc_rs::signature::{KeyPair, PqdsaKeyPair, PqdsaSigningAlgorithm, UnparsedPublicKey};
 
-use crate::Seed;
 use crate::registry::{Algorithm, Claim, Sign};
 
 /// A public key starts with the seed of its matrix, and the rest is the vector `t1`.
@@ -28,7 +27,7 @@ impl Algorithm for MlDsa {
         [0x00, 0xff].iter().any(|blank| t1.iter().all(|byte| byte == blank))
     }
 
-    fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>) {
+    fn expand(&self, seed: &[u8]) -> (Vec<u8>, Box<dyn Sign>) {
         let pair = PqdsaKeyPair::from_seed(self.0, seed).expect("any 32 bytes are a seed");
         (pair.public_key().as_ref().to_vec(), Box::new(pair))
     }

@@ -5,3 +5,4 @@ mod ml_dsa;
 pub mod ml_dsa_65;
 #[cfg(feature = "protocol-2")]
 pub mod ml_dsa_87;
+pub mod slh_dsa;

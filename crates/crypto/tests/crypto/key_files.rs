@@ -68,7 +68,8 @@ fn seed() -> Seed {
 }
 
 fn read(text: &str, passphrase: Option<&str>) -> Result<(Scheme, Seed), PemError> {
-    SecretKey::from_pem(text, passphrase).map(|key| (key.public().scheme, *key.seed()))
+    SecretKey::from_pem(text, passphrase)
+        .map(|key| (key.public().scheme, key.seed().try_into().unwrap()))
 }
 
 fn plain(der_hex: &str) -> String {
@@ -88,8 +89,10 @@ fn key_files_are_byte_for_byte_those_of_another_library() {
 #[test]
 fn a_sealed_key_opens_only_with_its_passphrase() {
     for entry in Scheme::known() {
-        let text = SecretKey::from_seed(entry.scheme, &seed()).to_pem(Some("sesame"));
-        assert_eq!(read(&text, Some("sesame")), Ok((entry.scheme, seed())));
+        let key = SecretKey::from_seed(entry.scheme, &seed());
+        let text = key.to_pem(Some("sesame"));
+        let opened = SecretKey::from_pem(&*text, Some("sesame")).unwrap();
+        assert_eq!((opened.public(), opened.seed()), (key.public(), key.seed()));
         assert_eq!(read(&text, Some("barley")), Err(PemError::WrongPassphrase));
         assert_eq!(read(&text, None), Err(PemError::NeedsPassphrase));
     }

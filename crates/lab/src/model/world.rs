@@ -14,7 +14,7 @@ use keyturn_consensus::{
     VoteSet,
 };
 use keyturn_crypto::registry::{self, Algorithm, Claim, Sign};
-use keyturn_crypto::{Hash, Keyring, ProtocolVersion, PublicKey, Scheme, SecretKey, Seed};
+use keyturn_crypto::{Hash, Keyring, ProtocolVersion, PublicKey, Scheme, SecretKey};
 use keyturn_ledger::allocation;
 
 use super::statements::{Id, Statements, block};
@@ -275,7 +275,7 @@ impl Algorithm for Malleable {
         key.len() == size_of::<Hash>()
     }
 
-    fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>) {
+    fn expand(&self, seed: &[u8]) -> (Vec<u8>, Box<dyn Sign>) {
         let public = Hash::raw(seed);
         (public.0.to_vec(), Box::new(MalleableKey(public)))
     }

@@ -66,16 +66,16 @@ pub const ADMISSION: Duration = micros(3);
 const SUSPECTS: usize = 64;
 
 pub fn signing(scheme: Scheme) -> Duration {
-    micros(if scheme == Scheme::ED25519 { 20 } else { 170 })
+    scheme.entry().expect("only known schemes sign").signing
 }
 
 /// Signatures of one scheme are verified together, with these verdicts.
 pub fn verifying(scheme: Scheme, verdicts: &[bool]) -> Duration {
     let count = verdicts.len();
+    let singly = scheme.entry().expect("only known schemes verify").verifying * count as u32;
     if scheme != Scheme::ED25519 {
-        return micros(62) * count as u32;
+        return singly;
     }
-    let singly = micros(38) * count as u32;
     let together = match count {
         ..3 => return singly,
         3..8 => micros(25) * count as u32,

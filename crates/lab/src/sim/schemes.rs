@@ -2,10 +2,11 @@
 
 use std::cell::Cell;
 use std::io;
+use std::sync::LazyLock;
 
 use borsh::BorshSerialize;
-use keyturn_crypto::registry::{self, Algorithm, Claim, Sign};
-use keyturn_crypto::{Hash, PublicKey, Scheme, SecretKey, Seed};
+use keyturn_crypto::registry::{self, Algorithm, Claim, Entry, Sign};
+use keyturn_crypto::{Hash, PublicKey, Scheme, SecretKey, Seed, Suite};
 use ml_dsa::{ExpandedSigningKey, MlDsa65, MlDsa87, MlDsaParams};
 
 use super::costs;
@@ -35,16 +36,17 @@ impl Schemes {
             Self::StandIn => |scheme| &STAND_INS[usize::from(scheme.0) - 1],
             Self::FullSize => |scheme| &FULL_SIZE[usize::from(scheme.0) - 1],
             Self::Real => |scheme| match scheme {
-                Scheme::ED25519 => real(scheme),
                 Scheme::ML_DSA_65 => &Repeatable(Scheme::ML_DSA_65, repeatable::<MlDsa65>),
-                _ => &Repeatable(ML_DSA_87, repeatable::<MlDsa87>),
+                ML_DSA_87 => &Repeatable(ML_DSA_87, repeatable::<MlDsa87>),
+                _ => real(scheme),
             },
         }));
     }
 }
 
-/// As [`Schemes::FullSize`], but ML-DSA-65 signatures are short in memory, and only [`full_length`]
-/// counts them whole. Each machine holds each vote, which took 16 GB with 500 validators.
+/// As [`Schemes::FullSize`], but the post-quantum signatures of [`ERAS`] are short in memory, and only
+/// [`full_length`] counts them whole. Each machine holds each vote, which took 16 GB with 500
+/// validators.
 pub fn abridge_on_this_thread() {
     registry::simulate_on_this_thread(Some(|scheme| &ABRIDGED[usize::from(scheme.0) - 1]));
 }
@@ -54,12 +56,9 @@ pub fn full_length(value: &impl BorshSerialize) -> usize {
     struct Count(usize);
     impl io::Write for Count {
         fn write(&mut self, run: &[u8]) -> io::Result<usize> {
-            let others = run.len().checked_sub(ABRIDGED_LEN);
-            let is_abridged = others
-                .is_some_and(|it| [0, FULL_SIZE[0].signature_len].contains(&it))
-                && run.ends_with(&[0; CHECKED_ZEROS]);
-            let absent = FULL_SIZE[1].signature_len - ABRIDGED_LEN;
-            self.0 += run.len() + if is_abridged { absent } else { 0 };
+            let is_abridged = run.len() >= ABRIDGED_LEN && run.ends_with(&[0; CHECKED_ZEROS]);
+            let whole = || ERA_LENGTHS.iter().find(|[short, _]| *short == run.len());
+            self.0 += is_abridged.then(whole).flatten().map_or(run.len(), |[_, full]| *full);
             Ok(run.len())
         }
 
@@ -72,23 +71,45 @@ pub fn full_length(value: &impl BorshSerialize) -> usize {
     count.0
 }
 
-/// Their signatures differ in length, as the real ones do.
-static STAND_INS: [StandIn; 3] = [
-    StandIn { scheme: Scheme::ED25519, key_len: 32, signature_len: 9 },
-    StandIn { scheme: Scheme::ML_DSA_65, key_len: 32, signature_len: 13 },
-    StandIn { scheme: ML_DSA_87, key_len: 32, signature_len: 19 },
-];
+/// Their signatures differ in length, as the real ones do: 9, 13, 19 and so on.
+static STAND_INS: LazyLock<Vec<StandIn>> = LazyLock::new(|| {
+    stand_ins(|entry| (32, 7 + usize::from(entry.scheme.0 * (entry.scheme.0 + 1))))
+});
 
-static ABRIDGED: [StandIn; 3] =
-    [FULL_SIZE[0], StandIn { signature_len: ABRIDGED_LEN, ..FULL_SIZE[1] }, FULL_SIZE[2]];
-/// No other run of bytes in a message is as long as a signature that ends with one of these.
+static FULL_SIZE: LazyLock<Vec<StandIn>> =
+    LazyLock::new(|| stand_ins(|entry| (entry.key_len, entry.signature_len)));
+
+/// No other run of bytes in a message ends in zeros and is as long as these are in one of [`ERAS`].
+static ABRIDGED: LazyLock<Vec<StandIn>> = LazyLock::new(|| {
+    stand_ins(|entry| match entry.scheme {
+        Scheme::ML_DSA_65 => (entry.key_len, ABRIDGED_LEN),
+        Scheme::SLH_DSA_128F => (entry.key_len, ABRIDGED_LEN + 2),
+        _ => (entry.key_len, entry.signature_len),
+    })
+});
 const ABRIDGED_LEN: usize = 45;
 
-static FULL_SIZE: [StandIn; 3] = [
-    StandIn { scheme: Scheme::ED25519, key_len: 32, signature_len: 64 },
-    StandIn { scheme: Scheme::ML_DSA_65, key_len: 1952, signature_len: 3309 },
-    StandIn { scheme: ML_DSA_87, key_len: 2592, signature_len: 4627 },
-];
+/// The suites that follow the classical one on the usual way.
+pub const ERAS: [Suite; 4] =
+    [Suite::HYBRID, Suite::LATTICE, Suite::LATTICE_AND_HASH, Suite::HASH_BASED];
+
+/// The length of each era's signatures, abridged and in full.
+static ERA_LENGTHS: LazyLock<[[usize; 2]; 4]> = LazyLock::new(|| {
+    ERAS.map(|suite| {
+        [&*ABRIDGED, &*FULL_SIZE].map(|all| {
+            all.iter().filter(|it| suite.contains(it.scheme)).map(|it| it.signature_len).sum()
+        })
+    })
+});
+
+/// One for each scheme, with these lengths of its key and its signature.
+fn stand_ins(lengths: impl Fn(&Entry) -> (usize, usize)) -> Vec<StandIn> {
+    let stand_in = |entry: &Entry| {
+        let (key_len, signature_len) = lengths(entry);
+        StandIn { scheme: entry.scheme, key_len, signature_len }
+    };
+    Scheme::known().map(stand_in).collect()
+}
 
 /// A stand-in's signature is a digest of this length, its nonce, and zeros.
 const DIGEST_LEN: usize = 7;
@@ -144,9 +165,9 @@ impl Algorithm for StandIn {
         key.len() == self.key_len
     }
 
-    fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>) {
+    fn expand(&self, seed: &[u8]) -> (Vec<u8>, Box<dyn Sign>) {
         let key = seed.iter().copied().cycle().take(self.key_len).collect();
-        (key, Box::new(StandInKey(*self, *seed)))
+        (key, Box::new(StandInKey(*self, seed.try_into().expect("it has the usual length"))))
     }
 
     fn verify(&self, claim: Claim<'_>) -> bool {
@@ -195,8 +216,8 @@ impl Algorithm for Repeatable {
         real(self.0).accepts_key(key)
     }
 
-    fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>) {
-        (real(self.0).expand(seed).0, self.1(seed))
+    fn expand(&self, seed: &[u8]) -> (Vec<u8>, Box<dyn Sign>) {
+        (real(self.0).expand(seed).0, self.1(seed.try_into().expect("it has the usual length")))
     }
 
     fn verify(&self, claim: Claim<'_>) -> bool {
@@ -216,7 +237,7 @@ mod tests {
     use std::thread;
 
     use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
-    use keyturn_crypto::{Signer, Suite};
+    use keyturn_crypto::Signer;
     use rayon::prelude::*;
 
     use super::*;

@@ -21,8 +21,10 @@ const VALIDATORS: u8 = 150;
 const FIRST: Height = Height(1);
 
 fn widest_signer(seed: u8) -> Signer {
-    Signer::new(Scheme::known().map(|entry| SecretKey::from_seed(entry.scheme, &[seed; 32])))
-        .unwrap()
+    Signer::new(
+        Scheme::known().take(3).map(|entry| SecretKey::from_seed(entry.scheme, &[seed; 32])),
+    )
+    .unwrap()
 }
 
 /// As many payments as the limit allows.

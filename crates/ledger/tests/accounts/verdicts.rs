@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use keyturn_chain::{AccountId, Amount, Order, Outcome, Transfer};
 use keyturn_crypto::registry::{Algorithm, Claim, Sign, simulate_on_this_thread};
-use keyturn_crypto::{Scheme, Seed, Suite};
+use keyturn_crypto::{Scheme, Suite};
 use keyturn_ledger::Admissibility::Fit;
 
 use crate::bank::{Bank, batch, funded, pay, payment, signer, signer_of};
@@ -31,7 +31,7 @@ impl Algorithm for Counting {
         self.real().accepts_key(key)
     }
 
-    fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>) {
+    fn expand(&self, seed: &[u8]) -> (Vec<u8>, Box<dyn Sign>) {
         self.real().expand(seed)
     }
 

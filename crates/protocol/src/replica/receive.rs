@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use keyturn_chain::{Ballot, ValidatorId, Vote};
 use keyturn_consensus::{Answer, Inquiry, Report};
+use keyturn_crypto::Suite;
 use keyturn_ledger::Batch;
 use keyturn_mempool::Limits;
 
@@ -11,7 +12,7 @@ use super::Replica;
 use super::check::{Check, Checked, Proposed, Unchecked, Valid};
 use super::peers::Costly;
 use super::repair::{Name, send_certificates};
-use super::tuning::{MAX_SIGNATURE_BYTES, STEADY_LINK};
+use super::tuning::STEADY_LINK;
 use crate::broadcast::{Haste, Item, Phase};
 use crate::effects::to;
 use crate::gated::Waiting;
@@ -312,7 +313,8 @@ impl Replica {
     }
 }
 
+/// This bounds what waits unverified.
 pub(super) fn is_oversized(vote: &Vote, block: Option<&Block>) -> bool {
-    vote.signatures.0.len() > MAX_SIGNATURE_BYTES
+    vote.signatures.0.len() > Suite::LONGEST_VOTE
         || block.is_some_and(|block| block.batches.len() > Limits::BATCHES)
 }

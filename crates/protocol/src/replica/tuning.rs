@@ -197,8 +197,6 @@ pub fn cut_patience(to_proposal: Duration, lead: Duration) -> Duration {
 
 /// Votes further ahead than this are dropped. A node so far behind asks for certificates.
 pub const ROUNDS_AHEAD: u32 = 8;
-/// More than one signer's signatures take in any suite. It bounds what waits unverified.
-pub const MAX_SIGNATURE_BYTES: usize = 16 * 1024;
 /// A link that is younger than this may have missed a batch through no fault of its lane.
 pub const STEADY_LINK: Duration = ms(2000);
 /// What is held of one validator for heights that are not open yet: the votes of a few heights or

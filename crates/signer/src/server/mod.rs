@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use keyturn_chain::{ValidatorId, encode};
-use keyturn_crypto::{Hash, SecretKey, Signer, Unsigned};
+use keyturn_crypto::{Hash, Scheme, SecretKey, Signer, Unsigned};
 use keyturn_files::{DirectoryLock, KeyFile, Purpose, files};
 use keyturn_store::KnownKeys;
 use parking_lot::{Mutex, RwLock};
@@ -212,11 +212,8 @@ impl Server {
                     Ok(Reply::Added(listed(&key)))
                 })
             }
-            Request::Import(scheme, seed) => {
-                scheme.entry().context("this signer's build does not know the scheme")?;
-                let secret = SecretKey::from_seed(scheme, &seed);
-                self.change_keys(role, |store| Ok(Reply::Added(listed(&store.import(secret)?))))
-            }
+            Request::Import(scheme, seed) => self.import(role, scheme, &seed),
+            Request::ImportLong(scheme, seed) => self.import(role, scheme, &seed),
             Request::Erase(key) => self.change_keys(role, |store| {
                 let erased = store.erase(&self.find(key)?)?;
                 self.keys.write().retain(|it| it.secret.public().fingerprint() != key);
@@ -324,6 +321,13 @@ impl Server {
         *self.strange.write() = strange;
         *self.keys.write() = keys;
         Ok(stored)
+    }
+
+    fn import(&self, role: Role, scheme: Scheme, seed: &[u8]) -> Result<Reply> {
+        scheme.entry().context("this signer's build does not know the scheme")?;
+        let secret =
+            SecretKey::from_own_seed(scheme, seed).context("that is no seed of the scheme")?;
+        self.change_keys(role, |store| Ok(Reply::Added(listed(&store.import(secret)?))))
     }
 
     fn change_keys(

@@ -1,4 +1,4 @@
-//! Keys in a PKCS#11 token. ML-DSA takes a token of version 3.2.
+//! Keys in a PKCS#11 token. ML-DSA and SLH-DSA take a token of version 3.2.
 //!
 //! A key is a private and a public object with one label. Private ones are sensitive and cannot be
 //! extracted.
@@ -15,10 +15,11 @@ use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::dsa::{HedgeType, SignAdditionalContext};
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
 use cryptoki::object::{
-    Attribute, AttributeType, KeyType, MlDsaParameterSetType, ObjectClass, ObjectHandle,
+    Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle, ParameterSetType,
 };
 use cryptoki::session::Session;
-use keyturn_crypto::registry::Claim;
+use cryptoki::types::Ulong;
+use keyturn_crypto::registry::{Claim, TokenForm};
 use keyturn_crypto::{Custodian, PublicKey, Scheme, SecretKey, Unsigned};
 use keyturn_files::KeyFile;
 use parking_lot::Mutex;
@@ -174,9 +175,10 @@ impl KeyStore for Token {
 
     fn generate_from(&self, scheme: Scheme, least: u32) -> Result<KeyFile> {
         let (_, parameters) = kind(scheme)?;
-        let mechanism = match scheme {
-            Scheme::ED25519 => Mechanism::EccEdwardsKeyPairGen,
-            _ => Mechanism::MlDsaKeyPairGen,
+        let mechanism = match form(scheme)? {
+            TokenForm::Ed25519 => Mechanism::EccEdwardsKeyPairGen,
+            TokenForm::MlDsa(_) => Mechanism::MlDsaKeyPairGen,
+            TokenForm::SlhDsa(_) => Mechanism::SlhDsaKeyPairGen,
         };
         self.add(scheme, least, |session, mut public, private| {
             public.push(parameters);
@@ -187,9 +189,12 @@ impl KeyStore for Token {
     fn import(&self, secret: SecretKey) -> Result<KeyFile> {
         let (PublicKey { scheme, bytes }, seed) = (secret.public().clone(), secret.seed().to_vec());
         let (key_type, parameters) = kind(scheme)?;
-        let values = match scheme {
-            Scheme::ED25519 => [Attribute::EcPoint(bytes), Attribute::Value(seed)],
-            _ => [Attribute::Value(bytes), Attribute::Seed(seed)],
+        let values = match form(scheme)? {
+            TokenForm::Ed25519 => [Attribute::EcPoint(bytes), Attribute::Value(seed)],
+            TokenForm::MlDsa(_) => [Attribute::Value(bytes), Attribute::Seed(seed)],
+            TokenForm::SlhDsa(_) => {
+                [Attribute::Value(bytes), Attribute::Value(secret.private_bytes().to_vec())]
+            }
         };
         self.add(scheme, 0, |session, public, private| {
             let halves = [(ObjectClass::PUBLIC_KEY, public), (ObjectClass::PRIVATE_KEY, private)];
@@ -222,11 +227,15 @@ impl KeyStore for Token {
 impl Custodian for Private {
     fn sign(&self, keys: &[&PublicKey], message: &[u8]) -> Result<Vec<u8>, Unsigned> {
         let [key] = keys else { unreachable!("each key has a custodian of its own") };
-        let mechanism = match key.scheme {
-            Scheme::ED25519 => Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure)),
-            _ => Mechanism::MlDsa(SignAdditionalContext::new(HedgeType::Preferred, None)),
-        };
         let sign = || {
+            let hedged = SignAdditionalContext::new(HedgeType::Preferred, None);
+            let mechanism = match form(key.scheme)? {
+                TokenForm::Ed25519 => {
+                    Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure))
+                }
+                TokenForm::MlDsa(_) => Mechanism::MlDsa(hedged),
+                TokenForm::SlhDsa(_) => Mechanism::SlhDsa(hedged),
+            };
             let signature = self.0.lock().sign(&self.1, &mechanism, message)?;
             // A node does not verify its own votes, so a wrong one would spoil its certificates.
             let claim = Claim { key: &key.bytes, message, signature: &signature };
@@ -252,12 +261,16 @@ fn public_key(session: &Session, &Object { scheme, handle, .. }: &Object) -> Res
 
 /// A key's type, and the attribute that names its curve or parameter set.
 fn kind(scheme: Scheme) -> Result<(KeyType, Attribute)> {
-    let ml_dsa =
-        |set: MlDsaParameterSetType| (KeyType::ML_DSA, Attribute::ParameterSet(set.into()));
-    match scheme.to_string().as_str() {
-        "ed25519" => Ok((KeyType::EC_EDWARDS, Attribute::EcParams(ED25519_CURVE.to_vec()))),
-        "ml-dsa-65" => Ok(ml_dsa(MlDsaParameterSetType::ML_DSA_65)),
-        "ml-dsa-87" => Ok(ml_dsa(MlDsaParameterSetType::ML_DSA_87)),
-        other => bail!("{other} has no form in a token"),
-    }
+    let set = |number: u8| {
+        ParameterSetType::try_from(Ulong::new(number.into())).map(Attribute::ParameterSet)
+    };
+    Ok(match form(scheme)? {
+        TokenForm::Ed25519 => (KeyType::EC_EDWARDS, Attribute::EcParams(ED25519_CURVE.to_vec())),
+        TokenForm::MlDsa(number) => (KeyType::ML_DSA, set(number)?),
+        TokenForm::SlhDsa(number) => (KeyType::SLH_DSA, set(number)?),
+    })
+}
+
+fn form(scheme: Scheme) -> Result<TokenForm> {
+    Ok(scheme.entry().with_context(|| format!("this build does not know {scheme}"))?.token_form)
 }
