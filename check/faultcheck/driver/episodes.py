@@ -239,7 +239,7 @@ async def damaged_old_body(f: Faults) -> None:
 
 async def missing_key(f: Faults) -> None:
     [node] = f.pick(1)
-    async with f.without_key(node):
+    async with f.without_key(node, f.random.choice(await _staying_schemes(f, node))):
         if f.random.random() < 0.5:
             async with f.down("kill", [node]):
                 pass
@@ -247,6 +247,14 @@ async def missing_key(f: Faults) -> None:
             lambda: f.tap.says(node, "missing key"), COMMIT_LIMIT_S, f"node {node} to miss its key"
         )
         await f.blocks(2 * BLOCKS)
+
+
+async def _staying_schemes(f: Faults, node: int) -> list[str]:
+    """Those of the suite that no pending proposal drops, since nobody misses a dropped key."""
+    schedule = await keyturn("schedule", "show", "--node", f.tap.urls[node])
+    present = schedule["eras"][-1]["suite"]
+    coming = (schedule["pending"] or {}).get("suite") or present
+    return [scheme for scheme in present.split("+") if scheme in coming.split("+")]
 
 
 async def twin(f: Faults) -> None:

@@ -163,9 +163,8 @@ class Faults:
             self._blocks.pop()
             await self.net.hosts.block(set().union(*self._blocks), reset=False)
 
-    def without_key(self, node: int) -> Held:
-        """Hides the newest key of one scheme of the suite."""
-        scheme = self.random.choice(self.tap.suite.split("+"))
+    def without_key(self, node: int, scheme: str) -> Held:
+        """Hides the newest key of that scheme."""
 
         @asynccontextmanager
         async def held() -> AsyncIterator[None]:
