@@ -39,7 +39,8 @@ The rule refuses saved forms too, and that protects the files which release 0.3 
 LibreOffice opened 643 accepted references under 18 locales, with its detection of special numbers on, and saved them with American settings. It changed some, such as `R-27` and the Czech month `I-27`, and each saved form was refused. Excel was not tried.
 
 **Separators.** A reference with one was first refused only where a split would leave no trace. But the trace of `INV-1;INV-2` was a column with no name, which the error advised to ignore, and a last cell `BILL-7;` leaves none. Both were paid twice.
-Now such a reference needs `reference_hex`, and no option ignores that column. If release 0.3 has paid `BILL-7;`, the saved `BILL-7` is still paid again: `known_limit_a_reference_that_has_lost_its_last_separator_is_not_paid_again`.
+Now such a reference needs `reference_hex`, and no option ignores that column. Release 0.3 paid `BILL-7;` as it stood, so a file's `BILL-7` is also searched for with up to four commas or semicolons after it, unless another row has that text.
+The chain holds only hashes, so each longer run would cost another look-up for every row. A network that began with version 5 now asks for no former spelling at all.
 
 **Why the comparison failed.** It seemed to need no knowledge of spreadsheets. But a respelled file and next month's file differ in nothing that it saw, so it had to guess.
 

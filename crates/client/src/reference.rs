@@ -22,6 +22,8 @@ const COLUMN_ENDS: [&str; 4] = ["", "\n", "\r\n", "\r"];
 /// Further ones like [`PADDINGS`], which are searched for with those of columns.
 const RARE_PADDINGS: [(&str, &str); 5] =
     [("", "\r"), ("", "\t"), ("\t", ""), (" ", " "), (" \"", "\"")];
+/// What a spreadsheet takes for empty cells at the end of a text, and does not save.
+const SEPARATORS: [&str; 8] = [";", ";;", ";;;", ";;;;", ",", ",,", ",,,", ",,,,"];
 
 /// A reference in text. 32 hex digits, or a UUID in any spelling, are those 16 bytes. Other ASCII
 /// text stands for the first 16 bytes of its SHA-256.
@@ -88,6 +90,11 @@ impl ReferenceText {
             given if given == self.as_str() => Vec::new(),
             given => vec![hashed(given), hashed(&quoted(given))],
         }
+    }
+
+    /// The references under which release 0.3 paid a file's row before it lost its last separators.
+    pub fn before_separators(&self) -> impl Iterator<Item = Reference> {
+        SEPARATORS.iter().map(|end| hashed(&[self.as_str(), end].concat()))
     }
 
     /// Further former references: those of the text with spaces after it or before it, up to each

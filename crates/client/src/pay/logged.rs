@@ -117,6 +117,8 @@ impl Tally<'_> {
             return Ok(());
         }
         let Payments { list, former, .. } = self.payments;
+        // No release that spelt references otherwise can pay on a network that began with the log.
+        let former = if self.light.has_log_at(Height::GENESIS.next()) { &[] } else { former };
         let own = list.iter().map(|it| it.reference).zip(0..);
         let may_be_logged = |&(_, place): &(Reference, u32)| {
             self.is_open(place as usize) && list[place as usize].details.created.is_none()

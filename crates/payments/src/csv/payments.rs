@@ -71,6 +71,10 @@ impl Reader {
             Ok(())
         })?;
         self.expected.check(&payroll)?;
+        for (row, place) in payroll.rows.iter().zip(0..) {
+            let spellings = row.reference.before_separators().filter(|it| !lines.contains_key(it));
+            payroll.former.extend(spellings.map(|it| (it, place)));
+        }
         Ok(payroll)
     }
 

@@ -97,7 +97,7 @@ fn a_uuid_is_one_payment_however_it_is_spelt() {
 #[test]
 fn a_uuid_that_release_0_1_paid_under_its_hash_is_still_found() {
     let sandbox = Sandbox::new();
-    sandbox.network(&quick(1));
+    sandbox.network(&crate::support::version_4(quick(1)));
     let hashed = format!("{:.32}", Hash::raw(UUID.to_uppercase().as_bytes()));
     let first = sandbox.ok(&format!("{PAY} --reference {hashed}"));
     assert_eq!(sandbox.ok(&format!("{PAY} --reference {UUID}"))["id"], first["id"]);

@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use super::sent_record::prune;
 use super::{balance, shell, with_bank};
-use crate::operators::api;
+use crate::operators::{activation, api, pass};
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, HISTORY, LOG, Relay};
 use crate::support::{at_version, quick, wait_blocks};
@@ -168,7 +168,8 @@ fn an_entry_of_the_log_is_a_receipt_file_once_the_block_is_pruned() {
 
 #[test]
 fn the_log_shows_a_payment_under_a_former_spelling_where_no_statement_does() {
-    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
+    let (sandbox, net) = with_bank(&at_version(4, quick(1)));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
     let first = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"rent\"");
     let gone = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
     for again in [format!("{RENT} 1"), format!("{GET} rent")] {
@@ -180,7 +181,8 @@ fn the_log_shows_a_payment_under_a_former_spelling_where_no_statement_does() {
 
 #[test]
 fn one_node_cannot_hide_a_former_spelling_though_it_answers_first() {
-    let (sandbox, net) = with_bank(&at_version(5, quick(1)));
+    let (sandbox, net) = with_bank(&at_version(4, quick(1)));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
     let first = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"rent\"");
     let liar = Relay::new(api(&net, 0), crate::relay::LOG, Fault::empty_log());
     let far = Relay::new(api(&net, 0), "/v1/accounts", Fault::Thin);
