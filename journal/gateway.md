@@ -42,7 +42,7 @@ A route that takes many payments in one request should come near the teller's co
 
 - Over HTTP/1.1 the p99 is 120 to 196 ms over `load`'s. The gateway's processor time is no higher there, and the callers sent up to 95 ms late. The rest is not explained.
 - "No slower after many earlier orders" is measured after one million, and not after a day's 43 million. No run had 40 gateways or 150 validators.
-- Two copies that get one payment at once can both say that it is not `earlier`.
+- Two copies that get one payment at once can sign the same bytes, and both say that it is not `earlier`. Nothing on the chain can tell them apart, short of a nonce in each order. Nor would that let a caller count answers, since the one `false` can be lost on its way. The field is documented as one-sided.
 - A hold is given in seconds and signed in blocks. After a change of the block time, its repeat is a `conflict` that names the hold itself.
 - Two seconds after all nodes of a pruned network had restarted, one gateway answered 13 new dated payments with 503 `pruned`. That is safe, and its cause was not found.
 - There is one token, so no caller can be limited to reading. A new token or certificate takes a restart.

@@ -11,16 +11,29 @@ The gateway keeps no state, and that copy may have another directory or another 
 | Look the reference up first | An earlier order may still be on its way. Only a statement proves absence, and that grows with the account. And a replay pays a future-dated transaction after its refund |
 | Cancel the reference, and report the first outcome | Chosen. It costs one signed order, and the answer is proved and final. A corrected transaction needs a new UETR |
 
-No order can name a transaction that has no UETR or `TxId`, or whose `AccptncDtTm` is missing or far ahead for a dated account. These first got `RJCT` with no proof, which was wrong.
-A paid UETR that came again without its time was rejected, and one whose time lay ahead was rejected and later paid. Now the whole message gets 400.
+No order can name a transaction that has no UETR or `TxId`. It first got `RJCT` with no proof, which was wrong. Now the whole message gets 400.
 
 ## Another time of acceptance
 
-The chain names a dated payment by its reference and its exact time. So a paid UETR that came again after its window, with the time cut to whole seconds, got `AB03`.
-Before it answers so, the gateway now reads the statement for settled payments of that reference whose time is within a minute. It does that once for a message.
+A dated account's order first took its `created` from `AccptncDtTm`. A resend with a later time was then paid again, or paid after `RJCT`. With an earlier time, a paid one got `AB03`.
 
-Two cases are open. A time that is over a minute earlier can still get `AB03`. A later time that is above the floor is a new payment, whatever the first one's status was.
-To find those, each payment would need a search of the whole statement, which is the cost that dated accounts avoid. The second has the test `known_limit_a_dated_accounts_uetr_is_paid_once_whatever_its_time`, and the first has none.
+The field cannot carry that weight. ISO 20022 defines it as the moment at which the order has passed the debtor bank's checks, so a bank that checks again may stamp again. The schema makes it optional, keeps it outside `PmtId`, and needs no zone.
+None of the ten public samples has it, those of RTP and SEPA included. We opened no scheme's rulebook, so nothing here rests on one.
+
+**No bounded state can fix it.** Suppose the state has `b` bits, and `n` UETRs have been paid. Once the sets of `n` UETRs outnumber `2^b`, two histories with different sets leave the same state, as far as anyone can read it without the history.
+Send a UETR that only one of them has, with a fresh time. The answer is the same in both, so it either pays twice or refuses a new payment. A floor escapes this only because the time is part of the name. So someone must keep something for each UETR.
+
+| Option | Verdict |
+|---|---|
+| Search the statement around the given time | Built first, for a minute either way. It mends rounding, and nothing else |
+| Search the whole statement, or index it in the gateway | It grows with the account, needs every body, and makes safety rest on a gateway's state |
+| Keep references for some days | The same cost for those days, and a later resend pays twice |
+| Refuse ISO 20022 on a dated account | Safe, but a bank must then split its money over two accounts |
+| Both a `created` and an entry in the log | New bytes, and a stale time would still need a search |
+| Let a dated account send lasting orders, and send each transaction so | Chosen. It deletes one rule of the chain and the search. Each transaction costs every node one entry of the log, as from a lasting account |
+
+The shipped clients still demand `created` for a dated account's other payments, so that a retry cannot forget it. A payment with a `created` stays another payment than a transaction under the same reference, just as if it came from a second account.
+While such a payment holds the reference, the transaction gets no status, since the log would not keep that status true.
 
 ## The same transaction, or another under its UETR
 
@@ -36,7 +49,7 @@ On the chain the two look alike: the same reference and amount, and another rece
 
 ## Reading
 
-- **One pass, and no tree.** Generated types would cover one version each, and the ten samples have three, in four kinds of envelope. A tree of a 16 MiB message could hold four million empty elements. The scanner keeps 21 paths, and refuses a path that comes twice.
+- **One pass, and no tree.** Generated types would cover one version each, and the ten samples have three, in four kinds of envelope. A tree of a 16 MiB message could hold four million empty elements. The scanner keeps 20 paths, and refuses a path that comes twice.
 - **The namespace is checked on the body's children.** One sample has the body itself in its envelope's namespace.
 - **A branch's BIC does not fall back to its head office.** That seemed convenient, but separate banks can share the first eight letters.
 - **An instructed agent that is unknown does not fall back to the creditor's agent,** which would pay a bank that gets no message.

@@ -69,8 +69,6 @@ pub enum ErrorCode {
     NeedsVersion5,
     /// The order has an `after`, so no block takes it from protocol version 5 on.
     AfterRetired,
-    /// A dated account's payment has no `created`.
-    NeedsCreated,
     /// The order has a `created`, and is no payment of a dated account.
     NotDated,
     /// The payment was created at or below its sender's floor, so no attempt at it takes effect any
@@ -105,7 +103,6 @@ impl ErrorCode {
             | Self::OutOfTurn
             | Self::NeedsVersion5
             | Self::AfterRetired
-            | Self::NeedsCreated
             | Self::NotDated
             | Self::CreatedAhead
             | Self::LastingLimit => 400,

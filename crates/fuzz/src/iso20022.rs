@@ -3,8 +3,8 @@
 
 use std::collections::HashSet;
 
-use keyturn_chain::Action;
-use keyturn_iso20022::{Currency, Directory, Ending, Message, Scheme};
+use keyturn_chain::{Action, Outcome, Reason};
+use keyturn_iso20022::{Currency, Directory, Ending, Message, Proved, Scheme};
 
 pub fn check(input: &[u8]) {
     let Ok(message) = Message::parse(input) else { return };
@@ -16,16 +16,16 @@ pub fn check(input: &[u8]) {
     let (currency, mut directory) =
         (&Currency::new("EUR", None).expect("it is one"), Directory::default());
     directory.insert("BBBBFRPP", "ab".repeat(32).parse().expect("it is an id")).expect("it is new");
-    for latest_created in [None, Some(u64::MAX)] {
-        let now = "2027-01-05T00:00Z[UTC]".parse().expect("it is a time");
-        let plan = Scheme { currency, directory: &directory, now, latest_created }.plan(&message);
-        let Ok(plan) = plan else { continue };
-        let (mut seen, mut paid) =
-            (HashSet::new(), plan.iter().filter(|it| it.action != Action::Cancel));
-        assert!(paid.all(|it| seen.insert(it.reference)), "a reference is paid twice");
-        let statuses = Vec::from_iter(plan.iter().map(|it| it.status(Ending::TooOld)));
-        assert_eq!(message.report(&statuses, 0, 0).matches("<TxSts>").count(), statuses.len());
-    }
+    let now = "2027-01-05T00:00Z[UTC]".parse().expect("it is a time");
+    let plan = Scheme { currency, directory: &directory, now }.plan(&message);
+    let Ok(plan) = plan else { return };
+    let (mut seen, mut paid) =
+        (HashSet::new(), plan.iter().filter(|it| it.action != Action::Cancel));
+    assert!(paid.all(|it| seen.insert(it.reference)), "a reference is paid twice");
+    let outcome = Outcome::Rejected(Reason::Cancelled);
+    let proved = Proved { id: Default::default(), height: Default::default(), outcome };
+    let statuses = Vec::from_iter(plan.iter().map(|it| it.status(Ending::Own(proved))));
+    assert_eq!(message.report(&statuses, 0, 0).matches("<TxSts>").count(), statuses.len());
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {

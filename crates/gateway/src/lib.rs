@@ -18,7 +18,6 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::AccountKind;
 use keyturn_client::{Light, Search, Teller};
 use keyturn_serve::server::{self, TlsAcceptor};
 use keyturn_serve::{Connections, process};
@@ -52,7 +51,6 @@ pub struct Gateway {
     pub teller: Teller,
     /// Where look-ups find the account's orders from before protocol version 5.
     pub search: Search,
-    pub kind: AccountKind,
     pub messaging: Messaging,
     pub token: Token,
     pub tls: Option<TlsAcceptor>,

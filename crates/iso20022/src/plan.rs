@@ -26,11 +26,10 @@ pub struct Scheme<'a> {
     pub directory: &'a Directory,
     /// Settlement dates are in its zone.
     pub now: ZonedDateTime,
-    /// Only for a dated account: the latest `created` that an order signed so far can be paid with.
-    pub latest_created: Option<u64>,
 }
 
-/// The order that pays a transaction, or that cancels it.
+/// The order that pays a transaction, or that cancels it. It is lasting in any account, since a resend
+/// need keep no time.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Instruction {
     pub reference: Reference,
@@ -56,23 +55,18 @@ pub enum Ending {
     Own(Proved),
     /// Another order has it. That order must be given if it has settled.
     Other(Proved, Option<Box<Order>>),
-    /// It has had no outcome, and is at or below the account's floor. Nor has its reference settled
-    /// with a time near its own.
-    TooOld,
 }
-
-type Name = (Reference, Option<u64>);
 
 impl Scheme<'_> {
     /// Each transaction's instruction. It fails if no order can name one of them.
     pub fn plan(&self, message: &Message) -> Result<Vec<Instruction>, Error> {
         let (header, transactions) = (&message.0.header, &message.0.transactions);
         let name = |(fields, number): (&Fields, usize)| {
-            self.name(fields).map_err(|cause| Error::new(format!("transaction {number}: {cause}")))
+            reference(fields).map_err(|cause| Error::new(format!("transaction {number}: {cause}")))
         };
         let names: Vec<_> = transactions.iter().zip(1..).map(name).try_collect()?;
-        let (uses, totals) = (names.iter().counts_by(|it| it.0), message.check_totals());
-        let instruction = |(fields, (reference, created)): (&Fields, Name)| {
+        let (uses, totals) = (names.iter().copied().counts(), message.check_totals());
+        let instruction = |(fields, reference): (&Fields, Reference)| {
             let agent = paid_agent(header, fields);
             let terms = terms(fields, &agent);
             let payment = totals.clone().and_then(|()| {
@@ -85,20 +79,15 @@ impl Scheme<'_> {
             });
             let memo = terms.clone().filter(|_| payment.is_ok()).unwrap_or_default();
             let (fault, action) = (payment.clone().err(), payment.unwrap_or(Action::Cancel));
-            Instruction { reference, action, details: Details { created, memo }, fault, terms }
+            Instruction {
+                reference,
+                action,
+                details: Details { created: None, memo },
+                fault,
+                terms,
+            }
         };
         Ok(transactions.iter().zip(names).map(instruction).collect())
-    }
-
-    fn name(&self, fields: &Fields) -> Result<Name, &'static str> {
-        let reference = reference(fields)?;
-        let Some(latest) = self.latest_created else { return Ok((reference, None)) };
-        let time = fields.get("AccptncDtTm").and_then(|it| it.parse::<Timestamp>().ok());
-        match time.and_then(|it| u64::try_from(it.as_millisecond()).ok()) {
-            None => Err("a dated account needs AccptncDtTm, with its zone"),
-            Some(ms) if ms > latest => Err("AccptncDtTm lies too far ahead; check your clock"),
-            created => Ok((reference, created)),
-        }
     }
 
     fn amount(&self, fields: &Fields) -> Result<Amount, Fault> {
@@ -182,7 +171,6 @@ fn day(text: &str) -> Option<civil::Date> {
 impl Instruction {
     pub fn status(&self, ending: Ending) -> Status {
         let (proved, cause) = match ending {
-            Ending::TooOld => (None, Code::TooOld.because("AccptncDtTm is too long ago")),
             Ending::Other(first, order) if first.outcome == Outcome::Settled => {
                 if self.is_paid_by(&order.expect("a settled order is given")) {
                     return Status::Settled(first);

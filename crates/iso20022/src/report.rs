@@ -27,7 +27,6 @@ pub struct Fault {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Code {
-    TooOld,
     WrongCurrency,
     InsufficientFunds,
     Duplicate,
@@ -43,7 +42,6 @@ pub(crate) enum Code {
 impl Code {
     pub fn because(self, cause: impl Display) -> Fault {
         let code = match self {
-            Self::TooOld => "AB03",
             Self::WrongCurrency => "AM03",
             Self::InsufficientFunds => "AM04",
             Self::Duplicate => "AM05",

@@ -22,7 +22,7 @@ const BODY: &str = "FIToFICstmrCdtTrf";
 const COPY_MARK: &str = "/AppHdr/CpyDplct";
 
 /// The paths that are kept, below `GrpHdr` or `CdtTrfTxInf`. Version 2 has `BIC` for `BICFI`.
-const KEPT: [&str; 21] = [
+const KEPT: [&str; 20] = [
     "MsgId",
     "NbOfTxs",
     "CtrlSum",
@@ -34,7 +34,6 @@ const KEPT: [&str; 21] = [
     "IntrBkSttlmAmt",
     "IntrBkSttlmDt",
     "SttlmTmReq/FrTm",
-    "AccptncDtTm",
     "InstdAgt/FinInstnId/BICFI",
     "InstdAgt/FinInstnId/BIC",
     "InstdAgt/FinInstnId/ClrSysMmbId/MmbId",

@@ -110,8 +110,9 @@ impl State {
         let sender = gated.sender.as_ref().ok()?.number;
         let outlived = gated.repeats().filter(|&(index, Place { height, .. })| {
             let released = height.next() + self.window_blocks;
+            // No floor stops a lasting member, and the log lacks a holder that was dated.
             let is_above = |floor: &Floor| {
-                bulk.member(index).details.created.is_some_and(|it| it > floor.at(released))
+                bulk.member(index).details.created.is_none_or(|it| it > floor.at(released))
             };
             released <= bulk.last_valid
                 && (self.log().is_none_or(|log| height < log.since)

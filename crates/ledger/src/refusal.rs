@@ -24,8 +24,6 @@ pub enum Refusal {
     NeedsVersion5,
     #[error("protocol version 5 takes no order with an `after`: draft and sign the payment again")]
     AfterRetired,
-    #[error("the sender's account is dated, so the order must say when it was created")]
-    NeedsCreated,
     #[error("only a dated account's orders say when they were created, and no change of keys does")]
     NotDated,
     /// This is final, and says nothing of whether the payment has had an outcome.

@@ -138,9 +138,8 @@ impl<'a> Rules<'a> {
         let floor = sender.floor().filter(|_| !order.action.is_always_lasting());
         let before = if order.is_atomic() { index } else { 0 };
         match (created, floor.map(|floor| floor.at(self.height))) {
-            (None, Some(_)) => Err(Refusal::NeedsCreated),
             (Some(_), None) => Err(Refusal::NotDated),
-            (None, None) if self.log_room(sender) as usize <= before => Err(Refusal::LastingLimit),
+            (None, _) if self.log_room(sender) as usize <= before => Err(Refusal::LastingLimit),
             (Some(created), Some(floor)) if created <= floor => Err(Refusal::TooOld { floor }),
             (Some(created), _) if created > self.latest_created => {
                 Err(Refusal::CreatedAhead { most: self.latest_created })

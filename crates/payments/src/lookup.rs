@@ -14,7 +14,7 @@ pub enum Found {
 }
 
 /// Looks up `sender`'s payment with the reference `text`. A dated account can use a reference again, so
-/// with no `created` this is the newest that has settled, or else the newest.
+/// with no `created` this is its lasting order, or else the newest that has settled, or else the newest.
 pub async fn find(
     light: &Light,
     sender: AccountId,
@@ -24,7 +24,15 @@ pub async fn find(
     if created.is_some() {
         let details = Details { created, ..Details::NONE };
         let probe = Payment { details, ..Payment::new(text.reference(), Action::Cancel) };
-        return find_dated(light, sender, probe).await;
+        let found = find_dated(light, sender, probe).await;
+        // A caller may give the time of an ISO 20022 transaction, whose order has none.
+        let mut is_logged = false;
+        if !matches!(found, Ok(Found::Outcome(..))) && light.has_log() {
+            light.log_entries(sender, &[text.reference()], |_| is_logged = true).await?;
+        }
+        if !is_logged {
+            return found;
+        }
     }
     Ok(match light.lookup_as(sender, text, search).await? {
         Lookup::Found(it) => Found::Outcome(Record::of(&it), Some(Subject::Transfer(it))),

@@ -25,7 +25,6 @@ LASTING_CODES = frozenset(
         "needs_version4",
         "needs_version5",
         "after_retired",
-        "needs_created",
         "not_dated",
         "too_old",
         "created_ahead",

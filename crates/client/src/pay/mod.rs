@@ -285,10 +285,11 @@ impl Client {
 /// How one attempt at a payment ended.
 enum Ending {
     Committed(Box<Receipt>),
-    /// Another payment has its reference. If this attempt outlives that hold, it lasts `until` there.
+    /// Another payment has its reference. Only one at a height at which the attempt is `valid` holds that
+    /// for as long as the attempt lives.
     Rival {
         receipt: Box<Receipt>,
-        until: Option<Height>,
+        valid: RangeInclusive<Height>,
     },
     /// The log has this order under its reference.
     Logged(Sent),
@@ -306,14 +307,16 @@ impl Tally<'_> {
     fn paid(&self, place: usize, ending: Ending) -> Option<Paid> {
         match ending {
             Ending::Committed(receipt) => Some(self.own(place, Record::of(&receipt))),
-            Ending::Rival { receipt, until } => {
+            Ending::Rival { receipt, valid } => {
                 let (used, created) =
                     (receipt.header.height, receipt.transfer.order.details.created);
-                let is_for_good =
-                    self.is_logged(used) && created == self.payments.list[place].details.created;
-                Some(match until.filter(|_| !is_for_good) {
-                    Some(last_valid) => Paid::Refused(Error::Reused { used, last_valid }),
-                    None => Paid::Conflict(Record::of(&receipt)),
+                let own = self.payments.list[place].details.created;
+                let is_for_good = self.is_logged(used) && created == own;
+                // A lasting payment's conflict is taken for final, and the log lacks a dated rival.
+                let outlasts = valid.contains(&used) && (own.is_some() || created.is_none());
+                Some(match is_for_good || outlasts {
+                    true => Paid::Conflict(Record::of(&receipt)),
+                    false => Paid::Refused(Error::Reused { used, last_valid: *valid.end() }),
                 })
             }
             Ending::Logged(sent) => Some(self.judge(place, &sent, None)),
@@ -325,14 +328,10 @@ impl Tally<'_> {
     }
 }
 
-/// Only a rival at one of the `valid` heights holds the reference for as long as the attempt lives.
 async fn conclude(mut pending: Pending, valid: RangeInclusive<Height>) -> Ending {
     match pending.answer().await {
         Answer::Committed(receipt) => Ending::Committed(receipt),
-        Answer::Conflict(receipt) => {
-            let until = (!valid.contains(&receipt.header.height)).then_some(*valid.end());
-            Ending::Rival { receipt, until }
-        }
+        Answer::Conflict(receipt) => Ending::Rival { receipt, valid },
         Answer::Logged(proof) => Ending::Logged(Sent::logged(&proof.entry)),
         Answer::Refused(error) => match error.api_code() {
             // A bulk is stale if it would outlive the hold on another member's reference. That member

@@ -36,6 +36,8 @@ pub(super) struct Tally<'a> {
     pub results: Vec<Option<Paid>>,
     /// Whether the caller has just looked the payments up, under their former spellings too.
     pub is_looked_up: bool,
+    /// Whether the caller has checked the payments against the sender's kind.
+    pub is_fit: bool,
     was_sent: Vec<bool>,
     /// The places with an outcome under a former reference, which does not hold their own.
     pub under_former: HashSet<usize>,
@@ -71,6 +73,7 @@ impl<'a> Tally<'a> {
             columns: None,
             results: vec![None; count],
             is_looked_up: false,
+            is_fit: false,
             was_sent: vec![false; count],
             under_former: HashSet::new(),
             sent_until: HashSet::new(),
@@ -149,7 +152,9 @@ impl<'a> Tally<'a> {
         if self.state.is_none() {
             self.learn_state().await?;
         }
-        self.require_fit()?;
+        if !self.is_fit {
+            self.require_fit()?;
+        }
         if let Some(state) = &self.state {
             through = through.max(state.height);
             self.unsearched_through = Some(through);

@@ -79,7 +79,7 @@ impl App {
             let mut payment = Payment::new(Drawn::random().reference(), end(hold.pledge.into()));
             payment.details.created =
                 (account.standing.kind() == AccountKind::Dated).then_some(block.time_ms);
-            let record = match self.pay(payment, None).await? {
+            let record = match self.pay(self.teller().pay(payment)).await? {
                 Paid::Now(record) | Paid::Before(record) => record,
                 Paid::Refused(error) => return Err(Refusal::new(503, &error.code(), error)),
                 Paid::Conflict(_) => return Err(Refusal::busy("orders")),

@@ -1,27 +1,23 @@
 //! Credit transfers in ISO 20022.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use axum::extract::State;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::ZonedDateTime;
-use keyturn_chain::{AccountKind, Outcome};
-use keyturn_client::{Paid, Payment, Record};
+use keyturn_chain::Outcome;
+use keyturn_client::{Paid, Record};
 use keyturn_iso20022::{Ending, Instruction, MAX_BYTES, Message, Proved, Scheme, Status};
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::{Payload, typed};
 
-use super::pay::latest_created;
 use crate::refusal::{Answer, Refusal};
 use crate::wire::ErrorBody;
 use crate::{App, paths};
 
 pub const XML: &str = "application/xml";
 const RECEIPTS_AT_ONCE: usize = 32;
-/// How far a system may move `AccptncDtTm` by rounding it.
-const ROUNDING_MS: u64 = 60_000;
 
 /// Pays each transaction of a pacs.008 once, and answers with a pacs.002 once all have their outcome.
 #[utoipa::path(post, path = paths::ISO_20022, tag = "payments", request_body(content = String, content_type = XML), responses(
@@ -38,8 +34,7 @@ pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> 
     let read = move || Ok((reader.plan(&body.bytes)?, body));
     let ((message, plan), _body) = off_thread(read).await?;
     let paid = join_all(plan.iter().map(|instruction| app.send(instruction))).await;
-    let mut paid = paid.into_iter().collect::<Answer<Vec<_>>>()?;
-    app.find_rounded(&plan, &mut paid).await?;
+    let paid = paid.into_iter().collect::<Answer<Vec<_>>>()?;
     let statuses = stream::iter(plan.into_iter().zip(paid))
         .map(|(instruction, paid)| app.status(instruction, paid))
         .buffered(RECEIPTS_AT_ONCE);
@@ -56,14 +51,12 @@ pub async fn off_thread<T: Send + 'static>(
 
 impl App {
     fn plan(&self, bytes: &[u8]) -> Answer<(Message, Vec<Instruction>)> {
-        let (light, messaging) = (self.light(), &self.gateway.messaging);
+        let messaging = &self.gateway.messaging;
         let message = Message::parse(bytes).map_err(Refusal::malformed)?;
         let scheme = Scheme {
             currency: messaging.currency()?,
             directory: &messaging.directory,
             now: ZonedDateTime::now(),
-            latest_created: (self.gateway.kind == AccountKind::Dated)
-                .then(|| latest_created(light)),
         };
         let plan = scheme.plan(&message).map_err(Refusal::malformed)?;
         Ok((message, plan))
@@ -71,26 +64,7 @@ impl App {
 
     async fn send(&self, instruction: &Instruction) -> Answer<Paid> {
         let Instruction { reference, action, details, .. } = instruction.clone();
-        self.pay(Payment { reference, action, details }, None).await
-    }
-
-    /// "Too old" speaks only of a transaction's exact time. One whose reference has settled with a
-    /// time near that gets that payment as its rival.
-    async fn find_rounded(&self, plan: &[Instruction], paid: &mut [Paid]) -> Answer<()> {
-        let mut old = Vec::from_iter(plan.iter().zip(paid));
-        old.retain(|it| matches!(it.1, Paid::Refused(keyturn_client::Error::TooOld)));
-        let times = Vec::from_iter(old.iter().filter_map(|it| it.0.details.created));
-        let Some((first, last)) = times.iter().min().zip(times.iter().max()) else { return Ok(()) };
-        let near = first.saturating_sub(ROUNDING_MS)..=last + ROUNDING_MS;
-        let references = HashSet::from_iter(old.iter().map(|it| it.0.reference));
-        let search = self.light().settled_around(self.teller().account(), &references, near);
-        let settled = HashMap::<_, _>::from_iter(self.read(async { Ok(search.await?) }).await?);
-        for (instruction, paid) in old {
-            if let Some(record) = settled.get(&instruction.reference) {
-                *paid = Paid::Conflict(*record);
-            }
-        }
-        Ok(())
+        self.pay(self.teller().pay_lasting(reference, action, details.memo)).await
     }
 
     async fn status(&self, instruction: Instruction, paid: Paid) -> Answer<Status> {
@@ -103,7 +77,6 @@ impl App {
                 Ending::Other(proved(first), Some(receipt.transfer.order.into()))
             }
             Paid::Conflict(first) => Ending::Other(proved(first), None),
-            Paid::Refused(keyturn_client::Error::TooOld) => Ending::TooOld,
             Paid::Refused(error) => return Err(error.into()),
         }))
     }

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_chain::{Action, Floor};
-use keyturn_client::{Light, Paid, Payment, ReferenceText};
+use keyturn_client::{Light, Paid};
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::Payload;
 use tokio::time::timeout;
@@ -37,7 +37,8 @@ pub async fn pay(
         let (receiver, amount, blocks) = (request.to, request.amount, app.hold_blocks(time).await?);
         payment.action = Action::Hold { receiver, amount, blocks, terms: None };
     }
-    let (record, earlier) = match app.pay(payment.clone(), Some(&request.reference.0)).await? {
+    let paying = app.teller().pay_as(payment.clone(), &request.reference.0);
+    let (record, earlier) = match app.pay(paying).await? {
         Paid::Now(record) => (record, false),
         Paid::Before(record) => (record, true),
         Paid::Conflict(other) => {
@@ -58,23 +59,20 @@ pub async fn pay(
 }
 
 /// Nodes would refuse a later time for now, and the order could still take effect once it has come.
-pub fn latest_created(light: &Light) -> u64 {
+fn latest_created(light: &Light) -> u64 {
     let (window, block_ms) = (light.genesis().window_blocks, light.block_time().as_millis());
     let now = now_ms().max(light.newest().map_or(0, |block| block.time_ms));
     now + Floor::most_ahead_ms(window, block_ms as u32)
 }
 
 impl App {
-    /// Pays within the time limit. With the `text` of its reference, former spellings count too.
-    pub(super) async fn pay(&self, payment: Payment, text: Option<&ReferenceText>) -> Answer<Paid> {
+    /// Waits for a teller's call within the time limit, and counts its result.
+    pub(super) async fn pay(
+        &self,
+        paying: impl Future<Output = keyturn_client::Result<Paid>>,
+    ) -> Answer<Paid> {
         self.readiness.require_running()?;
-        let (start, teller) = (Instant::now(), self.teller());
-        let paying = async {
-            match text {
-                Some(text) => teller.pay_as(payment, text).await,
-                None => teller.pay(payment).await,
-            }
-        };
+        let start = Instant::now();
         let paid =
             timeout(COMMIT_TIMEOUT, paying).await.ok().map(|it| it.unwrap_or_else(Paid::Refused));
         self.metrics.count_payment(paid.as_ref(), start.elapsed());

@@ -19,7 +19,8 @@ pub struct PaymentAnswer {
     pub height: Option<Height>,
     #[schema(value_type = String)]
     pub id: TransferId,
-    /// Whether it is known to have had its outcome before this request.
+    /// True if the outcome is known to be another request's doing. Requests that overlap at several
+    /// copies can send the very same order and all get false, so book payments by their references.
     pub earlier: bool,
     /// Its block's time in milliseconds since 1970, if a node still proves that.
     pub time: Option<u64>,

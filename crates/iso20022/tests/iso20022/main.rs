@@ -34,7 +34,6 @@ fn transaction() -> &'static str {
 struct Bank {
     currency: Currency,
     directory: Directory,
-    latest_created: Option<u64>,
 }
 
 impl Bank {
@@ -42,7 +41,7 @@ impl Bank {
     fn new(currency: &str, agents: &[&str]) -> Self {
         let mut directory = Directory::default();
         (1..).zip(agents).for_each(|(byte, it)| directory.insert(it, account(byte)).unwrap());
-        Self { currency: Currency::new(currency, None).unwrap(), directory, latest_created: None }
+        Self { currency: Currency::new(currency, None).unwrap(), directory }
     }
 
     fn usual() -> Self {
@@ -51,9 +50,9 @@ impl Bank {
 
     /// It is 5 January 2027 in its zone, and still the day before in UTC.
     fn plan(&self, text: &str) -> keyturn_iso20022::Result<Vec<Instruction>> {
-        let Self { currency, directory, latest_created } = self;
+        let Self { currency, directory } = self;
         let now = "2027-01-05T08:00+11:00[+11:00]".parse().unwrap();
-        let scheme = Scheme { currency, directory, now, latest_created: *latest_created };
+        let scheme = Scheme { currency, directory, now };
         scheme.plan(&Message::parse(text.as_bytes()).unwrap())
     }
 

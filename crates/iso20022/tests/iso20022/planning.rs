@@ -92,16 +92,7 @@ fn only_the_uetr_or_the_debtor_agents_own_id_names_a_payment() {
     {
         assert!(bank.plan(&text).unwrap_err().to_string().contains("UETR"));
     }
-
-    let created = 1_735_981_200_250;
-    let dated = Bank { latest_created: Some(created), ..bank };
-    assert_eq!(
-        dated.only(&edited("09:00:00.250Z", "10:00:00.25+01:00")).details.created,
-        Some(created)
-    );
-    for (end, cause) in [(".250", "with its zone"), (".251Z", "too far ahead")] {
-        assert!(dated.plan(&edited(".250Z", end)).unwrap_err().to_string().contains(cause));
-    }
+    assert_eq!(bank.only(&edited("09:00:00.250Z", "23:00:00")), bank.only(TRANSFER));
 }
 
 #[test]

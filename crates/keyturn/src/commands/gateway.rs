@@ -68,9 +68,9 @@ impl Args {
             let teller = source.wait_for("the account", &light, teller).await?;
             let standing = async {
                 let standing = light.account(teller.account()).await?.0.standing;
-                Ok((standing.kind(), light.asset_terms(standing.asset()).await?))
+                Ok(light.asset_terms(standing.asset()).await?)
             };
-            let (kind, asset) = source.wait_for("its asset", &light, standing).await?;
+            let asset = source.wait_for("its asset", &light, standing).await?;
             let messaging =
                 Messaging::new(asset, self.currency.as_deref(), self.directory.as_deref())
                     .code(BAD_INPUT)?;
@@ -78,7 +78,7 @@ impl Args {
             let listener = keyturn_node::listen(&addresses);
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
             let stop = interruptible(pending::<Result<()>>());
-            Gateway { teller, search, kind, messaging, token, tls }.serve(listener, stop).await?;
+            Gateway { teller, search, messaging, token, tls }.serve(listener, stop).await?;
             Ok(Report::new(&json!({"stopped": true}), "Stopped"))
         })
     }

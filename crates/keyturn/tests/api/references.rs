@@ -278,7 +278,6 @@ async fn a_dated_repeat_below_the_floor_gets_its_receipt_until_that_is_pruned() 
         net.sign(6, Order { sender, details, ..long(&net.order(6, 1, 5, reference), attempt) })
     };
     let undated = Order { sender, ..long(&net.order(6, 1, 5, 1), 0) };
-    send(&net, 0, &net.sign(6, undated.clone())).await.assert_error(400, "needs_created");
     let paid = send(&net, 0, &dated(1, 0)).await.ok();
     net.reach(0, height_of(&paid) + 2 * WINDOW + 2).await;
 

@@ -26,13 +26,11 @@ fn signed(bank: &Bank, number: u32, details: Details, action: Action) -> Transfe
 }
 
 #[test]
-fn an_accounts_kind_is_in_its_id_and_decides_whether_its_payments_have_a_time() {
+fn an_accounts_kind_is_in_its_id_and_decides_whether_its_payments_may_have_a_time() {
     let bank = with_dated_account();
     assert_eq!(bank.state.account(&id(BANK)), None);
     assert_eq!(bank.state.account(&dated_id(BANK)).unwrap().standing.kind(), AccountKind::Dated);
     for action in [pay(1, 1), open_dated(8, 1), Action::Cancel] {
-        let undated = signed(&bank, 1, Details::NONE, action.clone());
-        assert_eq!(bank.admit(&undated), [Refused(Refusal::NeedsCreated)]);
         let dated = Order { details: created(1000), ..bank.order(1, 1, action) };
         assert_eq!(bank.admit(&bank.sign(dated, &signer(1))), [Refused(Refusal::NotDated)]);
     }
@@ -82,6 +80,17 @@ fn no_wrong_clock_locks_out_the_payments_of_a_right_one() {
         );
         assert_eq!(bank.admit(&all[1]), [Refused(Refusal::CreatedAhead { most: now + AHEAD_MS })]);
         assert_eq!(bank.commit(&all), [Settled; 2]);
+    }
+}
+
+#[test]
+fn a_dated_accounts_payment_with_no_time_lasts() {
+    for first in [pay(1, 1), Action::Cancel] {
+        let mut bank = with_dated_account();
+        for (action, outcomes) in [(first, 1), (pay(1, 1), 0), (Action::Cancel, 0)] {
+            assert_eq!(bank.commit(&[signed(&bank, 1, Details::NONE, action)]).len(), outcomes);
+            bank.idle(2 * WINDOW);
+        }
     }
 }
 

@@ -28,7 +28,7 @@ impl Model {
     /// A payment counts once the first of its half window is released.
     fn floor(&self, sender: AccountId, height: u64) -> u64 {
         let (mut first, mut floor) = (None, 0);
-        for (at, order) in self.sent_by(sender) {
+        for (at, order) in self.sent_by(sender).filter(|(_, it)| it.details.created.is_some()) {
             let start = first.filter(|first| at - first <= WINDOW / 2).unwrap_or(*at);
             first = Some(start);
             floor =
@@ -41,16 +41,17 @@ impl Model {
     fn objection(&self, member: &Order, height: u64, now: u64) -> Option<&'static str> {
         let life = if member.life == Life::Long { 512 * WINDOW } else { WINDOW };
         let own = || self.sent_by(member.sender);
-        let last_use = own().filter(|(_, it)| it.reference == member.reference).last();
+        let logged = || own().filter(|(_, it)| it.details.created.is_none());
+        let uses = || own().filter(|(_, it)| it.reference == member.reference);
         let lasting =
             self.0.iter().filter(|(at, it)| *at == height && it.details.created.is_none());
         Some(match member.details.created {
             _ if !(height..=height + life).contains(&member.last_valid.0) => "not valid now",
-            time if time.is_some() != DATED.map(dated_id).contains(&member.sender) => "wrong kind",
-            _ if last_use.is_some_and(|(at, _)| at + WINDOW >= height) => "held",
-            None if last_use.is_some() => "logged",
+            Some(_) if !DATED.map(dated_id).contains(&member.sender) => "wrong kind",
+            _ if uses().any(|(at, _)| at + WINDOW >= height) => "held",
+            None if uses().any(|(_, it)| it.details.created.is_none()) => "logged",
             None if lasting.count() == PER_BLOCK => "block full",
-            None if own().filter(|(at, _)| at / 10 == height / 10).count() == PER_ACCOUNT => {
+            None if logged().filter(|(at, _)| at / 10 == height / 10).count() == PER_ACCOUNT => {
                 "epoch full"
             }
             Some(time) if time <= self.floor(member.sender, height) => "too old",
@@ -66,8 +67,8 @@ fn draw(bank: &Bank, rng: &mut StdRng) -> Transfer {
     let payments = Vec::from_iter((0..members).map(|_| {
         let time = (bank.state.time_ms() + rng.random_range(0..40) * 250).saturating_sub(8000);
         let memo = Memo::new(&b"rent"[..rng.random_range(0..2)]).unwrap();
-        let details =
-            Details { created: (is_dated != rng.random_bool(0.05)).then_some(time), memo };
+        let has_time = rng.random_bool(if is_dated { 0.8 } else { 0.05 });
+        let details = Details { created: has_time.then_some(time), memo };
         let number = rng.random_range(0..2 * height.0 as u32);
         Payment { details, ..payment(number, rng.random_range(0..3), rng.random_range(0..5)) }
     }));

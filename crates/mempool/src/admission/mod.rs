@@ -287,7 +287,6 @@ fn explain(refusal: &Refusal) -> ApiError {
         Refusal::NeedsVersion4 => ErrorCode::NeedsVersion4,
         Refusal::NeedsVersion5 => ErrorCode::NeedsVersion5,
         Refusal::AfterRetired => ErrorCode::AfterRetired,
-        Refusal::NeedsCreated => ErrorCode::NeedsCreated,
         Refusal::NotDated => ErrorCode::NotDated,
         Refusal::TooOld { .. } => ErrorCode::TooOld,
         Refusal::CreatedAhead { .. } => ErrorCode::CreatedAhead,

@@ -20,8 +20,14 @@ pub struct Counts {
     pub bulks: u64,
 }
 
-/// A payment, and the other references that it may have been made under.
-pub(super) type Job = (Payment, Vec<Reference>);
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) struct Job {
+    pub payment: Payment,
+    /// The other references that it may have been made under.
+    pub former: Vec<Reference>,
+    /// Whether its caller means it to have no `created`, even in a dated account.
+    pub is_lasting: bool,
+}
 
 #[derive(Debug)]
 struct Call {
@@ -44,7 +50,7 @@ impl Calls {
         }
         self.counts.waiting += 1;
         let (reply, answer) = oneshot::channel();
-        match self.open.entry(job.0.reference) {
+        match self.open.entry(job.payment.reference) {
             Entry::Occupied(calls) => calls.into_mut().push(Call { job, reply }),
             Entry::Vacant(place) => {
                 self.queue.push_back(*place.key());
@@ -77,7 +83,7 @@ impl Calls {
     /// the chain can tell them of a conflict.
     pub fn answer(&mut self, payment: &Payment, mut result: Result<Paid>) {
         let mut calls = self.open.remove(&payment.reference).expect("it is under way");
-        for Call { reply, .. } in calls.extract_if(.., |call| call.job.0 == *payment) {
+        for Call { reply, .. } in calls.extract_if(.., |call| call.job.payment == *payment) {
             self.counts.waiting -= 1;
             if let (Ok(()), Ok(Paid::Now(record))) = (reply.send(result.clone()), &result) {
                 result = Ok(Paid::Before(*record));
@@ -114,7 +120,8 @@ mod tests {
 
     fn job(reference: u128, amount: u64) -> Job {
         let action = Action::Pay { receiver: AccountId::default(), amount: Amount(amount) };
-        (Payment::new(Reference(reference.to_le_bytes()), action), Vec::new())
+        let payment = Payment::new(Reference(reference.to_le_bytes()), action);
+        Job { payment, former: Vec::new(), is_lasting: false }
     }
 
     #[test]
@@ -127,7 +134,7 @@ mod tests {
         drop(gone);
         let record =
             Record { id: TransferId::default(), height: Height(1), outcome: Outcome::Settled };
-        calls.answer(&job(1, 5).0, Ok(Paid::Now(record)));
+        calls.answer(&job(1, 5).payment, Ok(Paid::Now(record)));
         assert_eq!(first.try_recv(), Ok(Ok(Paid::Now(record))));
         assert_eq!(late.try_recv(), Ok(Ok(Paid::Before(record))));
         assert!(rival.try_recv().is_err());
@@ -141,7 +148,7 @@ mod tests {
         let add = |reference| calls.add(job(reference, 1)).unwrap();
         let mut answers = Vec::from_iter((0..MAX_CALLS as u128).map(add));
         assert_eq!(calls.add(job(0, 1)).unwrap_err(), Error::Busy);
-        let under_way = Vec::from_iter(calls.take(3).iter().map(|it| it.0.reference));
+        let under_way = Vec::from_iter(calls.take(3).iter().map(|it| it.payment.reference));
         answers.truncate(1);
         assert!(!calls.abandon(&under_way) && calls.take(9).is_empty());
         assert_eq!(calls.counts.waiting, 1);

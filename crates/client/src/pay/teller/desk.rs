@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Height, Order, Reference};
+use keyturn_chain::{AccountId, AccountKind, Height, Order};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as Turn, Notify, oneshot};
 use tokio::task::JoinSet;
@@ -18,7 +18,7 @@ use crate::past::Sieve;
 use crate::pay::logged::require_fit;
 use crate::pay::tally::Tally;
 use crate::pay::turn::Slot;
-use crate::{Client, Error, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet};
+use crate::{Client, Error, Light, Paid, Payer, Payments, Result, Search, Wallet};
 
 /// How often a bulk with no answer checks that someone still waits for it.
 const WANTED_PERIOD: Duration = Duration::from_secs(1);
@@ -98,12 +98,8 @@ impl Desk {
     }
 
     /// Queues a call.
-    pub fn take(
-        &self,
-        payment: Payment,
-        former: Vec<Reference>,
-    ) -> Result<oneshot::Receiver<Result<Paid>>> {
-        self.change_calls(|calls| calls.add((payment, former)))
+    pub fn take(&self, job: Job) -> Result<oneshot::Receiver<Result<Paid>>> {
+        self.change_calls(|calls| calls.add(job))
     }
 
     fn change_calls<T>(&self, change: impl FnOnce(&mut Calls) -> T) -> T {
@@ -162,7 +158,11 @@ impl Desk {
 
     /// Whether `job` may take a search, or be refused: it may repeat an order from before version 5, lie
     /// below the floor, or be dated too far ahead.
-    fn is_unusual(&self, (payment, former): &Job, usual: &RangeInclusive<Duration>) -> bool {
+    fn is_unusual(
+        &self,
+        Job { payment, former, .. }: &Job,
+        usual: &RangeInclusive<Duration>,
+    ) -> bool {
         let mut references = former.iter().chain([&payment.reference]);
         payment.details.created.is_some_and(|it| !usual.contains(&Duration::from_millis(it)))
             || self.sieve.get().is_some_and(|sieve| references.any(|&it| sieve.may_have(it)))
@@ -170,15 +170,17 @@ impl Desk {
 
     /// Answers all of `jobs`, so that none fails or holds up the others.
     async fn send(self: Arc<Self>, mut jobs: Vec<Job>) {
-        let fail =
-            |(payment, _): &Job, error| self.change_calls(|it| it.answer(payment, Err(error)));
+        let fail = |job: &Job, error| self.change_calls(|it| it.answer(&job.payment, Err(error)));
         let sender = match self.sender().await {
             Ok(sender) => sender,
             Err(error) => return jobs.iter().for_each(|job| fail(job, error.clone())),
         };
         let kind = sender.as_ref().map(|it| it.account.standing.kind());
         jobs.retain(|job| {
-            require_fit(kind, std::slice::from_ref(&job.0)).map_err(|it| fail(job, it)).is_ok()
+            let kind = if job.is_lasting { kind.and(Some(AccountKind::Lasting)) } else { kind };
+            require_fit(kind, std::slice::from_ref(&job.payment))
+                .map_err(|it| fail(job, it))
+                .is_ok()
         });
         let (light, now) = (self.light(), UNIX_EPOCH.elapsed().unwrap_or_default());
         let span = light.block_time().mul_f64(light.genesis().window_blocks as f64 / 8.0);
@@ -192,7 +194,7 @@ impl Desk {
             return;
         }
         let (mut list, mut former) = (Vec::new(), Vec::new());
-        for (place, (payment, spellings)) in (0..).zip(jobs) {
+        for (place, Job { payment, former: spellings, .. }) in (0..).zip(jobs) {
             list.push(payment);
             former.extend(spellings.into_iter().map(|reference| (reference, place)));
         }
@@ -234,7 +236,7 @@ impl Bulk<'_> {
         };
         let mut tally = Tally::new(client.light(), *account, self.payments);
         let height = sender.is_some().then(|| client.light().height());
-        tally.state = sender;
+        (tally.state, tally.is_fit) = (sender, self.desk.sender.get().is_some());
         let unused = match self.desk.sieve.get().and_then(|sieve| tally.sift(sieve)) {
             Some(unused) => unused,
             None => tally.search_all(height, &mut on_result).await?,

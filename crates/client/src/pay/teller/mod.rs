@@ -9,12 +9,13 @@ mod pace;
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use keyturn_chain::{AccountId, Reference};
+use keyturn_chain::{AccountId, Action, Details, Memo, Reference};
 use keyturn_crypto::Keys;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 pub use self::calls::Counts;
+use self::calls::Job;
 use self::desk::Desk;
 use crate::{Client, Light, Paid, Payer, Payment, ReferenceText, Result, Wallet};
 
@@ -64,18 +65,30 @@ impl Teller {
     /// [`Error::Busy`](crate::Error::Busy) if 32,768 calls are waiting. After any error, or if the
     /// future is dropped, the payment is in doubt, and the same call finishes it.
     pub async fn pay(&self, payment: Payment) -> Result<Paid> {
-        self.call(payment, Vec::new()).await
+        self.call(Job { payment, former: Vec::new(), is_lasting: false }).await
+    }
+
+    /// As [`Self::pay`], for a payment that its reference alone names, in a dated account too. The
+    /// chain then keeps that reference for ever.
+    pub async fn pay_lasting(
+        &self,
+        reference: Reference,
+        action: Action,
+        memo: Memo,
+    ) -> Result<Paid> {
+        let payment = Payment { reference, action, details: Details { created: None, memo } };
+        self.call(Job { payment, former: Vec::new(), is_lasting: true }).await
     }
 
     /// As [`Self::pay`], for a payment whose reference is that of `text`. It also finds a payment from
     /// before protocol version 5 under a [former spelling](Light::former).
     pub async fn pay_as(&self, payment: Payment, text: &ReferenceText) -> Result<Paid> {
         let former = self.0.desk.may_have_earlier_orders().then(|| self.light().former(text));
-        self.call(payment, former.unwrap_or_default()).await
+        self.call(Job { payment, former: former.unwrap_or_default(), is_lasting: false }).await
     }
 
-    async fn call(&self, payment: Payment, former: Vec<Reference>) -> Result<Paid> {
-        self.0.desk.take(payment, former)?.await.expect("every call that waits is answered")
+    async fn call(&self, job: Job) -> Result<Paid> {
+        self.0.desk.take(job)?.await.expect("every call that waits is answered")
     }
 
     pub fn account(&self) -> AccountId {

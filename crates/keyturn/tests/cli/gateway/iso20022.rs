@@ -4,7 +4,7 @@ use keyturn_chain::format_time;
 use reqwest::Method;
 use serde_json::Value;
 
-use super::{Gateway, ok, refused, send};
+use super::{Gateway, ok, orders, refused, send, with};
 use crate::operators::{activation, pass};
 use crate::paying::short_window;
 use crate::support::{Sandbox, quick, wait_blocks};
@@ -103,46 +103,54 @@ fn accepted_at(time: u64, transactions: &[(u32, &str)]) -> String {
     message(transactions).replace("2025-01-04T09:00:00.250Z", &format_time(time))
 }
 
-/// A dated account that has paid transaction 1 over a window ago, and that transaction's time.
-fn with_released_payment() -> (Sandbox, keyturn::localnet::Localnet, Gateway, u64) {
+/// A dated account, its gateway, and the time of its opening.
+fn with_dated_bank() -> (Sandbox, keyturn::localnet::Localnet, Gateway, u64) {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&short_window(1));
     sandbox.ok("account new bank --suite classical --dated");
     let opened =
         sandbox.ok("account open bank --from test:0 --amount 1000")["time"].as_u64().unwrap();
     let gateway = start(&sandbox, "BBBBFRPP", "test:1");
-    assert_eq!(statuses(&gateway, &accepted_at(opened, &[(1, "1")])), "ACSC");
-    wait_blocks(&net, 0, 45);
     (sandbox, net, gateway, opened)
 }
 
 #[test]
-fn a_dated_accounts_old_transaction_is_found_though_its_time_is_rounded() {
-    let (sandbox, _net, gateway, time) = with_released_payment();
-    for cut in [0, 250, 59_999] {
-        let at = |transactions: &[_]| statuses(&gateway, &accepted_at(time - cut, transactions));
-        assert_eq!(at(&[(1, "1"), (2, "1"), (3, "0")]), "ACSC RJCT AB03 RJCT AM12", "{cut}");
-        assert_eq!(at(&[(1, "2")]), "RJCT AM05", "{cut}");
+fn a_dated_accounts_transaction_keeps_its_first_status_whatever_its_time() {
+    let (sandbox, net, gateway, time) = with_dated_bank();
+    let first = accepted_at(time, &[(1, "1"), (2, "0"), (3, "99")]);
+    assert_eq!(statuses(&gateway, &first), "ACSC RJCT AM12 RJCT AM04");
+    for blocks in [0, 45] {
+        wait_blocks(&net, 0, blocks);
+        for other in [time + 1, time, time - 61_000, time + 86_400_000] {
+            let again = accepted_at(other, &[(1, "1"), (2, "1"), (3, "1"), (4, "1")]);
+            assert_eq!(statuses(&gateway, &again), "ACSC RJCT AM05 RJCT AM05 ACSC");
+        }
     }
-    assert_eq!(balance(&sandbox), 900);
+    let timeless = message(&[(1, "1")]).replace("AccptncDtTm", "PoolgAdjstmntDt");
+    assert_eq!(statuses(&gateway, &timeless), "ACSC");
+    for query in [String::new(), format!("?created={time}")] {
+        let path = format!("/v1/payments/3f2b8c1e-7a45-4d09-9b6e-000000000001{query}");
+        assert_eq!(gateway.read(&path)["outcome"], "settled");
+    }
+    assert_eq!(balance(&sandbox), 800);
+}
+
+#[test]
+fn a_transaction_gets_no_status_from_a_dated_payment_that_holds_its_reference() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&quick(1));
+    sandbox.ok("account new bank --suite classical --dated");
+    let time = sandbox.ok("account open bank --from test:0 --amount 1000")["time"].take();
+    let (gateway, order) = (start(&sandbox, "BBBBFRPP", "test:1"), orders(&sandbox));
+    ok(gateway.pay(&with(&order("3f2b8c1e-7a45-4d09-9b6e-000000000001", 5), "created", time)));
+    refused(409, "reused", post(&gateway, &message(&[(1, "1"), (2, "1")])));
+    assert_eq!(balance(&sandbox), 895);
 }
 
 #[test]
 fn a_transaction_that_no_order_can_name_gets_no_status_and_stops_its_message() {
-    let (sandbox, _net, gateway, time) = with_released_payment();
-    let both = accepted_at(time + 1, &[(1, "1"), (2, "1")]);
-    let element = |time| format!("<AccptncDtTm>{}</AccptncDtTm>", format_time(time));
-    for first in [String::new(), element(time + 86_400_000)] {
-        refused(400, "malformed", post(&gateway, &both.replacen(&element(time + 1), &first, 1)));
-    }
+    let (sandbox, _net, gateway, _) = with_dated_bank();
+    let both = message(&[(1, "1"), (2, "1")]);
     refused(400, "malformed", post(&gateway, &both.replacen("3f2b", "", 1)));
-    assert_eq!(balance(&sandbox), 900);
-}
-
-#[test]
-#[should_panic(expected = "it is paid again")]
-fn known_limit_a_dated_accounts_uetr_is_paid_once_whatever_its_time() {
-    let (sandbox, _net, gateway, time) = with_released_payment();
-    statuses(&gateway, &accepted_at(time + 1, &[(1, "1")]));
-    assert_eq!(balance(&sandbox), 900, "it is paid again");
+    assert_eq!(balance(&sandbox), 1000);
 }

@@ -162,7 +162,7 @@ impl References {
                 | Action::Suspend { .. }
         );
         Some(match order.details.created {
-            created if created.is_some() != (sender.floor.is_some() && !is_lasting) => "wrong kind",
+            Some(_) if sender.floor.is_none() || is_lasting => "wrong kind",
             Some(_) if self.is_too_old(order) => "too old",
             Some(created) if created > allowance.latest_created => "ahead",
             None if sender.logged >= allowance.per_account => "account's limit",
