@@ -80,9 +80,10 @@ fn ml_dsa_65_seeds_give_the_nist_public_keys() {
 #[test]
 fn every_scheme_refuses_a_changed_cut_or_lengthened_key_message_or_signature() {
     for entry in Scheme::known() {
-        let (key, private) = entry.algorithm.expand(&[7; 32]);
+        let (key, private) = entry.algorithm.expand(&vec![7; entry.algorithm.seed_len()]);
         let good = [key, b"message".to_vec(), private.sign(b"message")];
         assert!(entry.algorithm.verify(claim(&good)));
+        assert_eq!((good[0].len(), good[2].len()), (entry.key_len, entry.signature_len));
         let damages: [fn(&mut Vec<u8>); 4] =
             [|b| b[3] ^= 1, |b| b.truncate(b.len() - 1), |b| b.push(0), Vec::clear];
         for (field, damage) in (0..3).flat_map(|field| damages.map(|damage| (field, damage))) {
