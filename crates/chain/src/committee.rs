@@ -5,10 +5,12 @@ use std::io;
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Rule, Suite};
+use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Retired, Rule, Suite};
 
 use crate::control::BlockSettings;
-use crate::{Epochs, Height, Lineage, Rejection, ValidatorId, Weight};
+use crate::{
+    Epochs, Height, Lineage, Rejection, ValidatorId, Weight, check_ratchet, retires_the_last,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Member {
@@ -124,6 +126,17 @@ impl Committee {
         }
     }
 
+    /// The schemes that are retired at its heights.
+    pub fn retired(&self) -> &Retired {
+        static NONE: Retired = Retired::new();
+        self.lineage().map_or(&NONE, |lineage| &lineage.retired)
+    }
+
+    /// Whether its suite has a post-quantum scheme that is not retired.
+    pub fn is_post_quantum(&self) -> bool {
+        self.suite.strength_without(self.retired()) > 0
+    }
+
     /// The earliest time of its block at `height`, whose parent has the time `parent_ms`.
     pub fn earliest_time_ms(&self, height: Height, parent_ms: u64) -> u64 {
         let set_back = self.lineage().and_then(|lineage| lineage.time_set_backs.get(&height));
@@ -209,12 +222,12 @@ impl Committee {
     }
 
     /// Whether `key` may be one that is used elsewhere. Anyone may be able to prove possession of a
-    /// classical key, so its being taken must not stop its owner. The stronger half of each
-    /// signature still tells the members apart.
-    pub fn may_repeat(key: &PublicKey, version: ProtocolVersion, suite: Suite) -> bool {
+    /// classical or retired key, so its being taken must not stop its owner. The stronger half of
+    /// each signature still tells the members apart.
+    pub fn may_repeat(&self, key: &PublicKey, version: ProtocolVersion) -> bool {
         version.has(Rule::ClassicalKeysRepeat)
-            && suite.strength() > 0
-            && Suite::single(key.scheme).strength() == 0
+            && self.is_post_quantum()
+            && Suite::single(key.scheme).strength_without(self.retired()) == 0
     }
 
     /// The rules that every committee meets, whatever came before it.
@@ -232,7 +245,7 @@ impl Committee {
         }
         if let Some(lineage) = self.lineage() {
             require(self.version.has(Rule::Lineage), "it has a lineage before version 5")?;
-            lineage.check(self.first_height)?;
+            lineage.check(self.version, self.first_height)?;
         }
         let mut seen = HashSet::new();
         for member in &self.members {
@@ -242,7 +255,7 @@ impl Committee {
                 key.check_registered(self.version)
                     .map_err(|error| Rejection::Key(member.id, error))?;
                 require(self.suite.contains(key.scheme), "a key is outside its suite")?;
-                let is_new = seen.insert(key) || Self::may_repeat(key, self.version, self.suite);
+                let is_new = seen.insert(key) || self.may_repeat(key, self.version);
                 require(is_new, "two members have the same key")?;
             }
         }
@@ -268,20 +281,20 @@ impl Committee {
                 .check_succeeds(old.lineage().unwrap_or(&Lineage::default()), self.first_height)?;
         }
         self.check()?;
-        if self.suite == old.suite { Ok(()) } else { check_ratchet(old.suite, self.suite) }
+        match (self.suite == old.suite, self.retired() == old.retired()) {
+            (true, true) => Ok(()),
+            (false, true) => check_ratchet(old.suite, self.suite, self.retired()),
+            (true, false) => self.check_retirement(old),
+            (false, false) => Err(Rejection::Handover("it retires a scheme and changes the suite")),
+        }
     }
-}
 
-/// The ratchet: a step adds one scheme or drops one, and post-quantum strength never falls.
-pub fn check_ratchet(from: Suite, to: Suite) -> Result<(), Rejection> {
-    let outside = |a: Suite, b: Suite| a.schemes().iter().filter(|&&s| !b.contains(s)).count();
-    if to.strength() < from.strength() {
-        return Err(Rejection::RatchetStrength(from, to));
+    fn check_retirement(&self, old: &Self) -> Result<(), Rejection> {
+        if retires_the_last(self.suite, old.retired(), self.retired()) {
+            return Err(Rejection::Handover("it retires the suite's last post-quantum scheme"));
+        }
+        Ok(())
     }
-    if outside(from, to) + outside(to, from) != 1 {
-        return Err(Rejection::RatchetStep(from, to));
-    }
-    Ok(())
 }
 
 impl Deref for Committee {

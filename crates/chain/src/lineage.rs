@@ -1,9 +1,9 @@
 //! What each committee hands on to all later ones, from protocol version 5 on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::Scheme;
+use keyturn_crypto::{ProtocolVersion, Retired};
 
 use crate::{Height, Rejection};
 
@@ -12,18 +12,22 @@ use crate::{Height, Rejection};
 /// The committee that activates version 5 on a running network has none, which counts as empty.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lineage {
-    /// The schemes that are retired for good. No proposal retires one, so it is empty.
-    pub retired: BTreeSet<Scheme>,
+    /// The schemes that are retired for good.
+    pub retired: Retired,
     /// The heights at which a proposal has set the time back, with the earliest time that it allowed
     /// there. Each is a committee's first.
     pub time_set_backs: BTreeMap<Height, u64>,
 }
 
 impl Lineage {
-    /// The rules for the lineage of any committee that starts at `first_height`.
-    pub(crate) fn check(&self, first_height: Height) -> Result<(), Rejection> {
-        if !self.retired.is_empty() {
-            return Err(Rejection::Committee("it retires a scheme"));
+    /// The rules for the lineage of any committee of `version` that starts at `first_height`.
+    pub(crate) fn check(
+        &self,
+        version: ProtocolVersion,
+        first_height: Height,
+    ) -> Result<(), Rejection> {
+        if !self.retired.iter().all(|&scheme| version.allows(scheme)) {
+            return Err(Rejection::Committee("a retired scheme is outside its protocol version"));
         }
         if self.time_set_backs.keys().next_back().is_some_and(|last| *last > first_height) {
             return Err(Rejection::Committee("it sets the time back after its first height"));
@@ -33,6 +37,9 @@ impl Lineage {
 
     /// The further rules for one that follows `old`.
     pub(crate) fn check_succeeds(&self, old: &Self, first_height: Height) -> Result<(), Rejection> {
+        if !self.retired.is_superset(&old.retired) {
+            return Err(Rejection::Handover("it takes back a scheme's retirement"));
+        }
         if self.time_set_backs.range(..first_height).ne(&old.time_set_backs) {
             return Err(Rejection::Handover("it alters where the time was set back before"));
         }

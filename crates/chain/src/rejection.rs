@@ -1,6 +1,6 @@
 //! Why evidence is refused.
 
-use keyturn_crypto::{KeyError, ProtocolVersion, SignatureError, Suite};
+use keyturn_crypto::{KeyError, ProtocolVersion, Scheme, SignatureError, Suite};
 
 use crate::{FORMAT_VERSION, Height, ValidatorId, Weight};
 
@@ -38,6 +38,8 @@ pub enum Rejection {
     RatchetStep(Suite, Suite),
     #[error("the suite may not go from {0} to {1}: post-quantum strength never falls")]
     RatchetStrength(Suite, Suite),
+    #[error("{0} is retired, and cannot return to the suite")]
+    RetiredScheme(Scheme),
     #[error("invalid handover: {0}")]
     Handover(&'static str),
     #[error("the header at height {0} does not follow from the headers before it")]

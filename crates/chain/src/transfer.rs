@@ -423,7 +423,7 @@ pub enum Reason {
     WeakerKeys,
     #[error("the sender is not among the accounts that may open others")]
     NotAnOpener,
-    #[error("the network opens no more accounts with classical keys")]
+    #[error("the network opens no more accounts with classical keys, or with these retired ones")]
     ClassicalClosed,
     #[error("the network has as many accounts as it allows")]
     TooManyAccounts,

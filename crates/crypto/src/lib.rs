@@ -33,7 +33,7 @@ pub use rule::Rule;
 pub use secret::{Keyring, MissingKey, SecretKey, Seed, Signer};
 pub use shared::SharedBytes;
 pub use statement::{Signable, Signatures, signed_bytes};
-pub use suite::{Suite, SuiteError};
+pub use suite::{Retired, Suite, SuiteError};
 pub use text::{HexError, parse_hex};
 
 #[doc(hidden)]

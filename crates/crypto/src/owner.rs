@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checks, Hash, KeyError, Keys, ProtocolVersion, PublicKey, Signable, SignatureError, Signatures,
-    Suite,
+    Checks, Hash, KeyError, Keys, ProtocolVersion, PublicKey, Retired, Signable, SignatureError,
+    Signatures, Suite,
 };
 
 /// The keys of an account. A sole holder's encode as they do alone, in JSON too.
@@ -113,9 +113,20 @@ impl Owner {
     }
 
     /// The suite of its weakest holder, or `None` if there are no keys. A forger of that suite has
-    /// one holder's say, so an account counts as no stronger.
+    /// one holder's say, so an account counts as no stronger. Once a scheme is retired, another
+    /// holder may be weaker.
     pub fn suite(&self) -> Option<Suite> {
-        self.holders().iter().filter_map(Keys::suite).min_by_key(Suite::strength)
+        self.suites().min_by_key(Suite::strength)
+    }
+
+    /// The suite of each holder.
+    pub fn suites(&self) -> impl Iterator<Item = Suite> {
+        self.holders().iter().filter_map(Keys::suite)
+    }
+
+    /// The post-quantum strength of its weakest holder, on a network that has `retired` schemes.
+    pub fn strength_without(&self, retired: &Retired) -> u8 {
+        self.suites().map(|suite| suite.strength_without(retired)).min().unwrap_or(0)
     }
 
     pub fn check(&self, version: ProtocolVersion) -> Result<(), KeyError> {

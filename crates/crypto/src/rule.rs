@@ -53,6 +53,8 @@ pub enum Rule {
     AcceptedHandovers,
     /// Committees list the retired schemes, and the heights at which the time was set back.
     Lineage,
+    /// A proposal can retire a scheme, and then close or freeze its accounts.
+    Retirement,
     /// A block's time is its proposer's clock, or its parent's time if that is later.
     ProposerTime,
     /// There are several assets with issuers, and suspensions, holds and atomic bulks.
@@ -87,6 +89,7 @@ impl Rule {
             | Self::LeanBodies
             | Self::AcceptedHandovers
             | Self::Lineage
+            | Self::Retirement
             | Self::Clearing
             | Self::ManyOpenings
             | Self::ProposerTime => ProtocolVersion::V5,

@@ -1,5 +1,6 @@
 //! Suites: the schemes that are all required of a signer.
 
+use std::collections::BTreeSet;
 use std::str::FromStr;
 use std::{fmt, io};
 
@@ -14,6 +15,9 @@ pub struct Suite {
     schemes: [Scheme; Suite::MAX_SCHEMES],
     len: u8,
 }
+
+/// The schemes that a network has retired for good.
+pub type Retired = BTreeSet<Scheme>;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum SuiteError {
@@ -82,8 +86,13 @@ impl Suite {
 
     /// The highest post-quantum strength among its schemes.
     pub fn strength(&self) -> u8 {
-        let entries = self.schemes().iter().filter_map(|scheme| scheme.entry());
-        entries.map(|entry| entry.strength).max().unwrap_or(0)
+        self.strength_without(&Retired::new())
+    }
+
+    /// The same on a network that has `retired` schemes, whose strength is 0.
+    pub fn strength_without(&self, retired: &Retired) -> u8 {
+        let left = self.schemes().iter().filter(|scheme| !retired.contains(scheme));
+        left.filter_map(|scheme| scheme.entry()).map(|entry| entry.strength).max().unwrap_or(0)
     }
 
     pub fn usable_in(&self, version: ProtocolVersion) -> bool {

@@ -1,6 +1,6 @@
 //! The terms of the assets. Their supplies and accounts are the ledger's.
 
-use keyturn_chain::control::{Change, ClassicalAccounts, Refusal};
+use keyturn_chain::control::{AccountStatus, Change, Refusal};
 use keyturn_chain::{AssetCode, AssetId, AssetTerms, NewAsset, Transfer};
 
 use crate::agenda::Slot;
@@ -35,8 +35,7 @@ impl Governance {
         let has_room = self.assets.len() < AssetTerms::MAX_ASSETS;
         require(*decimals <= AssetTerms::MAX_DECIMALS && has_room, Refusal::BadAsset)?;
         require(self.place_of(*code).is_none(), Refusal::AssetExists)?;
-        let is_open = self.account_rules().classical == ClassicalAccounts::Open
-            || keys.suite().is_some_and(|suite| suite.strength() > 0);
+        let is_open = self.statuses().of(keys.suites()) == AccountStatus::Open;
         let is_good = keys.check(self.committee.version).is_ok() && Transfer::has_room_for(keys);
         require(is_open && is_good, Refusal::BadAsset)
     }

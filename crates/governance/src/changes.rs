@@ -29,6 +29,7 @@ impl Governance {
             }
             Change::Keys(replacement) => self.check_replacement(replacement),
             Change::Grants(tree) => require(*tree != self.grants(), Refusal::NoChange),
+            Change::Retire(schemes) => self.check_retirement(schemes),
             Change::SetTimeBack(_) => Ok(()),
             Change::NameAsset(terms) => self.check_naming(terms),
             Change::NewAsset(new) => self.check_new_asset(new),
@@ -100,6 +101,7 @@ impl Governance {
         }
         let roster = Roster { number: old.number + 1, first_height, version, suite, members };
         let mut lineage = old.lineage().cloned().unwrap_or_default();
+        lineage.retired = self.retired_after(slot.map(Slot::change));
         if let Some(Change::SetTimeBack(time_ms)) = slot.map(Slot::change) {
             lineage.time_set_backs.insert(first_height, *time_ms);
         }
@@ -131,8 +133,9 @@ fn check_suite(old: &Committee, suite: Suite) -> Result<(), Refusal> {
     // knows that only for the schemes of its versions.
     require(suite.usable_in(old.version), Refusal::OutsideVersion)?;
     require(suite != old.suite, Refusal::NoChange)?;
-    check_ratchet(old.suite, suite).map_err(|rejection| match rejection {
+    check_ratchet(old.suite, suite, old.retired()).map_err(|rejection| match rejection {
         Rejection::RatchetStrength(..) => Refusal::RatchetStrength,
+        Rejection::RetiredScheme(_) => Refusal::RetiredScheme,
         _ => Refusal::RatchetStep,
     })
 }

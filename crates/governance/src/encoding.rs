@@ -34,6 +34,7 @@ impl Governance {
             successor,
             candidacy,
             lasting,
+            retired_accounts,
             records,
             agenda,
             used_keys,
@@ -56,6 +57,7 @@ impl Governance {
                     candidacy.as_ref().map(|it| it.hash()),
                     lasting,
                     assets.hash(),
+                    retired_accounts,
                 ),
             );
         }
@@ -73,6 +75,7 @@ impl BorshSerialize for Governance {
         if self.has_form_5() {
             (VERSION_5, &self.policy, &self.seats, &self.candidacy, self.lasting, &self.assets)
                 .serialize(writer)?;
+            self.retired_accounts.serialize(writer)?;
         } else if let Some(policy) = &self.policy {
             (HAS_POLICY, policy).serialize(writer)?;
         }
@@ -84,10 +87,12 @@ impl BorshSerialize for Governance {
 impl BorshDeserialize for Governance {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (network, form) = read(reader)?;
-        let (mut policy, mut seats, mut candidacy) = Default::default();
+        let (mut policy, mut seats, mut candidacy, mut retired_accounts) = Default::default();
         let (mut lasting, mut assets) = (LastingLimits::FIRST, Cached::new(vec![None]));
         match form {
-            VERSION_5 => (policy, seats, candidacy, lasting, assets) = read(reader)?,
+            VERSION_5 => {
+                (policy, seats, candidacy, lasting, assets, retired_accounts) = read(reader)?
+            }
             HAS_POLICY => policy = Some(read(reader)?),
             _ => {}
         }
@@ -100,6 +105,7 @@ impl BorshDeserialize for Governance {
             policy,
             seats,
             assets,
+            retired_accounts,
             height: read(reader)?,
             committee: read(reader)?,
             successor: read(reader)?,

@@ -49,10 +49,11 @@ impl Governance {
                 after(Committee::LATE_KEY_EPOCHS)
             }
             Some(Change::Suite(_)) => None,
+            Some(Change::Retire(schemes)) if self.ends_late_keys(schemes) => None,
             _ => self.upcoming().late_keys_until(self.epochs),
         };
         Terms {
-            blocks: self.parameters_after(change).1,
+            blocks: self.parameters_after(change).blocks,
             late_keys_until: until.filter(|&until| first_height < until),
         }
     }

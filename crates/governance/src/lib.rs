@@ -16,6 +16,7 @@ mod proposals;
 mod quotas;
 mod readiness;
 mod registration;
+mod retirement;
 mod seats;
 mod summons;
 mod turnover;
@@ -27,7 +28,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use dead_end::DeadEnd;
-use keyturn_chain::control::{BlockSettings, Change, Control, Dropped, Refusal, Request, Ruling};
+use keyturn_chain::control::{
+    BlockSettings, Change, Control, Dropped, Refusal, Request, RetiredAccounts, Ruling,
+};
 use keyturn_chain::{
     AssetTerms, Committee, Epochs, Genesis, Height, LastingLimits, Round, ValidatorId,
 };
@@ -67,6 +70,7 @@ pub struct Governance {
     bench: Cached<Bench>,
     policy: Option<Cached<Policy>>,
     lasting: LastingLimits,
+    retired_accounts: RetiredAccounts,
     seats: Cached<Seats>,
     assets: Cached<Vec<Option<AssetTerms>>>,
 }
@@ -120,6 +124,7 @@ impl Governance {
             bench: Cached::default(),
             policy: None,
             lasting: LastingLimits::FIRST,
+            retired_accounts: RetiredAccounts::default(),
             seats: Cached::default(),
             assets: Cached::new(vec![None]),
             committee,

@@ -4,8 +4,11 @@ use std::collections::HashSet;
 use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::control::{AccountRules, BlockSettings, Change, Parameter, Refusal};
+use keyturn_chain::control::{
+    AccountRules, BlockSettings, Change, Parameter, Refusal, Settings, Statuses,
+};
 use keyturn_chain::{Committee, LastingLimits, Tree, merkle};
+use keyturn_crypto::Suite;
 
 use crate::cached::Cached;
 use crate::quotas::Used;
@@ -24,6 +27,12 @@ impl Governance {
     /// The rules for the next block, if that is of protocol version 3 or later.
     pub fn account_rules(&self) -> &AccountRules {
         self.policy.as_ref().map_or(&AccountRules::FIRST, |policy| &policy.accounts)
+    }
+
+    /// What the accounts of each scheme may do in the next block.
+    #[inline]
+    pub fn statuses(&self) -> Statuses<'_> {
+        Statuses { classical: self.account_rules().classical, retired: &self.retired_accounts }
     }
 
     /// The bounds on lasting references in the next block.
@@ -56,18 +65,17 @@ impl Governance {
     }
 
     /// The parameters after `change`, or with none those of the upcoming committee.
-    pub(crate) fn parameters_after(
-        &self,
-        change: Option<&Change>,
-    ) -> (AccountRules, BlockSettings, LastingLimits) {
-        let (mut accounts, mut blocks, mut lasting) =
-            (self.account_rules().clone(), self.settings_of(self.upcoming()), self.lasting);
+    pub(crate) fn parameters_after(&self, change: Option<&Change>) -> Settings {
+        let mut settings = Settings {
+            accounts: self.account_rules().clone(),
+            blocks: self.settings_of(self.upcoming()),
+            lasting: self.lasting,
+            retired_accounts: self.retired_accounts.clone(),
+        };
         if let Some(Change::Parameters(parameters)) = change {
-            parameters
-                .iter()
-                .for_each(|parameter| parameter.apply(&mut accounts, &mut blocks, &mut lasting));
+            parameters.iter().for_each(|parameter| parameter.apply(&mut settings));
         }
-        (accounts, blocks, lasting)
+        settings
     }
 
     pub(crate) fn check_parameters(
@@ -76,15 +84,20 @@ impl Governance {
         parameters: &[Parameter],
     ) -> Result<(), Refusal> {
         let (old, new) = (self.parameters_after(None), self.parameters_after(Some(change)));
-        let (accounts, blocks, lasting) = &new;
+        let Settings { accounts, blocks, lasting, .. } = &new;
         let mut named = HashSet::new();
-        let is_each_once = parameters.iter().all(|one| named.insert(mem::discriminant(one)));
+        let is_each_once =
+            parameters.iter().all(|one| named.insert((mem::discriminant(one), one.scheme())));
         let openers = accounts.openers.as_ref().map_or(0, |openers| openers.len());
         let is_in_range = blocks.is_in_range()
             && openers <= AccountRules::MAX_OPENERS
             && lasting.per_second.min(lasting.per_account) > 0;
         require(is_each_once && is_in_range, Refusal::BadParameter)?;
-        require(blocks.is_a_step_from(old.1), Refusal::TooLargeAStep)?;
+        require(blocks.is_a_step_from(old.blocks), Refusal::TooLargeAStep)?;
+        for scheme in parameters.iter().filter_map(Parameter::scheme) {
+            require(self.upcoming().retired().contains(&scheme), Refusal::NotRetired)?;
+            require(Suite::single(scheme).strength() > 0, Refusal::BadParameter)?;
+        }
         require(new != old, Refusal::NoChange)
     }
 
@@ -95,7 +108,7 @@ impl Governance {
             Change::Parameters(_) => self.grants(),
             _ => return self.policy.clone(),
         };
-        let (accounts, ..) = self.parameters_after(Some(change));
+        let accounts = self.parameters_after(Some(change)).accounts;
         let quotas_used = self.quotas_used().cloned().unwrap_or_default();
         Some(Cached::new(Policy { accounts, grants, quotas_used }))
     }

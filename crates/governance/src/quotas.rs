@@ -80,7 +80,7 @@ impl Governance {
     /// The chain allows that, and its verdicts are for ever. So it is a node's API that refuses it.
     pub fn overbooks(&self, request: &Request, accounts: u32) -> Option<Overbooked> {
         let (change, _) = self.put_forward(request)?;
-        let (old, new) = (self.account_rules(), self.parameters_after(Some(change)).0);
+        let (old, new) = (self.account_rules(), self.parameters_after(Some(change)).accounts);
         let tightens = new.max_accounts < old.max_accounts || old.openers.is_some();
         let is_change = matches!(change, Change::Parameters(_))
             && (new.max_accounts, &new.openers) != (old.max_accounts, &old.openers);

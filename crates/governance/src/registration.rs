@@ -1,7 +1,7 @@
 //! Registering and rotating keys.
 
+use keyturn_chain::ValidatorId;
 use keyturn_chain::control::{Refusal, Registration, Ruling};
-use keyturn_chain::{Committee, ValidatorId};
 use keyturn_crypto::{Hash, KeyError, PublicKey, Rule};
 
 use crate::{Governance, Judgement, require};
@@ -53,7 +53,11 @@ impl Governance {
             KeyError::OutsideVersion(..) => Refusal::OutsideVersion,
             KeyError::Weak(_) => Refusal::WeakKey,
         })?;
-        let may_repeat = Committee::may_repeat(key, self.committee.version, self.upcoming().suite);
+        let upcoming = self.upcoming();
+        let is_gone =
+            upcoming.retired().contains(&key.scheme) && !upcoming.suite.contains(key.scheme);
+        require(!is_gone, Refusal::RetiredScheme)?;
+        let may_repeat = upcoming.may_repeat(key, self.committee.version);
         require(may_repeat || !self.is_taken(key), Refusal::DuplicateKey)
     }
 

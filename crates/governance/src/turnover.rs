@@ -141,11 +141,14 @@ impl Governance {
         let Some(next) = self.successor.take() else { return };
         if let Some(slot) = self.agenda.locked() {
             self.policy = self.policy_after(slot.change());
-            self.lasting = self.parameters_after(Some(slot.change())).2;
+            let settings = self.parameters_after(Some(slot.change()));
+            (self.lasting, self.retired_accounts) = (settings.lasting, settings.retired_accounts);
             self.set_assets(&slot.motion.proposal.clone().change);
         }
-        let dropped =
-            |scheme| self.committee.suite.contains(scheme) && !next.suite.contains(scheme);
+        let dropped = |scheme| {
+            !next.suite.contains(scheme)
+                && (self.committee.suite.contains(scheme) || next.retired().contains(&scheme))
+        };
         let slot = self.agenda.slot.as_ref();
         let replaced = match self.agenda.locked().map(Slot::change) {
             Some(Change::Keys(replacement)) => Some(replacement.validator),

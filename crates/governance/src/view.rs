@@ -41,6 +41,7 @@ impl Governance {
             epoch_blocks: self.epochs.0,
             version: self.committee.version,
             suite: self.committee.suite,
+            retired: self.committee.retired().clone(),
             total_weight: self.committee.total_weight(),
             next_cut_off: self.epochs.cut_off_for(next_open),
             // A proposal, its approvals and the reports go through blocks one after another.
@@ -59,6 +60,7 @@ impl Governance {
             parameters: self.has(Rule::Parameters).then(|| ParametersView {
                 blocks: self.block_settings(),
                 accounts: self.account_rules().clone(),
+                retired_accounts: self.retired_accounts.clone(),
                 lasting: self.has(Rule::LastingReferences).then_some(self.lasting),
                 quotas: self.quotas_view(),
                 late_keys_until: self.late_keys_until(),
@@ -239,6 +241,7 @@ impl Governance {
             grants_root: motion.proposal.change.grants_root(),
             has_quorum: self.has_quorum(motion),
             classical_accounts: motion.proposal.change.classical_accounts(),
+            retired_accounts: motion.proposal.change.retired_accounts(),
             voided_by: voider.map(|voider| voider.proposal.change.summary().to_string()),
             voids_others: self.voids_the_rest(motion),
             earliest: forecast.as_ref().ok().copied(),

@@ -6,7 +6,7 @@ use keyturn_crypto::{Owner, ProtocolVersion, Rule, SignatureError};
 
 use crate::accounts::{AccountKeys, Record};
 use crate::parallel::{self, ITEMS_A_JOB};
-use crate::rules::{Rules, is_classical};
+use crate::rules::Rules;
 use crate::{Admissibility, Refusal, State};
 
 /// An account, and the keys that must have signed its transfer in some state.
@@ -143,7 +143,7 @@ impl State {
             Err(Refusal::OutOfTurn)
         } else if let Action::Claim { keys, grant } = &order.action {
             self.granted(rules, account, keys, grant).ok_or(Refusal::NotGranted)
-        } else if rules.freezes(suite) {
+        } else if rules.freezes(&account.keys) {
             Err(Refusal::Frozen)
         } else if !suite.usable_in(rules.version) {
             // Only genesis can hold such keys, and only some binaries could check them.
@@ -166,10 +166,10 @@ impl State {
         keys: &Owner,
         path: &GrantPath,
     ) -> Option<AccountKeys> {
-        let claimed = rules.freezes(account.keys.suite()).then(|| rules.accept(keys))??;
+        let claimed = rules.freezes(&account.keys).then(|| rules.accept(keys))??;
         let holder = Holder::Account(account.posting.account);
         let grant = Grant { holder, old: account.keys.fingerprint(), new: claimed.fingerprint() };
-        let may_claim = !is_classical(claimed.suite()) && self.governance.has_granted(&grant, path);
+        let may_claim = rules.strength(&claimed) > 0 && self.governance.has_granted(&grant, path);
         may_claim.then_some(claimed)
     }
 }

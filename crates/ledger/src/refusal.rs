@@ -47,7 +47,9 @@ pub enum Refusal {
     Expired { last_valid: Height, open: Height },
     #[error("the last valid height is {last_valid}, and may be at most {most}")]
     TooFarAhead { last_valid: Height, most: Height },
-    #[error("the sender's account is frozen, since it has no post-quantum key")]
+    #[error(
+        "the sender's account is frozen, since it has no post-quantum key, or only retired ones"
+    )]
     Frozen,
     /// The same bytes can take effect once the account is reinstated.
     #[error("the issuer has stopped debits from the sender's account")]

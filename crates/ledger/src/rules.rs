@@ -1,8 +1,8 @@
 //! What the protocol version and the proposals in force ask of a block's transfers.
 
-use keyturn_chain::control::{AccountRules, ClassicalAccounts};
+use keyturn_chain::control::{AccountRules, AccountStatus, Statuses};
 use keyturn_chain::{AccountId, Action, Floor, Height, Order, Standing, Transfer};
-use keyturn_crypto::{Owner, ProtocolVersion, Rule, Suite};
+use keyturn_crypto::{Owner, ProtocolVersion, Retired, Rule};
 
 use crate::accounts::{AccountKeys, STRETCH_ACCOUNTS};
 use crate::{Refusal, State};
@@ -80,6 +80,8 @@ pub(crate) struct Rules<'a> {
     /// It follows from the time of the block before, so no outcome depends on the proposer's clock.
     latest_created: u64,
     accounts: &'a AccountRules,
+    statuses: Statuses<'a>,
+    retired: &'a Retired,
 }
 
 /// Before protocol version 3, nothing limits accounts.
@@ -118,6 +120,8 @@ impl<'a> Rules<'a> {
                 .time_ms()
                 .saturating_add(Floor::most_ahead_ms(window_blocks, block_ms)),
             accounts,
+            statuses: governance.statuses(),
+            retired: governance.committee().retired(),
         }
     }
 
@@ -162,29 +166,40 @@ impl<'a> Rules<'a> {
         is_good.then(|| AccountKeys::new(keys))?
     }
 
-    /// Whether an account with keys of `suite` is frozen.
     #[inline]
-    pub fn freezes(&self, suite: Suite) -> bool {
-        self.accounts.classical == ClassicalAccounts::Frozen && is_classical(suite)
+    fn status(&self, keys: &AccountKeys) -> AccountStatus {
+        match (self.statuses.retired.are_all_open(), self.statuses.classical) {
+            (true, AccountStatus::Open) => AccountStatus::Open,
+            (true, _) => self.statuses.of([keys.suite()]),
+            (false, _) => self.statuses.of(keys.suites()),
+        }
+    }
+
+    /// Whether an account with `keys` is frozen.
+    #[inline]
+    pub fn freezes(&self, keys: &AccountKeys) -> bool {
+        self.status(keys) == AccountStatus::Frozen
     }
 
     pub fn lets_open(&self, opener: &AccountId) -> bool {
         self.accounts.openers.as_ref().is_none_or(|openers| openers.contains(opener))
     }
 
-    pub fn is_open_to(&self, suite: Suite) -> bool {
-        self.accounts.classical == ClassicalAccounts::Open || !is_classical(suite)
+    pub fn is_open_to(&self, keys: &AccountKeys) -> bool {
+        self.status(keys) == AccountStatus::Open
     }
 
     pub fn has_room_after(&self, accounts: u32) -> bool {
         accounts < self.accounts.max_accounts
     }
 
-    pub fn allows_rekey(&self, old: Suite, new: Suite) -> bool {
-        !self.has(Rule::AccountRatchet) || new.strength() >= old.strength()
+    /// The post-quantum strength of the weakest holder of `keys`.
+    pub fn strength(&self, keys: &AccountKeys) -> u8 {
+        keys.suites().map(|suite| suite.strength_without(self.retired)).min().unwrap_or(0)
     }
-}
 
-pub(crate) fn is_classical(suite: Suite) -> bool {
-    suite.strength() == 0
+    pub fn allows_rekey(&self, old: &AccountKeys, new: &AccountKeys) -> bool {
+        !self.has(Rule::AccountRatchet)
+            || (self.strength(new) >= self.strength(old) && self.status(new) <= self.status(old))
+    }
 }

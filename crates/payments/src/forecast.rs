@@ -181,16 +181,17 @@ impl Forecast {
     }
 }
 
-/// A freeze catches only classical keys, which are proved. That one is in force is the nodes' word.
+/// A freeze catches only classical and retired keys, which are proved. That one is in force is the nodes' word.
 pub async fn is_frozen(light: &Light, account: &Account) -> Result<bool> {
-    Ok(is_classical(account) && light.is_said_to_be_frozen(account.posting.account).await?)
+    Ok(can_freeze(light, account) && light.is_said_to_be_frozen(account.posting.account).await?)
 }
 
 /// As [`is_frozen`], for a command that needs the account to be frozen.
 pub async fn may_be_frozen(light: &Light, account: &Account) -> Result<bool> {
-    Ok(is_classical(account) && light.may_be_frozen(account.posting.account).await?)
+    Ok(can_freeze(light, account) && light.may_be_frozen(account.posting.account).await?)
 }
 
-pub fn is_classical(account: &Account) -> bool {
-    account.keys.suite().is_some_and(|suite| suite.strength() == 0)
+/// Whether a holder of `account` has only classical and retired keys.
+pub fn can_freeze(light: &Light, account: &Account) -> bool {
+    account.keys.strength_without(&light.retired()) == 0
 }

@@ -21,7 +21,7 @@ mod spellings;
 pub mod terms;
 
 pub use error::{Error, Result};
-pub use forecast::{Forecast, Purpose, is_classical, is_frozen, may_be_frozen};
+pub use forecast::{Forecast, Purpose, can_freeze, is_frozen, may_be_frozen};
 pub use holds::hold_blocks;
 pub use keyturn_chain::format_time;
 pub use lookup::{Found, find};

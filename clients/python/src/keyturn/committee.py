@@ -91,6 +91,11 @@ class Committee:
         return decoder.read(cls, early=True)
 
     @property
+    def retired(self) -> frozenset[int]:
+        """The ids of the schemes that are retired for good."""
+        return frozenset(self.lineage.retired if self.lineage else ())
+
+    @property
     def time_set_backs(self) -> tuple[SetBack, ...]:
         return self.lineage.time_set_backs if self.lineage else ()
 
@@ -113,10 +118,9 @@ class Committee:
             check_ranges(self.terms, BLOCK_RANGES)
         if self.lineage is not None:
             require(self.version >= 5, "a committee has a lineage before protocol version 5")
-            require(not self.lineage.retired, "no scheme can be retired")
             is_past = all(it.height <= self.first_height for it in self.time_set_backs)
             require(is_past, "the time is set back after the committee's first height")
-        for scheme in map(find_scheme, self.suite.schemes):
+        for scheme in map(find_scheme, (*self.suite.schemes, *self.retired)):
             usable = scheme.since_version <= self.version
             require(usable, f"{scheme.name} is not usable in protocol version {self.version}")
         require(len(self.members) <= MAX_MEMBERS, "the committee has too many members")
@@ -128,8 +132,23 @@ class Committee:
         for key in keys:
             require(key.scheme in self.suite.schemes, "a member has a key outside the suite")
             require(key.is_acceptable(self.version), "a member's key is not acceptable")
-        if self.version >= 4 and self.suite.strength > 0:
+        if self.version >= 4 and self.suite.strength_without(self.retired) > 0:
+            keys = [key for key in keys if key.scheme not in self.retired]
             keys = [key for key in keys if find_scheme(key.scheme).strength > 0]
         require(len(set(keys)) == len(keys), "a key appears twice")
         keyed_weight = sum(member.weight for member in self.keyed.values())
         require(self.is_quorum(keyed_weight), "the keyed members are not a quorum")
+
+    def check_ratchet(self, old: Self) -> None:
+        """Raises `Invalid` unless its suite and retired schemes may follow those of `old`."""
+        require(self.retired >= old.retired, "a retired scheme is no longer retired")
+        before, after = (it.suite.strength_without(it.retired) for it in (old, self))
+        changed = set(old.suite.schemes) ^ set(self.suite.schemes)
+        if self.retired != old.retired:
+            require(not changed, "the handover both retires a scheme and changes the suite")
+            require(before == 0 or after > 0, "the suite's last post-quantum scheme is retired")
+            return
+        require(after >= before, "the suite's strength falls")
+        require(len(changed) <= 1, "the suite changes by more than one scheme")
+        added = changed.intersection(self.suite.schemes)
+        require(self.retired.isdisjoint(added), "a retired scheme is added to the suite")

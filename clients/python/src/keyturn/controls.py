@@ -47,8 +47,14 @@ Limit = BlockMs | MaxBlockBytes | LastingPerSecond | LastingPerAccount
 
 
 @dataclass(frozen=True)
+class RetiredAccounts:
+    scheme: U8
+    rule: U8
+
+
+@dataclass(frozen=True)
 class Parameters:
-    parameters: tuple[ClassicalAccounts | MaxAccounts | Openers | Limit, ...]
+    parameters: tuple[ClassicalAccounts | MaxAccounts | Openers | Limit | RetiredAccounts, ...]
 
 
 @dataclass(frozen=True)
@@ -103,12 +109,17 @@ class NewAsset:
     dated: bool
 
 
+@dataclass(frozen=True)
+class Retire:
+    schemes: tuple[U8, ...]
+
+
 _EarlyChange = Suite | Version | Members | NewKeys | SuiteWithWindow | Tree | Parameters
 
 
 @dataclass(frozen=True)
 class Proposal:
-    change: _EarlyChange | SetTimeBack | AssetTerms | NewAsset
+    change: _EarlyChange | SetTimeBack | AssetTerms | NewAsset | Retire
     """A tree is that of grants."""
     activation: U64
     min_ready: U16

@@ -15,7 +15,7 @@ from .errors import AlteredDraft, NodeError, OrdersPruned, Voided, require
 from .grants import claim, read_grants
 from .intents import check_intents
 from .lines import Line
-from .owners import Joint, Owner
+from .owners import strength_of, Joint, Owner
 from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
 from .receivers import require_covered, require_known
@@ -104,7 +104,8 @@ def draft_rekey(
     version = queries.trust.committee.version
     require(version >= 4 or not isinstance(keys, Joint), _needs_version_4("a joint account"))
     problem = "an account is as strong as its weakest holder, and may not get weaker"
-    require(keys.suite.strength >= account.keys.suite.strength, problem)
+    retired = queries.trust.committee.retired
+    require(strength_of(keys, retired) >= strength_of(account.keys, retired), problem)
     draft = _empty_draft(queries, account, hours, is_slow=version >= 4)
     if grants is None:
         _require_not_frozen(queries, account)

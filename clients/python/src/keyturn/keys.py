@@ -1,6 +1,7 @@
 """Suites, public keys, and what it means that signatures are by them."""
 
 from collections.abc import Sequence
+from collections.abc import Collection
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any, Self
@@ -34,7 +35,11 @@ class Suite:
 
     @property
     def strength(self) -> int:
-        return max(find_scheme(scheme).strength for scheme in self.schemes)
+        return self.strength_without(())
+
+    def strength_without(self, retired: Collection[int]) -> int:
+        """Its strength on a network that has retired those schemes."""
+        return max(0 if it in retired else find_scheme(it).strength for it in self.schemes)
 
     def __str__(self) -> str:
         return "+".join(find_scheme(scheme).name for scheme in self.schemes)

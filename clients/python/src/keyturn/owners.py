@@ -1,6 +1,7 @@
 """Who signs for an account: the keys of one holder, or from protocol version 4 several holders."""
 
 from collections.abc import Iterable, Mapping
+from collections.abc import Collection
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any, ClassVar, NamedTuple, Self
@@ -140,3 +141,8 @@ def check_holders(
 
 def _rank(holder: Keys) -> list[tuple[int, bytes]]:
     return [(key.scheme, key.key) for key in holder.keys[:1]]
+
+
+def strength_of(owner: Owner, retired: Collection[int]) -> int:
+    """The strength of the weakest holder, on a network that has retired those schemes."""
+    return min(holder.suite.strength_without(retired) for holder in owner.holders)

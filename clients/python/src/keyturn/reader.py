@@ -15,7 +15,7 @@ from .clearing import Suspension
 from .errors import KeyturnError, NodeError, require
 from .holds import HoldProof, OpenHold
 from .node import Node, encoded_field, field
-from .owners import Owner
+from .owners import strength_of, Owner
 from .proofs import ProofFile
 from .sent import NOTHING_SENT, Sent, SentOrder
 from .transfers import Order, Outcome, Reason, Receipt, Unpaid
@@ -62,7 +62,7 @@ class Account:
             height=header.height,
             time_ms=header.time_ms,
             entries_hash=proof.posting.entries_hash,
-            frozen=frozen and proof.keys.suite.strength == 0,
+            frozen=frozen,
             sent=proof.sent_record,
             log_since=proof.state.log.since if proof.state.log else None,
             floor_ms=proof.floor.at(header.height + 1) if proof.floor else None,
@@ -186,7 +186,7 @@ class Reader:
     def account_proof(
         self, account: bytes, stale: bool = False
     ) -> tuple[AccountProof, Header, bool]:
-        """With its trusted header, and whether the node calls the account frozen."""
+        """With its trusted header, and whether it can be frozen and the node calls it so."""
         try:
             answer = _get_state(self.node.get, f"/v1/accounts/{account.hex()}?", stale)
         except NodeError as error:
@@ -202,7 +202,8 @@ class Reader:
         self.trust.prove(self.node, header)
         if not stale:
             self._check_current(header)
-        return proof, header, answer.get("frozen") is True
+        can_freeze = strength_of(proof.keys, self.trust.committee.retired) == 0
+        return proof, header, can_freeze and answer.get("frozen") is True
 
     def assets(self) -> tuple[Asset, ...]:
         answer = self.node.get("/v1/supply")

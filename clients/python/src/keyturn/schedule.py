@@ -58,9 +58,7 @@ class Schedule:
         require(inherited == old.time_set_backs, "the earlier set-backs of the time differ")
         self.check_commit(header, handover.seal)
         new.check()
-        require(new.suite.strength >= old.suite.strength, "the suite's strength falls")
-        changed = set(old.suite.schemes) ^ set(new.suite.schemes)
-        require(len(changed) <= 1, "the suite changes by more than one scheme")
+        new.check_ratchet(old)
         return replace(self, handovers=(*self.handovers, handover))
 
     def check_evidence(self, evidence: Evidence) -> None:

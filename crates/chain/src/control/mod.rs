@@ -9,6 +9,7 @@ mod parameters;
 mod proposal;
 mod prospect;
 mod ruling;
+mod status;
 pub mod view;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,11 +19,12 @@ use keyturn_crypto::{
     SignatureError, Signatures, Signer, Suite,
 };
 pub use notice::{Notice, Topic, UnsignedNotice, Word};
-pub use parameters::{AccountRules, BlockSettings, ClassicalAccounts, Parameter};
+pub use parameters::{AccountRules, BlockSettings, Parameter, Settings};
 pub use proposal::{
     Applicant, Change, Membership, Proposal, ProposalId, Replacement, Share, ShareError,
 };
 pub use ruling::{Dropped, Refusal, Ruling};
+pub use status::{AccountStatus, RetiredAccounts, Statuses};
 
 pub use crate::committee::Terms;
 use crate::{Height, ValidatorId};

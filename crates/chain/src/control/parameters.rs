@@ -3,48 +3,37 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::RangeInclusive;
-use std::str::FromStr;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{ProtocolVersion, Rule};
+use keyturn_crypto::{ProtocolVersion, Rule, Scheme};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::{AccountStatus, RetiredAccounts};
 use crate::{AccountId, LastingLimits};
 
 /// A new value for one parameter.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Parameter {
-    ClassicalAccounts(ClassicalAccounts),
+    ClassicalAccounts(AccountStatus),
     MaxAccounts(u32),
     Openers(Option<BTreeSet<AccountId>>),
     BlockMs(u32),
     MaxBlockBytes(u32),
     LastingPerSecond(u32),
     LastingPerAccount(u32),
+    /// For a post-quantum scheme that is retired.
+    RetiredAccounts(Scheme, AccountStatus),
 }
 
-/// What accounts with no post-quantum key may do.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    ToSchema,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum ClassicalAccounts {
-    Open,
-    /// None is opened, and the rest pay and rekey as before.
-    Closed,
-    /// None is opened, and what their keys sign is dropped. They still receive.
-    Frozen,
+/// The values of all parameters.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Settings {
+    pub accounts: AccountRules,
+    pub blocks: BlockSettings,
+    pub lasting: LastingLimits,
+    pub retired_accounts: RetiredAccounts,
 }
 
 /// The rules for accounts that proposals set. They apply from protocol version 3 on.
@@ -52,7 +41,7 @@ pub enum ClassicalAccounts {
     Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
 )]
 pub struct AccountRules {
-    pub classical: ClassicalAccounts,
+    pub classical: AccountStatus,
     /// No account is opened while there are this many.
     pub max_accounts: u32,
     /// The only accounts that may open others. With no list, any may.
@@ -64,7 +53,7 @@ impl AccountRules {
     pub const MAX_OPENERS: usize = 1024;
     /// The rules until a proposal changes them.
     pub const FIRST: Self =
-        Self { classical: ClassicalAccounts::Open, max_accounts: 1 << 24, openers: None };
+        Self { classical: AccountStatus::Open, max_accounts: 1 << 24, openers: None };
 }
 
 /// How often blocks are due, and how large they may be.
@@ -113,16 +102,18 @@ impl Parameter {
             Self::LastingPerSecond(_) | Self::LastingPerAccount(_) => {
                 Rule::LastingReferences.since()
             }
+            Self::RetiredAccounts(..) => Rule::Retirement.since(),
             _ => Rule::Parameters.since(),
         }
     }
 
-    pub fn apply(
-        &self,
-        accounts: &mut AccountRules,
-        blocks: &mut BlockSettings,
-        lasting: &mut LastingLimits,
-    ) {
+    /// The retired scheme that it is about, if any.
+    pub fn scheme(&self) -> Option<Scheme> {
+        if let Self::RetiredAccounts(scheme, _) = self { Some(*scheme) } else { None }
+    }
+
+    pub fn apply(&self, settings: &mut Settings) {
+        let Settings { accounts, blocks, lasting, retired_accounts } = settings;
         match self {
             Self::ClassicalAccounts(state) => accounts.classical = *state,
             Self::MaxAccounts(count) => accounts.max_accounts = *count,
@@ -131,6 +122,7 @@ impl Parameter {
             Self::MaxBlockBytes(bytes) => blocks.max_block_bytes = *bytes,
             Self::LastingPerSecond(count) => lasting.per_second = *count,
             Self::LastingPerAccount(count) => lasting.per_account = *count,
+            Self::RetiredAccounts(scheme, status) => retired_accounts.set(*scheme, *status),
         }
     }
 }
@@ -139,6 +131,7 @@ impl fmt::Display for Parameter {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::ClassicalAccounts(state) => write!(f, "make classical accounts {state}"),
+            Self::RetiredAccounts(scheme, status) => write!(f, "make {scheme} accounts {status}"),
             Self::MaxAccounts(count) => write!(f, "limit the accounts to {count}"),
             Self::Openers(None) => f.write_str("let any account open others"),
             Self::Openers(Some(ids)) if ids.is_empty() => f.write_str("let no account open others"),
@@ -155,21 +148,5 @@ impl fmt::Display for Parameter {
                 write!(f, "limit each account to {count} lasting references an epoch")
             }
         }
-    }
-}
-
-impl fmt::Display for ClassicalAccounts {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        Serialize::serialize(self, f)
-    }
-}
-
-impl FromStr for ClassicalAccounts {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let is_named = |state: &Self| state.to_string().eq_ignore_ascii_case(text.trim());
-        let states = [Self::Open, Self::Closed, Self::Frozen];
-        states.into_iter().find(is_named).ok_or("expected open, closed or frozen")
     }
 }

@@ -1,16 +1,17 @@
 //! Proposals: the changes that validators approve together.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{
-    Domain, Hash, Keys, ProtocolVersion, Rule, Signable, SignatureError, Signatures, Signer, Suite,
-    hex_bytes,
+    Domain, Hash, Keys, ProtocolVersion, Retired, Rule, Scheme, Signable, SignatureError,
+    Signatures, Signer, Suite, hex_bytes,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ClassicalAccounts, Parameter};
+use super::{AccountStatus, Parameter};
 use crate::{AssetTerms, Epochs, Height, NewAsset, Tree, ValidatorId, Weight};
 
 hex_bytes!(
@@ -61,6 +62,8 @@ pub enum Change {
     /// Gives the asset with this code another issuer, or else gives the first asset its terms.
     NameAsset(AssetTerms),
     NewAsset(NewAsset),
+    /// Retires these schemes for good.
+    Retire(Retired),
 }
 
 impl Change {
@@ -71,6 +74,7 @@ impl Change {
                 ProtocolVersion::FIRST
             }
             Self::SuiteWithWindow(..) => Rule::LateKeyWindow.since(),
+            Self::Retire(_) => Rule::Retirement.since(),
             Self::Grants(_) => Rule::Grants.since(),
             Self::SetTimeBack(_) => Rule::ProposerTime.since(),
             Self::NameAsset(_) | Self::NewAsset(_) => Rule::Clearing.since(),
@@ -93,8 +97,18 @@ impl Change {
         if let Self::Grants(tree) = self { Some(tree.root) } else { None }
     }
 
+    /// What it makes of the accounts of each retired scheme for which it sets that.
+    pub fn retired_accounts(&self) -> BTreeMap<Scheme, AccountStatus> {
+        let Self::Parameters(parameters) = self else { return BTreeMap::new() };
+        let set = parameters.iter().filter_map(|parameter| match parameter {
+            Parameter::RetiredAccounts(scheme, status) => Some((*scheme, *status)),
+            _ => None,
+        });
+        set.collect()
+    }
+
     /// What it makes of classical accounts, if it sets that.
-    pub fn classical_accounts(&self) -> Option<ClassicalAccounts> {
+    pub fn classical_accounts(&self) -> Option<AccountStatus> {
         let Self::Parameters(parameters) = self else { return None };
         parameters.iter().find_map(|parameter| match parameter {
             Parameter::ClassicalAccounts(state) => Some(*state),

@@ -4,7 +4,7 @@ use keyturn_crypto::Rule;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::ClassicalAccounts::Frozen;
+use super::AccountStatus::Frozen;
 use super::view::{GovernanceView, ProposalView, Stage};
 use crate::{Epochs, Height, ValidatorId};
 

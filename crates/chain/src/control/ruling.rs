@@ -109,6 +109,12 @@ pub enum Refusal {
     UnknownAsset,
     #[error("it would lower the total weight to under 4: first add a validator, or raise a weight")]
     TooLittleWeight,
+    #[error("the scheme is retired, and cannot return")]
+    RetiredScheme,
+    #[error("the last post-quantum scheme cannot be retired: first add another to the suite")]
+    LastScheme,
+    #[error("the accounts of a post-quantum scheme are closed or frozen only once it is retired")]
+    NotRetired,
 }
 
 /// Why a control message has no outcome and changes nothing.

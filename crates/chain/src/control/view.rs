@@ -1,15 +1,19 @@
 //! The state of governance as people and tools read it. Nothing here is signed or proved.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{Hash, Keyring, ProtocolVersion, PublicKey, Scheme, SecretKey, Suite};
+use keyturn_crypto::{
+    Hash, Keyring, ProtocolVersion, PublicKey, Retired, Scheme, SecretKey, Suite,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use super::prospect::{ClassicalEffect, Prospect};
 use super::{
-    AccountRules, BlockSettings, Change, ClassicalAccounts, Parameter, ProposalId, Refusal, Share,
+    AccountRules, AccountStatus, BlockSettings, Change, Parameter, ProposalId, Refusal,
+    RetiredAccounts, Share, Statuses,
 };
 use crate::{AssetTerms, Height, LastingLimits, Tree, ValidatorId, Weight};
 
@@ -26,6 +30,10 @@ pub struct GovernanceView {
     /// The suite under which a control message must now be signed.
     #[schema(value_type = String)]
     pub suite: Suite,
+    /// The schemes that are retired for good.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub retired: Retired,
     pub total_weight: Weight,
     pub next_cut_off: Height,
     /// The first activation height that leaves time to approve and to report ready.
@@ -72,6 +80,10 @@ pub struct CandidateView {
 pub struct ParametersView {
     pub blocks: BlockSettings,
     pub accounts: AccountRules,
+    /// The retired post-quantum schemes whose accounts are closed or frozen.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, AccountStatus>)]
+    pub retired_accounts: RetiredAccounts,
     /// Absent before protocol version 5.
     pub lasting: Option<LastingLimits>,
     /// None while there is a list of openers.
@@ -83,6 +95,12 @@ pub struct ParametersView {
     pub grants: u32,
     #[schema(value_type = String)]
     pub grants_root: Hash,
+}
+
+impl ParametersView {
+    pub fn statuses(&self) -> Statuses<'_> {
+        Statuses { classical: self.accounts.classical, retired: &self.retired_accounts }
+    }
 }
 
 /// How the room for new accounts is divided.
@@ -159,7 +177,11 @@ pub struct ProposalView {
     /// ends without voiding it.
     pub has_quorum: bool,
     /// What it makes of classical accounts, if it sets that.
-    pub classical_accounts: Option<ClassicalAccounts>,
+    pub classical_accounts: Option<AccountStatus>,
+    /// What it makes of the accounts of each retired scheme for which it sets that.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, AccountStatus>)]
+    pub retired_accounts: BTreeMap<Scheme, AccountStatus>,
     /// The root of its list of grants, if it has one.
     #[schema(value_type = Option<String>)]
     pub grants_root: Option<Hash>,
@@ -375,6 +397,7 @@ pub enum Summary {
     SetTimeBack(u64),
     NameAsset(AssetTerms),
     NewAsset(AssetTerms),
+    Retire(Retired),
 }
 
 impl Change {
@@ -394,6 +417,7 @@ impl Change {
             Self::SetTimeBack(time_ms) => Summary::SetTimeBack(*time_ms),
             Self::NameAsset(terms) => Summary::NameAsset(*terms),
             Self::NewAsset(new) => Summary::NewAsset(new.terms()),
+            Self::Retire(schemes) => Summary::Retire(schemes.clone()),
             Self::Grants(tree) => Summary::Grants(*tree),
             Self::Parameters(parameters) => Summary::Parameters(parameters.clone()),
         }
@@ -414,6 +438,10 @@ impl fmt::Display for Summary {
             }
             Self::NameAsset(terms) => write!(f, "name the asset {terms}"),
             Self::NewAsset(terms) => write!(f, "add the asset {terms}"),
+            Self::Retire(schemes) => {
+                let names: Vec<_> = schemes.iter().map(Scheme::to_string).collect();
+                write!(f, "retire {} for good", names.join(" and "))
+            }
             Self::Grants(Tree { size, root }) => {
                 write!(f, "grant new keys by the list of {size} with the root {root}")
             }

@@ -41,8 +41,8 @@ fn the_ratchet_holds_whoever_seals() {
     let step = |height, suite| hand_over(&world, height, successor(world.committee(height), suite));
     assert_eq!(step(9, lattice).err(), Some(Rejection::RatchetStep(classical, lattice)));
     assert_eq!(step(19, classical).err(), Some(Rejection::RatchetStrength(hybrid, classical)));
-    assert!(check_ratchet(lattice, classical).is_err());
-    assert_eq!(check_ratchet(lattice, hybrid), Ok(()));
+    assert!(check_ratchet(lattice, classical, &[].into()).is_err());
+    assert_eq!(check_ratchet(lattice, hybrid, &[].into()), Ok(()));
 }
 
 #[test]

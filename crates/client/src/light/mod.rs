@@ -26,7 +26,7 @@ use keyturn_api::ErrorCode;
 use keyturn_chain::{
     AccountProof, Checkpoint, Genesis, Handover, Header, Height, Schedule, Support, Trust, Verified,
 };
-use keyturn_crypto::{Hash, ProtocolVersion};
+use keyturn_crypto::{Hash, ProtocolVersion, Retired};
 use keyturn_files::{CheckpointFile, files};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Mutex as Turn, watch};
@@ -197,7 +197,12 @@ impl Light {
         self.0.trust.read().schedule().newest().version
     }
 
-    /// That of the block at `height`, unless that is before the committees that it knows.
+    /// The schemes that the newest committee which it trusts has retired.
+    pub fn retired(&self) -> Retired {
+        self.0.trust.read().schedule().newest().retired().clone()
+    }
+
+    /// The version of the block at `height`, unless that is before the committees that it knows.
     pub(crate) fn version_at(&self, height: Height) -> Option<ProtocolVersion> {
         let trust = self.0.trust.read();
         let mut committees = trust.schedule().committees().iter();

@@ -1,6 +1,6 @@
 //! Proposals that name and add assets.
 
-use keyturn_chain::control::{Change, ClassicalAccounts, Parameter, Refusal};
+use keyturn_chain::control::{AccountStatus, Change, Parameter, Refusal};
 use keyturn_chain::{AccountId, AccountKind, AssetId, AssetTerms, NewAsset};
 use keyturn_crypto::{Keys, ProtocolVersion, Scheme, SecretKey, Signer};
 
@@ -30,7 +30,7 @@ fn enact(chain: &mut Chain, change: Change) {
 fn a_code_and_its_decimals_are_for_good_and_only_an_issuer_can_be_replaced() {
     let keys = Signer::new([SecretKey::from_seed(Scheme::ED25519, &[9; 32])]).unwrap().keys();
     let mut chain = Chain::new(4);
-    let closed = Change::Parameters(vec![Parameter::ClassicalAccounts(ClassicalAccounts::Closed)]);
+    let closed = Change::Parameters(vec![Parameter::ClassicalAccounts(AccountStatus::Closed)]);
     for change in [
         Change::Version(ProtocolVersion::V5),
         add("USD", 2, &keys),

@@ -2,8 +2,8 @@
 
 use keyturn_chain::AccountId;
 use keyturn_chain::control::{
-    AccountRules, Author, Change, ClassicalAccounts, Control, Dropped, Grants, Membership,
-    Parameter, ProposalId, Refusal, Request,
+    AccountRules, AccountStatus, Author, Change, Control, Dropped, Grants, Membership, Parameter,
+    ProposalId, Refusal, Request,
 };
 use keyturn_crypto::Suite;
 
@@ -34,7 +34,7 @@ fn what_version_3_brings_is_dropped_until_it_is_in_force() {
 #[test]
 fn parameters_hold_from_exactly_the_activation_height_and_outlast_other_changes() {
     let mut chain = Chain::of_version_3();
-    let frozen = Parameter::ClassicalAccounts(ClassicalAccounts::Frozen);
+    let frozen = Parameter::ClassicalAccounts(AccountStatus::Frozen);
     let proposal = chain.terms(Change::Parameters(vec![frozen, Parameter::BlockMs(250)]));
     let activation = proposal.activation;
     chain.pass(proposal);
@@ -42,14 +42,14 @@ fn parameters_hold_from_exactly_the_activation_height_and_outlast_other_changes(
         (chain.governance.account_rules().classical, chain.governance.block_settings().block_ms)
     };
     chain.run_until(activation.0 - 2);
-    assert_eq!(next(&chain), (ClassicalAccounts::Open, 500));
+    assert_eq!(next(&chain), (AccountStatus::Open, 500));
     chain.run_for(1);
-    assert_eq!(next(&chain), (ClassicalAccounts::Frozen, 250));
+    assert_eq!(next(&chain), (AccountStatus::Frozen, 250));
 
     chain.enact(set(Parameter::MaxAccounts(5)));
     chain.register(0..10, ML_DSA_65);
     chain.enact(HYBRID);
-    assert_eq!(next(&chain), (ClassicalAccounts::Frozen, 250));
+    assert_eq!(next(&chain), (AccountStatus::Frozen, 250));
     assert_eq!(chain.governance.account_rules().max_accounts, 5);
     let at = |height| chain.genesis.block_settings(chain.schedule.committee_at(height)).block_ms;
     assert_eq!([activation.back(1), activation].map(at), [500, 250]);

@@ -1,6 +1,6 @@
 //! What people are told of a proposal is what the rules then do.
 
-use keyturn_chain::control::ClassicalAccounts::{Closed, Frozen, Open};
+use keyturn_chain::control::AccountStatus::{Closed, Frozen, Open};
 use keyturn_chain::control::view::ClassicalEffect::{Freezes, Unfreezes};
 use keyturn_chain::control::view::{Ending, Prospect};
 use keyturn_chain::control::{Change, Parameter, Proposal, ProposalId, Replacement, Request};

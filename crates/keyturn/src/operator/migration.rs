@@ -32,7 +32,7 @@ pub async fn migrate(
         let era = eras.last().filter(|era| era.suite == suite);
         return Ok(era.map_or(view.height.next(), |era| era.from_height));
     }
-    check_ratchet(view.suite, suite).code(REFUSED)?;
+    check_ratchet(view.suite, suite, &view.retired).code(REFUSED)?;
     for &scheme in suite.schemes() {
         each(&operator_clients, |operator_client| operator_client.register_prepared(scheme))
             .await?;

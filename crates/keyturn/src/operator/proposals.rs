@@ -42,6 +42,7 @@ pub fn correct(view: &mut GovernanceView) {
             (change.summary().to_string(), min_ready, deadline);
         (live.grants_root, live.classical_accounts) =
             (change.grants_root(), change.classical_accounts());
+        live.retired_accounts = change.retired_accounts();
         live.suite = change.suite().unwrap_or(live.suite);
         // Its bytes give only the earliest height: it may have been postponed, and then lost its quorum.
         live.activation_height = live.activation_height.max(activation);

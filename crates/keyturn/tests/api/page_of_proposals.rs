@@ -6,7 +6,7 @@ use keyturn::localnet::Init;
 use keyturn::operator::Terms;
 use keyturn_api::paths;
 use keyturn_chain::Height;
-use keyturn_chain::control::{Change, ClassicalAccounts, Parameter};
+use keyturn_chain::control::{AccountStatus, Change, Parameter};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
@@ -76,7 +76,7 @@ async fn a_freeze_shows_what_it_would_catch_and_that_a_pending_migration_voids_i
     let far = Terms { at: Some(Height(100_000)), ..Terms::default() };
     let hybrid = operator(&net, 0).propose(Change::Suite(Suite::HYBRID), far).await.unwrap();
     operator(&net, 1).approve(hybrid.proposal).await.unwrap();
-    let freeze = Change::Parameters(vec![Parameter::ClassicalAccounts(ClassicalAccounts::Frozen)]);
+    let freeze = Change::Parameters(vec![Parameter::ClassicalAccounts(AccountStatus::Frozen)]);
     operator(&net, 1).propose(freeze, Terms::default()).await.unwrap();
     let page = render(&net.url(1, paths::PAGE)).await;
     let open = part(&page, "open");
@@ -124,9 +124,9 @@ async fn the_page_shows_as_voting_only_those_that_its_node_sees_and_tells_an_err
 async fn the_page_says_that_a_proposal_unfreezes_accounts_and_where_it_lapses() {
     let net = with_a_laggard().await;
     let make = |state| Change::Parameters(vec![Parameter::ClassicalAccounts(state)]);
-    net.localnet.enact(make(ClassicalAccounts::Frozen), Terms::default()).await.unwrap();
+    net.localnet.enact(make(AccountStatus::Frozen), Terms::default()).await.unwrap();
     let terms = Terms { deadline: Some(Height(100_000)), ..Terms::default() };
-    operator(&net, 0).propose(make(ClassicalAccounts::Closed), terms).await.unwrap();
+    operator(&net, 0).propose(make(AccountStatus::Closed), terms).await.unwrap();
     let page = render(&net.url(0, paths::PAGE)).await;
     assert_has(part(&page, "open"), &["would unfreeze 20 accounts", "lapses at height 99,995,"]);
 }

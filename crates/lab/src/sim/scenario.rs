@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use keyturn_chain::control::ClassicalAccounts::{Closed, Frozen, Open};
+use keyturn_chain::control::AccountStatus::{Closed, Frozen, Open};
 use keyturn_chain::control::Share;
 use keyturn_chain::{Committee, Height};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};

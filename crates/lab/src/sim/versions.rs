@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use keyturn_chain::control::ClassicalAccounts::{Closed, Frozen};
+use keyturn_chain::control::AccountStatus::{Closed, Frozen};
 use keyturn_chain::{
     Action, Body, Height, LastingLimits, Life, Order, Outcome, Reason, Role, Transfer,
 };

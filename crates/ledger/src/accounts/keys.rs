@@ -42,6 +42,15 @@ impl AccountKeys {
         }
     }
 
+    /// The suites that its holders have. This reads the disk only if they differ.
+    pub fn suites(&self) -> impl Iterator<Item = Suite> + use<> {
+        let others = match self {
+            Self::Long(_, long) if long.is_mixed => long.load().suites().collect(),
+            _ => Vec::new(),
+        };
+        others.into_iter().chain([self.suite()])
+    }
+
     pub fn fingerprint(&self) -> Hash {
         match self {
             Self::Ed25519(_) => self.expand().fingerprint(),

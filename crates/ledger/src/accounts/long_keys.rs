@@ -30,6 +30,8 @@ pub struct LongKeys {
     pub fingerprint: Hash,
     /// The bytes of all its keys together.
     pub width: u32,
+    /// Whether its holders have different suites.
+    pub is_mixed: bool,
     stored: Stored,
 }
 
@@ -48,6 +50,7 @@ pub(crate) struct KeyName {
     offset: u32,
     len: u32,
     width: u32,
+    is_mixed: bool,
 }
 
 fn read(place: &Place, fingerprint: &Hash) -> io::Result<Owner> {
@@ -64,18 +67,24 @@ impl Stored {
 impl LongKeys {
     pub(super) fn new(keys: &Owner) -> Self {
         let width = keys.iter().map(|key| key.bytes.len() as u32).sum();
-        Self { fingerprint: keys.fingerprint(), width, stored: Stored::Passing(keys.clone()) }
+        let is_mixed = keys.suites().min() != keys.suites().max();
+        Self {
+            fingerprint: keys.fingerprint(),
+            width,
+            is_mixed,
+            stored: Stored::Passing(keys.clone()),
+        }
     }
 
     /// Those that a snapshot names. Unless it `reads` them now, they are checked when they are used.
     pub(crate) fn named(
         (store, reads): (&KeyStore, bool),
-        KeyName { file, offset, len, width }: KeyName,
+        KeyName { file, offset, len, width, is_mixed }: KeyName,
         fingerprint: Hash,
     ) -> io::Result<Self> {
         let place = store.place(file, offset, len)?;
         let keys = reads.then(|| read(&place, &fingerprint)).transpose()?;
-        Ok(Self { fingerprint, width, stored: Stored::filed(place, keys.as_ref()) })
+        Ok(Self { fingerprint, width, is_mixed, stored: Stored::filed(place, keys.as_ref()) })
     }
 
     /// The same keys in a file of `store`, unless they are there already.
@@ -99,7 +108,13 @@ impl LongKeys {
         }
         let place = lock(place);
         copy.iter().try_for_each(|keys| place.mend(&encode(keys)))?;
-        Ok(KeyName { file: place.file(), offset: place.offset, len: place.len, width: self.width })
+        Ok(KeyName {
+            file: place.file(),
+            offset: place.offset,
+            len: place.len,
+            width: self.width,
+            is_mixed: self.is_mixed,
+        })
     }
 
     /// A file that fails is set aside.

@@ -21,7 +21,7 @@ impl Settlement<'_> {
         require(code == terms.map(|terms| terms.code), Reason::WrongAsset)?;
         require(self.rules.lets_open(&member.whole.sender), Reason::NotAnOpener)?;
         let (id, keys) = (AccountId::in_asset(code, kind, keys), self.usable(keys)?);
-        require(self.rules.is_open_to(keys.suite()), Reason::ClassicalClosed)?;
+        require(self.rules.is_open_to(&keys), Reason::ClassicalClosed)?;
         require(self.find(&id).is_none(), Reason::AccountExists)?;
         let (opener, number) = (member.cleared.held.sender, self.touched.accounts);
         require(self.rules.has_room_after(number), Reason::TooManyAccounts)?;
@@ -42,8 +42,8 @@ impl Settlement<'_> {
     pub fn rekey(&mut self, member: &Member<'_>, keys: &Owner) -> Decision {
         let keys = self.usable(keys)?;
         require(member.cleared.proved, Reason::BadProof)?;
-        let present = self.touched.record_mut(member.sender).keys.suite();
-        require(self.rules.allows_rekey(present, keys.suite()), Reason::WeakerKeys)?;
+        let present = &self.touched.record_mut(member.sender).keys;
+        require(self.rules.allows_rekey(present, &keys), Reason::WeakerKeys)?;
         self.replace_keys(member.sender, keys)
     }
 

@@ -1,6 +1,6 @@
 use keyturn_chain::Outcome::{Rejected, Settled};
-use keyturn_chain::control::ClassicalAccounts::{Closed, Frozen, Open};
-use keyturn_chain::control::{Change, ClassicalAccounts, Grant, Grants, Holder, Parameter};
+use keyturn_chain::control::AccountStatus::{Closed, Frozen, Open};
+use keyturn_chain::control::{AccountStatus, Change, Grant, Grants, Holder, Parameter};
 use keyturn_chain::{Action, Amount, Reason, Transfer};
 use keyturn_crypto::{PublicKey, Scheme, Signer, Suite};
 use keyturn_ledger::Admissibility::{Fit, Refused};
@@ -13,7 +13,7 @@ fn set(parameter: Parameter) -> Change {
     Change::Parameters(vec![parameter])
 }
 
-fn classical(state: ClassicalAccounts) -> Change {
+fn classical(state: AccountStatus) -> Change {
     set(Parameter::ClassicalAccounts(state))
 }
 

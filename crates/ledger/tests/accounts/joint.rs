@@ -1,7 +1,7 @@
 //! Accounts of several holders.
 
 use keyturn_chain::Outcome::{Rejected, Settled};
-use keyturn_chain::control::ClassicalAccounts::{Closed, Frozen};
+use keyturn_chain::control::AccountStatus::{Closed, Frozen};
 use keyturn_chain::control::{Change, Grant, Grants, Holder, Parameter};
 use keyturn_chain::{AccountId, Action, Amount, Order, Reason, Rekeying, Transfer, encode};
 use keyturn_crypto::{

@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_api::{ApiError, ErrorCode};
-use keyturn_chain::control::ClassicalAccounts;
 use keyturn_chain::{Action, Genesis, Order, Transfer};
+use keyturn_crypto::Hash;
 use keyturn_ledger::{Admissibility, Place, Refusal, cost};
 
 pub use self::committed::Committed;
@@ -79,7 +79,7 @@ pub struct Admission {
     delivery: Delivery,
     gathering: Gathering,
     openings: OpeningRation,
-    classical: ClassicalAccounts,
+    statuses: Option<Hash>,
     /// Why the replica is in no state to take transfers.
     unfit: Option<ApiError>,
 }
@@ -91,7 +91,7 @@ impl Admission {
             delivery: Delivery::default(),
             gathering: Gathering::default(),
             openings: OpeningRation::new(genesis),
-            classical: ClassicalAccounts::Open,
+            statuses: None,
             unfit: Some(catching_up()),
         }
     }
@@ -232,9 +232,9 @@ impl Admission {
     /// Takes in the next block. `census` is of the ledger at that block or later, if it is loaded.
     pub fn commit(&mut self, now: Duration, block: &Committed, census: Option<Census>) {
         let held = self.waiting.window.outstanding();
-        let classical = census.map_or(self.classical, |census| census.classical);
-        let front = self.waiting.commit(block, classical != self.classical);
-        self.classical = classical;
+        let has_new_rules = census
+            .is_some_and(|now| std::mem::replace(&mut self.statuses, now.statuses) != now.statuses);
+        let front = self.waiting.commit(block, has_new_rules);
         let mut is_full = false;
         if let Some(census) = census {
             let window = &mut self.waiting.window;

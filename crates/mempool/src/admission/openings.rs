@@ -7,9 +7,8 @@
 
 use std::time::Duration;
 
-use keyturn_chain::control::ClassicalAccounts;
 use keyturn_chain::{Genesis, Height, Transfer};
-use keyturn_crypto::{ProtocolVersion, Rule};
+use keyturn_crypto::{Hash, ProtocolVersion, Rule};
 use keyturn_ledger::{Capacity, State};
 
 use super::{Places, is_opening};
@@ -30,7 +29,8 @@ pub struct Census {
     pub height: Height,
     pub version: ProtocolVersion,
     pub accounts: u64,
-    pub classical: ClassicalAccounts,
+    /// Changes whenever a scheme's accounts are closed, frozen or opened.
+    pub statuses: Option<Hash>,
     /// The members of the open height's committee.
     pub lanes: usize,
     pub block_time: Duration,
@@ -53,7 +53,7 @@ impl Census {
             height: state.height(),
             version: committee.version,
             accounts,
-            classical: state.governance().account_rules().classical,
+            statuses: state.governance().statuses().fingerprint(),
             lanes: committee.members.len(),
             block_time: state.governance().block_settings().block_time(),
             capacity: state.capacity(),

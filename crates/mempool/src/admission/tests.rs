@@ -89,7 +89,7 @@ impl Entry {
             height: Height::GENESIS,
             version: ProtocolVersion(1),
             accounts: 1,
-            classical: ClassicalAccounts::Open,
+            statuses: None,
             lanes: 4,
             block_time: Duration::from_millis(500),
             capacity: keyturn_ledger::Capacity::UNLIMITED,
@@ -653,7 +653,7 @@ fn a_freeze_has_every_waiting_transfer_checked_again() {
     entry.commit(&[]);
     let call = entry.send(&[&pay(1, 5)]);
     entry.admit_all();
-    entry.census.classical = ClassicalAccounts::Frozen;
+    entry.census.statuses = Some(Hash::default());
     entry.commit(&[]);
     let check = entry.unchecked();
     entry.judge(check, vec![Admissibility::Refused(Refusal::Frozen)]);

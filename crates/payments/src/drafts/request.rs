@@ -96,7 +96,7 @@ impl Request<'_> {
         if keys.sole().is_none() {
             require(light, Rule::JointAccounts, "an account of several holders")?;
         }
-        let strength = |owner: &Owner| owner.suite().map(|suite| suite.strength());
+        let strength = |owner: &Owner| owner.strength_without(&light.retired());
         if strength(keys) < strength(&account.keys) {
             let cause = "an account is as strong as its weakest holder, and may not get weaker";
             return Err(Error::Rejected(cause.into()));

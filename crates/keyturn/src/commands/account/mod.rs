@@ -18,7 +18,7 @@ use keyturn_chain::{
 };
 use keyturn_client::{AccountFile, Wallet};
 use keyturn_crypto::Suite;
-use keyturn_payments::{is_classical, is_frozen};
+use keyturn_payments::{can_freeze, is_frozen};
 use serde_json::json;
 
 pub(super) use self::keys::report_change_of_keys;
@@ -223,8 +223,8 @@ fn show(account: &Party, source: &Source) -> Result<Report> {
         let fields = json!({"id": id, "kind": kind, "balance": balance, "held": held,
             "asset": terms.map(|it| it.code), "decimals": terms.map(|it| it.decimals),
             "suspended": is_suspended, "suspension": suspension,
-            "height": height, "time": time, "suite": suite, "entries": entries, "frozen": frozen, "frozen_proved": !is_classical(&account), "threshold": threshold, "holders": holders});
-        let state = match (frozen, is_classical(&account)) {
+            "height": height, "time": time, "suite": suite, "entries": entries, "frozen": frozen, "frozen_proved": !can_freeze(&light, &account), "threshold": threshold, "holders": holders});
+        let state = match (frozen, can_freeze(&light, &account)) {
             (true, _) => "\nfrozen   yes, by the nodes' word, with no proof: it receives, but cannot pay or rekey",
             (false, true) => "\nfrozen   no, by the nodes' word, with no proof",
             (false, false) => "",

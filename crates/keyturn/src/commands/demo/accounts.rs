@@ -3,7 +3,7 @@
 use anyhow::{bail, ensure};
 use futures_util::future::try_join_all;
 use keyturn_api::ErrorCode;
-use keyturn_chain::control::{Change, ClassicalAccounts, Parameter};
+use keyturn_chain::control::{AccountStatus, Change, Parameter};
 use keyturn_chain::{Action, Amount, Order, Outcome, Reference, Rekeying};
 use keyturn_client::{Answer, Client, Light, Options};
 use keyturn_crypto::{Signer, Suite};
@@ -46,7 +46,7 @@ pub async fn move_and_freeze(localnet: &Localnet) -> Result<Accounts> {
     try_join_all((0..moving).map(rekey)).await?;
 
     progress("The operators agree to freeze the rest");
-    let freeze = Change::Parameters(vec![Parameter::ClassicalAccounts(ClassicalAccounts::Frozen)]);
+    let freeze = Change::Parameters(vec![Parameter::ClassicalAccounts(AccountStatus::Frozen)]);
     let from = localnet.enact(freeze, Terms::default()).await?;
     let pay = |to| Action::Pay { receiver: accounts.id(to), amount: Amount(1) };
     settled(send(0, lattice(0), Reference(rand::random()), pay(moving)).await)?;

@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::control::{Change, ClassicalAccounts, Membership, Parameter};
+use keyturn_chain::control::{AccountStatus, Change, Membership, Parameter};
 use keyturn_chain::{AccountId, AssetCode, AssetTerms, NewAsset, ValidatorId, Weight};
 use keyturn_client::{AccountFile, Node};
-use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 
 use crate::failure::{BAD_INPUT, Result, USAGE, failure};
 use crate::operator::{Descriptor, ceremony, grants};
@@ -24,6 +24,10 @@ pub struct Action {
     /// still register with its old keys alone [default: 24]
     #[arg(long, value_name = "N", requires = "suite")]
     late_key_epochs: Option<u16>,
+    /// Retire a scheme for good, so that the suite and accounts can leave it; may be repeated. If
+    /// it is in the suite, this also ends the time for late keys
+    #[arg(long, value_name = "SCHEME")]
+    retire: Vec<Scheme>,
     /// Raise the protocol version
     #[arg(long, value_name = "VERSION", value_parser = ceremony::protocol_version)]
     protocol_version: Option<ProtocolVersion>,
@@ -48,7 +52,10 @@ pub struct Action {
     set_time_back: bool,
     /// What accounts with no post-quantum key may do
     #[arg(long, value_name = "open|closed|frozen")]
-    classical_accounts: Option<ClassicalAccounts>,
+    classical_accounts: Option<AccountStatus>,
+    /// What the accounts that rest on a classical or retired scheme may do; may be repeated
+    #[arg(long, value_name = "SCHEME=open|closed|frozen", value_parser = scheme_status)]
+    scheme_accounts: Vec<Parameter>,
     /// Limit the number of accounts. The common room and the quotas for new ones follow it
     #[arg(long, value_name = "N")]
     max_accounts: Option<u32>,
@@ -140,13 +147,15 @@ impl Action {
             self.lasting_per_second.map(Parameter::LastingPerSecond),
             self.lasting_per_account.map(Parameter::LastingPerAccount),
         ];
-        let parameters: Vec<_> = parameters.into_iter().flatten().collect();
+        let parameters: Vec<_> =
+            parameters.into_iter().flatten().chain(self.scheme_accounts).collect();
         let changes = [
             self.suite.map(|suite| match self.late_key_epochs {
                 Some(epochs) => Change::SuiteWithWindow(suite, epochs),
                 None => Change::Suite(suite),
             }),
             asset,
+            (!self.retire.is_empty()).then(|| Change::Retire(self.retire.into_iter().collect())),
             self.protocol_version.map(Change::Version),
             (members != Membership::default()).then_some(Change::Members(members)),
             self.replace_keys.as_deref().map(replacement).transpose()?,
@@ -179,6 +188,16 @@ pub async fn check_issuer(node: &Node, change: &Change) -> Result<()> {
         read => return Ok(read.map(drop)?),
     };
     Err(failure(BAD_INPUT, cause))
+}
+
+fn scheme_status(text: &str) -> Result<Parameter, Box<dyn std::error::Error + Send + Sync>> {
+    let (scheme, status) =
+        text.split_once('=').ok_or("expected a scheme and a status, such as ml-dsa-65=closed")?;
+    let (scheme, status) = (scheme.parse()?, status.parse()?);
+    Ok(match Suite::single(scheme).strength() {
+        0 => Parameter::ClassicalAccounts(status),
+        _ => Parameter::RetiredAccounts(scheme, status),
+    })
 }
 
 fn new_weight(text: &str) -> Result<(ValidatorId, Weight), &'static str> {

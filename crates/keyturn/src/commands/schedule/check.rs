@@ -41,7 +41,7 @@ pub async fn report(link: &NodeAccess, suite: Suite, min_ready: Share) -> Result
     ] {
         holds.then_some(()).ok_or_else(|| failure(REFUSED, refusal))?;
     }
-    check_ratchet(view.suite, suite).code(REFUSED)?;
+    check_ratchet(view.suite, suite, &view.retired).code(REFUSED)?;
     if let Some(first) = view.coming().find(|it| it.suite != suite && it.voids_others) {
         return Err(failure(REFUSED, proposals::doom(&first.action)));
     }

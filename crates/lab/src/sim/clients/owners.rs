@@ -1,6 +1,6 @@
 //! The accounts' owners: what they decide to do, and how they sign it.
 
-use keyturn_chain::control::{ClassicalAccounts, Grant, Holder};
+use keyturn_chain::control::{Grant, Holder};
 use keyturn_chain::{
     AccountId, AccountKind, Action, Amount, LastingLimits, Order, Reference, Rekeying, Transfer,
 };
@@ -8,7 +8,7 @@ use keyturn_crypto::{Keyring, Keys, Owner, SecretKey, Signer, Suite};
 
 use super::treasury::TREASURER;
 use crate::sim::Simulation;
-use crate::sim::judge::is_classical;
+use crate::sim::judge::Worth;
 use crate::sim::setup::BALANCE;
 
 /// Owners stop opening accounts for themselves at this many.
@@ -56,8 +56,8 @@ impl Simulation {
     }
 
     pub(in crate::sim) fn is_frozen(&self, account: &AccountId) -> bool {
-        self.judge.state.governance().account_rules().classical == ClassicalAccounts::Frozen
-            && self.judge.books.keys_of(account).is_some_and(is_classical)
+        let worth = Worth::of(self.judge.state.governance());
+        self.judge.books.keys_of(account).is_some_and(|keys| worth.is_frozen(keys))
     }
 
     /// Whether a freeze or tight limits on the log may drop what `account` sends.
@@ -124,10 +124,10 @@ impl Simulation {
     /// New keys for each account that has classical ones, for the operators to grant. They are hybrid,
     /// or a policy that may be too weak to be claimed.
     pub(in crate::sim) fn ask_for_grants(&mut self) -> Vec<Grant> {
-        let mut grants = Vec::new();
+        let (mut grants, worth) = (Vec::new(), Worth::of(self.judge.state.governance()));
         for owner in 0..self.clients.owners.len() {
             let account = self.clients.owners[owner].account;
-            let keys = self.judge.books.keys_of(&account).filter(|keys| is_classical(keys));
+            let keys = self.judge.books.keys_of(&account).filter(|keys| worth.strength(keys) == 0);
             let Some(old) = keys.map(|keys| keys.fingerprint()) else { continue };
             let signer = self.new_signer(Suite::HYBRID);
             let (keys, secrets) =

@@ -86,5 +86,6 @@ pub fn needs_no_acceptance(old: &Committee, new: &Committee) -> bool {
             && (before.keys == after.keys || before.keys.suite() != Some(old.suite))
     };
     (old.version, old.suite, old.members.len()) == (new.version, new.suite, new.members.len())
+        && old.retired() == new.retired()
         && old.members.iter().zip(&new.members).all(is_kept)
 }

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::control::view::Stage;
 use keyturn_chain::control::{
-    AccountRules, BlockSettings, Change, Proposal, ProposalId, Readiness, Request, Ruling,
+    AccountRules, Change, Parameter, Proposal, ProposalId, Readiness, Request, Ruling, Settings,
 };
 use keyturn_chain::{Body, Committee, Genesis, Header, Height, LastingLimits, Member, ValidatorId};
-use keyturn_crypto::{Hash, ProtocolVersion, Scheme, Suite};
+use keyturn_crypto::{Hash, ProtocolVersion, Suite};
 use keyturn_governance::Governance;
 
 use super::acceptance::{Backing, Candidacy, needs_no_acceptance};
+use super::schemes::follows_ratchet;
 use super::weights::total_weight;
 use super::{Verdict, is_quorum, require, weight_where};
 
@@ -28,7 +29,7 @@ pub struct Mandates {
     /// The proposal behind it, if any, and who was ready for that at the cut-off.
     nominated: Option<(ProposalId, BTreeSet<ValidatorId>)>,
     /// What only an activated list of parameters may change.
-    parameters: (AccountRules, BlockSettings, LastingLimits),
+    parameters: Settings,
     /// From this height on, a member that is not keyed has no keys at all.
     window_ends: Option<Height>,
     /// The first height of the last committee that took over by its acceptance.
@@ -40,7 +41,12 @@ impl Mandates {
         Self {
             network: genesis.hash(),
             epoch_blocks: genesis.epoch_blocks,
-            parameters: (AccountRules::FIRST, genesis.first_block_settings(), LastingLimits::FIRST),
+            parameters: Settings {
+                accounts: AccountRules::FIRST,
+                blocks: genesis.first_block_settings(),
+                lasting: LastingLimits::FIRST,
+                retired_accounts: Default::default(),
+            },
             window_ends: None,
             accepted_from: None,
             proposals: BTreeMap::new(),
@@ -168,27 +174,30 @@ impl Mandates {
         new: &Committee,
         governance: &Governance,
     ) -> Verdict {
-        let now = (
-            governance.account_rules().clone(),
-            governance.block_settings(),
-            governance.lasting_limits(),
-        );
-        let (mut accounts, before, mut lasting) =
-            std::mem::replace(&mut self.parameters, now.clone());
-        let mut blocks = before;
-        if (&accounts, blocks, lasting) == (&now.0, now.1, now.2) {
+        let now = Settings {
+            accounts: governance.account_rules().clone(),
+            blocks: governance.block_settings(),
+            lasting: governance.lasting_limits(),
+            retired_accounts: governance.statuses().retired.clone(),
+        };
+        let mut due = std::mem::replace(&mut self.parameters, now.clone());
+        let (before, blocks) = (due.blocks, now.blocks);
+        if due == now {
             return Ok(());
         }
         if let Some(Change::Parameters(parameters)) = self.mandate(first, old, new) {
-            parameters
+            parameters.iter().for_each(|parameter| parameter.apply(&mut due));
+            let live = parameters
                 .iter()
-                .for_each(|parameter| parameter.apply(&mut accounts, &mut blocks, &mut lasting));
+                .filter_map(Parameter::scheme)
+                .find(|it| !old.retired().contains(it));
+            require!(
+                live.is_none(),
+                Activation,
+                "height {first} restricts {live:?}, which is not retired"
+            )?;
         }
-        require!(
-            (accounts, blocks, lasting) == now,
-            Activation,
-            "height {first} has other parameters"
-        )?;
+        require!(due == now, Activation, "height {first} has other parameters")?;
         let is_step = |a: u32, b: u32| a.max(b) <= 2 * a.min(b);
         let is_gradual = is_step(before.block_ms, blocks.block_ms)
             && is_step(before.max_block_bytes, blocks.max_block_bytes);
@@ -202,6 +211,9 @@ impl Mandates {
         let epochs = match self.mandate(first, old, new) {
             _ if new.version < ProtocolVersion::V3 => None,
             _ if old.version < ProtocolVersion::V3 => Some(default),
+            _ if (new.retired() - old.retired()).iter().any(|it| new.suite.contains(*it)) => {
+                Some(0)
+            }
             _ if old.suite == new.suite => None,
             Some(Change::SuiteWithWindow(_, epochs)) => Some(u64::from(*epochs)),
             _ if old.suite.schemes().len() < new.suite.schemes().len() => Some(default),
@@ -261,11 +273,12 @@ impl Mandates {
         let keyed = weight_where(new, |member| member.keys.suite() == Some(new.suite));
         require!(is_quorum(keyed, new), Activation, "only weight {keyed} has keys at {first}")?;
         require!(
-            follows_ratchet(old.suite, new.suite),
+            follows_ratchet(old, new),
             Activation,
-            "the suite steps from {} to {}",
+            "the suite steps from {} to {}, with {:?} retired",
             old.suite,
-            new.suite
+            new.suite,
+            new.retired()
         )?;
         for (before, member) in old.members.iter().filter_map(|it| Some((it, new.member(it.id)?))) {
             let mut rotated = member
@@ -287,7 +300,12 @@ impl Mandates {
         }
         let terms = |committee: &Committee| {
             let weights = committee.members.iter().map(|member| (member.id, member.weight));
-            (committee.version, committee.suite, weights.collect::<Vec<_>>())
+            (
+                committee.version,
+                committee.suite,
+                committee.retired().clone(),
+                weights.collect::<Vec<_>>(),
+            )
         };
         if terms(old) != terms(new) {
             let has_mandate = self.mandate(first, old, new).is_some();
@@ -325,7 +343,12 @@ impl Mandates {
                 Change::Version(version) => (version, old.suite) == (new.version, new.suite),
                 _ => (old.version, old.suite) == (new.version, new.suite),
             };
+            let retired = match &proposal.change {
+                Change::Retire(schemes) => old.retired() | schemes,
+                _ => old.retired().clone(),
+            };
             let holds = asks_for_it
+                && retired == *new.retired()
                 && (proposal.activation..=proposal.deadline).contains(&first)
                 && is_quorum(approved, old)
                 && is_quorum(ready, new)
@@ -333,11 +356,4 @@ impl Mandates {
             holds.then_some(&proposal.change)
         })
     }
-}
-
-/// Schemes were given their ids in order of strength.
-fn follows_ratchet(old: Suite, new: Suite) -> bool {
-    let set = |suite: Suite| suite.schemes().iter().copied().collect::<BTreeSet<Scheme>>();
-    let (old, new) = (set(old), set(new));
-    old.symmetric_difference(&new).count() <= 1 && new.last() >= old.last()
 }

@@ -3,21 +3,24 @@
 use std::collections::BTreeMap;
 
 use hashbrown::{HashMap, HashSet};
-use keyturn_chain::control::{AccountRules, ClassicalAccounts};
+use keyturn_chain::control::AccountRules;
 use keyturn_chain::{
     AccountId, Action, Amount, Body, Height, Order, Outcome, Reference, Suspension, Transfer,
     TransferId,
 };
-use keyturn_crypto::{Keys, Owner, ProtocolVersion, Scheme};
+use keyturn_crypto::{Keys, Owner, ProtocolVersion};
 use keyturn_ledger::State;
 
 use super::clearing::{AssetName, Clearing};
 use super::holders::is_small_enough;
+use super::schemes::Worth;
 use super::{Verdict, require};
 
 pub struct Books {
     pub(super) accounts: BTreeMap<AccountId, Account>,
     pub(super) clearing: Clearing,
+    /// In the block that is being judged.
+    worth: Worth,
     /// For each account of genesis: what it has opened once the common room was used up.
     quotas_used: BTreeMap<AccountId, usize>,
     /// What the accounts' owners have really signed. It and `outcomes` are only looked into, so their
@@ -35,15 +38,6 @@ pub(super) struct Account {
     pub asset: AssetName,
 }
 
-/// Schemes were given their ids in order of strength. The weakest holder counts.
-fn strongest(keys: &Owner) -> Option<Scheme> {
-    keys.holders().iter().filter_map(|holder| holder.iter().map(|key| key.scheme).max()).min()
-}
-
-pub fn is_classical(keys: &Owner) -> bool {
-    strongest(keys) == Some(Scheme::ED25519)
-}
-
 impl Books {
     pub fn new(funds: impl Iterator<Item = (Keys, Amount)>) -> Self {
         let account = |(keys, Amount(balance))| {
@@ -56,6 +50,7 @@ impl Books {
         Self {
             accounts,
             clearing,
+            worth: Worth::default(),
             quotas_used,
             authorized: HashSet::new(),
             outcomes: HashMap::new(),
@@ -94,12 +89,12 @@ impl Books {
         let (height, rules) =
             (before.height().next(), has_rules.then(|| before.governance().account_rules()));
         self.open_block(before);
-        let freezes = rules.is_some_and(|rules| rules.classical == ClassicalAccounts::Frozen);
+        self.worth = Worth::of(before.governance());
         for (transfer, _) in body.ordered() {
             let Order { sender, reference, action, .. } = &transfer.order;
-            let is_frozen = freezes && self.keys_of(sender).is_some_and(is_classical);
+            let is_frozen = self.keys_of(sender).is_some_and(|keys| self.worth.is_frozen(keys));
             let is_allowed = match action {
-                Action::Claim { keys, .. } => is_frozen && !is_classical(keys),
+                Action::Claim { keys, .. } => is_frozen && self.worth.strength(keys) > 0,
                 _ => !is_frozen,
             };
             require!(is_allowed, Money, "block {height} holds {reference}, against the freeze")?;
@@ -168,7 +163,7 @@ impl Books {
                 let id = AccountId::in_asset(*asset, *kind, keys);
                 let is_allowed = rules.is_none_or(|rules| {
                     rules.openers.as_ref().is_none_or(|openers| openers.contains(&order.sender))
-                        && (rules.classical == ClassicalAccounts::Open || !is_classical(keys))
+                        && self.worth.is_open(keys)
                         && self.accounts.len() < rules.max_accounts as usize
                 });
                 if !is_allowed || self.accounts.contains_key(&id) || amount.0 > sender.balance {
@@ -181,7 +176,7 @@ impl Books {
                 self.pay(order.sender, id, *amount)
             }
             Action::Rekey { keys, .. } | Action::Claim { keys, .. } => {
-                let settles = rules.is_none() || strongest(keys) >= strongest(&sender.keys);
+                let settles = rules.is_none() || self.worth.allows_rekey(&sender.keys, keys);
                 if settles {
                     self.former_keys.insert(order.sender, sender.keys.clone());
                     self.accounts.entry(order.sender).and_modify(|it| it.keys = keys.clone());

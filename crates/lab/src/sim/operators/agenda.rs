@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use keyturn_chain::control::view::{Ending, GovernanceView, KeyView, ParametersView};
 use keyturn_chain::control::{
-    Applicant, Author, Change, ClassicalAccounts, Control, Grant, Grants, Holder, Membership,
+    AccountStatus, Applicant, Author, Change, Control, Grant, Grants, Holder, Membership,
     Parameter, Proposal, Replacement, Request, Ruling, Share,
 };
 use keyturn_chain::{
@@ -24,7 +24,7 @@ pub enum Goal {
     SuiteWithWindow(Suite, u16),
     /// Some change of the block settings or of who may open accounts.
     Parameters,
-    ClassicalAccounts(ClassicalAccounts),
+    ClassicalAccounts(AccountStatus),
     LastingLimits(LastingLimits),
     /// One of the clearing house's assets.
     Asset {

@@ -8,9 +8,9 @@ use keyturn_api::{
     AccountRecord, ApiError, AssetRecord, Encoded, ErrorCode, HoldRecord, Holding, Standings,
     StandingsQuery, StateQuery, Supply, paths,
 };
-use keyturn_chain::control::ClassicalAccounts;
+use keyturn_chain::control::{AccountStatus, Statuses};
 use keyturn_chain::{AccountId, AccountProof, Amount, Header, TransferId};
-use keyturn_crypto::Suite;
+use keyturn_crypto::Owner;
 
 use crate::http::App;
 use crate::http::extract::{Answer, HeldBlocks, Path, Query, malformed};
@@ -32,7 +32,8 @@ pub async fn account(
     app.require_current(query.stale).await?;
     let (proof, header) = prove(&reader, &id)?;
     let suite = proof.account.keys.suite().expect("every account has keys");
-    let classical = reader.ledger(|ledger| ledger.state.governance().account_rules().classical)?;
+    let frozen =
+        reader.ledger(|at| is_frozen(at.state.governance().statuses(), &proof.account.keys))?;
     let standing = proof.account.standing;
     let terms = reader.ledger(|at| at.state.governance().asset_terms(standing.asset()).copied())?;
     Ok(Json(AccountRecord {
@@ -41,7 +42,7 @@ pub async fn account(
         height: proof.state.height,
         time: header.as_ref().map_or(app.handle.genesis.time_ms, |header| header.time_ms),
         suite,
-        frozen: is_frozen(classical, suite),
+        frozen,
         kind: proof.account.standing.kind(),
         floor: proof.account.standing.floor().map(|floor| floor.at(proof.state.height.next())),
         asset: terms.map(|terms| terms.code),
@@ -70,11 +71,11 @@ pub async fn standings(
     }
     let mut standings = Standings::default();
     reader.ledger(|ledger| {
-        let classical = ledger.state.governance().account_rules().classical;
+        let statuses = ledger.state.governance().statuses();
         for id in ids {
-            match ledger.state.account(&id).and_then(|account| account.keys.suite()) {
+            match ledger.state.account(&id) {
                 None => standings.unknown.push(id),
-                Some(suite) if is_frozen(classical, suite) => standings.frozen.push(id),
+                Some(account) if is_frozen(statuses, &account.keys) => standings.frozen.push(id),
                 Some(_) => {}
             }
         }
@@ -82,8 +83,8 @@ pub async fn standings(
     Ok(Json(standings))
 }
 
-fn is_frozen(classical: ClassicalAccounts, suite: Suite) -> bool {
-    classical == ClassicalAccounts::Frozen && suite.strength() == 0
+fn is_frozen(statuses: Statuses<'_>, keys: &Owner) -> bool {
+    statuses.of(keys.suites()) == AccountStatus::Frozen
 }
 
 /// The account at the tip, and the tip's header unless that is genesis.
