@@ -211,7 +211,6 @@ class Cases:
 
         case("at-the-activation", 2, Lineage(), "a lineage must start")
         case("missing", 3, None, "a lineage must start")
-        case("with-a-retired-scheme", 3, Lineage((3,)), "retired")
         case("with-an-invented-set-back", 3, Lineage((), (SetBack(25, 1),)), "set-backs")
         case("with-a-set-back-to-come", 3, Lineage((), (FIRST,)), "after the committee's")
         case("that-forgets-a-set-back", 5, Lineage((), (SECOND,)), "set-backs")

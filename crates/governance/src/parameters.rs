@@ -32,7 +32,11 @@ impl Governance {
     /// What the accounts of each scheme may do in the next block.
     #[inline]
     pub fn statuses(&self) -> Statuses<'_> {
-        Statuses { classical: self.account_rules().classical, retired: &self.retired_accounts }
+        Statuses {
+            version: self.committee.version,
+            classical: self.account_rules().classical,
+            retired: &self.retired_accounts,
+        }
     }
 
     /// The bounds on lasting references in the next block.

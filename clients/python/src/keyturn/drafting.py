@@ -15,7 +15,7 @@ from .errors import AlteredDraft, NodeError, OrdersPruned, Voided, require
 from .grants import claim, read_grants
 from .intents import check_intents
 from .lines import Line
-from .owners import strength_of, Joint, Owner
+from .owners import Joint, Owner, strength_of
 from .queries import Queries
 from .reader import Account, Reader, VerifiedReceipt
 from .receivers import require_covered, require_known

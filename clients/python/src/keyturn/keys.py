@@ -1,7 +1,6 @@
 """Suites, public keys, and what it means that signatures are by them."""
 
-from collections.abc import Sequence
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any, Self

@@ -1,7 +1,6 @@
 """Who signs for an account: the keys of one holder, or from protocol version 4 several holders."""
 
-from collections.abc import Iterable, Mapping
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any, ClassVar, NamedTuple, Self

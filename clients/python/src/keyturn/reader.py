@@ -15,7 +15,7 @@ from .clearing import Suspension
 from .errors import KeyturnError, NodeError, require
 from .holds import HoldProof, OpenHold
 from .node import Node, encoded_field, field
-from .owners import strength_of, Owner
+from .owners import Owner, strength_of
 from .proofs import ProofFile
 from .sent import NOTHING_SENT, Sent, SentOrder
 from .transfers import Order, Outcome, Reason, Receipt, Unpaid

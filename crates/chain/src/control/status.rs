@@ -5,7 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{Domain, Hash, Scheme, Suite};
+use keyturn_crypto::{Domain, Hash, ProtocolVersion, Scheme, Suite};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -57,6 +57,8 @@ impl RetiredAccounts {
 /// The status of every scheme.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
 pub struct Statuses<'a> {
+    /// A scheme outside it counts as classical, as it does for the builds that lack that scheme.
+    pub version: ProtocolVersion,
     pub classical: AccountStatus,
     pub retired: &'a RetiredAccounts,
 }
@@ -69,9 +71,9 @@ impl Statuses<'_> {
     }
 
     pub fn of_scheme(&self, scheme: Scheme) -> AccountStatus {
-        match Suite::single(scheme).strength() {
-            0 => self.classical,
-            _ => self.retired.0.get(&scheme).copied().unwrap_or(AccountStatus::Open),
+        match self.version.allows(scheme) && Suite::single(scheme).strength() > 0 {
+            false => self.classical,
+            true => self.retired.0.get(&scheme).copied().unwrap_or(AccountStatus::Open),
         }
     }
 

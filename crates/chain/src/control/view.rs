@@ -97,12 +97,6 @@ pub struct ParametersView {
     pub grants_root: Hash,
 }
 
-impl ParametersView {
-    pub fn statuses(&self) -> Statuses<'_> {
-        Statuses { classical: self.accounts.classical, retired: &self.retired_accounts }
-    }
-}
-
 /// How the room for new accounts is divided.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct QuotasView {
@@ -116,6 +110,13 @@ pub struct QuotasView {
 }
 
 impl GovernanceView {
+    /// What the accounts of each scheme may do, from protocol version 3 on.
+    pub fn statuses(&self) -> Option<Statuses<'_>> {
+        let ParametersView { accounts, retired_accounts: retired, .. } =
+            self.parameters.as_ref()?;
+        Some(Statuses { version: self.version, classical: accounts.classical, retired })
+    }
+
     pub fn validator(&self, id: ValidatorId) -> Option<&ValidatorView> {
         self.validators.iter().find(|validator| validator.validator == id)
     }

@@ -147,6 +147,7 @@ fn cases_written_from_the_specification_get_their_verdicts() {
     check_folder("written-3");
     check_folder("written-4");
     check_folder("written-5");
+    check_folder("written-retirement");
 }
 
 #[test]
