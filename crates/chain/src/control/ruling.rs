@@ -98,6 +98,8 @@ pub enum Refusal {
     BadParameter,
     #[error("the block time and the block's size at most double or halve at a time")]
     TooLargeAStep,
+    #[error("it would lower the total weight to under 4: first add a validator, or raise a weight")]
+    TooLittleWeight,
     #[error(
         "an asset has at most 18 decimals, which never change, there are at most 1,024 assets, and \
          an issuer needs keys with which an account may be opened"
@@ -107,8 +109,6 @@ pub enum Refusal {
     AssetExists,
     #[error("no asset has this code, and the first asset has another")]
     UnknownAsset,
-    #[error("it would lower the total weight to under 4: first add a validator, or raise a weight")]
-    TooLittleWeight,
     #[error("the scheme is retired, and cannot return")]
     RetiredScheme,
     #[error("the last post-quantum scheme cannot be retired: first add another to the suite")]
@@ -142,4 +142,16 @@ pub enum Dropped {
     NotGranted,
     #[error("the notice has expired, or would change nothing")]
     StaleNotice,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encode;
+
+    #[test]
+    fn the_last_refusal_of_each_released_version_keeps_its_tag() {
+        let last = [Refusal::NotDue, Refusal::TooLargeAStep, Refusal::TooLittleWeight];
+        assert_eq!(encode(&last), [22, 26, 27]);
+    }
 }
