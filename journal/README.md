@@ -104,6 +104,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [timeline](timeline.md), [whole-machine](whole-machine.md) | Where a block's time goes, and a machine's |
 | [throughput](throughput.md), [capacity](capacity.md) | What real nodes carry, and how they take an overload |
 | [payment-cost](payment-cost.md) | What a payment costs a validator, and why it is hardly less than in 0.3 |
+| [block-limits](block-limits.md) | Why new networks have blocks of 64 MiB, and version 5 twice the outcomes |
 
 ## Bugs
 

@@ -39,11 +39,11 @@ def copies(network, shop, tmp_path_factory):
     bank = network.fund(root / "now/bank")
     with network.client(state_dir=root / "now/state") as client:
         client.pay_many(bank, [Payment(shop, 1, f"OLD-{number}") for number in range(20)])
-        network.enact("--max-block-bytes=16777216")
+        network.enact("--max-block-bytes=33554432")
         client.pay(bank, shop, 1, "EARLY")
         shutil.copytree(root / "now", root / "older")
         assert client.rekey(bank, Signer.generate("hybrid"), "KEYS").settled
-        network.enact("--max-block-bytes=33554432")
+        network.enact("--max-block-bytes=67108864")
         client.pay(bank, shop, 1, "LATE")
         last = client.pay(bank, shop, 1, "LAST")
         wait_for(client, last.height + network.genesis.window_blocks + 1)

@@ -81,7 +81,7 @@ impl Founder {
 }
 
 impl Genesis {
-    /// A classical network of protocol version 1, with the production settings.
+    /// A classical network of protocol version 1, with the settings that such networks had.
     pub fn new(name: String, time_ms: u64, validators: Vec<Founder>, accounts: Allocation) -> Self {
         Self {
             format: Format,

@@ -61,6 +61,8 @@ pub enum Rule {
     Clearing,
     /// A block opens sixteen times as many accounts.
     ManyOpenings,
+    /// A block has twice as many outcomes for its bytes.
+    ManyOutcomes,
 }
 
 impl Rule {
@@ -92,6 +94,7 @@ impl Rule {
             | Self::Retirement
             | Self::Clearing
             | Self::ManyOpenings
+            | Self::ManyOutcomes
             | Self::ProposerTime => ProtocolVersion::V5,
         }
     }

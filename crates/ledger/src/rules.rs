@@ -10,9 +10,6 @@ use crate::{Refusal, State};
 /// The most accounts that a block opens, before and under [`Rule::ManyOpenings`].
 const FEW_OPENINGS: usize = 1024;
 const MANY_OPENINGS: usize = 16_384;
-/// A block has one outcome at most for each this many of its `max_block_bytes`. A member of a bulk
-/// takes 56 bytes in a batch but several times that in a body, and holds a reference for a window.
-const BLOCK_BYTES_AN_OUTCOME: u32 = 256;
 
 /// The most that the block of the open height holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -51,6 +48,13 @@ impl State {
             lasting: rules.max_logged,
         }
     }
+}
+
+/// A member of a bulk takes 56 bytes in a batch but several times that in a body, and holds a reference
+/// for a window. So it counts for more of `max_block_bytes`.
+fn max_outcomes(version: ProtocolVersion, max_block_bytes: u32) -> usize {
+    let bytes_an_outcome = if version.has(Rule::ManyOutcomes) { 128 } else { 256 };
+    max_block_bytes as usize / bytes_an_outcome
 }
 
 fn max_openings(version: ProtocolVersion) -> usize {
@@ -95,7 +99,7 @@ impl<'a> Rules<'a> {
             if version.has(Rule::Parameters) { governance.account_rules() } else { &UNLIMITED };
         let (max_outcomes, max_openings) = if version.has(Rule::BoundedBlocks) {
             let block_bytes = governance.block_settings().max_block_bytes;
-            ((block_bytes / BLOCK_BYTES_AN_OUTCOME) as usize, max_openings(version))
+            (max_outcomes(version, block_bytes), max_openings(version))
         } else {
             (usize::MAX, usize::MAX)
         };

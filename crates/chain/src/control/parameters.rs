@@ -78,6 +78,9 @@ pub struct BlockSettings {
 impl BlockSettings {
     pub const BLOCK_MS: RangeInclusive<u32> = 20..=60_000;
     pub const MAX_BLOCK_BYTES: RangeInclusive<u32> = 1 << 20..=64 << 20;
+    /// What a new network starts with. With 150 validators of which 30% are down, the lanes then carry
+    /// 27,000 lattice transfers a second (journal/block-limits.md).
+    pub const USUAL_BLOCK_BYTES: u32 = 64 << 20;
 
     pub fn block_time(self) -> Duration {
         Duration::from_millis(self.block_ms.into())

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::Context;
+use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{Founder, Genesis, Weight};
 use keyturn_crypto::{Hash, ProtocolVersion, Suite};
 use keyturn_signer::store_of_home;
@@ -109,6 +110,7 @@ impl Build {
             epoch_blocks: self.epoch_blocks.unwrap_or(usual.epoch_blocks),
             block_ms: self.block_ms.unwrap_or(usual.block_ms),
             window_blocks: self.window_blocks.unwrap_or(usual.window_blocks),
+            max_block_bytes: BlockSettings::USUAL_BLOCK_BYTES,
             ..usual
         };
         genesis.check().code(BAD_INPUT)?;

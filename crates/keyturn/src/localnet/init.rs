@@ -7,6 +7,7 @@ use std::time::SystemTime;
 
 use anyhow::Context;
 use keyturn_archive::Location;
+use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{Amount, Founder, Genesis, ValidatorId};
 use keyturn_crypto::{Keys, ProtocolVersion, Scheme, SecretKey};
 use keyturn_ledger::State;
@@ -47,7 +48,7 @@ pub struct Init {
     /// How many blocks ahead a transfer may expire [default: 1200]
     #[arg(long, value_name = "W")]
     pub window_blocks: Option<u64>,
-    /// The most bytes of a block, up to 67108864 [default: 33554432]
+    /// The most bytes of a block [default: 67108864, which is the limit]
     #[arg(long, value_name = "BYTES")]
     pub max_block_bytes: Option<u32>,
     /// The network's first protocol version [default: the newest]
@@ -190,7 +191,7 @@ fn draft_genesis(init: &Init, seats: &[Seat], secrets: &[SecretKey]) -> Result<G
         version: init.protocol_version.unwrap_or_else(ProtocolVersion::newest),
         epoch_blocks: init.epoch_blocks.unwrap_or(20),
         block_ms: init.block_ms.unwrap_or(usual.block_ms),
-        max_block_bytes: init.max_block_bytes.unwrap_or(usual.max_block_bytes),
+        max_block_bytes: init.max_block_bytes.unwrap_or(BlockSettings::USUAL_BLOCK_BYTES),
         window_blocks: init.window_blocks.unwrap_or(usual.window_blocks),
         ..usual
     };

@@ -75,7 +75,7 @@ impl Settlement<'_> {
     /// Ends the holds that are due, and gives what the body lists for them.
     pub fn expire(&mut self) -> Vec<(Transfer, Outcome)> {
         // With more, a small block's body could be over three times its limit, which no peer takes.
-        let due = self.holds.due(self.rules.height, MAX_EXPIRIES.min(self.rules.max_outcomes / 2));
+        let due = self.holds.due(self.rules.height, MAX_EXPIRIES.min(self.rules.max_outcomes / 4));
         let expire = |(slot, hold): (u32, Hold)| {
             let found = self.with_accounts(slot, hold);
             self.give_back(&found);

@@ -130,12 +130,15 @@ fn a_bulk_of_one_is_its_member() {
 
 #[test]
 fn members_that_find_a_block_full_go_into_the_next() {
-    let (accounts, version) = (funded(1), ProtocolVersion::V3);
-    let genesis = Genesis { version, max_block_bytes: 1 << 20, ..genesis(&accounts) };
-    let mut bank = Bank::of(genesis, accounts);
-    let payments = ones(0..4400);
-    let bulks: Vec<_> = payments.chunks(200).map(|some| bank.bulk(0, some)).collect();
-    assert_eq!(bank.commit(&bulks).len(), 4096);
-    assert_eq!(bank.commit(&bulks).len(), 304);
-    assert_eq!(bank.commit(&bulks), []);
+    use ProtocolVersion as Version;
+    for (version, most) in [(Version::V3, 4096), (Version::V4, 4096), (Version::V5, 8192)] {
+        let accounts = funded(1);
+        let genesis = Genesis { version, max_block_bytes: 1 << 20, ..genesis(&accounts) };
+        let mut bank = Bank::of(genesis, accounts);
+        let payments = ones(0..most + 304);
+        let bulks: Vec<_> = payments.chunks(200).map(|some| bank.bulk(0, some)).collect();
+        assert_eq!(bank.commit(&bulks).len(), most as usize);
+        assert_eq!(bank.commit(&bulks).len(), 304);
+        assert_eq!(bank.commit(&bulks), []);
+    }
 }

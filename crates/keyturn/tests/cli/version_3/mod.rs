@@ -91,7 +91,11 @@ fn after_the_window_old_keys_take_no_seat_and_laggards_return_by_one_proposal() 
 #[test]
 fn the_block_time_and_size_are_doubled_under_load_and_put_back() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&Init { block_ms: Some(200), ..of_version(3, 4) });
+    let net = sandbox.network(&Init {
+        block_ms: Some(200),
+        max_block_bytes: Some(32 << 20),
+        ..of_version(3, 4)
+    });
     let traffic = Traffic::start(&net);
     let too_far = "schedule propose --home net/node0 --block-ms 401";
     assert!(sandbox.fails("refused", too_far).contains("at most double or halve"));

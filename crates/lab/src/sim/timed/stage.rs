@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{AccountId, Amount, Founder, Genesis, Height, Weight};
 use keyturn_crypto::{Keyring, Scheme, SecretKey, Signer, Suite};
 use keyturn_ledger::{State, allocation};
@@ -61,6 +62,7 @@ impl<'a> Stage<'a> {
             epoch_blocks: (scenario.length.as_secs() / 15).clamp(10, 40) * blocks_for_one,
             window_blocks: 120 * blocks_for_one,
             block_ms: scenario.block_ms,
+            max_block_bytes: BlockSettings::USUAL_BLOCK_BYTES,
             suite: scenario.suite,
             version: scenario.version,
             ..Genesis::new(NAME.to_owned(), 1_800_000_000_000, founders.collect(), allocation)

@@ -161,7 +161,7 @@ impl Bodies {
             let (offset, length) = (std::mem::take(&mut offset), piece.bytes.len());
             let settings = schedule.committee_at(height).block_settings(self.first_settings);
             // A body adds an outcome and two postings to each transfer, which at most triples it.
-            let max_bytes = 3 * settings.max_block_bytes as usize;
+            let max_bytes = 4 * settings.max_block_bytes as usize;
             if (!piece.is_last && length != PIECE_BYTES) || offset + length > max_bytes {
                 return Err(malformed());
             }
