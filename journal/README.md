@@ -410,6 +410,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node that could not vote kept the signer](bug-stuck-node-kept-the-signer.md)
 - [Two seeds missed the limit for a takeover](bug-takeover-judged-too-early.md)
 - [A node and its standby restarted each other for ever](bug-takeover-lost-its-lease.md)
+- [Two wrong answers after a freeze](bug-answers-after-a-freeze.md)
 - [Twelve tests failed on an overloaded machine](bug-tests-on-an-overloaded-machine.md)
 - [Tests that failed now and then](bug-tests-that-failed-now-and-then.md)
 - [A thief could hold up the replacement of the keys it had stolen](bug-thief-keeps-the-report-out.md)

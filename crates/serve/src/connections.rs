@@ -45,6 +45,7 @@ const UNSEEN_BYTES: usize = 64;
 const PAYERS_READS: usize = 16;
 /// The quietest connection is sought among this many, and the next time among the next.
 const COMPARED_CONNECTIONS: usize = 2048;
+const IDLE_STEPS: u32 = 15;
 
 /// Answers from this size on are worth recognising when several connections hold the same bytes.
 const SHAREABLE_BYTES: usize = 4 << 10;
@@ -328,6 +329,19 @@ impl Connection {
         while timeout(IDLE_TIMEOUT / 2, &mut owed).await.is_err() {
             self.note_progress();
         }
+        self.note_progress();
+    }
+
+    /// Returns once nothing has moved for [`IDLE_TIMEOUT`]. The second half of that is counted in steps,
+    /// so that a time for which this process was frozen counts as one step, and not against the client.
+    async fn idle(&self) {
+        let (mut since, mut steps) = (*self.active_at.lock(), 0);
+        while steps < IDLE_STEPS {
+            let quiet_from = Instant::now().max(since + IDLE_TIMEOUT / 2);
+            sleep_until(quiet_from + IDLE_TIMEOUT / 2 / IDLE_STEPS).await;
+            let active_at = *self.active_at.lock();
+            (since, steps) = (active_at, if active_at == since { steps + 1 } else { 0 });
+        }
     }
 
     /// Puts off the idle timeout.
@@ -337,16 +351,10 @@ impl Connection {
 
     /// Runs `serve` until it ends, or the connection is evicted or has been idle for too long.
     pub async fn supervise(&self, serve: impl Future) {
-        let idle = async {
-            let deadline = || *self.active_at.lock() + IDLE_TIMEOUT;
-            while Instant::now() < deadline() {
-                sleep_until(deadline()).await;
-            }
-        };
         tokio::select! {
             _ = serve => {}
             () = self.evict.notified() => {}
-            () = idle => {}
+            () = self.idle() => {}
         }
         self.all.close(&mut self.all.open.lock(), self.id);
     }
@@ -545,6 +553,30 @@ mod tests {
         let (start, halt) = (Instant::now(), 10 * IDLE_TIMEOUT);
         connection.supervise(connection.keep_open(tokio::time::sleep(halt))).await;
         assert_eq!(start.elapsed(), halt);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_short_waits_for_the_server_are_no_idleness() {
+        let connection = Connections::new(MAX_CONNECTIONS).accept(client());
+        let start = Instant::now();
+        let waits = async {
+            for _ in 0..40 {
+                connection.keep_open(tokio::time::sleep(IDLE_TIMEOUT / 4)).await;
+            }
+        };
+        connection.supervise(waits).await;
+        assert_eq!(start.elapsed(), 10 * IDLE_TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_for_which_the_server_was_frozen_is_no_idleness() {
+        let connection = Connections::new(MAX_CONNECTIONS).accept(client());
+        let mut supervised = pin!(connection.supervise(pending::<()>()));
+        for _ in 0..10 {
+            assert!(timeout(IDLE_TIMEOUT / 100, &mut supervised).await.is_err());
+            tokio::time::advance(IDLE_TIMEOUT / 2).await;
+        }
+        timeout(IDLE_TIMEOUT, supervised).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]

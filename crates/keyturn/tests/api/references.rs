@@ -288,6 +288,11 @@ async fn a_dated_repeat_below_the_floor_gets_its_receipt_until_that_is_pruned() 
     bury(&net, height_of(&paid)).await;
     send(&net, 0, &dated(1, 2)).await.assert_error(410, "too_old");
     assert_eq!(account().await["balance"], "45");
+
+    // A client that was cut off for a window signs a new payment at an old height.
+    let details = Details { created: account().await["time"].as_u64(), ..Details::NONE };
+    let fresh = Order { sender, details, last_valid: Height(WINDOW), ..net.order(6, 1, 5, 3) };
+    send(&net, 0, &net.sign(6, fresh)).await.assert_error(400, "expired");
 }
 
 #[tokio::test]

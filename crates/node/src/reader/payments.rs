@@ -130,11 +130,16 @@ impl Reader {
         .await?
     }
 
+    fn floor_of(&self, sender: &AccountId) -> Result<Option<u64>, ApiError> {
+        self.ledger(|at| Some(at.state.account(sender)?.standing.floor()?.at(at.height.next())))
+    }
+
     /// The height and position of `order`, or else of an attempt that settled its payment: one from
     /// while it was valid, or else a later one. Another attempt's rejection denies the payment, so it is
     /// the result only if the search has seen every block, and `order` has expired.
     ///
-    /// A dated payment has only one outcome ever, so any attempt at it will do, however early.
+    /// A dated payment has only one outcome ever, so any attempt at it will do, however early. While it
+    /// is above its sender's floor, the ledger has forgotten none, and there is nothing to search for.
     pub async fn find_payment(
         &self,
         order: &Order,
@@ -142,6 +147,9 @@ impl Reader {
     ) -> Result<(Height, u32), ApiError> {
         let (id, last) = (order.id(), order.last_valid);
         let first = match order.details.created {
+            Some(created) if self.floor_of(&order.sender)? < Some(created) => {
+                return Err(ErrorCode::NotFound.because("the ledger would know of its outcome"));
+            }
             Some(_) => Height::GENESIS,
             None => id.first_valid(self.shared.handle.genesis.window_blocks),
         };

@@ -22,7 +22,6 @@ use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use tokio::time::Instant;
 
 use super::blocks::{block_record, decode_evidence};
 use crate::http::App;
@@ -32,8 +31,9 @@ use crate::reader::{Effort, Reader};
 /// Readers that keep up want one of this many newest blocks.
 const SHARED_BLOCKS: u64 = 2;
 
-/// A stream ends once its node has fetched nothing of the blocks that it skipped for this long.
-const SKIPPED_PATIENCE: Duration = Duration::from_secs(30);
+/// A stream ends once so many polls in a row show that its node has fetched nothing of the blocks that
+/// it skipped. A clock would also count the time for which the node was frozen.
+const SKIPPED_PATIENCE: u32 = 120;
 const SKIPPED_POLL: Duration = Duration::from_millis(250);
 
 /// What a reader gets of each block.
@@ -99,14 +99,13 @@ impl SharedCommits {
 impl Subscription {
     /// A node that has skipped to a snapshot fetches the blocks before it later, and this waits for that.
     async fn next_once_held(self, height: Height) -> Result<Bytes, ApiError> {
+        use ErrorCode::{Busy, CatchingUp, Pruned};
         let node = &self.app.handle;
         let kept = node.config.store_retention().blocks(node.genesis.window_blocks);
-        let (mut lacked, mut since) = (None, Instant::now());
+        let (mut lacked, mut polls) = (None, 0);
         loop {
             let error = match self.clone().next(height).await {
-                Err(error) if matches!(error.code, ErrorCode::Pruned | ErrorCode::CatchingUp) => {
-                    error
-                }
+                Err(error) if matches!(error.code, Pruned | CatchingUp | Busy) => error,
                 block => return block,
             };
             let headers_from = node.store.headers_from();
@@ -116,10 +115,9 @@ impl Subscription {
                 || height
                     >= node.store.first_kept(kept.bodies, kept.window, node.store.extent().headers);
             let lacks = Some((headers_from, missing.get(&height.0).cloned()));
-            if lacks != lacked {
-                (lacked, since) = (lacks, Instant::now());
-            }
-            if !may_come || since.elapsed() >= SKIPPED_PATIENCE {
+            polls = if lacks == lacked { polls + 1 } else { 0 };
+            lacked = lacks;
+            if !may_come || polls >= SKIPPED_PATIENCE {
                 return Err(error);
             }
             self.connection.keep_open(tokio::time::sleep(SKIPPED_POLL)).await;
