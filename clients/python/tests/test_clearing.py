@@ -124,9 +124,12 @@ def test_a_hold_ends_once_and_only_its_acceptance_verifies_as_paid(network, clie
     declined = client.decline_hold(shop, refused.order.id)
     assert client.decline_hold(shop, taken.order.id) == accepted
     assert client.accept_hold(shop, refused.order.id) == declined
-    lapsed = client.hold(bank, shop.account, 7, "C", seconds=1).order.id
+    lapsed = client.hold(bank, shop.account, 7, "C", "rent", seconds=1).order.id
     wait_for(client, client.hold_state(lapsed).until)
     expired = client.accept_hold(shop, lapsed)
+    with pytest.raises(Rejected, match="expired"):
+        client.hold(bank, shop.account, 7, "C", "rent", seconds=1)
+    assert expired.end.memo == b"rent"
     assert [it.state for it in (accepted, declined, expired)] == ["accepted", "declined", "expired"]
     assert money(client, bank, shop) == [(899, 0), (101, 0)]
     incoming = client.follow(shop.account)

@@ -76,7 +76,8 @@ def path(items: list[bytes], place: int) -> bytes:
 PAY, OPEN = b"\0" + RECEIVER + pack("<Q", 9), b"\1" + encode(CLASSICAL) + pack("<Q", 9)
 MEMO, CANCEL = details(b"invoice 17"), order(b"\5", details())
 HELD, DECLINED, EXPIRED = b"\2", b"\3", b"\4"
-PLEDGE, HOLD = RECEIVER + REFERENCE + SENDER + pack("<Q", 9), b"\x0a" + PAY[1:] + pack("<I", 20)
+PLEDGE = RECEIVER + REFERENCE + SENDER + pack("<Q", 9) + MEMO
+HOLD = b"\x0a" + PAY[1:] + pack("<I", 20)
 ACTIONS: dict[str, tuple[bytes, bytes, str | None]] = {
     "opening-in-an-asset": (b"\6" + OPEN[1:] + b"\1\x0cGOLD99999999", SETTLED, None),
     "issue": (pack("<BQ", 7, 2**64 - 1), SETTLED, None),

@@ -7,7 +7,7 @@ use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Encoded;
+use crate::{DetailsRecord, Encoded};
 
 /// The sender and the reference of the order that made a hold.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -30,6 +30,8 @@ pub struct HoldRecord {
     pub receiver: AccountId,
     #[schema(value_type = String)]
     pub amount: Amount,
+    #[serde(flatten)]
+    pub details: DetailsRecord,
     /// The last height at which it can be accepted or declined.
     pub until: Height,
     /// The digest of the terms to which it is bound.
@@ -45,14 +47,19 @@ pub struct HoldRecord {
 
 impl HoldRecord {
     pub fn new(proof: HoldProof, header: Header) -> Self {
-        let Hold { id, pledge: Pledge { sender, reference, receiver, amount }, until, terms } =
-            proof.hold;
+        let Hold {
+            id,
+            pledge: Pledge { sender, reference, receiver, amount, ref details },
+            until,
+            terms,
+        } = proof.hold;
         let (name, height) = (HoldName { sender, reference }, header.height);
         Self {
             id,
             name,
             receiver,
             amount,
+            details: details.into(),
             until,
             terms,
             height,

@@ -102,7 +102,7 @@ pub struct TransferSummary {
     pub outcome: OutcomeKind,
     /// Why it was rejected, such as `insufficient_funds`.
     pub reason: Option<Reason>,
-    /// The hold that it ends, whose receiver and amount are given above.
+    /// The hold that it ends, whose receiver, amount and details it then has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hold: Option<HoldName>,
     #[serde(flatten)]
@@ -181,7 +181,7 @@ impl TransferSummary {
         };
         let (outcome, reason) = OutcomeKind::split(outcome);
         let (id, sender, reference) = (order.id(), order.sender, order.reference);
-        let details = (&order.details).into();
+        let details = order.payers_details().into();
         let hold =
             order.pledge(0).map(|it| HoldName { sender: it.sender, reference: it.reference });
         Self { id, sender, reference, action, receiver, amount, outcome, reason, hold, details }

@@ -118,11 +118,11 @@ impl Entry {
         balance: Amount,
     ) -> Self {
         let ((reference, details), (other, amount)) = (order.label(index), order.aim(index));
-        let (reference, counterparty) = match order.pledge(index) {
-            _ if role.is_senders() => (reference, other),
-            None => (reference, order.sender),
-            Some(pledge) if role == Role::Debtor => (pledge.reference, pledge.receiver),
-            Some(pledge) => (pledge.reference, pledge.sender),
+        let (reference, details, counterparty) = match order.pledge(index) {
+            _ if role.is_senders() => (reference, details, other),
+            None => (reference, details, order.sender),
+            Some(it) if role == Role::Debtor => (it.reference, &it.details, it.receiver),
+            Some(it) => (it.reference, &it.details, it.sender),
         };
         Self {
             height,

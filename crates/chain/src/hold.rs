@@ -4,18 +4,21 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::Hash;
 
 use crate::{
-    AccountId, Action, Amount, Header, Height, Life, Order, Reference, Rejection, StateSummary,
-    TransferId,
+    AccountId, Action, Amount, Details, Header, Height, Life, Order, Reference, Rejection,
+    StateSummary, TransferId,
 };
 
 /// Names a hold, and says what it is for. An order that ends the hold repeats all of this, so its
 /// signer knows what it gets, and its receipt shows who was paid.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+///
+/// A sender, a reference and a `created` get one outcome at most, so no two holds ever have one pledge.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pledge {
     pub sender: AccountId,
     pub reference: Reference,
     pub receiver: AccountId,
     pub amount: Amount,
+    pub details: Details,
 }
 
 impl Pledge {
@@ -26,7 +29,7 @@ impl Pledge {
 }
 
 /// A hold as the state keeps it while it is open.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hold {
     /// That of the order which made it.
     pub id: TransferId,
@@ -56,7 +59,8 @@ impl Hold {
         let Action::Hold { receiver, amount, blocks, ref terms } = order.action else {
             return None;
         };
-        let pledge = Pledge { sender: order.sender, reference: order.reference, receiver, amount };
+        let (sender, reference, details) = (order.sender, order.reference, order.details.clone());
+        let pledge = Pledge { sender, reference, receiver, amount, details };
         Some(Self {
             id,
             pledge,
@@ -69,9 +73,20 @@ impl Hold {
     pub fn expiry(&self, window_blocks: u64) -> Order {
         let reference = Reference(*self.id.0.last_chunk().expect("an id is longer"));
         let last_valid = self.until + Order::LONG_WINDOWS * window_blocks;
-        let order =
-            Order::new(Self::CHAIN, reference, last_valid, Action::Expire(self.pledge.into()));
+        let order = Order::new(
+            Self::CHAIN,
+            reference,
+            last_valid,
+            Action::Expire(self.pledge.clone().into()),
+        );
         Order { life: Life::Long, ..order }
+    }
+}
+
+impl Order {
+    /// The details of the payment that it makes or ends. It must be no bulk.
+    pub fn payers_details(&self) -> &Details {
+        self.pledge(0).map_or(&self.details, |pledge| &pledge.details)
     }
 }
 
@@ -88,6 +103,6 @@ impl HoldProof {
     /// Checks that `header` commits to the hold. Evidence for that header completes the proof.
     pub fn check(&self, header: &Header) -> Result<(), Rejection> {
         let books = self.state.books.filter(|_| self.state.root() == header.state);
-        books.ok_or(Rejection::State)?.holds.check(&Some(self.hold), self.slot, &self.path)
+        books.ok_or(Rejection::State)?.holds.check(&Some(&self.hold), self.slot, &self.path)
     }
 }

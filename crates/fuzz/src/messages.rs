@@ -53,8 +53,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let order = Order::new(sender, Reference([2; 16]), Height(9), action);
     let details = Details { created: Some(1), memo: Memo::new(b"rent").unwrap() };
     let first = Payment::new(Reference([3; 16]), sender, Amount(1));
-    let bulk =
-        Order::bulk(sender, Height(9), &[first.clone(), Payment { details, ..first }]).unwrap();
+    let bulk = Order::bulk(
+        sender,
+        Height(9),
+        &[first.clone(), Payment { details: details.clone(), ..first }],
+    )
+    .unwrap();
     let open = Action::Open {
         keys: keys().keys().into(),
         amount: Amount(1),
@@ -63,11 +67,16 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let [open, cancel] = [(4, open), (5, Action::Cancel)]
         .map(|(byte, action)| Order::new(sender, Reference([byte; 16]), Height(9), action));
-    let pledge =
-        Pledge { sender, reference: Reference([6; 16]), receiver: sender, amount: Amount(2) };
+    let pledge = Pledge {
+        sender,
+        reference: Reference([6; 16]),
+        receiver: sender,
+        amount: Amount(2),
+        details,
+    };
     let step = |byte, leg| Step { reference: Reference([byte; 16]), details: Details::NONE, leg };
     let steps = [
-        step(7, Leg::Accept(pledge.into())),
+        step(7, Leg::Accept(pledge.clone().into())),
         step(8, Leg::Pay { receiver: sender, amount: Amount(1) }),
     ];
     let atomic = Order::atomic(sender, Height(9), &steps).unwrap();

@@ -90,6 +90,18 @@ impl Terms {
         self.legs().filter(|(_, part)| part.from != self.settler)
     }
 
+    /// The place of the leg at which a settler that starts with `funds` runs short.
+    pub fn first_unfunded(&self, funds: Amount) -> Option<usize> {
+        let mut left = i128::from(funds.0);
+        self.legs.iter().position(|Part { from, to, amount }| {
+            let [paid, got] =
+                [from, to].map(|it| i128::from(amount.0) * i128::from(*it == self.settler));
+            let is_short = left < paid;
+            left += got - paid;
+            is_short
+        })
+    }
+
     pub fn hold_reference(&self, number: u64) -> ReferenceText {
         self.reference(&number.to_string())
     }
@@ -98,12 +110,14 @@ impl Terms {
         format!("{}/{ending}", self.name()).parse().expect("the name is checked")
     }
 
+    /// It has no `created`, so its reference is used for ever in a dated account too.
     pub fn pledge(&self, number: u64, Part { from, to, amount }: Part) -> Pledge {
         Pledge {
             sender: from,
             reference: self.hold_reference(number).reference(),
             receiver: to,
             amount,
+            details: Details::NONE,
         }
     }
 

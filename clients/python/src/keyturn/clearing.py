@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Self
 
+from .details import NO_DETAILS, Details
 from .encoding import U32, U64, Decoder, Hash, ShortBytes, encode
 from .errors import require
 from .references import Reference
@@ -62,12 +63,13 @@ class Hold:
 
 @dataclass(frozen=True)
 class Pledge:
-    """Names a hold by what its order said."""
+    """Names a hold by what its order said. No two holds ever have the same."""
 
     sender: Hash
     reference: Reference
     receiver: Hash
     amount: U64
+    details: Details = NO_DETAILS
 
 
 @dataclass(frozen=True)

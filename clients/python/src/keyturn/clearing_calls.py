@@ -79,15 +79,22 @@ class ClearingCalls(ABC):
         """Reserves the money. The receipt's `hold` is then `HELD`, and its `order.id` names the hold.
 
         With `terms`, which must name this hold, only their atomic bulk can settle it.
+        A repeat raises `Rejected` if the hold has since been declined or has expired.
         """
         require(type(seconds) is int and seconds > 0, "a hold lasts a whole number of seconds")
+        details = Details.of(memo, created)
         if terms is not None:
-            own = Pledge(wallet.account, make_reference(reference), receiver, amount)
+            own = Pledge(wallet.account, make_reference(reference), receiver, amount, details)
             require(Accept(own) in terms.legs, "the terms do not name this hold")
         self._queries.account(wallet.account)
         blocks = ceil(seconds * 1000 / round(self._queries.trust.block_s * 1000))
         action = Hold(receiver, amount, blocks, terms.digest if terms else None)
-        return self._once(wallet, action, reference, 0, Details.of(memo, created))
+        held = self._once(wallet, action, reference, 0, details)
+        if held.earlier and held.hold:
+            now = self.hold_state(held.order.id)
+            if now.end and not now.end.settled:
+                raise Rejected(f"the hold was made before, and is {now.state}", now.end)
+        return held
 
     def hold_state(self, hold: bytes) -> HoldState:
         """What has become of the hold with that id. Its end needs nodes that have the blocks."""
@@ -144,13 +151,14 @@ class ClearingCalls(ABC):
         order, action = held.order, held.order.action
         if not isinstance(action, Hold) or held.hold is not Unpaid.HELD:
             raise Invalid(f"the transfer {hold.hex()} has reserved no money")
-        pledge = Pledge(order.sender, order.reference, action.receiver, action.amount)
+        pledge = Pledge(
+            order.sender, order.reference, action.receiver, action.amount, order.details
+        )
         return held, HoldState(pledge, held.height + action.blocks, action.terms, None)
 
     def _end(self, receiver: Wallet, hold: bytes, kind: type[Accept | Decline]) -> HoldState:
         state = self.hold_state(hold)
         require(state.pledge.receiver == receiver.account, "the hold is for another account")
-        # A dated sender may since have made another hold with the same pledge.
         if state.end is not None:
             return state
         # A hold ends once, so each try may have a reference and a time of its own.

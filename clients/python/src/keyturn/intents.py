@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Self
 from uuid import UUID
 
-from .clearing import Issue, Redeem, Suspend
+from .clearing import Hold, Issue, Redeem, Suspend
 from .details import NO_DETAILS, Details
 from .encoding import encode
 from .errors import Invalid, require
@@ -72,7 +72,8 @@ def require_fit(account: Account, intents: Sequence[Intent]) -> None:
             intent.action, Rekey | Claim | Issue | Redeem | Suspend
         ):
             problem = "a dated account's payment needs `created`, and the same one on every try"
-            require(intent.details.created_ms is not None, problem)
+            is_bound = isinstance(intent.action, Hold) and intent.action.terms is not None
+            require(is_bound or intent.details.created_ms is not None, problem)
         else:
             require(
                 intent.details.created_ms is None, "only a dated account's payment has `created`"

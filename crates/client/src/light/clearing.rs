@@ -6,7 +6,7 @@ use keyturn_chain::{Asset, AssetId, AssetTerms, Entry, Height, Hold, Outcome, Ro
 use tokio::time::Duration;
 
 use super::{Light, behind};
-use crate::{Error, Node, Result};
+use crate::{Error, Node, Record, Result};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum HoldState {
@@ -85,6 +85,17 @@ impl Light {
             }
         }
         Ok((hold, HoldState::Open { through }))
+    }
+
+    /// Its sender's entry for the end of the hold that `record` has made. `None` if that is open, or it
+    /// made none.
+    pub async fn end_of(&self, record: &Record) -> Result<Option<Entry>> {
+        if record.outcome == Outcome::Held
+            && let (_, HoldState::Ended(end)) = self.hold(record.id).await?
+        {
+            return Ok(Some(end));
+        }
+        Ok(None)
     }
 
     async fn open_hold(

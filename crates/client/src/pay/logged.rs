@@ -57,6 +57,8 @@ pub(super) fn require_fit(kind: Option<AccountKind>, payments: &[Payment]) -> Re
                 "a memo, a creation time, a cancellation, a hold, an asset or a dated account needs \
                  protocol version 5, which is not in force",
             ),
+            // Its terms say whether it has one.
+            (None, true) if matches!(action, Action::Hold { terms: Some(_), .. }) => None,
             (None, true) => Some("a dated account's payment needs its creation time, `created`"),
             (Some(_), false) => Some("only a dated account's payment takes `created`"),
             _ => None,

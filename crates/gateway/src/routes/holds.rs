@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use keyturn_chain::{AccountKind, Action, Hold, Outcome, Pledge, TransferId};
-use keyturn_client::{Drawn, HoldState, Paid, Payment};
+use keyturn_client::{Drawn, HoldState, Paid, Payment, Record};
 use keyturn_serve::extract::Path;
 
 use crate::refusal::{Answer, Refusal};
@@ -58,6 +58,13 @@ impl App {
         self.read(async { Ok(self.light().hold(id).await?) }).await
     }
 
+    /// An earlier outcome as it stands now: that of a hold's end in place of `Held`.
+    pub(super) async fn up_to_date(&self, record: Record) -> Answer<Record> {
+        let end = self.read(async { Ok(self.light().end_of(&record).await?) });
+        let end = if record.outcome == Outcome::Held { end.await? } else { None };
+        Ok(Record { outcome: end.map_or(record.outcome, |end| end.outcome), ..record })
+    }
+
     /// Succeeds only if the hold's state is then `wanted`.
     async fn end_hold(
         &self,
@@ -76,7 +83,8 @@ impl App {
         }
         if let HoldState::Open { .. } = state {
             // A hold ends only once, so each attempt may have a name of its own.
-            let mut payment = Payment::new(Drawn::random().reference(), end(hold.pledge.into()));
+            let mut payment =
+                Payment::new(Drawn::random().reference(), end(hold.pledge.clone().into()));
             payment.details.created =
                 (account.standing.kind() == AccountKind::Dated).then_some(block.time_ms);
             let record = match self.pay(self.teller().pay(payment)).await? {
@@ -84,8 +92,7 @@ impl App {
                 Paid::Refused(error) => return Err(Refusal::new(503, &error.code(), error)),
                 Paid::Conflict(_) => return Err(Refusal::busy("orders")),
             };
-            // A dated sender can pledge the same again, so a later outcome is of another hold.
-            if !matches!(record.outcome, Outcome::Rejected(_)) && record.height <= hold.until {
+            if !record.outcome.is_rejected() {
                 return Ok(HoldAnswer::new(&hold, wanted, record.height));
             }
             (_, state) = self.hold(id).await?;

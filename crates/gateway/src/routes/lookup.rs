@@ -39,7 +39,7 @@ pub async fn payment(
     Query(which): Query<Which>,
 ) -> Answer<Json<PaymentAnswer>> {
     let (record, subject) = app.read(outcome(&app, &name, which)).await?;
-    let mut answer = PaymentAnswer::of(&record, name.0.reference());
+    let mut answer = PaymentAnswer::of(&app.up_to_date(record).await?, name.0.reference());
     if let Some(Subject::Transfer(receipt)) = subject {
         let (order, time) = (&receipt.transfer.order, Some(receipt.header.time_ms));
         answer = PaymentAnswer { time, ..answer.ordering(&order.action, &order.details) };

@@ -40,7 +40,7 @@ pub async fn pay(
     let paying = app.teller().pay_as(payment.clone(), &request.reference.0);
     let (record, earlier) = match app.pay(paying).await? {
         Paid::Now(record) => (record, false),
-        Paid::Before(record) => (record, true),
+        Paid::Before(record) => (app.up_to_date(record).await?, true),
         Paid::Conflict(other) => {
             let first = Some(PaymentAnswer::of(&other, payment.reference));
             let cause =

@@ -114,12 +114,29 @@ pub struct HoldAnswer {
     pub reference: Reference,
     /// The last height at which it can be accepted or declined.
     pub until: Height,
+    #[serde(flatten)]
+    pub details: DetailsRecord,
 }
 
 impl HoldAnswer {
     pub(crate) fn new(hold: &Hold, state: &str, height: Height) -> Self {
-        let Hold { id, pledge: Pledge { sender, reference, receiver, amount }, until, .. } = *hold;
-        Self { id, state: state.to_owned(), height, sender, receiver, amount, reference, until }
+        let Hold {
+            id,
+            pledge: Pledge { sender, reference, receiver, amount, ref details },
+            until,
+            ..
+        } = *hold;
+        Self {
+            id,
+            state: state.to_owned(),
+            height,
+            sender,
+            receiver,
+            amount,
+            reference,
+            until,
+            details: details.into(),
+        }
     }
 
     pub(crate) fn of((hold, state): &(Hold, HoldState)) -> Self {

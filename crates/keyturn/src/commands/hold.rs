@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use keyturn_api::DetailsRecord;
 use keyturn_chain::{AccountKind, Action, Hold, Outcome, Pledge, TransferId};
 use keyturn_client::{HoldState, Light};
 use keyturn_payments::Created;
@@ -9,7 +10,7 @@ use serde_json::json;
 
 use super::account::in_asset;
 use super::payment::Acting;
-use super::receipt::report_receipt;
+use super::receipt::{detail_lines, report_receipt};
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::output::Report;
@@ -69,28 +70,20 @@ impl End {
             ));
         }
         let mut is_earlier = true;
-        if let HoldState::Open { through } = state {
+        if let HoldState::Open { .. } = state {
             if account.standing.kind() == AccountKind::Dated {
                 // A hold ends only once, so here a new time cannot make a second payment.
                 self.acting.sending.details.created.get_or_insert(Created(header.time_ms));
             }
             let sent = self.acting.run(source, &self.from, action(hold.pledge.into()))?;
-            // A dated sender can pledge the same again, so an outcome at another time is of another hold.
-            let life = through.0 + 1..=hold.until.0;
-            let is_its_own = sent.field("height").as_u64().is_some_and(|it| life.contains(&it));
             if self.acting.is_draft() {
                 return Ok(sent);
-            } else if sent.is_ok() && is_its_own {
+            } else if sent.is_ok() {
                 let name = if wanted == Outcome::Settled { "accepted" } else { "declined" };
                 return Ok(sent.with_field("state", name));
             }
             (_, state) = source.run("the hold", async |light| Ok(light.hold(id).await?))?;
             if let HoldState::Open { .. } = state {
-                if sent.is_ok() {
-                    let cause =
-                        "this reference has ended an earlier hold, and this one is still open";
-                    return Err(failure("conflict", cause));
-                }
                 return Ok(sent.with_field("state", state.name()));
             }
             is_earlier = false;
@@ -110,16 +103,17 @@ impl End {
 
 async fn show(light: &Light, id: TransferId) -> Result<Report> {
     let (Hold { pledge, until, terms, .. }, state) = light.hold(id).await?;
-    let Pledge { sender, reference, receiver, amount } = pledge;
+    let Pledge { sender, reference, receiver, amount, details } = pledge;
     let asset = light.asset_terms(light.account(sender).await?.0.standing.asset()).await?;
     let (height, end) = match &state {
         HoldState::Open { through } => (*through, None),
         HoldState::Ended(end) => (end.height, Some(end.transfer)),
     };
+    let DetailsRecord { memo, created, .. } = (&details).into();
     let fields = json!({
         "id": id, "state": state.name(), "height": height, "sender": sender, "receiver": receiver,
         "amount": amount, "asset": asset.map(|it| it.code), "reference": reference, "until": until,
-        "terms": terms, "end": end,
+        "terms": terms, "end": end, "memo": memo, "created": created,
     });
     let mut text = format!(
         "{} at height {height}\nfrom       {sender}\nto         {receiver}\namount     {}\n\
@@ -127,6 +121,7 @@ async fn show(light: &Light, id: TransferId) -> Result<Report> {
         state.name(),
         in_asset(amount, asset)
     );
+    text += &detail_lines(&details);
     text.extend(terms.map(|terms| format!("\nbound to   {terms}")));
     text.extend(end.map(|end| format!("\nended by   {end}")));
     Ok(verified_report(light.checkpoint(), fields, text))

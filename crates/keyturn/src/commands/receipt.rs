@@ -389,13 +389,18 @@ pub fn describe_details(details: &Details) -> impl Iterator<Item = (&'static str
     created.into_iter().chain(memo.map(|text| ("memo", format!("{text:?}"))))
 }
 
+pub fn detail_lines(details: &Details) -> String {
+    String::from_iter(describe_details(details).map(|(name, value)| format!("\n{name:<11}{value}")))
+}
+
 /// What `order` does, in lines of a name and a value.
 pub fn describe_action(order: &Order) -> String {
     let (_, other, amount) = order.effect();
     let ends = |verb: &str, hold: &Pledge| {
         let Pledge { sender, reference, .. } = hold;
         format!(
-            "{verb:<11}the hold {reference} of {sender}\nto         {other}\namount     {amount}"
+            "{verb:<11}the hold {reference} of {sender}\nto         {other}\namount     {amount}{}",
+            detail_lines(&hold.details)
         )
     };
     match &order.action {
@@ -441,9 +446,9 @@ fn describe_order(order: Order, record @ &Record { id, .. }: &Record) -> (Value,
     let mut text = format!(
         "{outcome}\nid         {id}\nfrom       {sender}\n{action}\nreference  {reference}"
     );
-    text.extend(
-        describe_details(&order.details).map(|(name, value)| format!("\n{name:<11}{value}")),
-    );
+    if ender.is_none() {
+        text += &detail_lines(&order.details);
+    }
     let mut fields = json!(TransferSummary::new(&Transfer::bare(order), record.outcome));
     (fields["id"], fields["height"]) = (json!(id), json!(record.proved_height()));
     if let Some(ender) = ender {

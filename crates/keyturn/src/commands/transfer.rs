@@ -7,7 +7,9 @@ use anyhow::Context;
 use futures_util::FutureExt;
 use keyturn_chain::{Action, Amount, Height, Order, Outcome, Reason, Subject};
 use keyturn_client::Error::TooOld;
-use keyturn_client::{Drawn, Light, Paid, Payment, Record, ReferenceText, Standing, Wallet};
+use keyturn_client::{
+    Drawn, HoldState, Light, Paid, Payment, Record, ReferenceText, Standing, Wallet,
+};
 use keyturn_crypto::Hash;
 use keyturn_payments::{Error, judge};
 
@@ -233,6 +235,15 @@ pub async fn report_paid(
     let mut report = report.await.with_context(committed)?.with_field("earlier", is_earlier);
     if is_earlier {
         report = report.headed("this payment was made before, and is not made again");
+        let unknown = || format!("the hold {} was made before, and may have ended", record.id);
+        if let Some(end) = light.end_of(&record).await.with_context(unknown)? {
+            let (outcome, state) = (end.outcome, HoldState::Ended(end));
+            return Ok(report
+                .headed(&format!("the hold is {} since block {}", state.name(), state.height()))
+                .with_field("state", state.name())
+                .with_field("outcome", judge(&Paid::Now(Record { outcome, ..record })).0)
+                .ok_if(outcome == Outcome::Settled));
+        }
     }
     Ok(report.ok_if(!record.outcome.is_rejected()))
 }

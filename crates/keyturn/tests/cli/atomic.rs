@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
+use crate::operators::{activation, pass};
 use crate::paying::write_payments;
 use crate::support::{Sandbox, quick};
 use crate::wallets::{balance, shell, with_bank};
@@ -72,7 +73,7 @@ fn holds_settle_once_and_only_under_the_terms_that_their_payers_saw() {
 }
 
 #[test]
-fn terms_whose_holds_could_all_be_made_again_are_refused() {
+fn terms_whose_payers_are_all_dated_settle_once() {
     let (sandbox, _net) = with_bank(&quick(1));
     sandbox.ok("account new dated --dated");
     sandbox.ok("account open dated --from test:0 --amount 9");
@@ -80,8 +81,31 @@ fn terms_whose_holds_could_all_be_made_again_are_refused() {
         ["bank", "dated"].map(|it| sandbox.ok(&format!("account show {it}"))["id"].take());
     fs::write(sandbox.path("legs.csv"), format!("from,to,amount\n{dated},{bank},1\n")).unwrap();
     sandbox.ok("terms draw legs.csv --name CYCLE --settler bank --out terms");
-    for words in ["check terms", "hold terms --from dated --seconds 9", "settle terms --from bank"]
-    {
-        assert!(sandbox.fails("bad_input", &format!("terms {words}")).contains("settle twice"));
+    sandbox.ok("terms hold terms --from dated --seconds 600");
+    sandbox.ok("terms settle terms --from bank");
+    assert_eq!(sandbox.ok("terms hold terms --from dated --seconds 600")["state"], "accepted");
+    assert_eq!(sandbox.run("terms settle terms --from bank --attempt 2").1["state"], "settled");
+    assert_eq!(balance(&sandbox), 1001);
+}
+
+#[test]
+fn terms_are_not_ready_while_a_party_is_suspended_or_their_settler_lacks_money() {
+    let (sandbox, net) = with_bank(&quick(1));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--asset EUR --decimals 2 --issuer test:0"));
+    draw(&sandbox, 6008, "terms");
+    for payer in [1, 2] {
+        sandbox.ok(&format!("terms hold terms --from test:{payer} --seconds 600"));
     }
+    let blocked = |legs: [&str; 3]| {
+        let (status, report) = sandbox.run("terms check terms");
+        assert_eq!((status, &report["state"]), (1, &"blocked".into()));
+        assert_eq!(texts(&report["legs"], "state"), legs);
+    };
+    blocked(["held", "held", "unfunded"]);
+    sandbox.ok("transfer --from test:0 --to bank --amount 1");
+    sandbox.ok("account suspend test:2 --from test:0 --only credits");
+    assert_eq!(sandbox.ok("terms check terms")["state"], "ready");
+    sandbox.ok("account suspend test:1 --from test:0 --only debits");
+    sandbox.ok("account suspend test:3 --from test:0 --only credits");
+    blocked(["suspended", "held", "suspended"]);
 }

@@ -47,7 +47,7 @@ fn a_hold_verifies_as_paid_only_once_it_is_accepted_and_only_for_its_own_invoice
     sandbox.ok("account open shop --from test:1 --amount 0");
     let hold = |name: &str, seconds| {
         let words = format!(
-            "transfer --from test:0 --to shop --amount 5 --reference {name} --hold {seconds}"
+            "transfer --from test:0 --to shop --amount 5 --reference {name} --memo {name} --hold {seconds}"
         );
         sandbox.ok(&format!("{words} --receipt held"))["id"].as_str().unwrap().to_owned()
     };
@@ -63,7 +63,8 @@ fn a_hold_verifies_as_paid_only_once_it_is_accepted_and_only_for_its_own_invoice
 
     let accept = format!("hold accept {first} --from shop --reference b --receipt paid");
     assert_eq!([(); 2].map(|()| sandbox.ok(&accept)["earlier"].take()), [false, true]);
-    sandbox.ok("receipt verify paid --from test:0 --reference a --to shop --amount 5");
+    let paid = sandbox.ok("receipt verify paid --from test:0 --reference a --to shop --amount 5");
+    assert_eq!(paid["memo"], "a");
     sandbox.fails("invalid", "receipt verify paid --reference b");
     let (status, late) = sandbox.run(&format!("hold decline {first} --from shop"));
     assert_eq!((status, &late["state"]), (1, &json!("accepted")));
@@ -83,6 +84,9 @@ fn a_hold_verifies_as_paid_only_once_it_is_accepted_and_only_for_its_own_invoice
     let third = hold("c", "0.1");
     let show = |id: &str| sandbox.ok(&format!("hold show {id}"));
     until("it expires", || show(&third)["state"] == "expired");
+    let (status, again) = sandbox
+        .run("transfer --from test:0 --to shop --amount 5 --reference c --memo c --hold 0.1");
+    assert_eq!((status, &again["outcome"], &again["id"]), (1, &json!("expired"), &json!(third)));
     let (status, late) = sandbox.run(&format!("hold accept {third} --from shop"));
     assert_eq!(
         (status, &late["outcome"], &late["id"]),

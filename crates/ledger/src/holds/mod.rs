@@ -99,7 +99,7 @@ impl State {
     pub fn prove_hold(&self, id: &TransferId) -> Option<HoldProof> {
         let (slots, slot) = (&self.holds.slots, *self.holds.indexes.by_id.get(id)?);
         Some(HoldProof {
-            hold: *slots.get(slot)?,
+            hold: slots.get(slot)?.clone(),
             slot,
             path: slots.path(slot),
             state: self.summary,

@@ -37,7 +37,7 @@ impl<'a> Pending<'a> {
         let slot = *self.added.get(&name).or_else(|| self.before.indexes.by_name.get(&name))?;
         let hold =
             self.written.get(&slot).map_or_else(|| self.before.slots.get(slot), Option::as_ref);
-        hold.filter(|hold| hold.pledge.name() == name).map(|hold| (slot, *hold))
+        hold.filter(|hold| hold.pledge.name() == name).map(|hold| (slot, hold.clone()))
     }
 
     pub fn has_room_for(&mut self, sender: AccountId) -> bool {
@@ -53,8 +53,8 @@ impl<'a> Pending<'a> {
             self.taken_below = slot + 1;
         }
         self.added.insert(hold.pledge.name(), slot);
-        self.written.insert(slot, Some(hold));
         *self.count_of(hold.pledge.sender) += 1;
+        self.written.insert(slot, Some(hold));
         self.open += 1;
     }
 
@@ -69,7 +69,8 @@ impl<'a> Pending<'a> {
     pub fn due(&self, height: Height, most: usize) -> Vec<(u32, Hold)> {
         let due = self.before.indexes.deadlines.range(..=(height, u32::MAX));
         let open = due.filter(|(_, slot)| !self.written.contains_key(slot));
-        let holds = open.filter_map(|&(_, slot)| Some((slot, *self.before.slots.get(slot)?)));
+        let holds =
+            open.filter_map(|&(_, slot)| Some((slot, self.before.slots.get(slot)?.clone())));
         holds.take(most).collect()
     }
 

@@ -21,7 +21,7 @@ pub struct Page {
 
 impl Page {
     fn new(slots: &[Option<Hold>; PAGE_SLOTS]) -> Arc<Self> {
-        Arc::new(Self { slots: *slots, leaves: merkle::leaves(slots) })
+        Arc::new(Self { slots: slots.clone(), leaves: merkle::leaves(slots) })
     }
 
     fn tree(&self) -> Levels {
@@ -65,7 +65,8 @@ impl Slots {
 
     /// These slots with some `written`. Pages are added as those need.
     pub fn with(&self, written: &BTreeMap<u32, Option<Hold>>) -> Self {
-        static EMPTY: LazyLock<Arc<Page>> = LazyLock::new(|| Page::new(&[None; PAGE_SLOTS]));
+        static EMPTY: LazyLock<Arc<Page>> =
+            LazyLock::new(|| Page::new(&[const { None }; PAGE_SLOTS]));
         let Some((&last, _)) = written.last_key_value() else { return self.clone() };
         let (mut pages, mut roots) = (self.pages.to_vec(), self.top.level(0).to_vec());
         pages.resize(pages.len().max(locate(last).0 + 1), EMPTY.clone());
@@ -75,8 +76,8 @@ impl Slots {
         for some in each.chunk_by(|((a, _), _), ((b, _), _)| locate(**a).0 == locate(**b).0) {
             let at = locate(*some[0].0.0).0;
             let page = Arc::make_mut(&mut pages[at]);
-            for &((&slot, &hold), leaf) in some {
-                (page.slots[locate(slot).1], page.leaves[locate(slot).1]) = (hold, leaf);
+            for &((&slot, hold), leaf) in some {
+                (page.slots[locate(slot).1], page.leaves[locate(slot).1]) = (hold.clone(), leaf);
             }
             roots[at] = page.tree().root();
         }

@@ -19,7 +19,8 @@ pub struct Found {
 impl Settlement<'_> {
     pub fn hold(&mut self, member: &Member<'_>) -> Decision {
         let hold = Hold::with_id(member.cleared.id, member.whole, self.rules.height);
-        let hold @ Hold { pledge, until, .. } = hold.expect("it asks for a hold");
+        let hold = hold.expect("it asks for a hold");
+        let Hold { pledge, until, .. } = &hold;
         let receiver = self.payee(member, &pledge.receiver, pledge.amount)?;
         let lives = 1..=Hold::max_blocks(self.rules.window_blocks);
         require(lives.contains(&until.since(self.rules.height)), Reason::BadDuration)?;
@@ -53,7 +54,8 @@ impl Settlement<'_> {
         pledge: &Pledge,
         terms: Option<Hash>,
     ) -> Result<Found, Reason> {
-        let found @ Found { hold, debtor, creditor, .. } = self.pledged(pledge)?;
+        let found = self.pledged(pledge)?;
+        let Found { ref hold, debtor, creditor, .. } = found;
         match hold.terms {
             Some(_) => require(hold.terms == terms || self.form.is_listed(), Reason::WrongTerms)?,
             None => require(member.sender == creditor, Reason::NotTheReceiver)?,
@@ -80,7 +82,7 @@ impl Settlement<'_> {
             let found = self.with_accounts(slot, hold);
             self.give_back(&found);
             self.touched.position += 1;
-            (Transfer::bare(hold.expiry(self.rules.window_blocks)), Outcome::Expired)
+            (Transfer::bare(found.hold.expiry(self.rules.window_blocks)), Outcome::Expired)
         };
         due.into_iter().map(expire).collect()
     }

@@ -8,7 +8,9 @@ use keyturn_ledger::Admissibility::{Refused, Repeat};
 use keyturn_ledger::Refusal;
 
 use crate::assets::in_usd;
-use crate::bank::{Bank, WINDOW, funded, id, pay, reference, signer};
+use crate::bank::{
+    Bank, WINDOW, created, dated_id, funded, id, open_dated, pay, reference, signer,
+};
 use crate::holds::{hold, pledge};
 
 fn pays(receiver: u32, amount: u64) -> Leg {
@@ -28,11 +30,11 @@ impl Bank {
         self.sign(order, &signer(sender))
     }
 
-    fn bind(&self, who: u32, pledge: Pledge, terms: &Terms) -> Transfer {
-        let Pledge { sender, reference, receiver, amount } = pledge;
+    fn bind(&self, who: u32, pledge: &Pledge, terms: &Terms) -> Transfer {
+        let Pledge { sender, reference, receiver, amount, details } = pledge.clone();
         let action =
             Action::Hold { receiver, amount, blocks: 99, terms: Some(terms.digest().into()) };
-        self.sign(Order { sender, reference, ..self.order(who, 0, action) }, &signer(who))
+        self.sign(Order { sender, reference, details, ..self.order(who, 0, action) }, &signer(who))
     }
 }
 
@@ -40,13 +42,13 @@ impl Bank {
 fn a_netting_cycle_names_its_defaulters_moves_nothing_and_settles_whole_once_they_have_paid() {
     let mut bank = Bank::of_version_5(funded(5));
     let debts = [1, 2, 3].map(|debtor| pledge(debtor, 1, 0, 90));
-    let legs = [&debts.map(|it| Leg::Accept(it.into()))[..], &[pays(4, 370)]].concat();
+    let legs = [&debts.clone().map(|it| Leg::Accept(it.into()))[..], &[pays(4, 370)]].concat();
     let terms = Terms { sender: id(0), legs };
-    let outcomes = bank.commit(&[bank.bind(2, debts[1], &terms), bank.atomic(0, 10, &terms.legs)]);
+    let outcomes = bank.commit(&[bank.bind(2, &debts[1], &terms), bank.atomic(0, 10, &terms.legs)]);
     assert_eq!(outcomes[1..], [NoSuchHold, BulkFailed, NoSuchHold, BulkFailed].map(Rejected));
     assert_eq!([0, 2, 4].map(|who| bank.money(who)), [(100, 0), (10, 90), (100, 0)]);
 
-    let late = [bank.bind(1, debts[0], &terms), bank.bind(3, debts[2], &terms)];
+    let late = [bank.bind(1, &debts[0], &terms), bank.bind(3, &debts[2], &terms)];
     assert_eq!(bank.commit(&late), [Held; 2]);
     assert_eq!(bank.commit(&[bank.atomic(0, 10, &terms.legs)]), []);
     let outcomes = bank.commit(&[bank.atomic(0, 20, &terms.legs), bank.atomic(0, 30, &terms.legs)]);
@@ -58,16 +60,35 @@ fn a_netting_cycle_names_its_defaulters_moves_nothing_and_settles_whole_once_the
 }
 
 #[test]
+fn terms_settle_once_though_their_dated_payer_holds_the_same_again() {
+    let mut bank = Bank::of_version_5(funded(2));
+    bank.commit(&[bank.transfer(0, 1, open_dated(5, 50))]);
+    let debt = |bank: &Bank| Pledge {
+        sender: dated_id(5),
+        details: created(bank.state.time_ms()),
+        ..pledge(5, 1, 0, 1)
+    };
+    let first = debt(&bank);
+    let terms = Terms { sender: id(0), legs: vec![Leg::Accept(first.clone().into()), pays(1, 20)] };
+    let outcomes = bank.commit(&[bank.bind(5, &first, &terms), bank.atomic(0, 10, &terms.legs)]);
+    assert_eq!(outcomes, [Held, Settled, Settled]);
+    bank.idle(WINDOW);
+    let [same, later] = [first, debt(&bank)].map(|it| bank.bind(5, &it, &terms));
+    let outcomes = bank.commit(&[same, later, bank.atomic(0, 20, &terms.legs)]);
+    assert_eq!(outcomes, [Held, Rejected(NoSuchHold), Rejected(BulkFailed)]);
+}
+
+#[test]
 fn two_assets_change_hands_only_by_the_very_terms_that_both_holds_name() {
     let mut bank = Bank::of_two_assets(3);
     let (euros, dollars) = (
         pledge(1, 1, 2, 50),
         Pledge { sender: in_usd(2), receiver: in_usd(1), ..pledge(2, 1, 1, 60) },
     );
-    let [ours, theirs] = [euros, dollars].map(|it| Leg::Accept(it.into()));
+    let [ours, theirs] = [&euros, &dollars].map(|it| Leg::Accept(it.clone().into()));
     let terms = Terms { sender: id(2), legs: vec![ours.clone(), theirs.clone()] };
     assert_eq!(
-        bank.commit(&[bank.bind(1, euros, &terms), bank.bind(2, dollars, &terms)]),
+        bank.commit(&[bank.bind(1, &euros, &terms), bank.bind(2, &dollars, &terms)]),
         [Held; 2]
     );
     for cheat in [
@@ -122,7 +143,7 @@ fn nobody_writes_a_memo_into_a_payers_statement_by_ending_its_hold() {
     let details = Details { memo, ..Details::NONE };
     let noted =
         |number, action| Order { details: details.clone(), ..bank.order(1, number, action) };
-    let (payment, accept) = (noted(1, pay(0, 1)), noted(2, Action::Accept(pledge.into())));
+    let (payment, accept) = (noted(1, pay(0, 1)), noted(2, Action::Accept(pledge.clone().into())));
     let after_payment = |end: &Order| {
         Order::atomic(id(1), end.last_valid, &[&payment, end].map(|it| it.step().unwrap())).unwrap()
     };

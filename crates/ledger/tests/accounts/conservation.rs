@@ -39,11 +39,17 @@ impl Crowd {
         let receivers = if rng.random_bool(0.05) { &self.accounts } else { own };
         let [sender, receiver] = [own, receivers].map(|some| some.choose(rng).unwrap().0);
         let amount = Amount(*[0, 1, 1, 2, 2, 3, 5, 8, 13, 21, 80].choose(rng).unwrap());
-        Pledge { sender, reference: Reference(rng.random()), receiver, amount }
+        Pledge {
+            sender,
+            reference: Reference(rng.random()),
+            receiver,
+            amount,
+            details: Details::NONE,
+        }
     }
 
     fn hold(&mut self, bank: &Bank, pledge: Pledge, terms: Option<Hash>) -> Order {
-        let Pledge { sender, reference, receiver, amount } = pledge;
+        let Pledge { sender, reference, receiver, amount, .. } = pledge;
         let blocks = self.rng.random_range(1..=LONGEST_HOLD);
         self.pledges.push(pledge);
         let hold = Action::Hold { receiver, amount, blocks, terms: terms.map(Into::into) };
@@ -51,7 +57,8 @@ impl Crowd {
     }
 
     fn draw(&mut self, bank: &Bank) -> Option<Vec<Order>> {
-        let drawn @ Pledge { sender, reference, receiver, amount } = self.pledge();
+        let drawn = self.pledge();
+        let Pledge { sender, reference, receiver, amount, .. } = drawn;
         let last_valid = bank.state.height() + WINDOW;
         let order = |sender, action| Some(vec![Order::new(sender, reference, last_valid, action)]);
         match self.rng.random_range(0..16) {
@@ -74,7 +81,7 @@ impl Crowd {
             }
             9..11 => {
                 let pledges = [self.pledge(), self.pledge()];
-                let mut legs = pledges.map(|pledge| Leg::Accept(pledge.into())).to_vec();
+                let mut legs = pledges.clone().map(|pledge| Leg::Accept(pledge.into())).to_vec();
                 legs.insert(self.rng.random_range(0..3), Leg::Pay { receiver, amount });
                 self.terms.push(Terms { sender, legs });
                 let digest = self.terms.last().map(Terms::digest);

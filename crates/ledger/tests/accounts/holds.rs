@@ -2,7 +2,9 @@
 
 use keyturn_chain::Outcome::{Declined, Expired, Held, Rejected, Settled};
 use keyturn_chain::Reason::*;
-use keyturn_chain::{Action, Amount, Body, Entry, Header, Hold, Order, Pledge, Role, Suspension};
+use keyturn_chain::{
+    Action, Amount, Body, Details, Entry, Header, Hold, Memo, Order, Pledge, Role, Suspension,
+};
 use keyturn_ledger::Mismatch;
 
 use crate::assets::suspend;
@@ -21,6 +23,7 @@ pub fn pledge(sender: u32, number: u32, receiver: u32, amount: u64) -> Pledge {
         reference: reference(number),
         receiver: id(receiver),
         amount: Amount(amount),
+        details: Details::NONE,
     }
 }
 
@@ -58,16 +61,16 @@ fn only_its_receiver_ends_a_hold_and_only_once_and_on_its_own_pledge() {
 
     let (large, small) = (pledge(0, 1, 1, 60), pledge(0, 2, 1, 30));
     let ends = [
-        (0, Action::Decline(large.into()), Rejected(NotTheReceiver)),
-        (0, Action::Expire(large.into()), Rejected(NotTheReceiver)),
-        (2, Action::Accept(large.into()), Rejected(NotTheReceiver)),
+        (0, Action::Decline(large.clone().into()), Rejected(NotTheReceiver)),
+        (0, Action::Expire(large.clone().into()), Rejected(NotTheReceiver)),
+        (2, Action::Accept(large.clone().into()), Rejected(NotTheReceiver)),
         (2, Action::Accept(pledge(0, 1, 2, 60).into()), Rejected(NoSuchHold)),
         (1, Action::Accept(pledge(0, 2, 1, 60).into()), Rejected(NoSuchHold)),
-        (1, Action::Accept(large.into()), Settled),
-        (1, Action::Accept(large.into()), Rejected(NoSuchHold)),
-        (1, Action::Decline(large.into()), Rejected(NoSuchHold)),
-        (1, Action::Decline(small.into()), Declined),
-        (1, Action::Accept(small.into()), Rejected(NoSuchHold)),
+        (1, Action::Accept(large.clone().into()), Settled),
+        (1, Action::Accept(large.clone().into()), Rejected(NoSuchHold)),
+        (1, Action::Decline(large.clone().into()), Rejected(NoSuchHold)),
+        (1, Action::Decline(small.clone().into()), Declined),
+        (1, Action::Accept(small.clone().into()), Rejected(NoSuchHold)),
     ];
     let each = (10..)
         .zip(ends)
@@ -140,6 +143,33 @@ fn a_dated_account_cannot_reuse_the_reference_of_a_hold_that_is_still_open() {
         let order = Order { sender: dated_id(5), details, ..bank.order(5, 1, hold(1, 10, 99)) };
         assert_eq!(bank.commit(&[bank.sign(order, &signer(5))]), [due]);
         bank.idle(WINDOW);
+    }
+}
+
+#[test]
+fn an_end_fits_only_its_own_hold_and_gives_both_parties_that_holds_details() {
+    let mut bank = Bank::of_version_5(funded(2));
+    bank.commit(&[bank.transfer(0, 1, open_dated(5, 50))]);
+    let make = |bank: &mut Bank| {
+        let details =
+            Details { memo: Memo::new(b"rent").unwrap(), ..created(bank.state.time_ms()) };
+        let order = Order { sender: dated_id(5), details, ..bank.order(5, 1, hold(1, 10, 2)) };
+        assert_eq!(bank.commit(&[bank.sign(order.clone(), &signer(5))]), [Held]);
+        Hold::of(&order, bank.state.height()).unwrap().pledge
+    };
+    let first = make(&mut bank);
+    bank.idle(WINDOW + 2);
+    let second = make(&mut bank);
+    let ends = [
+        Action::Accept(first.clone().into()),
+        Action::Decline(first.into()),
+        Action::Accept(second.clone().into()),
+    ];
+    let ends = Vec::from_iter((1..).zip(ends).map(|(number, end)| bank.transfer(1, number, end)));
+    assert_eq!(bank.commit(&ends), [Rejected(NoSuchHold), Rejected(NoSuchHold), Settled]);
+    for party in [dated_id(5), id(1)] {
+        let entries = Entry::of_account(&party, bank.state.height(), bank.last_body());
+        assert_eq!(entries.last().unwrap().details, second.details);
     }
 }
 

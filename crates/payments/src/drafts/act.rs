@@ -1,7 +1,8 @@
 //! A draft's line that is no payment: an opening, an order of an issuer, a hold, or a hold's end.
 
+use keyturn_api::Encoded;
 use keyturn_chain::{
-    AccountId, AccountKind, Action, Amount, AssetCode, Pledge, Reference, Suspension,
+    AccountId, AccountKind, Action, Amount, AssetCode, Details, Pledge, Reference, Suspension,
 };
 use keyturn_crypto::{Hash, Owner};
 use serde::{Deserialize, Serialize};
@@ -24,14 +25,16 @@ pub enum Act {
         blocks: u32,
         terms: Option<Hash>,
     },
-    /// These two have the sender and the reference of the hold.
+    /// These two have the sender, the reference and the details of the hold.
     Accept {
         sender: AccountId,
         reference: Reference,
+        details: Encoded<Details>,
     },
     Decline {
         sender: AccountId,
         reference: Reference,
+        details: Encoded<Details>,
     },
 }
 
@@ -47,16 +50,24 @@ impl Act {
             Action::Hold { blocks, terms, .. } => {
                 Self::Hold { blocks: *blocks, terms: terms.as_deref().copied() }
             }
-            Action::Accept(hold) => Self::Accept { sender: hold.sender, reference: hold.reference },
-            Action::Decline(hold) => {
-                Self::Decline { sender: hold.sender, reference: hold.reference }
-            }
+            Action::Accept(hold) => Self::Accept {
+                sender: hold.sender,
+                reference: hold.reference,
+                details: Encoded(hold.details.clone()),
+            },
+            Action::Decline(hold) => Self::Decline {
+                sender: hold.sender,
+                reference: hold.reference,
+                details: Encoded(hold.details.clone()),
+            },
             _ => return None,
         })
     }
 
     pub(super) fn action(self, to: AccountId, amount: Amount) -> Action {
-        let pledge = |sender, reference| Pledge { sender, reference, receiver: to, amount }.into();
+        let pledge = |sender, reference, Encoded(details)| {
+            Pledge { sender, reference, receiver: to, amount, details }.into()
+        };
         match self {
             Self::Open { keys, kind, asset } => Action::Open { keys, amount, kind, asset },
             Self::Issue => Action::Issue { amount },
@@ -65,8 +76,12 @@ impl Act {
             Self::Hold { blocks, terms } => {
                 Action::Hold { receiver: to, amount, blocks, terms: terms.map(Into::into) }
             }
-            Self::Accept { sender, reference } => Action::Accept(pledge(sender, reference)),
-            Self::Decline { sender, reference } => Action::Decline(pledge(sender, reference)),
+            Self::Accept { sender, reference, details } => {
+                Action::Accept(pledge(sender, reference, details))
+            }
+            Self::Decline { sender, reference, details } => {
+                Action::Decline(pledge(sender, reference, details))
+            }
         }
     }
 }

@@ -1,13 +1,13 @@
 //! Terms in plain words, with what the chain proves of their holds.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keyturn_chain::{AccountKind, AssetTerms, Height, Outcome};
+use keyturn_chain::{AssetTerms, Height, Outcome};
 use keyturn_client::{Light, Lookup};
 use keyturn_payments::terms::{Part, Terms};
 use serde_json::{Value, json};
 
 use crate::commands::account::in_asset;
-use crate::failure::{BAD_INPUT, Result, failure};
+use crate::failure::Result;
 use crate::output::Report;
 use crate::source::{Source, verified_report};
 
@@ -30,15 +30,20 @@ pub fn check(terms: &Terms, source: &Source) -> Result<Report> {
         return Ok(unchecked(terms));
     }
     source.run("the holds", async |light| {
-        lasting_hold(&light, terms).await?;
         let assets = light.assets().await?;
-        let asset_of = async |id| Result::<_>::Ok(light.account(id).await?.0.standing.asset());
+        let standing = async |id| Result::<_>::Ok(light.account(id).await?.0.standing);
         let each = stream::iter(terms.legs()).map(async |(number, part)| {
-            let asset = asset_of(part.from).await?;
+            let (from, to) = tokio::try_join!(standing(part.from), standing(part.to))?;
+            let asset = from.asset();
             let state = match part.from == terms.settler() {
-                _ if asset != asset_of(part.to).await? => Some("wrong_asset"),
+                _ if asset != to.asset() => Some("wrong_asset"),
                 true => None,
                 false => Some(hold_state(&light, terms, number, part).await?),
+            };
+            let is_stopped = from.suspension().stops_debits() || to.suspension().stops_credits();
+            let state = match state {
+                None | Some("held" | "missing") if is_stopped => Some("suspended"),
+                other => other,
             };
             source.note_progress();
             Result::<_>::Ok(Standing {
@@ -46,7 +51,11 @@ pub fn check(terms: &Terms, source: &Source) -> Result<Report> {
                 state,
             })
         });
-        let standings: Vec<_> = each.buffered(LEGS_AT_ONCE).try_collect().await?;
+        let mut standings: Vec<_> = each.buffered(LEGS_AT_ONCE).try_collect().await?;
+        let funds = light.account(terms.settler()).await?.0.posting.balance;
+        if let Some(at) = terms.first_unfunded(funds) {
+            standings[at].state.get_or_insert("unfunded");
+        }
         let are_all = |these: &[&str]| {
             standings.iter().filter_map(|it| it.state).all(|it| these.contains(&it))
         };
@@ -55,30 +64,23 @@ pub fn check(terms: &Terms, source: &Source) -> Result<Report> {
             () if standings.iter().any(|it| it.state == Some("accepted")) => {
                 ("settled", "they have settled")
             }
-            () if are_all(&["held"]) => ("ready", "all holds are in place"),
+            () if are_all(&["held"]) => ("ready", "they can settle"),
             () if are_all(&["held", "missing"]) => ("waiting", "some holds are missing"),
+            () if are_all(&["held", "missing", "suspended", "unfunded"]) => (
+                "blocked",
+                "they cannot settle while a party is suspended, or the settler lacks money",
+            ),
             () => ("failed", "they cannot settle, so draw them up again under a new name"),
         };
         let (mut fields, text) = describe(terms, &standings);
         fields["state"] = state.into();
         Ok(verified_report(light.checkpoint(), fields, format!("{text}\n{words}"))
-            .ok_if(state != "failed"))
+            .ok_if(!["blocked", "failed"].contains(&state)))
     })
 }
 
-/// A leg whose hold can never be made again. Only such a one keeps terms from settling twice.
-pub async fn lasting_hold(light: &Light, terms: &Terms) -> Result<(u64, Part)> {
-    for leg @ (_, part) in terms.holds() {
-        if light.account(part.from).await?.0.standing.kind() == AccountKind::Lasting {
-            return Ok(leg);
-        }
-    }
-    let cause = "terms need a hold from a lasting account. Dated ones can hold again, so these could settle twice";
-    Err(failure(BAD_INPUT, cause))
-}
-
 pub async fn have_settled(light: &Light, terms: &Terms) -> Result<bool> {
-    let (number, part) = lasting_hold(light, terms).await?;
+    let (number, part) = terms.holds().next().expect("terms have a hold");
     Ok(hold_state(light, terms, number, part).await? == "accepted")
 }
 

@@ -58,6 +58,8 @@ pub struct Named {
 
 #[derive(Debug, clap::Args)]
 #[command(mut_arg("reference", |it| it.hide(true).conflicts_with("file")))]
+#[command(mut_arg("created", |it| it.hide(true).conflicts_with("file")))]
+#[command(mut_arg("memo", |it| it.hide(true).conflicts_with("file")))]
 pub struct Hold {
     /// The payer: a wallet, or test:N
     #[arg(long, value_name = "WALLET")]
@@ -135,10 +137,8 @@ impl Hold {
                 ));
             }
         };
-        let blocks = source.run("the nodes", async |light| {
-            check::lasting_hold(&light, &terms).await?;
-            hold_blocks(&light, self.seconds).await
-        })?;
+        let blocks =
+            source.run("the nodes", async |light| hold_blocks(&light, self.seconds).await)?;
         self.acting.sending.reference = Some(terms.hold_reference(number));
         let (receiver, amount, terms) = (part.to, part.amount, Some(terms.digest().into()));
         self.acting.run(source, &self.from, Action::Hold { receiver, amount, blocks, terms })
@@ -153,7 +153,6 @@ impl Settle {
         if self.from.id(&source.roots)? != settler {
             return Err(failure(BAD_INPUT, format_args!("only {settler} can settle these terms")));
         }
-        source.run("the payers", async |light| check::lasting_hold(&light, &terms).await)?;
         if let Some(path) = &self.draft {
             return write_draft(source, &self.from, &payroll, Purpose::Sign, path);
         }

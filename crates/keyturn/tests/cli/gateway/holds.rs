@@ -57,6 +57,8 @@ fn a_hold_ends_once_and_only_that_end_is_ever_answered_with_200() {
     let brief = ok(bank.pay(&with(&order("D"), "hold", 1)));
     until("it expires", || bank.read(&path(&brief))["state"] == "expired");
     refused(409, "expired", end(&shop, &brief, "accept"));
+    assert_eq!(ok(bank.pay(&with(&order("D"), "hold", 1)))["outcome"], "expired");
+    assert_eq!(bank.read("/v1/payments/D")["outcome"], "expired");
     let paid = if accepted == 200 { 2 } else { 1 };
     assert_eq!(incoming("").as_array().unwrap().len(), paid);
     let account = bank.read("/v1/account");

@@ -1,14 +1,14 @@
 //! A clearing house and its members, each with an account in two assets.
 //!
 //! They issue, suspend, hold and settle terms. Each also tries what only another may do, ends holds
-//! twice, and presents terms with a leg left out.
+//! twice or by the time of another, and presents terms with a leg left out.
 
 use std::collections::VecDeque;
 
 use keyturn_chain::control::Change;
 use keyturn_chain::{
-    AccountId, AccountKind, Action, Amount, AssetCode, AssetTerms, Details, Leg, NewAsset, Order,
-    Pledge, Reference, Step, Suspension, Terms,
+    AccountId, AccountKind, Action, Amount, AssetCode, AssetTerms, Details, Leg, Memo, NewAsset,
+    Order, Pledge, Reference, Step, Suspension, Terms,
 };
 use keyturn_crypto::{Hash, ProtocolVersion, Rule, Signer, Suite};
 
@@ -167,7 +167,8 @@ impl Simulation {
 
     /// An account makes a hold and is paid just as it is suspended.
     fn race_a_suspension(&mut self, house: &mut House) {
-        let pledge @ Pledge { sender: account, receiver, .. } = self.draw_pledge(house);
+        let pledge = self.draw_pledge(house);
+        let (account, receiver) = (pledge.sender, pledge.receiver);
         let suspend = Action::Suspend { account, suspension: Suspension::Both };
         self.act(house, house.issuer_for(account), suspend);
         self.act(house, receiver, Action::Pay { receiver: account, amount: Amount(1) });
@@ -182,22 +183,29 @@ impl Simulation {
         let receivers = house.accounts.iter().filter(|it| may_cross || it.asset == sender.asset);
         let receiver = rng.choose(receivers).expect("the sender is one").id;
         let amount = Amount(if rng.percent(8) { rng.one_of([0, 150]) } else { rng.number(1..=9) });
-        Pledge { sender: sender.id, reference: Reference(rng.bytes()), receiver, amount }
+        let memo = Memo::new(&b"invoice"[..amount.0 as usize % 3]).expect("it is short");
+        let created = (sender.kind == AccountKind::Dated).then(|| self.judge.state.time_ms());
+        let details = Details { created, memo };
+        Pledge { sender: sender.id, reference: Reference(rng.bytes()), receiver, amount, details }
     }
 
     fn place_hold(&mut self, house: &mut House, pledge: Pledge, terms: Option<Hash>) {
-        let Pledge { sender, reference, receiver, amount } = pledge;
+        let Pledge { sender, reference, receiver, amount, details } = pledge.clone();
         let blocks = if terms.is_some() { 16 } else { self.clients.rng.number(0..=8) as u32 };
         let hold = Action::Hold { receiver, amount, blocks, terms: terms.map(Into::into) };
-        let order = Order { reference, ..self.order_of(house, sender, hold) };
+        let order = Order { reference, details, ..self.order_of(house, sender, hold) };
         self.send_for(house, order);
         house.holds.push_front(pledge);
     }
 
     fn end_hold(&mut self, house: &House) {
         let rng = &mut self.clients.rng;
-        let Some(mut pledge) = rng.choose(&house.holds).copied() else { return };
+        let Some(mut pledge) = rng.choose(&house.holds).cloned() else { return };
         pledge.amount.0 += u64::from(rng.percent(5));
+        if let Some(created) = &mut pledge.details.created {
+            // As an end that was signed for an earlier hold with the same reference.
+            *created -= u64::from(rng.percent(30));
+        }
         let sender = if rng.percent(85) { pledge.receiver } else { pledge.sender };
         let end = rng.one_of([Action::Accept, Action::Accept, Action::Decline, Action::Expire]);
         self.act(house, sender, end(pledge.into()));
@@ -207,7 +215,7 @@ impl Simulation {
         let count = self.clients.rng.index(3);
         let pledges = Vec::from_iter((0..count).map(|_| self.draw_pledge(house)));
         let Pledge { sender, receiver, amount, .. } = self.draw_pledge(house);
-        let accepted = pledges.iter().map(|&pledge| Leg::Accept(pledge.into()));
+        let accepted = pledges.iter().map(|pledge| Leg::Accept(pledge.clone().into()));
         let paid = [Amount(1), amount].map(|amount| Leg::Pay { receiver, amount });
         let terms = Terms { sender, legs: self.clients.rng.shuffled(accepted.chain(paid)) };
         for pledge in pledges {
@@ -218,10 +226,11 @@ impl Simulation {
 
     /// Its settler pays out far more than it has, from the hold that it accepts.
     fn agree_on_a_cycle(&mut self, house: &mut House) {
-        let drawn @ Pledge { sender: settler, .. } = self.draw_pledge(house);
+        let drawn = self.draw_pledge(house);
+        let settler = drawn.sender;
         let (issuer, amount) = (house.issuer_for(settler), Amount(5_000));
         let pledge = Pledge { sender: issuer, receiver: settler, amount, ..drawn };
-        let legs = [Leg::Accept(pledge.into()), Leg::Pay { receiver: issuer, amount }];
+        let legs = [Leg::Accept(pledge.clone().into()), Leg::Pay { receiver: issuer, amount }];
         let terms = Terms { sender: settler, legs: legs.into() };
         self.act(house, issuer, Action::Issue { amount });
         self.place_hold(house, pledge, Some(terms.digest()));

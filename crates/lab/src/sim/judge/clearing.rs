@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use keyturn_chain::{
-    AccountId, Action, Amount, AssetCode, AssetId, Height, Order, Outcome, Pledge, Reference,
-    Suspension, Transfer, TransferId, encode,
+    AccountId, Action, Amount, AssetCode, AssetId, Details, Height, Order, Outcome, Pledge,
+    Reference, Suspension, Transfer, TransferId, encode,
 };
 use keyturn_crypto::{Domain, Hash};
 use keyturn_governance::Governance;
@@ -30,7 +30,7 @@ pub struct Clearing {
     next_suspensions: BTreeMap<AccountId, Suspension>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct OpenHold {
     id: TransferId,
     pledge: Pledge,
@@ -53,11 +53,13 @@ fn terms_of(members: &[(Transfer, Outcome)]) -> Hash {
     #[derive(borsh::BorshSerialize)]
     enum Leg {
         Pay(AccountId, Amount),
-        Accept(AccountId, Reference, AccountId, Amount),
+        Accept(AccountId, Reference, AccountId, Amount, Details),
     }
     let legs = members.iter().filter_map(|(member, _)| match &member.order.action {
         Action::Pay { receiver, amount } => Some(Leg::Pay(*receiver, *amount)),
-        Action::Accept(it) => Some(Leg::Accept(it.sender, it.reference, it.receiver, it.amount)),
+        Action::Accept(it) => {
+            Some(Leg::Accept(it.sender, it.reference, it.receiver, it.amount, it.details.clone()))
+        }
         _ => None,
     });
     Hash::of(Domain::new("keyturn/1/terms"), &(members[0].0.order.sender, Vec::from_iter(legs)))
@@ -82,7 +84,7 @@ impl Books {
         let Account { balance, asset, .. } = self.accounts[&sender];
         let is_issuer = self.clearing.issuers.get(&asset) == Some(&sender);
         let open = |pledge: &Pledge| {
-            let hold = self.clearing.holds.get(&(pledge.sender, pledge.reference)).copied();
+            let hold = self.clearing.holds.get(&(pledge.sender, pledge.reference)).cloned();
             hold.filter(|hold| hold.pledge == *pledge && height <= hold.until)
         };
         match order.action {
@@ -105,7 +107,13 @@ impl Books {
                     && blocks > 0
                     && self.may_receive(&sender, &receiver, amount) =>
             {
-                let pledge = Pledge { sender, reference: order.reference, receiver, amount };
+                let pledge = Pledge {
+                    sender,
+                    reference: order.reference,
+                    receiver,
+                    amount,
+                    details: order.details.clone(),
+                };
                 let (id, until) = (TransferId(id_of(order)), height + u64::from(blocks));
                 let hold = OpenHold { id, pledge, until, terms: terms.as_deref().copied() };
                 self.clearing.holds.insert((sender, order.reference), hold);
@@ -169,11 +177,11 @@ impl Books {
         for (Transfer { order, .. }, _) in expiries {
             let is_its = |hold: &&OpenHold| {
                 hold.until == height
-                    && order.action == Action::Expire(hold.pledge.into())
+                    && order.action == Action::Expire(hold.pledge.clone().into())
                     && encode(&(order.sender, order.reference))
                         == [&[0; 32], &hold.id.0[16..]].concat()
             };
-            let hold = self.clearing.holds.values().find(is_its).copied();
+            let hold = self.clearing.holds.values().find(is_its).cloned();
             require!(hold.is_some(), Money, "block {height} lets {:?} expire", order.action)?;
             hold.into_iter().for_each(|hold| self.end(&hold.pledge, hold.pledge.sender));
         }
@@ -183,7 +191,7 @@ impl Books {
             self.clearing.supplies.insert(Some(new.code), 0);
         }
         let overdue =
-            self.clearing.holds.values().find(|hold| hold.until <= height).map(|it| it.pledge);
+            self.clearing.holds.values().find(|hold| hold.until <= height).map(|it| &it.pledge);
         require!(overdue.is_none(), Money, "{overdue:?} has not expired at {height}")
     }
 
@@ -200,7 +208,7 @@ impl Books {
         let is_kept = |hold: &OpenHold| {
             let kept = state.prove_hold(&hold.id).map(|proof| proof.hold);
             kept.is_some_and(|it| {
-                (it.pledge, it.until, it.terms) == (hold.pledge, hold.until, hold.terms)
+                (&it.pledge, it.until, it.terms) == (&hold.pledge, hold.until, hold.terms)
             })
         };
         let are_kept = holds.len() == state.open_holds() as usize && holds.values().all(is_kept);
