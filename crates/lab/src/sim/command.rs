@@ -49,6 +49,7 @@ pub struct Run {
     /// Whether a forger got to work.
     pub has_forger: bool,
     pub ends_in_newest_version: bool,
+    pub ends_hash_based: bool,
     /// How often a validator, and an account, took up keys that a proposal had granted.
     pub claimed_seats: u64,
     pub claimed_accounts: u64,
@@ -108,6 +109,7 @@ pub struct Summary {
     pub without_honest_quorum: u64,
     pub with_real_schemes: u64,
     pub with_forger: u64,
+    pub through_five_eras: u64,
     pub in_newest_version: u64,
     pub claimed_seats: u64,
     pub claimed_accounts: u64,
@@ -172,6 +174,7 @@ impl Run {
             acknowledged: world.clients.acknowledged.len() as u64,
             simulated_seconds: world.now.as_secs(),
             has_real_schemes: world.setup.schemes == Schemes::Real,
+            ends_hash_based: world.judge.committee().suite == keyturn_crypto::Suite::HASH_BASED,
             has_forger: world.is_forger_at_work(),
             ends_in_newest_version: world.judge.committee().version == ProtocolVersion::newest(),
             fingerprint: world.fingerprint ^ tip.map_or(0, u64::from_le_bytes),
@@ -225,6 +228,7 @@ impl Summary {
     fn add(&mut self, seed: u64, run: Run) {
         self.runs += 1;
         self.with_real_schemes += u64::from(run.has_real_schemes);
+        self.through_five_eras += u64::from(run.ends_hash_based);
         self.with_forger += u64::from(run.has_forger);
         self.in_newest_version += u64::from(run.ends_in_newest_version);
         self.claimed_seats += run.claimed_seats;
@@ -267,6 +271,7 @@ impl std::fmt::Display for Summary {
             f,
             "{with_forger} had a forger at work, and {in_newest_version} ended in the newest protocol version."
         )?;
+        writeln!(f, "{} went through all five eras.", self.through_five_eras)?;
         let Self { claimed_seats, claimed_accounts, .. } = self;
         writeln!(f, "{claimed_seats} seats and {claimed_accounts} accounts came back by a grant.")?;
         writeln!(f, "{}", self.version_4)?;

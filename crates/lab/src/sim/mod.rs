@@ -17,6 +17,7 @@ mod machine;
 mod network;
 mod operators;
 mod queues;
+mod retirement;
 pub(crate) mod rng;
 mod scenario;
 mod schemes;

@@ -67,6 +67,7 @@ impl Simulation {
         world.draw_goals();
         world.draw_version_4();
         world.draw_set_back();
+        world.draw_way_out(seed);
         world
     }
 

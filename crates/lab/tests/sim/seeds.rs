@@ -12,6 +12,7 @@ fn a_thousand_seeds_keep_every_promise() {
     assert!(summary.beyond_fault_bound + summary.without_honest_quorum < 30, "{summary}");
     assert!(summary.handovers > 2 * summary.runs && summary.with_real_schemes > 0, "{summary}");
     assert!(summary.with_forger > 400 && summary.in_newest_version > 700, "{summary}");
+    assert!(summary.through_five_eras > 50, "{summary}");
     let met = summary.version_4;
     assert!(met.upgrades > 100 && met.policies > 1000 && met.long_orders > 3000, "{summary}");
     assert!(met.thefts_in_freeze > 50 && met.vetoes > 5, "{summary}");

@@ -66,6 +66,7 @@ impl Simulation {
             let strong = [Suite::HYBRID, Suite::HYBRID, Suite::LATTICE, Suite::single(ML_DSA_87)];
             let suite =
                 if rng.percent(weak_percent) { Suite::CLASSICAL } else { rng.one_of(strong) };
+            let suite = self.account_suite(suite);
             holders.push(self.new_holder(suite));
         }
         let threshold = self.clients.rng.number(1..=count as u64) as u8;

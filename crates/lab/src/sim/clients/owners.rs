@@ -97,6 +97,7 @@ impl Simulation {
         }
         let suite = self.rng.one_of([Suite::CLASSICAL, Suite::CLASSICAL, Suite::HYBRID]);
         let suite = if self.rng.percent(15) { Suite::LATTICE } else { suite };
+        let suite = self.account_suite(suite);
         let signer = self.new_signer(suite);
         let new = if self.wants_joint() { self.draw_joint(owner) } else { sole(&signer) };
         if self.rng.percent(50) {
@@ -121,7 +122,7 @@ impl Simulation {
         Action::Rekey { keys, proof }
     }
 
-    /// New keys for each account that has classical ones, for the operators to grant. They are hybrid,
+    /// New keys for each account that has classical or retired ones, for the operators to grant. They are hybrid,
     /// or a policy that may be too weak to be claimed.
     pub(in crate::sim) fn ask_for_grants(&mut self) -> Vec<Grant> {
         let (mut grants, worth) = (Vec::new(), Worth::of(self.judge.state.governance()));
@@ -129,7 +130,8 @@ impl Simulation {
             let account = self.clients.owners[owner].account;
             let keys = self.judge.books.keys_of(&account).filter(|keys| worth.strength(keys) == 0);
             let Some(old) = keys.map(|keys| keys.fingerprint()) else { continue };
-            let signer = self.new_signer(Suite::HYBRID);
+            let suite = self.account_suite(Suite::HYBRID);
+            let signer = self.new_signer(suite);
             let (keys, secrets) =
                 if self.wants_joint() { self.draw_joint(owner) } else { sole(&signer) };
             self.clients.owners[owner].keyring.0.extend(secrets);

@@ -28,6 +28,8 @@ pub struct Forger {
     scheme: Scheme,
     /// It holds back until the migration has done all that P6 asks for.
     is_at_work: bool,
+    /// Whether the scheme holds until it is retired, since the network first rests on it alone.
+    awaits_retirement: bool,
     /// The height from which a fork may begin, if it makes one.
     forks_from: Option<Height>,
     fork: Option<Fork>,
@@ -41,9 +43,21 @@ impl Simulation {
     pub fn break_scheme(&mut self, scheme: Scheme, forks_from: Option<Height>) {
         trace!(self, Story, "{scheme} will be broken, with a fork from {forks_from:?}");
         let inquiries = BTreeMap::new();
-        self.forger = Some(Forger { scheme, is_at_work: false, forks_from, fork: None, inquiries });
+        self.forger = Some(Forger {
+            scheme,
+            is_at_work: false,
+            awaits_retirement: false,
+            forks_from,
+            fork: None,
+            inquiries,
+        });
         let outsider = self.add_machine(OUTSIDER, Keyring::default());
         self.corrupt(outsider, []);
+    }
+
+    pub(in crate::sim) fn break_once_retired(&mut self, scheme: Scheme) {
+        self.break_scheme(scheme, None);
+        self.forger.iter_mut().for_each(|forger| forger.awaits_retirement = true);
     }
 
     pub fn is_forger_at_work(&self) -> bool {
@@ -80,7 +94,10 @@ impl Simulation {
     }
 
     fn is_safe(&self, committee: &Committee) -> bool {
-        !committee.members.iter().any(|member| self.can_forge(&member.keys))
+        match self.forger.as_ref().filter(|forger| forger.awaits_retirement) {
+            Some(forger) => committee.retired().contains(&forger.scheme),
+            None => !committee.members.iter().any(|member| self.can_forge(&member.keys)),
+        }
     }
 
     /// Whether `machine` has a committee, an anchor or a checkpoint that is safe from the forger.

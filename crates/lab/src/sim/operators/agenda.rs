@@ -10,7 +10,9 @@ use keyturn_chain::control::{
 use keyturn_chain::{
     Committee, Epochs, Height, LastingLimits, Member, Roster, ValidatorId, Weight,
 };
-use keyturn_crypto::{Hash, Keyring, Owner, ProtocolVersion, Rule, SecretKey, Signer, Suite};
+use keyturn_crypto::{
+    Hash, Keyring, Owner, ProtocolVersion, Rule, Scheme, SecretKey, Signer, Suite,
+};
 
 use crate::sim::judge::is_under_a_third;
 use crate::sim::world::trace;
@@ -25,6 +27,9 @@ pub enum Goal {
     /// Some change of the block settings or of who may open accounts.
     Parameters,
     ClassicalAccounts(AccountStatus),
+    /// Retires ML-DSA-65.
+    RetireLattice,
+    LatticeAccounts(AccountStatus),
     LastingLimits(LastingLimits),
     /// One of the clearing house's assets.
     Asset {
@@ -51,6 +56,8 @@ pub struct Agenda {
     pub min_ready: Option<Share>,
     /// Whether operators register the keys that a goal needs, and erase retired ones.
     pub tends_keys: bool,
+    /// Whether the goals lead on to hash-based signatures.
+    pub leaves_lattices: bool,
     /// The chance that an operator lets a tick pass.
     pub sloth: u64,
     /// Whether operators resume nodes that are held back.
@@ -251,6 +258,11 @@ impl Simulation {
                 self.propose(Change::Grants(grants.tree()), None);
                 self.agenda.grants = Some(grants);
             }
+            Goal::RetireLattice => self.propose(Change::Retire([Scheme::ML_DSA_65].into()), None),
+            Goal::LatticeAccounts(status) => {
+                let parameter = Parameter::RetiredAccounts(Scheme::ML_DSA_65, status);
+                self.propose(Change::Parameters(vec![parameter]), None);
+            }
             Goal::Suite(suite) => self.propose(Change::Suite(suite), None),
             Goal::SetTimeBack if view.version.has(keyturn_crypto::Rule::ProposerTime) => {
                 self.set_time_back()
@@ -353,8 +365,6 @@ impl Simulation {
 
 #[cfg(test)]
 mod tests {
-    use keyturn_crypto::Scheme;
-
     use super::*;
     use crate::sim::{Seed, Setup};
 
