@@ -79,7 +79,7 @@ impl Take {
         let (nodes, agreement) = describe_nodes(&survey);
         let header = self.agreed(&survey, light.said_validators().await)?;
         let (checkpoint, suite) = (Checkpoint::of(&header), light.suite_of(&header).await?);
-        let post_quantum = suite.strength() > 0;
+        let post_quantum = suite.strength_without(&light.retired()) > 0;
         if !post_quantum {
             progress(
                 "warning: this block is classical; take another checkpoint after the migration",

@@ -1,8 +1,9 @@
 //! The checkpoint beside a home's genesis. Every node writes the same one: the last block under
-//! classical keys alone, which names the first post-quantum committee.
+//! classical or retired keys alone, which names the first committee that their forger cannot sign for.
 
 use anyhow::Result;
-use keyturn_chain::{Checkpoint, Genesis};
+use keyturn_chain::{Checkpoint, Genesis, TrustAnchor};
+use keyturn_crypto::{Hash, Retired};
 use keyturn_files::CheckpointFile;
 use keyturn_storage::{ChainReader, ChainWriter};
 use keyturn_store::ChainStore;
@@ -14,36 +15,61 @@ impl Home {
         CheckpointFile::beside(&self.genesis_path(), genesis.hash())
     }
 
-    /// The checkpoint in `config`, or else the file's. A node with a post-quantum anchor does not
-    /// need the file, so damage to it does not stop that node.
+    /// The checkpoint in `config`, or else the file's. A node with a post-quantum anchor takes only a
+    /// file that names a later committee, since the anchor's scheme may be retired by now. Damage to
+    /// the file does not stop that node.
     pub(crate) fn checkpoint(
         &self,
         genesis: &Genesis,
         config: &Config,
         store: &ChainStore,
     ) -> Result<Option<Checkpoint>> {
-        let is_anchored = store.anchor()?.is_some_and(|it| it.committee.suite.strength() > 0);
-        if config.checkpoint.is_some() || is_anchored {
+        if config.checkpoint.is_some() {
             return Ok(config.checkpoint);
         }
-        Ok(self.checkpoint_file(genesis).read()?.as_ref().map(Checkpoint::of))
+        let read = self.checkpoint_file(genesis).read();
+        let header = match store.anchor()?.filter(|anchor| anchor.committee.is_post_quantum()) {
+            Some(TrustAnchor { header, .. }) => read.unwrap_or_default().filter(|file| {
+                file.height > header.height && file.next_committee != header.next_committee
+            }),
+            None => read?,
+        };
+        Ok(header.as_ref().map(Checkpoint::of))
     }
 }
 
-/// Writes `file` if there is none, and `store` holds the first post-quantum handover.
-pub(crate) fn write_checkpoint_if_due(file: &CheckpointFile, store: &ChainStore) -> Result<()> {
-    if file.exists() {
-        return Ok(());
+/// Keeps a home's checkpoint file up to date.
+#[derive(Default)]
+pub(crate) struct CheckpointWriter {
+    /// The newest committee that it has read, and the schemes which that has retired.
+    committee: Hash,
+    retired: Retired,
+}
+
+impl CheckpointWriter {
+    /// Writes `file` if there is none, or a retirement has left it too old.
+    pub fn write_if_due(&mut self, file: &CheckpointFile, store: &ChainStore) -> Result<()> {
+        let tip = store.extent().headers;
+        if store.committee_hash(tip) != self.committee
+            && let Some(committee) = store.committee_at(tip)?
+        {
+            *self = Self { committee: committee.hash(), retired: committee.retired().clone() };
+        }
+        if file.exists() && self.retired.is_empty() {
+            return Ok(());
+        }
+        let eras = store.eras();
+        let last_weak = eras.iter().rposition(|era| era.suite.strength_without(&self.retired) == 0);
+        let Some(first_strong) = last_weak.and_then(|at| eras.get(at + 1)) else { return Ok(()) };
+        let height = first_strong.from_height.back(1);
+        if file.read()?.is_none_or(|present| present.height < height)
+            && let Some(header) = store.header(height)?
+        {
+            let checkpoint = Checkpoint::of(&header);
+            file.write(header)?;
+            let file = file.path().display();
+            tracing::info!(%checkpoint, %file, "publish this checkpoint beside the genesis file");
+        }
+        Ok(())
     }
-    let eras = store.eras();
-    // The first era follows no handover, or one in a gap that is not checked yet.
-    if let Some(first @ 1..) = eras.iter().position(|era| era.suite.strength() > 0)
-        && let Some(header) = store.header(eras[first].from_height.back(1))?
-    {
-        let checkpoint = Checkpoint::of(&header);
-        file.write(header)?;
-        let file = file.path().display();
-        tracing::info!(%checkpoint, %file, "publish this checkpoint beside the genesis file");
-    }
-    Ok(())
 }

@@ -10,7 +10,7 @@ mod stop;
 
 use std::path::{Path, PathBuf};
 
-pub(crate) use checkpoint::write_checkpoint_if_due;
+pub(crate) use checkpoint::CheckpointWriter;
 pub use config::{Config, Retention};
 use keyturn_chain::Genesis;
 pub use keyturn_files::{

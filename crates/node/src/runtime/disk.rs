@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::View;
-use crate::home::write_checkpoint_if_due;
+use crate::home::CheckpointWriter;
 
 const PAUSE: Duration = Duration::from_millis(500);
 /// A block needs three synced writes in turn, so at this pace a node cannot keep up.
@@ -68,10 +68,10 @@ impl DiskWatch {
 
 /// Needs a thread of its own, since a busy disk can hold it up for longer than a signer's lease.
 pub fn watch_home(store: &ChainStore, checkpoint: &CheckpointFile) -> ! {
-    let mut has_warned = false;
+    let (mut writer, mut has_warned) = (CheckpointWriter::default(), false);
     loop {
         std::thread::sleep(CHECK_HOME_EVERY);
-        if let Err(error) = write_checkpoint_if_due(checkpoint, store)
+        if let Err(error) = writer.write_if_due(checkpoint, store)
             && !std::mem::replace(&mut has_warned, true)
         {
             tracing::warn!(%error, "cannot write the checkpoint; still trying");
