@@ -12,6 +12,7 @@ mod late_keys;
 mod leaders;
 mod notices;
 mod parameters;
+mod present;
 mod proposals;
 mod quotas;
 mod readiness;

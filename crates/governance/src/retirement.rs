@@ -22,7 +22,8 @@ impl Governance {
         require(after != *old.retired(), Refusal::NoChange)?;
         // A classical network must keep a scheme to migrate to.
         let mut left = Scheme::known().filter(|entry| !after.contains(&entry.scheme));
-        let leaves_one = left.any(|entry| entry.strength > 0 && old.version.allows(entry.scheme));
+        let leaves_one = left
+            .any(|entry| entry.strength > 0 && entry.can_vote && old.version.allows(entry.scheme));
         let keeps_one = !retires_the_last(old.suite, old.retired(), &after);
         require(leaves_one && keeps_one, Refusal::LastScheme)
     }

@@ -72,12 +72,14 @@ impl Governance {
         view
     }
 
-    /// The end of the open late-key window, which a change of suite brings forward.
+    /// The end of the open late-key window, which a change of suite or a retirement brings forward.
     fn late_keys_until(&self) -> Option<Height> {
         let until = self.committee.late_keys_until(self.epochs)?;
-        let changes_suite =
-            |slot: &&Slot| slot.change().suite().is_some_and(|it| it != self.committee.suite);
-        let change = self.agenda.slot.as_ref().filter(changes_suite);
+        let ends_it = |slot: &&Slot| match slot.change() {
+            Change::Retire(schemes) => self.ends_late_keys(schemes),
+            change => change.suite().is_some_and(|it| it != self.committee.suite),
+        };
+        let change = self.agenda.slot.as_ref().filter(ends_it);
         Some(change.map_or(until, |slot| until.min(slot.motion.activation)))
     }
 
@@ -230,6 +232,7 @@ impl Governance {
             proposal: motion.id,
             proposer: motion.proposer,
             action: motion.proposal.change.summary().to_string(),
+            present: self.present_values(&motion.proposal.change),
             encoded: hex::encode(encode(&*motion.proposal)),
             suite,
             version,

@@ -158,6 +158,9 @@ pub struct ProposalView {
     pub proposer: ValidatorId,
     /// The change, in words.
     pub action: String,
+    /// In words: the present values of what it changes, and the operators of the validators that it names.
+    #[serde(default)]
+    pub present: Vec<String>,
     /// The proposal's canonical encoding, in hex. Unlike `action`, it can be checked against the id.
     pub encoded: String,
     /// The suite and the protocol version after the change.

@@ -15,6 +15,7 @@ mod parameters;
 mod proposals;
 mod prospects;
 mod random;
+mod retirement;
 mod seats;
 mod stolen_keys;
 mod version_4;

@@ -158,3 +158,48 @@ async fn the_page_follows_a_candidate_and_does_not_chase_a_new_seat_that_is_read
         &["if 75% of its weight accepts", ">50%<", "Declined: &lt;b&gt;South"],
     );
 }
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn the_page_shows_retired_schemes_a_freeze_in_force_and_what_a_proposal_replaces() {
+    let net = Net::up(&settings(1)).await;
+    let (only, scheme) = (operator(&net, 0), Scheme::ML_DSA_65);
+    let set = |status| Change::Parameters(vec![Parameter::RetiredAccounts(scheme, status)]);
+    for change in [Change::Retire([scheme].into()), set(AccountStatus::Frozen)] {
+        let proposal = only.propose(change, Terms::default()).await.unwrap().proposal;
+        only.link().activation(proposal).await.unwrap();
+    }
+    let far = Terms { at: Some(Height(100_000)), ..Terms::default() };
+    only.propose(set(AccountStatus::Closed), far).await.unwrap();
+    let url = stand_in(&net, |_, answers| {
+        let suites = [Suite::HYBRID, Suite::LATTICE, Suite::LATTICE_AND_HASH, Suite::HASH_BASED];
+        answers[paths::SCHEDULE]["eras"] =
+            json!(suites.map(|it| json!({"from_height": 0, "suite": it})));
+        answers[paths::SUPPLY]["suites"] =
+            json!(suites.map(|it| json!({"suite": it, "accounts": 3, "balance": "70"})));
+    });
+    let page = render(&url.await).await;
+    assert_has(part(&page, "timeline"), &[">Lattice and hash<", ">Hash-based<"]);
+    assert_has(
+        part(&page, "schemes"),
+        &[
+            "Retired: ml-dsa-65",
+            "guard 6 accounts",
+            "Frozen: ml-dsa-65",
+            "stops 3 accounts, which hold 70 ",
+        ],
+    );
+    assert_has(
+        part(&page, "pending"),
+        &["At present: ml-dsa-65 accounts are frozen", "unfreeze 3 accounts"],
+    );
+
+    let started_in_a_halt = stand_in(&net, |_, answers| {
+        answers[paths::NETWORK]["halted"] = json!(true);
+        answers[paths::STATUS]["caught_up"] = json!(false);
+    });
+    assert_has(
+        &render(&started_in_a_halt.await).await,
+        &["Height 0 to now", "Validator 0, weight"],
+    );
+}

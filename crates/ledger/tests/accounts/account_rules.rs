@@ -157,3 +157,27 @@ fn a_block_opens_only_so_many_accounts_and_outsiders_use_up_none_of_that() {
     assert_eq!(outcomes, [vec![Rejected(Reason::NotAnOpener); 20], vec![Settled; 1024]].concat());
     assert_eq!(bank.commit(&allowed), [Settled; 6]);
 }
+
+#[test]
+fn an_account_adds_a_weaker_scheme_at_any_time_and_leaves_the_old_one_once_that_is_retired() {
+    let mut bank = Bank::of_version_5(funded(1));
+    let (mut present, mut number) = (signer(0), 0);
+    let mut rekey = |bank: &mut Bank, suite| {
+        number += 1;
+        let new = signer_of(suite, number);
+        let order = bank.order(0, number, bank.rekey(0, number, &new));
+        let outcome = bank.commit(&[bank.sign(order, &present)])[0];
+        if outcome == Settled {
+            present = new;
+        }
+        outcome
+    };
+    let weaker = Rejected(Reason::WeakerKeys);
+    assert_eq!(rekey(&mut bank, Suite::LATTICE), Settled);
+    assert_eq!(rekey(&mut bank, Suite::HASH_BASED), weaker);
+    assert_eq!(rekey(&mut bank, Suite::LATTICE_AND_HASH), Settled);
+    bank.enact(Change::Retire([Scheme::ML_DSA_65].into()));
+    assert_eq!(rekey(&mut bank, Suite::LATTICE), weaker);
+    bank.enact(set(Parameter::RetiredAccounts(Scheme::ML_DSA_65, Frozen)));
+    assert_eq!(rekey(&mut bank, Suite::HASH_BASED), Settled);
+}

@@ -238,3 +238,22 @@ fn a_sole_holders_transfer_is_as_long_as_before() {
     let transfer = order.sign_in(ProtocolVersion::V4, &Hash::default(), &signer(0));
     assert_eq!(encode(&transfer).len(), 32 + 16 + 8 + (1 + 32 + 8) + (4 + 64));
 }
+
+#[test]
+fn a_freeze_of_a_retired_scheme_finds_the_holder_that_was_the_strongest() {
+    let board = Board::new(1, &[Suite::LATTICE, Suite::HASH_BASED], 10);
+    let mut bank = Bank::of_version_5(funded(2));
+    assert_eq!(bank.commit(&[bank.sign(board.rekey(&bank, 0), &signer(0))]), [Settled]);
+    bank.enact(Change::Retire([Scheme::ML_DSA_65].into()));
+    assert_eq!(bank.commit(&[board.sign(&bank, &[0], bank.order(0, 1, pay(1, 1)))]), [Settled]);
+
+    bank.enact(Change::Parameters(vec![Parameter::RetiredAccounts(Scheme::ML_DSA_65, Frozen)]));
+    let theft = board.sign(&bank, &[0], bank.order(0, 2, pay(1, 1)));
+    for state in [bank.state.clone(), restore(&bank, bank.state.freeze())] {
+        assert_eq!(state.admit(&theft), Refused(Refusal::Frozen));
+    }
+    assert_eq!(
+        bank.commit(&[bank.transfer(1, 1, board.opening())]),
+        [Rejected(Reason::ClassicalClosed)]
+    );
+}

@@ -123,6 +123,13 @@ impl Replace {
         let id = Wallet::open(&self.wallet)?.id;
         let old = self.source.run("the account", async |light| {
             let (account, _) = light.account(id).await?;
+            let retired = light.retired();
+            let strength = given.as_ref().map(|keys| keys.strength_without(&retired));
+            if strength.unwrap_or(self.suite.strength_without(&retired)) == 0 {
+                let cause = "the new keys of every holder need a post-quantum scheme that is not \
+                             retired: name one with --suite";
+                return Err(failure("refused", cause));
+            }
             if !may_be_frozen(&light, &account).await? {
                 let cause = "the account is not frozen, so no grant could be claimed for it; \
                              `account rekey` replaces its keys";

@@ -2,6 +2,7 @@
 
 mod action;
 mod check;
+mod exposure;
 mod show;
 
 use std::path::PathBuf;

@@ -9,22 +9,14 @@ use keyturn_chain::control::view::{
     ProposalView, QuotasView,
 };
 use keyturn_chain::control::{AccountRules, ProposalId};
-use keyturn_chain::{Amount, Epochs, Era, Height, LastingLimits, ValidatorId, Weight};
+use keyturn_chain::{Epochs, Era, Height, LastingLimits, ValidatorId, Weight};
 use keyturn_client::Node;
-use serde::Serialize;
 use serde_json::Value;
 
+use super::exposure::{self, Exposure};
 use crate::failure::{Result, failure};
 use crate::operator::proposals;
 use crate::output::Report;
-
-/// The accounts with no post-quantum key, which are those that a freeze catches.
-#[derive(Clone, Copy, Serialize)]
-struct Classical {
-    accounts: u64,
-    balance: Amount,
-    supply: Amount,
-}
 
 pub async fn report(node: &Node) -> Result<Report> {
     // Like the schedule, the supply is as of the node's height, so that both are there in a halt.
@@ -34,11 +26,10 @@ pub async fn report(node: &Node) -> Result<Report> {
     proposals::correct(&mut report.governance);
     let view = &report.governance;
     let blocks = view.parameters.as_ref().map_or(genesis.first_block_settings(), |set| set.blocks);
-    let classical = supply.suites.iter().filter(|holding| holding.suite.strength() == 0);
-    let accounts = classical.map(|holding| holding.accounts).sum();
-    let classical = Classical { accounts, balance: supply.classical, supply: supply.total };
+    let classical = Exposure::of(&supply, |suite| suite.strength() == 0);
     let mut text = String::new();
-    Shown { view, block_ms: blocks.block_ms, classical }.write(&mut text, &report.eras)?;
+    Shown { view, block_ms: blocks.block_ms, classical, supply: &supply }
+        .write(&mut text, &report.eras)?;
     let mut fields = serde_json::to_value(&report)?;
     if has_line_break(&fields) {
         let cause =
@@ -90,14 +81,8 @@ pub fn subject(view: &GovernanceView, id: ProposalId) -> (String, String) {
 struct Shown<'a> {
     view: &'a GovernanceView,
     block_ms: u32,
-    classical: Classical,
-}
-
-impl fmt::Display for Classical {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { accounts, balance, supply } = self;
-        write!(f, "{accounts} accounts, which hold {balance} of the supply of {supply}")
-    }
+    classical: Exposure,
+    supply: &'a Supply,
 }
 
 impl Shown<'_> {
@@ -200,6 +185,13 @@ impl Shown<'_> {
             )?;
         }
         writeln!(out, "  classical   {classical}: {}", self.classical)?;
+        for &scheme in &self.view.retired {
+            let status = self.view.statuses().map_or(*classical, |all| all.of_scheme(scheme));
+            let exposed = Exposure::of(self.supply, |suite| {
+                suite.contains(scheme) && suite.strength_without(&self.view.retired) == 0
+            });
+            writeln!(out, "  retired     {scheme}, {status}: {exposed}")?;
+        }
         if *grants > 0 {
             writeln!(out, "  grants      {grants}, with the root {grants_root}")?;
         }
@@ -220,13 +212,13 @@ impl Shown<'_> {
     }
 
     fn write_catch(&self, out: &mut String, proposal: &ProposalView) -> fmt::Result {
-        match proposal.prospect.classical {
-            Some(ClassicalEffect::Freezes) => writeln!(out, "  freezes     {}", self.classical),
-            Some(ClassicalEffect::Unfreezes) => {
-                writeln!(out, "  unfreezes   {}: their Ed25519 keys can pay again", self.classical)
-            }
-            None => Ok(()),
-        }
+        let (caught, freed) = exposure::effects(self.view, proposal, self.supply);
+        caught.iter().try_for_each(|caught| writeln!(out, "  freezes     {caught}"))?;
+        freed.iter().try_for_each(|freed| {
+            let is_classical = proposal.prospect.classical == Some(ClassicalEffect::Unfreezes);
+            let keys = if is_classical { "Ed25519" } else { "retired" };
+            writeln!(out, "  unfreezes   {freed}: their {keys} keys can pay again")
+        })
     }
 
     fn write_deadline(&self, out: &mut String, proposal: &ProposalView) -> fmt::Result {

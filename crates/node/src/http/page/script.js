@@ -58,8 +58,9 @@ const row = (head, ...cells) =>
   element("tr", "", element("th", "", head), ...cells.map((cell) => element("td", "", ...[cell].flat())));
 
 function eraName(suite) {
-  if (!suite.includes("ed25519")) return "Lattice";
-  return suite.includes("+") ? "Hybrid" : "Classical";
+  const [classical, lattice, hashes] = ["ed25519", "ml-dsa", "slh-dsa"].map((family) => suite.includes(family));
+  if (classical) return lattice || hashes ? "Hybrid" : "Classical";
+  return !hashes ? "Lattice" : lattice ? "Lattice and hash" : "Hash-based";
 }
 
 function span(ms) {
@@ -213,7 +214,7 @@ function showTimeline({ eras, pending, candidate, height, suite, epoch_blocks: e
   const segment = (suite, blocks, label, state = "") => {
     const name = eraName(suite);
     const box = element("div", "", element("strong", "", name), element("small", "", suite));
-    const item = element("li", `${name} ${state}`, box, element("p", "faint", label));
+    const item = element("li", `${name.replaceAll(" ", "-")} ${state}`, box, element("p", "faint", label));
     return styled(item, { flexGrow: Math.max(blocks, 1) });
   };
   const segments = eras.map((era, index) => {
@@ -270,17 +271,52 @@ function chaseList({ pending, validators, height }, missing) {
   ];
 }
 
-const classicalEffect = (proposal) => proposal?.prospect.classical;
+// The status of each scheme's accounts, now or once `proposal` has activated.
+const statusesOf = ({ parameters }, proposal) => ({
+  ed25519: proposal?.classical_accounts ?? parameters?.accounts.classical ?? "open",
+  ...parameters?.retired_accounts,
+  ...proposal?.retired_accounts,
+});
+const isFrozen = (statuses, suite) => suite.split("+").every((scheme) => statuses[scheme] === "frozen");
+const restricts = (statuses) => Object.values(statuses).some((status) => status !== "open");
 
-function freezeCatch(proposal, supply) {
-  if (!classicalEffect(proposal) || !supply) return "";
-  const accounts = supply.suites.find((one) => one.suite === "ed25519")?.accounts ?? 0;
-  const money = `${number(BigInt(supply.classical))} of the supply of ${number(BigInt(supply.total))}`;
-  const caught = `${number(accounts)} accounts, which hold ${money}.`;
-  return classicalEffect(proposal) === "freezes"
-    ? element("p", "warn", `It would freeze ${caught}`)
-    : element("p", "bad", `It would unfreeze ${caught} Their Ed25519 keys could pay again.`);
+function holdings(supply, counts) {
+  const suites = supply.suites.filter((one) => counts(one.suite));
+  const sum = (field) => number(suites.reduce((sum, one) => sum + BigInt(one[field]), 0n));
+  return `${sum("accounts")} accounts, which hold ${sum("balance")} of the supply of ${number(BigInt(supply.total))}.`;
 }
+
+function freezeCatch(proposal, schedule, supply) {
+  const [before, after] = [statusesOf(schedule), statusesOf(schedule, proposal)];
+  const onlyUnder = (these, those) => {
+    const counts = (suite) => isFrozen(these, suite) && !isFrozen(those, suite);
+    return supply && Object.keys(these).some(counts) && holdings(supply, counts);
+  };
+  const [caught, freed] = [onlyUnder(after, before), onlyUnder(before, after)];
+  const keys = proposal.prospect.classical === "unfreezes" ? "Ed25519" : "retired";
+  return [
+    element("p", "warn", caught ? `It would freeze ${caught}` : ""),
+    element("p", "bad", freed ? `It would unfreeze ${freed} Their ${keys} keys could pay again.` : ""),
+  ];
+}
+
+function showSchemes(schedule, supply) {
+  const { retired } = schedule;
+  const statuses = statusesOf(schedule);
+  const isWeak = (suite) => suite.split("+").every((scheme) => scheme === "ed25519" || retired.includes(scheme));
+  const having = (status) => Object.keys(statuses).filter((scheme) => statuses[scheme] === status);
+  const line = (className, label, schemes, words) =>
+    schemes.length > 0 ? element("p", `names ${className}`, element("strong", "", `${label}: ${schemes.join(", ")}. `), words) : "";
+  const count = (words, counts) => (supply ? `${words} ${holdings(supply, counts)}` : "");
+  show(
+    "schemes",
+    line("", "Retired", retired, count("Classical or retired keys alone guard", isWeak)),
+    line("", "Closed", having("closed"), "No account is opened with only such keys."),
+    line("warn", "Frozen", having("frozen"), count("The freeze stops", (suite) => isFrozen(statuses, suite))),
+  );
+}
+
+const presently = ({ present }) => element("p", "faint", present.length > 0 ? `At present: ${present.join("; ")}.` : "");
 
 function cancelRequests({ cancellations, cancelled_weight: weight }, { validators, total_weight: total }) {
   if (cancellations.length === 0) return "";
@@ -335,6 +371,7 @@ function showPending(schedule, missing, supply) {
   show(
     "pending",
     element("div", "title", element("strong", "", pending.action), pill),
+    presently(pending),
     pending.obstacle ? hindered(pending) : element("p", "", plan),
     element("p", "bad", pending.prospect.lacks_approvals ? "It has lost approvals, and is postponed until it has them again." : ""),
     element("p", "warn", state === "postponed" ? delay : ""),
@@ -348,7 +385,7 @@ function showPending(schedule, missing, supply) {
     areDue(pending, height)
       ? element("p", marginClass(spare, total), margin)
       : element("p", "faint", `Nodes report ready from ${at(pending.reports_from)}.`),
-    freezeCatch(pending, supply),
+    ...freezeCatch(pending, schedule, supply),
     cancelRequests(pending, schedule),
     lapse(pending, height),
     element("p", "faint", "Proposal ", element("code", "", pending.proposal)),
@@ -383,10 +420,11 @@ function showProposals(schedule, supply) {
     return entry(
       one,
       `${percent(one.approved_weight, total)} approve`,
+      presently(one),
       plan(one),
       lapse(one, height),
       element("p", "bad", one.dead_end ? `Do not approve: ${one.dead_end}.` : ""),
-      freezeCatch(one, supply),
+      ...freezeCatch(one, schedule, supply),
       cancelRequests(one, schedule),
       ...blameLists(keyless, total, () => "has not registered a key for it"),
       ...blameLists(awaited, total, () => "has not approved"),
@@ -422,11 +460,13 @@ async function refresh() {
     blockMs = genesis.block_ms;
     samples.length = rates.length = 0;
     schedule = undefined;
-    for (const id of ["timeline", "late", "pending", "candidate", "voters", "open", "proposals"]) show(id);
+    for (const id of ["timeline", "late", "schemes", "pending", "candidate", "voters", "open", "proposals"]) show(id);
   }
-  // A node that has not caught up gives no schedule. The last one still says who the validators are.
+  // A node that has started in a halt cannot catch up, and its own last schedule is the best there is.
   if (status.caught_up) schedule = await get("v1/schedule");
-  const wantsSupply = status.caught_up && [schedule.pending, ...schedule.open].some(classicalEffect);
+  else if (network.halted) schedule = await get("v1/schedule?stale=true").catch(() => schedule);
+  const wantsSupply = status.caught_up &&
+    (schedule.retired.length > 0 || [null, schedule.pending, ...schedule.open].some((one) => restricts(statusesOf(schedule, one))));
   const supply = wantsSupply ? await get("v1/supply?stale=true") : undefined;
   blockMs = schedule?.parameters?.blocks.block_ms ?? blockMs;
   isHalted = network.halted;
@@ -438,6 +478,7 @@ async function refresh() {
   const missing = new Map(network.missing.map((one) => [one.validator, one.reason]));
   showTimeline(schedule);
   showLateKeys(schedule);
+  showSchemes(schedule, supply);
   showPending(schedule, missing, supply);
   showCandidate(schedule);
   showProposals(schedule, supply);

@@ -1,0 +1,63 @@
+//! What a proposal would replace, in words, for those who decide on it.
+
+use keyturn_chain::ValidatorId;
+use keyturn_chain::control::{Change, Parameter};
+
+use crate::Governance;
+
+impl Governance {
+    pub(crate) fn present_values(&self, change: &Change) -> Vec<String> {
+        match change {
+            Change::Suite(_) | Change::SuiteWithWindow(..) | Change::Retire(_) => {
+                vec![format!("the suite is {}", self.committee.suite)]
+            }
+            Change::Version(_) => {
+                vec![format!("the protocol version is {}", self.committee.version)]
+            }
+            Change::Members(members) => {
+                let named = members.remove.iter().chain(members.reweigh.iter().map(|(id, _)| id));
+                named.filter_map(|id| self.present_member(*id)).collect()
+            }
+            Change::Keys(new) => Vec::from_iter(self.present_member(new.validator)),
+            Change::Grants(_) => vec![format!("{} grants are in force", self.grants().size)],
+            Change::Parameters(all) => all.iter().map(|one| self.present_value(one)).collect(),
+            Change::SetTimeBack(_) | Change::NameAsset(_) | Change::NewAsset(_) => Vec::new(),
+        }
+    }
+
+    fn present_member(&self, id: ValidatorId) -> Option<String> {
+        let member = self.committee.member(id)?;
+        Some(format!(
+            "validator {id} has weight {} and belongs to {:?}",
+            member.weight, member.operator
+        ))
+    }
+
+    fn present_value(&self, parameter: &Parameter) -> String {
+        let (accounts, blocks, lasting) =
+            (self.account_rules(), self.block_settings(), self.lasting);
+        match parameter {
+            Parameter::ClassicalAccounts(_) => {
+                format!("classical accounts are {}", accounts.classical)
+            }
+            Parameter::RetiredAccounts(scheme, _) => {
+                format!("{scheme} accounts are {}", self.statuses().of_scheme(*scheme))
+            }
+            Parameter::MaxAccounts(_) => format!("at most {} accounts", accounts.max_accounts),
+            Parameter::Openers(_) => match &accounts.openers {
+                Some(openers) => format!("{} listed accounts may open others", openers.len()),
+                None => "any account may open others".to_owned(),
+            },
+            Parameter::BlockMs(_) => format!("a block is due every {} ms", blocks.block_ms),
+            Parameter::MaxBlockBytes(_) => {
+                format!("at most {} bytes a block", blocks.max_block_bytes)
+            }
+            Parameter::LastingPerSecond(_) => {
+                format!("at most {} lasting references a second", lasting.per_second)
+            }
+            Parameter::LastingPerAccount(_) => {
+                format!("at most {} lasting references an account and epoch", lasting.per_account)
+            }
+        }
+    }
+}
