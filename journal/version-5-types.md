@@ -82,5 +82,5 @@ The first try set the tight limits at the end of a run's agenda, where clients h
 | Feature | Addition |
 |---|---|
 | Assets, suspension, holds and atomic bulks | Fields of `Profile`, actions from 6, and hashes beside `LogSummary`. See [clearing-ledger](clearing-ledger.md) |
-| Closing and freezing by scheme | Governance's state. The gate asks `Rules::freezes(suite)` and `Rules::is_open_to(suite)`, and no order or leaf changes |
+| Closing and freezing by scheme | Governance's state. No order or leaf changes. See [retiring-a-scheme](retiring-a-scheme.md) |
 | Longer signatures | `Transfer::max_bytes(version)` |

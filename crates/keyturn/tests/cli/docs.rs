@@ -111,3 +111,17 @@ fn a_bank_pays_once_through_two_gateways_and_hears_of_a_payment_with_curl() {
         assert_eq!(output.matches(words).count(), count, "{words} in:\n{output}");
     }
 }
+
+#[test]
+fn operators_and_owners_leave_a_weakened_scheme() {
+    let (sandbox, output) = run_page("weakened-scheme.md");
+    for line in ["ml-dsa-65, open: 1 accounts, which hold 1000 ", "ml-dsa-65, frozen: 0 accounts"] {
+        assert!(output.contains(line), "{line:?} is not in:\n{output}");
+    }
+    let file = std::fs::read(sandbox.path("net/node0/genesis.checkpoint")).unwrap();
+    let named = keyturn_chain::ProofFile::from_bytes(&file).unwrap().subject.header().height.next();
+    assert!(
+        output.contains(&format!("from height {named}: ml-dsa-65+slh-dsa")),
+        "{named}:\n{output}"
+    );
+}

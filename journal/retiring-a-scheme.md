@@ -1,0 +1,42 @@
+# Retiring a scheme
+
+## The problem
+
+The ratchet compares NIST categories. ML-DSA-65 has 3 and SLH-DSA-128 has 1, so a suite or an account could add SLH-DSA but never drop ML-DSA, even a broken one. A freeze knew only Ed25519.
+[The specification](../docs/specification/retirement.md) has the rules, and [the runbook](../docs/weakened-scheme.md) the steps. Only one design was built, and none of the choices below rests on a measurement.
+
+## What a retired key could still do
+
+Setting a scheme's strength to 0 is a small change. The work was to find every other place where its key speaks alone.
+
+| Where | What a forger would gain | Rule |
+|---|---|---|
+| A late validator's registration | That seat, for 24 epochs after the new scheme joined | Retiring a scheme of the suite ends the window |
+| Proof of possession | A veto of anyone's new keys, by registering their ML-DSA half first | Retired keys may repeat, as classical ones may |
+| Links | A validator's slot, with its earlier keys | The end of the window already rules those out |
+| Proposals, approvals, seat claims, acceptances | Nothing: they need every scheme of the suite, and each activation voids the open proposals | |
+| A grant of ML-DSA keys that is still unclaimed | That account | A claim needs keys of a strength above 0 |
+| A joint account with an ML-DSA holder and an SLH-DSA holder | One holder's say, in a frozen network | The status is taken over all holders |
+| Orders that wait, issuers, ends of holds | Nothing: the gate judges the sender in the block that executes the order | |
+| The published checkpoint | Another history from the hybrid era on | Nodes write a later checkpoint, and an anchored node takes a file that names a later committee |
+
+The joint account was the wrong guess. The plan was to keep asking about an account's one suite, that of its weakest holder. But a retirement changes which holder is weakest, and the suite is in the leaf, so it cannot follow.
+An account's keys now carry one local flag that says whether the holders' suites differ. Only then are the keys read, at the gate only once a retired scheme is closed or frozen. The counts by suite still list such an account under SLH-DSA.
+
+## Choices
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| One scheme in a proposal, or a set | A set | A weakness hits both ML-DSA sizes, and each proposal takes an epoch |
+| May a scheme be frozen before it is retired | No | A freeze is only the nodes' word. Today a client proves from the keys and the committee that most accounts cannot be frozen. The price is two epochs if ML-DSA falls with no warning |
+| Is a hybrid account frozen with ML-DSA | Only if Ed25519 is too | It would fare worse than an account with the Ed25519 half alone |
+| A rekey between two schemes of strength 0 | Never to a stricter status | It would get round a closing, or freeze the account by a slip |
+| A hold that was made before the freeze | It can be accepted | Whoever could make it could have paid outright, and its receiver relies on it |
+| Retiring in the classical era | Allowed, while a scheme for votes is left | Refusing it would protect nothing more |
+
+## How it is checked
+
+Of 200 seeds, 18 go through all five eras. Those with no other forger get one of ML-DSA-65 from the retirement on. It forges votes, control messages and orders, but writes no fork of the lattice era.
+The judge has its own table of strengths. One story caught each of five planted bugs. Python wrote the handovers of `golden/chains/written-retirement`, and both verifiers judge them alike.
+
+Numbering the new refusals for the specification showed that those of assets had been put before `TooLittleWeight`, which moved a tag of version 4. No golden file held that ruling. A test now pins the tags.
