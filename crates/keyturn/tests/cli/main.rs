@@ -12,6 +12,7 @@ mod clearing;
 mod current_state;
 mod dates;
 mod demo;
+mod deployed;
 mod docs;
 mod equivocation;
 mod failover;

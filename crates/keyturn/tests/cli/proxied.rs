@@ -2,22 +2,13 @@
 
 use std::fs;
 use std::net::TcpStream;
-use std::process::Child;
 
 use keyturn::localnet::free_ports;
 use keyturn_api::Status;
 
 use crate::paying::write_payments;
 use crate::relay::{Fault, Relay};
-use crate::support::{BINARY, Sandbox, quick, until};
-
-struct Nginx(Child);
-
-impl Drop for Nginx {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
+use crate::support::{BINARY, Killed, Sandbox, quick, until};
 
 #[test]
 #[ignore = "needs nginx"]
@@ -36,7 +27,7 @@ fn every_command_works_through_the_defaults_of_nginx() {
     fs::write(sandbox.path("users"), "bank:{PLAIN}s3cret\n").unwrap();
     let mut nginx = sandbox.command("nginx");
     nginx.arg("-p").arg(sandbox.path("")).args(["-c", "nginx.conf", "-e", "stderr"]);
-    let _nginx = Nginx(nginx.spawn().unwrap());
+    let _nginx = Killed(nginx.spawn().unwrap());
     until("nginx listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());
 
     // These many lattice signatures are more than nginx takes in one request.

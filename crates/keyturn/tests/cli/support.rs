@@ -212,3 +212,12 @@ pub fn reason(net: &Localnet, index: usize) -> Option<String> {
     let status = ask(async { Ok(net.node(index)?.status().await?) });
     status.map_or_else(|error| Some(error.to_string()), |status| status.reason)
 }
+
+/// A process that is killed when this is dropped.
+pub struct Killed(pub std::process::Child);
+
+impl Drop for Killed {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}

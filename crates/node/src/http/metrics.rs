@@ -185,6 +185,9 @@ impl Scrape {
         self.gauge("voting", "1 if this node votes", status.voting);
         self.gauge("caught_up", "1 if this node serves clients", status.caught_up);
         self.gauge("record_lost", "1 if its signing record is marked as lost", status.record_lost);
+        self.gauge("signer_failing", "1 if its signer gives it no signatures", app.lacks_signer());
+        let stands_by = app.handle.stands_by.load(Relaxed);
+        self.gauge("standby", "1 if its signer serves another node", stands_by);
         self.seconds("last_commit_age_seconds", "Since the last commit", app.quiet().as_secs_f64());
         let is_disk_slow = app.disk_trouble().is_some();
         self.gauge(

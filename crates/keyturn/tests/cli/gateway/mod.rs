@@ -117,7 +117,7 @@ pub fn refused(status: u16, code: &str, answer: (u16, Value)) -> Value {
 }
 
 /// Makes requests to pay `test:1`.
-fn orders(sandbox: &Sandbox) -> impl Fn(&str, u64) -> Value + use<> {
+pub fn orders(sandbox: &Sandbox) -> impl Fn(&str, u64) -> Value + use<> {
     let shop = sandbox.ok("account show test:1")["id"].take();
     move |reference, amount| json!({"reference": reference, "to": shop, "amount": amount})
 }

@@ -1,0 +1,70 @@
+//! The image and the dashboard, run by the programs that they are for.
+
+use std::fs;
+use std::process::Stdio;
+
+use keyturn::localnet::free_ports;
+use serde_json::Value;
+
+use crate::gateway::{Gateway, ok, orders};
+use crate::operators::api;
+use crate::support::{BINARY, Killed, Sandbox, quick, until};
+use crate::wallets::{shell, with_bank};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+#[test]
+#[ignore = "needs prometheus and promtool"]
+fn prometheus_has_a_number_for_each_query_of_the_dashboard() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
+    let deployed = |name| fs::read_to_string(format!("{ROOT}/deploy/{name}")).unwrap();
+    let address = |url: &str| url.trim_start_matches("http://").trim_end_matches('/').to_owned();
+    let settings = (deployed("prometheus.yml").replace(": 5s", ": 1s"))
+        .replace("127.0.0.1:7601", &address(api(&net, 0)))
+        .replace("127.0.0.1:7650", &address(&gateway.url));
+    fs::write(sandbox.path("prometheus.yml"), settings).unwrap();
+    fs::write(sandbox.path("alerts.yml"), deployed("alerts.yml")).unwrap();
+    let listen = format!("127.0.0.1:{}", free_ports(1).unwrap());
+    let mut prometheus = sandbox.command("prometheus");
+    prometheus.args(["--config.file=prometheus.yml", "--storage.tsdb.path=series"]);
+    prometheus.arg(format!("--web.listen-address={listen}")).stderr(Stdio::null());
+    let _prometheus = Killed(prometheus.spawn().unwrap());
+
+    let dashboard: Value = serde_json::from_str(&deployed("dashboard.json")).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap().iter();
+    let queries = Vec::from_iter(panels.filter_map(|it| it["targets"].as_array()).flatten());
+    assert!(queries.len() > 20);
+    let mut payments = 0..;
+    for query in queries.iter().map(|it| it["expr"].as_str().unwrap()) {
+        let query = query.replace("$node", ".*").replace("$__rate_interval", "5m");
+        until(&query, || {
+            // A quantile needs payments between two scrapes.
+            ok(gateway.pay(&order(&format!("PAY-{}", payments.next().unwrap()), 1)));
+            let mut ask = sandbox.command("promtool");
+            ask.args(["query", "instant", "--format=json", &format!("http://{listen}"), &query]);
+            let answer: Value =
+                serde_json::from_slice(&ask.output().unwrap().stdout).unwrap_or_default();
+            answer[0]["value"][1].as_str().is_some_and(|it| it.parse().is_ok_and(f64::is_finite))
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs umoci and unshare"]
+fn the_demo_runs_from_the_unpacked_image() {
+    let sandbox = Sandbox::new();
+    shell(&sandbox, &format!("KEYTURN_BIN='{BINARY}' '{ROOT}/scripts/image' image"));
+    shell(&sandbox, "umoci unpack --rootless --image image:keyturn bundle");
+    let bundle: Value =
+        serde_json::from_slice(&fs::read(sandbox.path("bundle/config.json")).unwrap()).unwrap();
+    let [program, folder] = [&bundle["process"]["args"][0], &bundle["process"]["cwd"]];
+    // A runtime would mount these two.
+    let enter = format!(
+        "cd bundle/rootfs; for it in proc dev; do mkdir $it; mount --rbind /$it $it; done; \
+         exec env -i HOME={folder} $(command -v unshare) --root . --wd {folder} \
+         {program} demo"
+    );
+    let printed = shell(&sandbox, &format!("unshare --map-root-user --mount sh -ec '{enter}'"));
+    assert!(printed.contains("ml-dsa-65"), "{printed}");
+}
