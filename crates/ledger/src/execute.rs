@@ -136,7 +136,7 @@ impl State {
         let is_answered = batches.iter().all(|batch| batch.query(self).is_none());
         assert!(is_answered, "no reference counts as free without a look-up");
         let execute = || {
-            let batches = self.finish_pre_verifying(batches, |verifying| verifying.run(1));
+            let batches = self.finish_pre_verifying(batches, Verifying::run);
             self.execute_batches(round, clock_ms, batches_hash, &batches)
         };
         let Some(hooks) = simulation::hooks() else { return execute() };

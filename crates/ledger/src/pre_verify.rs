@@ -39,6 +39,11 @@ impl PreVerified {
         &self.batch
     }
 
+    /// The positions of the transfers that are still to be looked at.
+    pub fn unseen(&self) -> Range<usize> {
+        self.seen..self.batch.transfers.len()
+    }
+
     /// The [cost](cost::of_transfer) of the transfers that are still to be looked at.
     pub fn cost_left(&self) -> Duration {
         self.cost_left
@@ -112,13 +117,14 @@ impl PreVerified {
         &mut cleared[first..self.seen_members]
     }
 
-    /// The positions of the next transfers, until they have used up `budget`.
-    fn next(&self, budget: &mut Duration) -> Range<usize> {
+    /// The first of `positions`, until their transfers have used up `budget`.
+    fn first_of(&self, positions: Range<usize>, budget: &mut Duration) -> Range<usize> {
         let fits = |transfer: &&Transfer| {
             let left = budget.saturating_sub(cost::of_transfer(transfer));
             !std::mem::replace(budget, left).is_zero()
         };
-        self.seen..self.seen + self.batch.transfers[self.seen..].iter().take_while(fits).count()
+        let start = positions.start;
+        start..start + self.batch.transfers[positions].iter().take_while(fits).count()
     }
 
     /// Whether the transfer at `position` has a verdict under `sender`'s keys.
@@ -177,10 +183,21 @@ impl Verifying {
         !self.is_unknown.contains(&true)
     }
 
-    /// Shares the work among as many of rayon's threads as it is worth, up to `cores`.
-    pub fn run(self, cores: usize) -> Verdicts {
-        let verdicts = self.verifier.verify(transfers_of(&self.parts).zip(self.unknown()), cores);
+    /// Shares the work among rayon's threads, if it is much.
+    pub fn run(self) -> Verdicts {
+        let verdicts = self.verifier.verify(transfers_of(&self.parts).zip(self.unknown()));
         Verdicts(self, verdicts)
+    }
+
+    /// Does all the work on the calling thread.
+    pub fn run_here(self) -> Verdicts {
+        let verdicts = self.verifier.verify_here(transfers_of(&self.parts).zip(self.unknown()));
+        Verdicts(self, verdicts)
+    }
+
+    /// The [cost](cost::of_transfer) of its transfers.
+    pub fn cost(&self) -> Duration {
+        transfers_of(&self.parts).map(cost::of_transfer).sum()
     }
 
     /// Calls every signature valid, with no check.
@@ -189,9 +206,9 @@ impl Verifying {
         Verdicts(self, verdicts)
     }
 
-    /// The hashes of the batches that they are of.
-    pub fn batches(&self) -> impl Iterator<Item = Hash> {
-        self.parts.iter().map(|(batch, _)| batch.hash())
+    /// The hash of each batch that they are of, with the positions of their transfers.
+    pub fn parts(&self) -> impl Iterator<Item = (Hash, Range<usize>)> {
+        self.parts.iter().map(|(batch, positions)| (batch.hash(), positions.clone()))
     }
 
     /// The sender of each transfer, if that needs a verdict.
@@ -250,7 +267,7 @@ impl State {
         batches: impl IntoIterator<Item = &'a mut PreVerified>,
         budget: Duration,
     ) {
-        self.judge_next(batches, budget, |verifying| verifying.run(1));
+        self.judge_next(batches, budget, Verifying::run);
     }
 
     fn judge_next<'a>(
@@ -261,18 +278,21 @@ impl State {
     ) {
         let mut batches = Vec::from_iter(batches);
         batches.retain(|it| it.seen < it.batch.transfers.len());
-        if let Some(verifying) = self.start_verifying(batches.iter().map(|it| &**it), budget) {
+        let unseen = batches.iter().map(|it| (&**it, it.unseen()));
+        if let Some(verifying) = self.start_verifying(unseen, budget) {
             self.take_verdicts(judge(verifying), batches.into_iter().map(Some));
         }
     }
 
-    /// Has the next transfers of `batches` pass the gate, in order, until they have used up `budget`.
+    /// Has the transfers at the given positions of `batches` pass the gate, in order, until they have
+    /// used up `budget`.
     pub fn start_verifying<'a>(
         &self,
-        batches: impl IntoIterator<Item = &'a PreVerified>,
+        batches: impl IntoIterator<Item = (&'a PreVerified, Range<usize>)>,
         mut budget: Duration,
     ) -> Option<Verifying> {
-        let taken = batches.into_iter().map(|batch| (batch, batch.next(&mut budget)));
+        let taken =
+            batches.into_iter().map(|(batch, all)| (batch, batch.first_of(all, &mut budget)));
         let taken = Vec::from_iter(taken.filter(|(_, positions)| !positions.is_empty()));
         let parts = Vec::from_iter(taken.iter().map(|(it, all)| (it.batch.clone(), all.clone())));
         let used = Vec::from_iter(taken.iter().map(|(batch, _)| batch.used()));
@@ -292,7 +312,8 @@ impl State {
     }
 
     /// Gives the verdicts to their `batches`, which come in the order of [`Verdicts::batches`]. If the
-    /// state has moved on meanwhile, or repeats were found, their transfers will pass the gate anew.
+    /// state has moved on meanwhile, repeats were found, or earlier transfers are still to be looked at,
+    /// their transfers will pass the gate anew.
     pub fn take_verdicts<'a>(
         &self,
         Verdicts(Verifying { root, parts, used, gated, .. }, verdicts): Verdicts,
@@ -324,6 +345,6 @@ impl State {
 impl Verdicts {
     /// The hashes of the batches that they are on.
     pub fn batches(&self) -> impl Iterator<Item = Hash> {
-        self.0.batches()
+        self.0.parts().map(|(batch, _)| batch)
     }
 }

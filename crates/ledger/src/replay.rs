@@ -95,7 +95,7 @@ impl Unaudited {
     pub fn verify(self) -> Audited {
         let Self { verifier, body, signed, senders } = self;
         let jobs = signed.iter().flatten().zip(senders.iter().map(Option::as_ref));
-        let verdicts = verifier.verify(jobs, 1);
+        let verdicts = verifier.verify(jobs);
         Audited { verifier, body: Hashed::new(body), signed, verdicts, answer: None }
     }
 }
@@ -149,7 +149,7 @@ impl State {
             let sender = gated.sender.as_ref().ok();
             sender.filter(|sender| !verdict.as_ref().is_some_and(|it| it.stands_for(sender)))
         });
-        let fresh = verifier.verify(signed.iter().zip(unverified), 1);
+        let fresh = verifier.verify(signed.iter().zip(unverified));
         let proved =
             fresh.into_iter().zip(verdicts).map(|(new, old)| new.or(old)?.proved_if_signed());
         let (outcomes, writes) = self.rerun((Form::Signed, &transfers), &gated, proved);

@@ -20,7 +20,7 @@ const LEAST_SHARE: Duration = Duration::from_millis(2);
 
 static POOL: OnceLock<ThreadPool> = OnceLock::new();
 
-/// From now on, this process shares the checks of transfers' signatures among the threads of `pool`. A
+/// From now on, this process shares admission's checks of signatures among the threads of `pool`. A
 /// pool takes new work only once it has begun all that it has, so in rayon's own, each step of a block's
 /// execution would wait for them (journal/payment-cost.md). Only the first call counts.
 pub fn verify_in(pool: ThreadPool) {
@@ -83,33 +83,37 @@ impl Verifier {
     /// senders: a resend may bring a copy in another lane, and to verify that costs a hundred times
     /// what remembering does. An Ed25519 signature is too cheap for it to pay.
     ///
-    /// A few milliseconds of work are shared among up to `cores` of rayon's threads. Many thousand
-    /// transfers always go to all of them.
-    pub fn verify<'a, 's>(
-        &self,
-        jobs: impl Iterator<Item = Job<'a, 's>>,
-        cores: usize,
-    ) -> Vec<Option<Verdict>> {
-        self.verify_all(jobs.collect(), cores, has_long_keys)
+    /// Many thousand transfers are shared among rayon's threads.
+    pub fn verify<'a, 's>(&self, jobs: impl Iterator<Item = Job<'a, 's>>) -> Vec<Option<Verdict>> {
+        self.verify_all(jobs.collect(), |jobs| run_len(jobs, 1), has_long_keys)
     }
 
-    /// As [`Self::verify`], for transfers that this node will soon see again in a batch.
+    /// As [`Self::verify`], but all on the calling thread.
+    pub fn verify_here<'a, 's>(
+        &self,
+        jobs: impl Iterator<Item = Job<'a, 's>>,
+    ) -> Vec<Option<Verdict>> {
+        self.verify_all(jobs.collect(), |jobs| jobs.len(), has_long_keys)
+    }
+
+    /// As [`Self::verify`], for transfers that this node will soon see again in a batch. Even a few
+    /// milliseconds of work are shared, among up to `cores` threads.
     pub fn verify_and_remember<'a, 's>(
         &self,
         jobs: impl Iterator<Item = Job<'a, 's>>,
         cores: usize,
     ) -> Vec<Option<Verdict>> {
-        self.verify_all(jobs.collect(), cores, |_| true)
+        self.verify_all(jobs.collect(), |jobs| run_len(jobs, cores), |_| true)
     }
 
     fn verify_all(
         &self,
         mut jobs: Vec<Job<'_, '_>>,
-        cores: usize,
+        run_len: impl FnOnce(&[Job<'_, '_>]) -> usize,
         remembers: fn(&Sender) -> bool,
     ) -> Vec<Option<Verdict>> {
         let copies = take_copies(&mut jobs);
-        let run_len = run_len(&jobs, cores);
+        let run_len = run_len(&jobs);
         let verify_run = |run: &[Job<'_, '_>]| {
             let each = run.iter().filter_map(|&(transfer, sender)| Some((transfer, sender?)));
             let mut verdicts = match &self.remembered {

@@ -54,9 +54,12 @@ fn a_repeat_is_dropped_whether_its_answer_comes_before_during_or_after_the_signa
         let (mut bank, mut repeat) = late_repeat();
         let answer_at = |now, batch: &mut _| (now == step).then(|| bank.look_up(batch));
         answer_at(0, &mut repeat);
-        let verifying = bank.state.start_verifying([&repeat], std::time::Duration::MAX).unwrap();
+        let verifying = bank
+            .state
+            .start_verifying([(&repeat, repeat.unseen())], std::time::Duration::MAX)
+            .unwrap();
         answer_at(1, &mut repeat);
-        bank.state.take_verdicts(verifying.run(1), [Some(&mut repeat)].into_iter());
+        bank.state.take_verdicts(verifying.run(), [Some(&mut repeat)].into_iter());
         answer_at(2, &mut repeat);
         assert_eq!(bank.commit_pre_verified(&[repeat]), [], "step {step}");
     }

@@ -13,6 +13,7 @@ mod serve;
 mod timeline;
 mod upkeep;
 mod usage;
+mod verifier;
 mod watch;
 mod workers;
 

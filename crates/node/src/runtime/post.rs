@@ -6,13 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use keyturn_mesh::Encoded;
-use keyturn_protocol::executor::{self, Committed, Slice};
+use keyturn_protocol::executor::{self, Committed};
 use keyturn_protocol::wiring::{Chore, Mail};
 use keyturn_protocol::{Check, Event, Gated, Peer};
 use tokio::sync::broadcast;
 
 use super::inbox::{Command, Inbox};
 use super::serve::Asking;
+use super::verifier::SliceQueue;
 
 /// The most bytes of peers' responses that may wait for the executor.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
@@ -28,7 +29,7 @@ pub struct Post {
     log: Sender<Gated>,
     checks: Sender<Vec<Check>>,
     executor: Sender<(executor::Input, usize)>,
-    verifier: Sender<Slice>,
+    verifier: SliceQueue,
     serve: Sender<(Peer, Asking)>,
     upkeep: Sender<Chore>,
     pub backlog_bytes: Arc<AtomicUsize>,
@@ -41,7 +42,7 @@ pub struct Receivers {
     pub checks: Receiver<Vec<Check>>,
     /// Each input comes with the bytes that it adds to the backlog.
     pub executor: Receiver<(executor::Input, usize)>,
-    pub verifier: Receiver<Slice>,
+    pub verifier: SliceQueue,
     pub serve: Receiver<(Peer, Asking)>,
     pub upkeep: Receiver<Chore>,
 }
@@ -49,13 +50,13 @@ pub struct Receivers {
 impl Post {
     pub fn new(inbox: Inbox) -> (Self, Receivers) {
         let (log, checks, executor) = (mpsc::channel(), mpsc::channel(), mpsc::channel());
-        let (verifier, serve, upkeep) = (mpsc::channel(), mpsc::channel(), mpsc::channel());
+        let (verifier, serve, upkeep) = (SliceQueue::default(), mpsc::channel(), mpsc::channel());
         let post = Self {
             inbox,
             log: log.0,
             checks: checks.0,
             executor: executor.0,
-            verifier: verifier.0,
+            verifier: verifier.clone(),
             serve: serve.0,
             upkeep: upkeep.0,
             backlog_bytes: Arc::default(),
@@ -63,7 +64,7 @@ impl Post {
             events: broadcast::Sender::new(FEED_EVENTS),
         };
         let (log, checks, executor) = (log.1, checks.1, executor.1);
-        let (verifier, serve, upkeep) = (verifier.1, serve.1, upkeep.1);
+        let (serve, upkeep) = (serve.1, upkeep.1);
         (post, Receivers { log, checks, executor, verifier, serve, upkeep })
     }
 
@@ -79,7 +80,7 @@ impl Post {
             Mail::Log(gated) => drop(self.log.send(gated)),
             Mail::Checks(checks) => drop(self.checks.send(checks)),
             Mail::Executor(input) => drop(self.executor.send((input, 0))),
-            Mail::Verifier(slice) => drop(self.verifier.send(slice)),
+            Mail::Verifier(slice) => self.verifier.push(slice),
             Mail::Serve(peer, request) => drop(self.serve.send((peer, Asking::For(request)))),
             Mail::Upkeep(chore) => drop(self.upkeep.send(chore)),
             Mail::Admission(block) => drop(self.commits.send(block)),

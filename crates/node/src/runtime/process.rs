@@ -32,7 +32,7 @@ pub fn prepare(workers: usize) -> Result<()> {
         pool.thread_name(move |index| format!("{name}-{index}"))
     };
     if workers > 1 {
-        keyturn_ledger::verify_in(pool("verifier").build()?);
+        keyturn_ledger::verify_in(pool("api-verify").build()?);
     }
     Ok(pool("worker").build_global()?)
 }

@@ -49,13 +49,14 @@ pub fn start(
     process::spawn("upkeep", Priority::Low, inbox, move |_| {
         upkeep::run(&tended, retention, &probe, &ended, &queues.upkeep)
     })?;
-    let own = post.clone();
-    process::spawn("verifier", Priority::Normal, inbox, move |_| {
-        for slice in queues.verifier {
-            own.batch(|post| wiring::run_verifier(slice, post));
-        }
-        Ok(())
-    })?;
+    for index in 0..config.workers.get() {
+        let (own, slices) = (post.clone(), queues.verifier.clone());
+        process::spawn(&format!("verifier-{index}"), Priority::Normal, inbox, move |_| {
+            loop {
+                own.batch(|post| wiring::run_verifier(slices.take(), post));
+            }
+        })?;
+    }
     let shell = ExecutorShell { home: home.clone(), store, committee, post: post.clone(), origin };
     process::spawn("executor", Priority::Normal, inbox, move |inbox| {
         shell.run(executor, &queues.executor, inbox)

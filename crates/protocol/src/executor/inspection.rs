@@ -1,6 +1,7 @@
 //! What is known of one batch ahead of its execution: its verdicts, and how much of it is waste.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ pub(super) struct Inspection {
     /// a leader can make up one of any lane.
     pub link: Option<ValidatorId>,
     pub is_reported: bool,
+    /// How many of its first transfers have been in a slice. A new state does not reset it.
+    begun: usize,
     /// The sender of each bad signature that no change of keys explains.
     forged: Vec<AccountId>,
     /// What the other bad signatures cost. That is load and not waste: any client can bring it
@@ -30,6 +33,7 @@ impl Inspection {
             verdicts: batch.into(),
             link: None,
             is_reported: false,
+            begun: 0,
             forged: Vec::new(),
             excused: Duration::ZERO,
             lookup: None,
@@ -47,6 +51,28 @@ impl Inspection {
     /// Its lane on the link that has brought it. Each such pair answers for its own waste.
     pub fn account(&self) -> (ValidatorId, Option<ValidatorId>) {
         (self.batch().lane(), self.link)
+    }
+
+    /// The positions of the transfers that no slice has had.
+    pub fn unbegun(&self) -> Range<usize> {
+        self.begun..self.batch().transfers.len()
+    }
+
+    /// The positions of the next transfers that have to pass the gate again. They end where one of the
+    /// parts that are `under_way` begins, so that no signature is verified twice.
+    pub fn outdated<'a>(&self, under_way: impl Iterator<Item = &'a Range<usize>>) -> Range<usize> {
+        let start = self.verdicts.unseen().start;
+        let later = under_way.filter(|part| part.end > start);
+        start..later.map(|part| part.start).fold(self.begun, usize::min).max(start)
+    }
+
+    pub fn begin(&mut self, positions: Range<usize>) {
+        self.begun = self.begun.max(positions.end);
+    }
+
+    /// About what the transfers at `positions` cost.
+    pub fn cost_of(&self, positions: &Range<usize>) -> Duration {
+        self.batch().cost() * positions.len() as u32 / self.batch().transfers.len().max(1) as u32
     }
 
     /// Whether `state` can execute it at once.

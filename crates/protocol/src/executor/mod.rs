@@ -1,7 +1,7 @@
 //! Owns the ledger and the chain: executes proposals, commits blocks and catches up.
 //!
 //! Consensus waits for its answers, so it does all else in slices: each call to [`Executor::handle`]
-//! takes the inputs first, and then does one slice of sync and hands out one of verifying.
+//! takes the inputs first, and then does one slice of sync and hands the verifier its next.
 
 mod applied_state;
 mod chain;
@@ -19,6 +19,7 @@ mod pre_verifier;
 mod slice;
 mod snapshots;
 mod trusted;
+mod under_way;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -119,7 +120,7 @@ impl Executor {
     /// When [`Self::handle`] is next due, if no input comes first. It may be in the past.
     pub fn wake_at(&self) -> Duration {
         let pre_verifier = &self.executions.pre_verifier;
-        let can_go_on = !pre_verifier.is_verifying()
+        let can_go_on = !pre_verifier.awaits_verifier()
             && pre_verifier.index_due.is_none()
             && (self.is_working() || pre_verifier.has_work());
         let is_busy = self.applied_state.is_loading() || can_go_on || self.forwarded.has_work();
@@ -141,7 +142,7 @@ impl Executor {
     ) -> Result<(), Stop> {
         self.fetcher.begin(now);
         let mut responses = Vec::new();
-        self.executions.pre_verifier.index_due.take_if(|due| *due <= now.monotonic);
+        self.executions.pre_verifier.begin(now.monotonic);
         let deferred = self.deferred.take_if(|(due, _)| *due <= now.monotonic);
         for input in deferred.map(|(_, task)| Input::Task(task)).into_iter().chain(inputs) {
             match input {
@@ -166,12 +167,23 @@ impl Executor {
         self.announce(&[], out)?;
         self.announce_certificate(out)?;
         self.work_a_slice(now, &mut |done| out(Output::Done(done)));
-        let slices = self.executions.pre_verifier.take_slices();
-        slices.into_iter().map(Output::Verify).for_each(&mut *out);
+        self.hand_out_slices(out);
         if let Some((height, body)) = self.executions.valid_body.take() {
             self.chain.storage.stage_body(height, body)?;
         }
         Ok(())
+    }
+
+    /// With several cores it also hands out what later blocks need, so that none idles while this thread
+    /// is busy with the open block.
+    fn hand_out_slices(&mut self, out: &mut dyn FnMut(Output)) {
+        let pre_verifier = &mut self.executions.pre_verifier;
+        pre_verifier.take_slices().into_iter().map(Output::Verify).for_each(&mut *out);
+        if let Some(state) = self.applied_state.state().filter(|_| self.settings.workers.get() > 1)
+        {
+            pre_verifier.verify_pending(Some(&state));
+            pre_verifier.take_slices().into_iter().map(Output::Verify).for_each(out);
+        }
     }
 
     /// What consensus waits for goes first. Passed transfers are few, and a tick may be near.
@@ -223,6 +235,7 @@ impl Executor {
                 self.queue(block.header.height, Work::Execute { block, batches, is_prepared }, out);
             }
             Task::Commit { block, batches, certificate } => {
+                self.hand_out_slices(out);
                 match self.commit(now, &block, &batches, certificate) {
                     // Its header is stored, so sync applies the block once peers have mended that.
                     Err(stop)

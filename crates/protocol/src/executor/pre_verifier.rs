@@ -4,7 +4,8 @@
 //! verify forgeries for seconds. Instead a leader names only batches that it has verified and that
 //! [waste](Inspection::waste) little, and a voter gives up on a proposal that wastes much.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,8 @@ use keyturn_storage::ReferenceLog;
 use super::inspection::Inspection;
 use super::key_changes::KeyChanges;
 use super::overflow::take_turns;
-use super::slice::{Slice, VerifiedSlice};
+use super::slice::{Need, Slice, VerifiedSlice};
+use super::under_way::UnderWay;
 use crate::{BatchRef, Done};
 
 /// The most that the batches of a new block may waste together. It holds the dearest control message.
@@ -32,6 +34,8 @@ const BATCH_LIFE_BLOCKS: u64 = 4;
 /// How long a named batch may have to wait behind a slice. After a large block it is up to four
 /// times this.
 const SLICE: Duration = Duration::from_millis(8);
+/// Less is not worth handing to another core.
+const LEAST_SLICE: Duration = Duration::from_millis(3);
 /// One bad signature makes its whole slice be checked twice and one at a time, so a batch with many
 /// gets small slices of its own.
 pub(super) const MANY_FORGERIES: usize = 16;
@@ -51,9 +55,10 @@ pub(super) struct PreVerifier {
     pending: BTreeSet<Hash>,
     /// The slices that the verifier has yet to take.
     slices: Vec<Slice>,
-    /// The batches of each slice whose verdicts have not come, oldest first. There is at most one
-    /// slice for each core, so that the verifier has work while the executor waits for the disk.
-    verifying: VecDeque<BTreeSet<Hash>>,
+    under_way: UnderWay,
+    next_slice: u64,
+    /// Whether it has broken off work that needs no verifier, so as to take inputs.
+    is_interrupted: bool,
     pub key_changes: KeyChanges,
     /// The cost of the last block's transfers.
     last_block: Duration,
@@ -79,7 +84,9 @@ impl PreVerifier {
             held: BTreeMap::new(),
             pending: BTreeSet::new(),
             slices: Vec::new(),
-            verifying: VecDeque::new(),
+            under_way: UnderWay::new(cores),
+            next_slice: 0,
+            is_interrupted: false,
             key_changes: KeyChanges::new(genesis),
             last_block: Duration::ZERO,
         }
@@ -109,20 +116,25 @@ impl PreVerifier {
         !self.pending.is_empty()
     }
 
-    /// Whether it waits for the verdicts on a slice.
-    pub fn is_verifying(&self) -> bool {
-        !self.verifying.is_empty()
+    /// Whether it can do nothing until a slice ends.
+    pub fn awaits_verifier(&self) -> bool {
+        !self.under_way.is_empty() && !self.is_interrupted
+    }
+
+    /// Call it before each round of work.
+    pub fn begin(&mut self, now: Duration) {
+        self.index_due.take_if(|due| *due <= now);
+        self.is_interrupted = false;
     }
 
     pub fn take_slices(&mut self) -> Vec<Slice> {
         std::mem::take(&mut self.slices)
     }
 
-    /// Takes the verdicts on the oldest slice.
     pub fn on_verified(&mut self, now: Duration, state: Option<&State>, slice: VerifiedSlice) {
-        self.verifying.pop_front();
+        let in_turn = self.under_way.end(slice.number, slice.parts);
         let Some(state) = state else { return };
-        self.take_verdicts(state, slice.parts);
+        self.take_verdicts(state, in_turn);
         for (batch, answer) in slice.answers {
             match answer {
                 Some(answer) => self.take_answer(state, &batch, answer),
@@ -152,7 +164,7 @@ impl PreVerifier {
             return;
         };
         let wanted = std::mem::take(&mut self.pending);
-        self.pending = self.verify_slice(state, self.without_wasteful_lanes(wanted));
+        self.pending = self.verify_slice(state, self.without_wasteful_lanes(wanted), Need::Ahead);
     }
 
     /// Tells of the lanes whose batches newly look like garbage. Repeats do not count, since clients
@@ -176,7 +188,7 @@ impl PreVerifier {
     pub fn verify_candidates(&mut self, state: &State, candidates: &[Arc<Batch>]) -> bool {
         candidates.iter().for_each(|batch| self.hold(batch).link = Some(batch.lane()));
         let wanted = candidates.iter().map(|batch| batch.hash()).collect();
-        let left = self.verify_slice(state, self.without_wasteful_lanes(wanted));
+        let left = self.verify_slice(state, self.without_wasteful_lanes(wanted), Need::Now);
         self.without_wasteful_lanes(left).is_empty()
     }
 
@@ -236,7 +248,7 @@ impl PreVerifier {
             optional && (wanted.len() < named.len() || waste.sum::<Duration>() > 2 * BLOCK_WASTE)
         };
         let is_unfinished =
-            !is_wasteful(self) && !self.verify_slice(state, wanted.clone()).is_empty();
+            !is_wasteful(self) && !self.verify_slice(state, wanted.clone(), Need::Now).is_empty();
         match (is_wasteful(self), is_unfinished) {
             (true, _) => Readiness::Wasteful,
             (false, true) => Readiness::Unfinished,
@@ -287,52 +299,68 @@ impl PreVerifier {
 
     /// Starts on as many slices of the `wanted` batches as the verifier has room for, and returns the
     /// batches that are unfinished.
-    fn verify_slice(&mut self, state: &State, mut wanted: BTreeSet<Hash>) -> BTreeSet<Hash> {
-        for _ in self.verifying.len()..self.cores {
+    fn verify_slice(
+        &mut self,
+        state: &State,
+        mut wanted: BTreeSet<Hash>,
+        need: Need,
+    ) -> BTreeSet<Hash> {
+        // The gate is many times as quick as the verifier, and shares its work among the cores.
+        let mut known_left = self.cores * self.cores;
+        while known_left > 0 && self.under_way.has_room(need, self.full_slice()) {
             let mut parts = self.next_parts(state, &wanted);
-            if parts.iter().all(Verifying::is_known) {
-                self.take_verdicts(state, parts.drain(..).map(|part| part.run(1)));
+            for (batch, positions) in parts.iter().flat_map(Verifying::parts) {
+                self.held.entry(batch).and_modify(|held| held.begin(positions));
+            }
+            let is_known = !parts.is_empty() && parts.iter().all(Verifying::is_known);
+            if is_known {
+                self.take_verdicts(state, parts.drain(..).map(Verifying::run_here));
+                known_left -= 1;
             }
             let queries = self.next_queries(state, &wanted);
-            let verified = parts.iter().flat_map(Verifying::batches);
-            let batches = BTreeSet::from_iter(verified.chain(queries.iter().map(|it| it.0)));
-            if !batches.is_empty() {
-                self.verifying.push_back(batches);
-                self.slices.push(Slice {
-                    parts,
-                    cores: self.cores,
-                    queries,
-                    log: self.log.clone(),
-                });
+            if !parts.is_empty() || !queries.is_empty() {
+                let (number, log) = (self.next_slice, self.log.clone());
+                let slice = Slice { number, need, parts, queries, log };
+                self.next_slice += 1;
+                self.under_way.add(&slice);
+                self.slices.push(slice);
+            } else if !is_known {
+                break;
             }
         }
+        self.is_interrupted |= known_left == 0;
         wanted.retain(|hash| !self.held[hash].is_finished(state));
         wanted
     }
 
     fn next_queries(&mut self, state: &State, wanted: &BTreeSet<Hash>) -> Vec<(Hash, Query)> {
-        let free = wanted.iter().filter(|hash| self.index_due.is_none() && self.is_free(hash));
-        let free = Vec::from_iter(free.copied()).into_iter();
+        let is_free = |hash: &&Hash| self.index_due.is_none() && !self.under_way.is_queried(hash);
+        let free = Vec::from_iter(wanted.iter().filter(is_free).copied()).into_iter();
         free.filter_map(|hash| Some((hash, self.held.get_mut(&hash)?.take_query(state)?))).collect()
     }
 
-    /// Whether no slice that is under way has a part of this batch.
-    fn is_free(&self, batch: &Hash) -> bool {
-        !self.verifying.iter().any(|slice| slice.contains(batch))
+    /// A signature costs a third less among thousands than among hundreds.
+    fn full_slice(&self) -> Duration {
+        (self.last_block / 4 / self.cores as u32).clamp(SLICE, 4 * SLICE)
     }
 
-    /// The shortest batches go first, so that a lane which sends too much delays only itself.
+    /// What only has to pass the gate again goes first, and apart, so that it waits for no verifier.
     fn next_parts(&self, state: &State, wanted: &BTreeSet<Hash>) -> Vec<Verifying> {
-        let free = wanted.iter().filter(|hash| self.is_free(hash));
-        let mut batches = Vec::from_iter(free.map(|hash| &self.held[hash].verdicts));
-        batches.sort_by_key(|batch| batch.cost_left());
-        let (apart, together): (Vec<_>, Vec<_>) =
-            batches.into_iter().partition(|it| it.badly_signed().len() >= MANY_FORGERIES);
-        // A signature costs a third less among thousands than among hundreds.
-        let least = SLICE * self.cores as u32;
-        let slice = (self.last_block / 4).clamp(least, 4 * least);
-        let parts = [(together, slice), (apart, FORGER_SLICE)].into_iter();
-        parts.filter_map(|(all, most)| state.start_verifying(all, most)).collect()
+        let under_way = |held: &Inspection| self.under_way.parts_of(held.batch().hash());
+        let held = wanted.iter().map(|hash| &self.held[hash]);
+        let held = held.filter(|it| !it.verdicts.unseen().is_empty());
+        let outdated = held.clone().map(|it| (it, it.outdated(under_way(it))));
+        let outdated = Vec::from_iter(outdated.filter(|(_, positions)| !positions.is_empty()));
+        if !outdated.is_empty() {
+            return cut(state, outdated, self.full_slice());
+        }
+        // Until its verdicts show what a batch wastes, it gets no more than one slice a core.
+        let open = held.filter(|it| !it.unbegun().is_empty() && under_way(it).count() < self.cores);
+        let unbegun = Vec::from_iter(open.map(|it| (it, it.unbegun())));
+        // Slices shrink as the work runs out, so that the cores end together.
+        let left: Duration = unbegun.iter().map(|(it, positions)| it.cost_of(positions)).sum();
+        let even = if self.cores > 1 { left / self.cores as u32 } else { Duration::MAX };
+        cut(state, unbegun, even.clamp(LEAST_SLICE, self.full_slice()))
     }
 
     /// Forgets what is of no use once `height` has committed, with the batches `named` in it. Call
@@ -354,6 +382,21 @@ impl PreVerifier {
         }
         self.bytes = self.held.values().map(|held| u64::from(held.batch().bytes())).sum();
     }
+}
+
+/// Takes a slice of this `cost` from those positions of `batches`. The shortest go first, so that a lane
+/// which sends too much delays only itself.
+fn cut(
+    state: &State,
+    mut batches: Vec<(&Inspection, Range<usize>)>,
+    cost: Duration,
+) -> Vec<Verifying> {
+    batches.sort_by_cached_key(|(held, positions)| held.cost_of(positions));
+    let batches = batches.into_iter().map(|(held, positions)| (&held.verdicts, positions));
+    let (apart, together): (Vec<_>, Vec<_>) =
+        batches.partition(|(it, _)| it.badly_signed().len() >= MANY_FORGERIES);
+    let parts = [(together, cost), (apart, FORGER_SLICE)].into_iter();
+    parts.filter_map(|(all, most)| state.start_verifying(all, most)).collect()
 }
 
 /// Sorts `batches` by how much their lane has used up to and with each, for its weight. Taking them

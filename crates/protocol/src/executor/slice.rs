@@ -6,30 +6,48 @@ use keyturn_crypto::Hash;
 use keyturn_ledger::{Answer, Query, Verdicts, Verifying};
 use keyturn_storage::ReferenceLog;
 
-/// A few milliseconds of verifying for each core. The executor gives out at most one for each core,
-/// and needs their results in that order. No execution or commit waits behind a slice.
+/// A few milliseconds of work for one core. Slices may run side by side and end in any order. No
+/// execution or commit waits behind one.
 #[derive(Debug)]
 pub struct Slice {
+    pub(super) number: u64,
+    pub(super) need: Need,
     pub(super) parts: Vec<Verifying>,
-    pub(super) cores: usize,
     /// Each with the hash of its batch.
     pub(super) queries: Vec<(Hash, Query)>,
     pub(super) log: Arc<dyn ReferenceLog>,
 }
 
+/// How soon a slice is needed. The soonest sorts first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Need {
+    /// A draft or a vote waits for it.
+    Now,
+    /// A block will probably name its batches.
+    Ahead,
+}
+
 #[derive(Debug)]
 pub struct VerifiedSlice {
+    pub(super) number: u64,
     pub(super) parts: Vec<Verdicts>,
     /// `None` where the index could not tell.
     pub(super) answers: Vec<(Hash, Option<Answer>)>,
 }
 
 impl Slice {
+    /// Of the slices that wait for a core, the one with the lowest rank should go first. Look-ups are
+    /// the last step of their batches, so they do not wait for the signatures of others.
+    pub fn rank(&self) -> impl Ord + use<> {
+        (self.need, self.queries.is_empty(), self.number)
+    }
+
     pub fn run(self) -> VerifiedSlice {
         let answer = |(batch, query)| (batch, self.log.answer(query));
         VerifiedSlice {
+            number: self.number,
             answers: self.queries.into_iter().map(answer).collect(),
-            parts: self.parts.into_iter().map(|part| part.run(self.cores)).collect(),
+            parts: self.parts.into_iter().map(Verifying::run_here).collect(),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keyturn_chain::{Height, ValidatorId};
 use keyturn_ledger::{Batch, Bundle};
-use keyturn_protocol::executor::{Input, Settings};
+use keyturn_protocol::executor::{Input, Now, Output, Settings};
 use keyturn_protocol::{Block, Task, Verdict};
 
 use crate::network::{Network, settings};
@@ -55,7 +55,7 @@ fn a_node_that_is_behind_trusts_a_quorum_with_signatures_but_never_a_leader() {
 }
 
 #[test]
-fn the_verifier_gets_a_slice_for_each_core_and_the_block_is_the_same() {
+fn slices_for_several_cores_may_end_in_any_order_and_the_block_is_the_same() {
     let mut network = Network::new();
     let mut batches = Vec::from_iter((0..5).map(|_| network.batch(Vec::new(), 4500)));
     batches.push(batch_with_a_forgery(&mut network));
@@ -65,10 +65,47 @@ fn the_verifier_gets_a_slice_for_each_core_and_the_block_is_the_same() {
         let task =
             Task::Execute { block: block.clone(), batches: batches.clone(), is_prepared: false };
         let mut dones = voter.handle(vec![Input::Task(task)]).unwrap();
-        assert_eq!(voter.verified.len(), cores);
+        assert!(voter.verified.len() >= cores && (voter.verified.len() == 1) == (cores == 1));
+        // The newest slice always ends first.
+        let mut running = Vec::new();
         while voter.executor.is_working() {
-            dones.extend(voter.handle(Vec::new()).unwrap());
+            running.append(&mut voter.verified);
+            dones.extend(voter.handle(running.pop().into_iter().collect()).unwrap());
         }
         assert_eq!(crate::waste::verdict(&dones), Some(Verdict::Valid));
     }
+}
+
+#[test]
+fn the_next_blocks_batches_are_verified_beside_a_commit_and_not_again_after_it() {
+    let mut network = Network::new();
+    let mut voter = voter(&network, 4);
+    voter.handle(Vec::new()).unwrap();
+    let [first, second] = [10, 1500].map(|count| network.batch(Vec::new(), count));
+    let tasks = [Task::PreVerify(second.clone(), ValidatorId(0)), network.decide(first)];
+    network.node.perform(tasks[1].clone());
+    let mut order = Vec::new();
+    let (now, mut running) = (Now { monotonic: voter.now, wall_ms: 0 }, Vec::new());
+    let mut note = |output| match output {
+        Output::Verify(slice) => {
+            order.push("slice");
+            running.push(slice);
+        }
+        Output::Committed(_) => order.push("commit"),
+        _ => {}
+    };
+    voter.executor.handle(now, tasks.map(Input::Task).into(), &mut note).unwrap();
+    order.dedup();
+    assert_eq!(order, ["slice", "commit"]);
+
+    let batches = vec![second];
+    let task = Task::Execute { block: network.build(&batches), batches, is_prepared: false };
+    let ended = running.into_iter().map(|slice| Input::Verified(slice.run()));
+    let mut dones = Vec::new();
+    let mut inputs = [Input::Task(task)].into_iter().chain(ended).peekable();
+    while inputs.peek().is_some() || voter.executor.is_working() {
+        dones.extend(voter.handle(inputs.next().into_iter().collect()).unwrap());
+        assert!(voter.verified.is_empty());
+    }
+    assert_eq!(crate::waste::verdict(&dones), Some(Verdict::Valid));
 }
