@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use anyhow::Context;
 use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{Founder, Genesis, Weight};
-use keyturn_crypto::{Hash, ProtocolVersion, Suite};
+use keyturn_crypto::{Hash, ProtocolVersion, Rule, Suite};
 use keyturn_signer::store_of_home;
 use serde_json::json;
 
@@ -104,13 +104,19 @@ impl Build {
         let suite = founders.first().and_then(|first| first.keys.suite()).context("no founder")?;
         let accounts = keyturn_ledger::allocation(ceremony::read_accounts(&self.accounts)?);
         let usual = Genesis::new(self.name, time_ms, founders, accounts.code(BAD_INPUT)?);
+        let version = self.protocol_version.unwrap_or_else(ProtocolVersion::newest);
+        // Founders that build an earlier version's genesis with an earlier release get the same hash.
+        let max_block_bytes = match version.has(Rule::ManyOutcomes) {
+            true => BlockSettings::USUAL_BLOCK_BYTES,
+            false => usual.max_block_bytes,
+        };
         let genesis = Genesis {
             suite,
-            version: self.protocol_version.unwrap_or_else(ProtocolVersion::newest),
+            version,
             epoch_blocks: self.epoch_blocks.unwrap_or(usual.epoch_blocks),
             block_ms: self.block_ms.unwrap_or(usual.block_ms),
             window_blocks: self.window_blocks.unwrap_or(usual.window_blocks),
-            max_block_bytes: BlockSettings::USUAL_BLOCK_BYTES,
+            max_block_bytes,
             ..usual
         };
         genesis.check().code(BAD_INPUT)?;
