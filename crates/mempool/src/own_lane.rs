@@ -11,6 +11,7 @@ use keyturn_ledger::{Batch, Bundle, cost};
 use super::Limits;
 use super::queue::{Queue, size};
 use crate::Peer;
+use crate::fair::{Ask, FairQueue};
 
 /// A batch takes control messages until they cost this much. A leader may leave it for a later block.
 const CONTROLS_COST: Duration = Duration::from_millis(2);
@@ -36,8 +37,9 @@ pub struct OwnLane {
     passed: Queue<Transfer>,
     /// The bytes that each peer has passed at this height.
     passed_by: BTreeMap<Peer, usize>,
-    /// What guests have used of their common allowance, and of its two reserves.
-    passed_by_guests: [usize; 3],
+    /// What all guests have passed at this height.
+    passed_by_guests: usize,
+    guests: FairQueue<Peer>,
 }
 
 impl OwnLane {
@@ -120,22 +122,19 @@ impl OwnLane {
     /// Whether a peer may still have this lane check and carry `bundle` at this height. A peer passes
     /// a share a height, and its heights begin at other moments.
     ///
-    /// The linked `guests` have one such allowance together. So that busy ones shut out no quiet one, a
-    /// share is in reserve for those that pass a single item, and another for all in equal parts.
-    pub fn admits(&mut self, from: Peer, bundle: &Bundle, guests: usize, limits: Limits) -> bool {
+    /// Guests have one such allowance together, since anyone can link again under a new name.
+    pub fn admits(&mut self, from: Peer, bundle: &Bundle, limits: Limits) -> bool {
         let (used, bytes) = (self.passed_by.get(&from).map_or(0, |it| *it), size(bundle));
         if used >= 2 * limits.share || bytes > limits.batch() {
             return false;
         }
         if let Peer::Guest(_) = from {
-            let is_single = used == 0 && bundle.controls.len() + bundle.transfers.len() == 1;
-            let is_within_part = (used + bytes) * guests <= limits.share;
-            match &mut self.passed_by_guests {
-                [common, ..] if *common < 2 * limits.share => *common += bytes,
-                [_, singles, _] if is_single && *singles < limits.share => *singles += bytes,
-                [.., parts] if is_within_part && *parts < limits.share => *parts += bytes,
-                _ => return false,
+            let part = |bytes| bytes as f64 / (2 * limits.share) as f64;
+            let ask = Ask { size: part(bytes), own: part(used), all: part(self.passed_by_guests) };
+            if !self.guests.admits(from, ask) {
+                return false;
             }
+            self.passed_by_guests += bytes;
         }
         self.passed_by.insert(from, used + bytes);
         true
@@ -145,6 +144,7 @@ impl OwnLane {
     /// to verify. Admission verifies it anew and offers it again.
     pub fn advance(&mut self, rekeyed: &BTreeSet<AccountId>) {
         (self.passed_by, self.passed_by_guests) = Default::default();
+        self.guests.advance();
         if !rekeyed.is_empty() {
             for queue in [&mut self.fresh, &mut self.again, &mut self.passed] {
                 queue.retain(|transfer| !rekeyed.contains(&transfer.order.sender));
@@ -238,40 +238,42 @@ mod tests {
     }
 
     /// A lane after guests 0 to 2 have passed all that it admits.
-    fn with_busy_guests(guests: usize) -> OwnLane {
+    fn with_busy_guests() -> OwnLane {
         let mut lane = OwnLane::default();
         for guest in (0..3).map(Peer::Guest) {
-            while lane.admits(guest, &payments(1, 100), guests, LIMITS) {}
+            while lane.admits(guest, &payments(1, 100), LIMITS) {}
         }
         lane
     }
 
     #[test]
     fn busy_guests_shut_out_no_quiet_one() {
-        assert!(with_busy_guests(4).admits(Peer::Guest(3), &payments(2, 100), 4, LIMITS));
-        let (mut lane, mut long) = (with_busy_guests(64), payments(2, 1));
+        assert!(with_busy_guests().admits(Peer::Guest(3), &payments(2, 100), LIMITS));
+        let (mut lane, mut long) = (with_busy_guests(), payments(2, 1));
         long.transfers[0].signatures.0 = vec![0; 30_000].into();
-        assert!(lane.admits(Peer::Guest(3), &long, 64, LIMITS));
-        (4..63).for_each(|guest| _ = lane.admits(Peer::Guest(guest), &long, 64, LIMITS));
-        assert!(lane.admits(Peer::Guest(63), &payments(2, 1), 64, LIMITS));
+        assert!(lane.admits(Peer::Guest(3), &long, LIMITS));
+        (4..63).for_each(|guest| _ = lane.admits(Peer::Guest(guest), &long, LIMITS));
+        assert!(lane.admits(Peer::Guest(63), &payments(2, 1), LIMITS));
     }
 
     #[test]
     fn guests_that_link_again_and_again_pass_a_bounded_amount() {
         let (mut lane, one) = (OwnLane::default(), payments(1, 1));
-        let admitted = (0..10_000).filter(|it| lane.admits(Peer::Guest(*it), &one, 1, LIMITS));
+        let admitted = (0..10_000).filter(|it| lane.admits(Peer::Guest(*it), &one, LIMITS));
         assert!(admitted.count() <= 4 * LIMITS.share / size(&one) + 3);
     }
 
     #[test]
-    #[should_panic(expected = "the last busy guest passes nothing")]
-    fn known_limit_busy_guests_take_turns() {
-        let (mut lane, much) = (OwnLane::default(), payments(1, 700));
-        let has_a_turn = (0..12).any(|_| {
+    fn busy_guests_take_turns() {
+        let (mut lane, much, mut turns) = (OwnLane::default(), payments(1, 700), [0; 6]);
+        for _ in 0..12 {
             lane.advance(&BTreeSet::new());
-            [0, 1, 2].map(|guest| lane.admits(Peer::Guest(guest), &much, 3, LIMITS))[2]
-        });
-        assert!(has_a_turn, "the last busy guest passes nothing");
+            for (guest, turns) in (0..).zip(&mut turns) {
+                *turns += usize::from(lane.admits(Peer::Guest(guest), &much, LIMITS));
+            }
+        }
+        let due = 12 * 2 * LIMITS.share / size(&much) / turns.len();
+        assert!(due > 2 && turns.iter().all(|it| *it >= due - 1), "{turns:?}");
     }
 
     #[test]

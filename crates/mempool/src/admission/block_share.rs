@@ -8,21 +8,29 @@ use keyturn_chain::{Body, Order, Transfer};
 use super::shares::Places;
 use super::{Census, is_opening};
 
+/// After a full block the limit grows ever faster, until after so many it doubles with each.
+const GROWTH_BLOCKS: usize = 32;
+
 #[derive(Debug)]
 pub struct BlockShare {
     pub most: Places,
+    blocks_since_full: usize,
 }
 
 impl Default for BlockShare {
     fn default() -> Self {
-        Self { most: Places { transfers: usize::MAX, bytes: usize::MAX, openings: usize::MAX } }
+        let most = Places { transfers: usize::MAX, bytes: usize::MAX, openings: usize::MAX };
+        Self { most, blocks_since_full: GROWTH_BLOCKS }
     }
 }
 
 impl BlockShare {
-    /// Takes in a block, and says whether it was full. A node may hold half of a block. After a full
-    /// one it may hold only a lane's part of that, which then grows by a quarter with each block.
-    pub fn adapt(&mut self, block: &Body, Census { capacity, lanes, .. }: Census) -> bool {
+    /// Takes in a block that has `answered` some of what the node `held`, and says whether it was full.
+    ///
+    /// A node may hold most of the room that others leave, and at least half of a block. A full block
+    /// halves what it may hold beyond what got in, but leaves it a lane's part of half a block.
+    pub fn adapt(&mut self, block: &Body, census: Census, held: Places, answered: Places) -> bool {
+        let Census { capacity, lanes, .. } = census;
         let openings = block.ordered().iter().filter(|(it, _)| is_opening(it)).count();
         let lasting = block.ordered().iter().filter(|(it, _)| it.order.details.created.is_none());
         let counts =
@@ -35,12 +43,16 @@ impl BlockShare {
             (&mut self.most.transfers, payments + Order::MAX_MEMBERS - 1, room),
             (&mut self.most.openings, openings, capacity.openings),
         ];
-        let mut is_full = false;
-        for (most, used, limit) in measures {
-            let grown = most.saturating_add(most.div_ceil(4)).min(limit / 2);
-            *most = if used < limit { grown } else { (limit / 2).div_ceil(lanes) };
+        let own = [(held.transfers, answered.transfers), (held.openings, answered.openings)];
+        let (mut is_full, growth) = (false, GROWTH_BLOCKS.min(self.blocks_since_full + 1));
+        for ((most, used, limit), (held, answered)) in measures.into_iter().zip(own) {
+            let free = (limit - limit / 8).saturating_sub(used.saturating_sub(answered));
+            let grown = most.saturating_add(most.div_ceil(GROWTH_BLOCKS).saturating_mul(growth));
+            let cut = held.min(*most).midpoint(answered).max((limit / 2).div_ceil(lanes));
+            *most = if used < limit { grown } else { cut }.min(free.max(limit / 2));
             is_full |= used >= limit;
         }
+        self.blocks_since_full = if is_full { 0 } else { growth };
         self.most.bytes = capacity.bytes / 2;
         // A batch is left out whole. It has up to a lane's part of half a block and one more transfer,
         // though with very few lanes that much room does not make a block full.

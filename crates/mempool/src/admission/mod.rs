@@ -115,10 +115,10 @@ impl Admission {
         self.unfit.clone().or_else(|| self.delivery.is_failing().then(unheard)).map_or(Ok(()), Err)
     }
 
-    /// The cheap test that comes before a request is read or decoded.
-    pub fn require_room(&self, client: Client) -> Result<(), ApiError> {
+    /// The cheap test that comes before a request is decoded.
+    pub fn require_room(&mut self, client: Client) -> Result<(), ApiError> {
         self.require_fit()?;
-        if self.waiting.window.has_room_for(client, 1) { Ok(()) } else { Err(waiting::busy()) }
+        if self.waiting.window.refuses(client) { Err(waiting::busy()) } else { Ok(()) }
     }
 
     /// Takes as many of `transfers` as fit. Each comes with the index of its first payment's result.
@@ -240,8 +240,8 @@ impl Admission {
             let window = &mut self.waiting.window;
             let (answered, carried) = (held - window.outstanding(), Places::of_block(&block.body));
             let noted = window::Block { came: now, answered, carried };
-            window.note_block(noted, census.block_time, census.share());
-            is_full = window.block_share.adapt(&block.body, census);
+            window.note_block(noted, census.block_time, census.lanes);
+            is_full = window.block_share.adapt(&block.body, census, held, answered);
             self.openings.observe(census);
             self.waiting.logs_since = census.logs_since;
         }

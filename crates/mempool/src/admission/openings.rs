@@ -11,7 +11,7 @@ use keyturn_chain::{Genesis, Height, Transfer};
 use keyturn_crypto::{Hash, ProtocolVersion, Rule};
 use keyturn_ledger::{Capacity, State};
 
-use super::{Places, is_opening};
+use super::is_opening;
 
 pub const USED_UP: &str = "the network's ration of new accounts is used up for now; before protocol \
     version 3 it opens 20,000 at once and 10,000 an hour";
@@ -40,12 +40,6 @@ pub struct Census {
 }
 
 impl Census {
-    /// One lane's part of half a block.
-    pub(super) fn share(self) -> Places {
-        let (Capacity { bytes, outcomes, openings, .. }, parts) = (self.capacity, 2 * self.lanes);
-        Places { transfers: outcomes / parts, bytes: bytes / parts, openings }
-    }
-
     pub fn of(state: &State) -> Self {
         let (committee, holdings) = (state.committee(), state.holdings());
         let accounts = holdings.values().map(|held| held.accounts).sum();

@@ -5,12 +5,10 @@ use std::net::{IpAddr, Ipv6Addr};
 
 use keyturn_chain::{Body, Payment};
 
-/// So few clients hold more than twice the window only after it has shrunk. That must not keep out
-/// one that is owed room.
-const FEW_CLIENTS: usize = 3;
+use crate::fair::{Ask, FairQueue};
 
 /// Where a request comes from. Connections cost nothing, so they do not count as clients.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Client(IpAddr);
 
 impl Client {
@@ -70,12 +68,12 @@ impl Places {
         Self { transfers: 1, bytes, openings: 0 }
     }
 
-    /// Whether these are fewer than `parts` in `whole` of `limit`, in every measure.
-    fn are_under(self, limit: Self, parts: usize, whole: usize) -> bool {
-        let is_under = |own: usize, limit: usize| own * whole < limit.saturating_mul(parts);
-        is_under(self.transfers, limit.transfers)
-            && is_under(self.bytes, limit.bytes)
-            && is_under(self.openings, limit.openings)
+    /// The part of `limit` that these take, in the measure in which that is most.
+    fn part_of(self, limit: Self) -> f64 {
+        let part = |own: usize, limit: usize| own as f64 / limit.max(1) as f64;
+        part(self.transfers, limit.transfers)
+            .max(part(self.bytes, limit.bytes))
+            .max(part(self.openings, limit.openings))
     }
 }
 
@@ -84,26 +82,21 @@ pub struct Shares {
     pub total: Places,
     /// Only of clients that hold any.
     each: HashMap<Client, Places>,
+    pub queue: FairQueue<Client>,
 }
 
 impl Shares {
-    /// Anyone may fill the window. Beyond it, and up to as much again, only a client with less than
-    /// an equal share gets in, so those with more shrink to theirs as their transfers commit.
-    pub fn has_room(&self, client: Client, window: Places) -> bool {
-        let is_owed = || {
-            let own = self.each.get(&client);
-            own.is_none_or(|own| own.are_under(window, 1, self.each.len()))
-        };
-        let has_spare = self.total.are_under(window, 2, 1) || self.each.len() <= FEW_CLIENTS;
-        self.total.are_under(window, 1, 1) || (has_spare && is_owed())
+    /// Clients with less than an equal share get in beyond the window, so those with more shrink to
+    /// theirs as their transfers commit.
+    pub fn admits(&mut self, client: Client, wanted: Places, window: Places) -> bool {
+        let [size, own, all] = [wanted, self.of(client), self.total].map(|it| it.part_of(window));
+        self.queue.admits(client, Ask { size, own, all })
     }
 
-    /// Bulks are taken whole, so a few can hold twice the window. A client that holds nothing still
-    /// gets one payment in, while an equal share comes to that much.
-    pub fn has_room_for_one(&self, client: Client, window: Places) -> bool {
-        let one_each = Places { transfers: 2 * self.each.len(), ..self.total };
-        let is_owed = !self.each.contains_key(&client) && one_each.are_under(window, 2, 1);
-        is_owed || self.has_room(client, window)
+    /// Whether `client` gets nothing more in, whatever it sends.
+    pub fn refuses(&mut self, client: Client, window: Places) -> bool {
+        let [own, all] = [self.of(client), self.total].map(|it| it.part_of(window));
+        self.queue.refuses(client, own, all)
     }
 
     pub fn of(&self, client: Client) -> Places {
@@ -139,11 +132,9 @@ mod tests {
 
     /// Takes all that it may, and returns how many transfers that is.
     fn fill(shares: &mut Shares, client: Client, bytes: usize) -> usize {
+        let wanted = Places::one(bytes);
         let take = |_: &usize| {
-            shares
-                .has_room(client, WINDOW)
-                .then(|| shares.take(client, Places::one(bytes)))
-                .is_some()
+            shares.admits(client, wanted, WINDOW).then(|| shares.take(client, wanted)).is_some()
         };
         (0..1000).take_while(take).count()
     }
@@ -170,22 +161,31 @@ mod tests {
 
     #[test]
     fn bulks_keep_out_no_single_payment_until_there_are_as_many_clients_as_places() {
-        let mut shares = Shares::default();
-        (0..6).for_each(|it| shares.take(client(it), Places { transfers: 256, ..Places::one(1) }));
-        for number in 6..=100 {
-            assert!(!shares.has_room(client(number), WINDOW));
-            assert_eq!(shares.has_room_for_one(client(number), WINDOW), number < 100);
+        let (mut shares, bulk) = (Shares::default(), Places { transfers: 256, ..Places::one(1) });
+        (0..6).for_each(|it| shares.take(client(it), bulk));
+        for number in 6..=106 {
+            assert!(!shares.admits(client(number), bulk, WINDOW));
+            assert_eq!(shares.admits(client(number), Places::one(1), WINDOW), number < 106);
             shares.take(client(number), Places::one(1));
-            assert!(!shares.has_room_for_one(client(number), WINDOW));
         }
     }
 
     #[test]
-    #[should_panic(expected = "it is told busy")]
-    fn known_limit_very_large_transfers_keep_out_no_single_payment() {
+    fn very_large_transfers_keep_out_no_single_payment() {
         let mut shares = Shares::default();
         (0..4).for_each(|it| shares.take(client(it), Places::one(WINDOW.bytes / 2)));
-        assert!(shares.has_room_for_one(client(9), WINDOW), "it is told busy");
+        assert!(shares.admits(client(9), Places::one(3000), WINDOW));
+    }
+
+    #[test]
+    fn a_bulk_that_is_larger_than_the_window_gets_in_beside_a_client_that_keeps_that_full() {
+        let (mut shares, bulk) = (Shares::default(), Places { transfers: 256, ..Places::one(1) });
+        let waited = (0..100).position(|_| {
+            shares.queue.advance();
+            fill(&mut shares, client(1), 1);
+            shares.admits(client(2), bulk, WINDOW)
+        });
+        assert_eq!(waited, Some(256 / 50));
     }
 
     #[test]

@@ -175,7 +175,7 @@ impl Entry {
         std::mem::take(&mut self.calls.get_mut(&id).unwrap().results)
     }
 
-    fn refusal(&self) -> Option<ErrorCode> {
+    fn refusal(&mut self) -> Option<ErrorCode> {
         self.admission.require_room(client()).err().map(|error| error.code)
     }
 }

@@ -19,8 +19,7 @@ use super::reply::{Found, Prover, Reply};
 use super::shares::{Client, Places};
 use super::window::Window;
 use super::{Denial, Output, explain, is_opening};
-use crate::OfferName;
-use crate::REOFFER_BLOCKS;
+use crate::{OfferName, REOFFER_BLOCKS, size};
 
 /// A resend is compared with only this many attempts, so that a flood of variants stays cheap.
 const COMPARED_ATTEMPTS: usize = 8;
@@ -129,21 +128,21 @@ impl Waiting {
         self.last_number += 1;
         let request = RequestId(self.last_number);
         let (mut transfers, mut open) = (transfers.into_iter().peekable(), 0);
-        while refusal.is_none()
-            && let Some((first_index, transfer)) = transfers
-                .next_if(|(_, it)| self.window.has_room_for(client, it.order.member_count()))
-        {
-            let count = transfer.order.member_count();
-            if count > Order::MAX_MEMBERS {
+        while let Some((_, next)) = transfers.peek().filter(|_| refusal.is_none()) {
+            let (count, openings) = (next.order.member_count(), is_opening(next).into());
+            let places = Places { transfers: count, bytes: size(next), openings };
+            let is_too_long = count > Order::MAX_MEMBERS;
+            if !is_too_long && !self.window.take(client, places) {
+                break;
+            }
+            let (first_index, transfer) = transfers.next().expect("it has just been seen");
+            if is_too_long {
                 let error = explain(&Refusal::TooManyPayments(count));
                 self.fail(request, (first_index..).take(count), error);
-                continue;
+            } else {
+                self.attempt_at(transfer, places).waiters.push(Waiter { request, first_index });
+                open += count;
             }
-            let attempt = self.attempt_at(transfer);
-            attempt.waiters.push(Waiter { request, first_index });
-            let places = attempt.places;
-            self.window.take(client, places);
-            open += places.transfers;
         }
         if transfers.len() > 0 {
             let indexes = transfers.flat_map(|(first, it)| (first..).take(it.order.member_count()));
@@ -165,7 +164,7 @@ impl Waiting {
 
     /// The attempt that holds these very bytes and has had no result, or else a new one. A
     /// confirmation says nothing to a request that comes after it was asked for.
-    fn attempt_at(&mut self, transfer: Transfer) -> &mut Attempt {
+    fn attempt_at(&mut self, transfer: Transfer, places: Places) -> &mut Attempt {
         let sender = transfer.order.sender;
         let first = (sender, transfer.order.reference);
         let same = self.holders.of(&first).take(COMPARED_ATTEMPTS).map(|(id, _)| id).find(|id| {
@@ -182,9 +181,7 @@ impl Waiting {
                 self.holders.add((sender, *reference), (id, place));
             }
             self.unchecked.push_back(Ticket { attempt: id, check: 0 });
-            let bytes = borsh::object_length(&transfer).expect("counting takes every write");
-            let (open_count, openings) = (open.len(), is_opening(&transfer).into());
-            let places = Places { transfers: open_count, bytes, openings };
+            let open_count = open.len();
             let (check, doubt, searches, first_offer, offered_at, waiters) = Default::default();
             Box::new(Attempt {
                 transfer,

@@ -1,8 +1,8 @@
-//! How many transfers a node takes before it says "busy" (journal/broadcast.md).
+//! How many transfers a node takes before it says "busy" (journal/fair-queue.md).
 //!
-//! By Little's law, a node that holds no more than it answers in three block times answers each within
-//! about that long. So that is the limit. It has one fixed point: where waits are shorter the limit
-//! grows, and where they are longer it shrinks.
+//! By Little's law, a node that holds no more than it answers in some time answers each within about
+//! that time. So that is the limit. It has one fixed point: where waits are shorter the limit grows, and
+//! where they are longer it shrinks. A node takes more on trust only while it has seen no delay.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,28 +10,41 @@ use std::time::Duration;
 use super::block_share::BlockShare;
 use super::shares::{Client, Places, Shares};
 
-const QUEUED_BLOCKS: usize = 3;
-/// In a backlog a node holds this part of its limit, or batches would stay queued until they expire.
+/// A node holds what it has answered in so many blocks, or in the blocks of this time if those are more.
+const QUEUED_BLOCKS: u32 = 3;
+const QUEUED_TIME: Duration = Duration::from_millis(1500);
+/// Late blocks may stretch that wait by so much. Far or failed validators make them late at any load,
+/// and a limit below the wait without a queue would shrink to nothing.
+const STRETCH: f64 = 4.0 / 3.0;
+/// In a backlog a node holds this part of those blocks, or batches would stay queued until they expire.
 const DRAINING: f64 = 0.8;
-/// It may then still hold one in this many of its share of payments. All lanes' whole shares would be
-/// seconds of work for a core, and so would keep up the backlog.
-const LEAST_OF_SHARE: usize = 4;
-/// What a node takes on top, so that a payroll starts fast. Steady traffic uses this up, since all
-/// nodes' bursts together would be many seconds of work for a network that is busy.
-const BURST: Places = Places { transfers: 8192, bytes: 16 << 20, openings: usize::MAX };
+/// What all lanes together may hold however little blocks carry, as in a halt. In calm times each may
+/// hold on top what recent blocks have not used of this, so that a payroll starts fast.
+const LEAST: Places = Places { transfers: 16_384, bytes: 16 << 20, openings: usize::MAX };
 
 #[derive(Debug, Default)]
 pub struct Window {
     pub block_share: BlockShare,
     shares: Shares,
-    /// The oldest only marks the start.
-    blocks: VecDeque<Block>,
-    /// The limit while lanes have no backlog, but for the burst, and the limit while they have one.
-    usual: Places,
+    /// The blocks of one wait, each with how many payments had been taken by then. The oldest only marks
+    /// the start.
+    blocks: VecDeque<(Block, usize)>,
+    taken: usize,
+    /// The limits in calm times, in an overload, and while lanes have a backlog.
+    calm: Places,
+    over: Places,
     draining: Places,
-    /// What the lightest of the last blocks carried.
-    steady: Places,
+    load: Load,
     pub is_backlogged: bool,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Load {
+    #[default]
+    Calm,
+    /// Transfers have waited too long. That ends once nobody has been refused for the blocks of one wait,
+    /// since short waits alone only show that the limit works.
+    Over { quiet_blocks: usize },
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -45,8 +58,12 @@ pub struct Block {
 
 impl Window {
     fn limit(&self) -> Places {
-        let burst = BURST.zip(self.steady, |all, used| all.saturating_sub(QUEUED_BLOCKS * used));
-        let limit = if self.is_backlogged { self.draining } else { self.usual + burst };
+        let limit = match self.load {
+            _ if self.blocks.is_empty() => LEAST,
+            _ if self.is_backlogged => self.draining,
+            Load::Over { .. } => self.over,
+            Load::Calm => self.calm,
+        };
         limit.zip(self.block_share.most, usize::min)
     }
 
@@ -62,38 +79,64 @@ impl Window {
         self.shares.of(client)
     }
 
-    fn has_room(&self, client: Client) -> bool {
-        self.shares.has_room(client, self.limit())
+    /// Whether `client` can be turned away before its request is decoded.
+    pub fn refuses(&mut self, client: Client) -> bool {
+        self.shares.refuses(client, self.limit()).then(|| self.note_refusal()).is_some()
     }
 
-    pub fn has_room_for(&self, client: Client, payments: usize) -> bool {
-        match payments {
-            1 => self.shares.has_room_for_one(client, self.limit()),
-            _ => self.has_room(client),
+    /// Gives `client` these places, if it may have them.
+    pub fn take(&mut self, client: Client, places: Places) -> bool {
+        let is_taken = self.shares.admits(client, places, self.limit());
+        if is_taken {
+            self.shares.take(client, places);
+            self.taken += places.transfers;
+        } else {
+            self.note_refusal();
         }
+        is_taken
     }
 
-    pub fn take(&mut self, client: Client, places: Places) {
-        self.shares.take(client, places);
+    fn note_refusal(&mut self) {
+        if let Load::Over { quiet_blocks } = &mut self.load {
+            *quiet_blocks = 0;
+        }
     }
 
     pub fn release(&mut self, client: Client, places: Places) {
         self.shares.release(client, places);
     }
 
-    /// Notes a new block. A node may always hold its `share` of one.
-    pub fn note_block(&mut self, block: Block, block_time: Duration, share: Places) {
-        self.blocks.push_back(block);
-        self.blocks.drain(..self.blocks.len().saturating_sub(QUEUED_BLOCKS + 1));
-        let (usual, took) = (block_time * QUEUED_BLOCKS as u32, block.came - self.blocks[0].came);
-        let all = self.blocks.iter().skip(1).fold(Places::default(), |sum, it| sum + it.answered);
-        let in_time = usual.div_duration_f64(took.max(usual));
-        let limit = |part: f64, least| {
-            all.zip(least, |count, least| least.max((count as f64 * in_time * part) as usize))
+    /// Notes a new block of a committee with so many `lanes`.
+    pub fn note_block(&mut self, block: Block, block_time: Duration, lanes: usize) {
+        let count = QUEUED_BLOCKS.max(QUEUED_TIME.div_duration_f64(block_time) as u32);
+        self.blocks.push_back((block, self.taken));
+        self.blocks.drain(..self.blocks.len().saturating_sub(count as usize + 1));
+        let (first, taken_then) = self.blocks[0];
+        let (wait, took) = (block_time * count, block.came - first.came);
+        let sum = |of: fn(&Block) -> Places| {
+            self.blocks.iter().skip(1).fold(Places::default(), |sum, (it, _)| sum + of(it))
         };
-        let least = Places { transfers: share.transfers.div_ceil(LEAST_OF_SHARE), ..share };
-        (self.usual, self.draining) = (limit(1.0, share), limit(DRAINING, least));
-        self.steady = self.blocks.iter().fold(BURST, |least, it| least.zip(it.carried, usize::min));
+        let (answered, carried) = (sum(|it| it.answered), sum(|it| it.carried));
+        let in_time = (STRETCH * wait.div_duration_f64(took)).min(1.0);
+        // A node with few clients may hold as much as the mean one.
+        let earned = answered.zip(carried, |own, all| own.max(all / lanes));
+        let limit = |part: f64| {
+            earned.zip(LEAST, |count, least| (least / lanes).max((count as f64 * part) as usize))
+        };
+        (self.over, self.draining) = (limit(in_time), limit(in_time.min(DRAINING)));
+        // The clients of a busy node that fails may all come here, and add nothing to the blocks.
+        let moved = self.over.zip(carried, |own, all| own.max(all / 6));
+        self.calm = moved + LEAST.zip(carried, usize::saturating_sub);
+        self.shares.queue.advance();
+
+        let is_late = took >= wait / 2 && self.taken - self.outstanding().transfers < taken_then;
+        self.load = match self.load {
+            _ if is_late || self.is_backlogged => Load::Over { quiet_blocks: 0 },
+            Load::Over { quiet_blocks } if quiet_blocks < count as usize => {
+                Load::Over { quiet_blocks: quiet_blocks + 1 }
+            }
+            _ => Load::Calm,
+        };
     }
 }
 
@@ -102,7 +145,7 @@ mod tests {
     use super::*;
 
     const BLOCK: Duration = Duration::from_millis(500);
-    const SHARE: Places = Places { transfers: 100, bytes: 1 << 20, openings: 1 };
+    const LANES: usize = 512;
 
     fn client() -> Client {
         Client::at([192, 0, 2, 1].into())
@@ -112,40 +155,62 @@ mod tests {
     /// window. Returns what is outstanding before the last.
     fn overload(window: &mut Window, took: Duration, capacity: usize) -> usize {
         let mut held = 0;
+        window.note_block(
+            Block { came: Duration::ZERO, answered: Places::default(), carried: Places::default() },
+            BLOCK,
+            LANES,
+        );
         for turn in 1..=40 {
-            while window.has_room(client()) {
-                window.take(client(), Places::one(100));
-            }
+            while window.take(client(), Places::one(100)) {}
             held = window.outstanding().transfers;
             let count = held.min(capacity);
             (0..count).for_each(|_| window.release(client(), Places::one(100)));
             let answered = Places { transfers: count, bytes: 100 * count, openings: 0 };
             let block = Block { came: took * turn, answered, carried: answered };
-            window.note_block(block, BLOCK, SHARE);
+            window.note_block(block, BLOCK, LANES);
         }
         held
     }
 
     #[test]
     fn in_a_backlog_a_node_holds_less_than_it_answers_in_three_block_times_but_never_nothing() {
-        for (took, capacity, held) in
-            [(BLOCK, 1000, 2400), (3 * BLOCK / 2, 100, 160), (BLOCK, 1, 25)]
-        {
+        for (took, capacity, held) in [
+            (BLOCK, 1000, 2400),
+            (3 * BLOCK / 2, 500, 1200),
+            (2 * BLOCK, 500, 1000),
+            (BLOCK, 1, 32),
+        ] {
             let mut window = Window { is_backlogged: true, ..Window::default() };
             assert_eq!(overload(&mut window, took, capacity), held);
         }
     }
 
     #[test]
-    fn with_no_backlog_it_takes_a_burst_unless_steady_traffic_has_used_that_up() {
-        assert_eq!(overload(&mut Window::default(), BLOCK, 1000), BURST.transfers);
-        assert_eq!(overload(&mut Window::default(), BLOCK, 5000), 15_000);
+    fn a_node_whose_own_transfers_wait_takes_no_burst_until_it_refuses_nobody() {
+        let mut window = Window::default();
+        assert_eq!(overload(&mut window, BLOCK, 1000), 3000);
+        window.release(client(), window.outstanding());
+        pass_idle_blocks(&mut window, Places::default());
+        assert_eq!(window.size(), LEAST.transfers + LEAST.transfers / LANES);
+    }
+
+    fn pass_idle_blocks(window: &mut Window, carried: Places) {
+        for turn in 41..45 {
+            let block = Block { came: BLOCK * turn, answered: Places::default(), carried };
+            window.note_block(block, BLOCK, LANES);
+        }
+    }
+
+    #[test]
+    fn an_idle_node_of_a_busy_network_takes_a_fifth_of_its_traffic_at_once() {
+        let (mut window, bytes) = (Window::default(), 8000);
+        pass_idle_blocks(&mut window, Places { transfers: 6000, bytes: 6000 * bytes, openings: 0 });
+        assert!((0..12_000 / 5).all(|_| window.take(client(), Places::one(bytes))));
     }
 
     #[test]
     fn large_transfers_fill_it_by_their_bytes() {
         let mut window = Window::default();
-        (0..512).for_each(|_| window.take(client(), Places::one(32 << 10)));
-        assert!(!window.has_room(client()));
+        assert_eq!((0..).position(|_| !window.take(client(), Places::one(32 << 10))), Some(512));
     }
 }

@@ -212,10 +212,10 @@ impl Executions {
         self.executions.clear();
     }
 
-    /// Forgets what is of no use once `height` has committed, with the batches `named` in it.
-    pub fn advance(&mut self, height: Height, named: &[BatchRef], max_block_bytes: u32) {
+    /// Forgets what is of no use once a block with the batches `named` has left `state`.
+    pub fn advance(&mut self, state: &State, named: &[BatchRef]) {
         self.abandon();
-        self.pre_verifier.advance(height, named, max_block_bytes);
+        self.pre_verifier.advance(state, named);
     }
 }
 

@@ -14,7 +14,6 @@ mod job;
 mod key_changes;
 mod loading;
 mod logging;
-mod overflow;
 mod pre_verifier;
 mod slice;
 mod snapshots;
@@ -345,7 +344,7 @@ impl Executor {
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");
             let max_block_bytes = state.governance().block_settings().max_block_bytes;
-            self.executions.advance(height, named, max_block_bytes);
+            self.executions.advance(state, named);
             self.forwarded.advance(max_block_bytes);
             if height == self.chain.height() {
                 self.look_ahead(state.governance(), out);

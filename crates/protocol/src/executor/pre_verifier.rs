@@ -9,14 +9,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Committee, Genesis, Height, Round, ValidatorId};
+use keyturn_chain::{Genesis, Round, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Answer, Batch, PreVerified, Query, State, Verdicts, Verifying};
+use keyturn_mempool::FairQueue;
 use keyturn_storage::ReferenceLog;
 
 use super::inspection::Inspection;
 use super::key_changes::KeyChanges;
-use super::overflow::take_turns;
 use super::slice::{Need, Slice, VerifiedSlice};
 use super::under_way::UnderWay;
 use crate::{BatchRef, Done};
@@ -62,6 +62,8 @@ pub(super) struct PreVerifier {
     pub key_changes: KeyChanges,
     /// The cost of the last block's transfers.
     last_block: Duration,
+    /// What lanes have got of the last blocks' outcomes.
+    lanes: FairQueue<ValidatorId>,
 }
 
 /// How far some batches are from being ready to execute.
@@ -89,6 +91,7 @@ impl PreVerifier {
             is_interrupted: false,
             key_changes: KeyChanges::new(genesis),
             last_block: Duration::ZERO,
+            lanes: FairQueue::default(),
         }
     }
 
@@ -200,10 +203,13 @@ impl PreVerifier {
         round: Round,
         candidates: &[Arc<Batch>],
     ) -> Vec<Arc<Batch>> {
-        let (committee, leader) = (state.committee(), state.leaders().of(round));
+        let leader = state.leaders().of(round);
         let held = candidates.iter().filter_map(|batch| self.held.get(&batch.hash()));
         let verified = held.filter(|held| held.is_finished(state));
-        let mut verified = by_share(verified, committee, |held| held.waste().as_nanos());
+        let mut verified = FairQueue::default().order(verified.map(|held| {
+            let (lane, part) = (held.batch().lane(), held.waste().div_duration_f64(BLOCK_WASTE));
+            (lane, in_shares(state, lane, part), held)
+        }));
         // So a batch that is dearer than its lane's share gets in when that lane leads.
         verified.sort_by_key(|held| held.batch().lane() != leader);
         let (mut block_room, mut lane_rooms) = (BLOCK_WASTE, BTreeMap::new());
@@ -216,17 +222,13 @@ impl PreVerifier {
         };
         let named: BTreeSet<_> = verified.into_iter().filter_map(&mut take_room).collect();
         let named = candidates.iter().filter(|it| named.contains(&it.hash()));
-        let named = named.map(|batch| &self.held[&batch.hash()]);
         // A full block drops its last transfers.
         let capacity = state.capacity();
-        let outcomes = |held: &Inspection| -> usize {
-            let orders = held.batch().transfers.iter().map(|transfer| &transfer.order);
-            orders.map(|order| capacity.places(order)).sum()
-        };
-        let ordered = by_share(named, committee, |held| outcomes(held) as u128).into_iter();
-        let ordered = ordered.map(|it| (it.batch().lane(), outcomes(it), it.batch().clone()));
-        let unit = capacity.outcomes as f64 / committee.total_weight().0 as f64;
-        take_turns(ordered, |lane| unit * committee.weight_of([lane]).0 as f64, state.height())
+        self.lanes.order(named.map(|batch| {
+            let places: usize = batch.transfers.iter().map(|it| capacity.places(&it.order)).sum();
+            let part = places as f64 / capacity.outcomes as f64;
+            (batch.lane(), in_shares(state, batch.lane(), part), batch.clone())
+        }))
     }
 
     /// Verifies a slice of the batches that a leader has `named`. If they are `optional`, it gives
@@ -363,10 +365,32 @@ impl PreVerifier {
         cut(state, unbegun, even.clamp(LEAST_SLICE, self.full_slice()))
     }
 
-    /// Forgets what is of no use once `height` has committed, with the batches `named` in it. Call
+    /// Notes about how much of the block's room each lane has got. All nodes see the same blocks, so each
+    /// leader goes on where the last one stopped.
+    fn charge_lanes(&mut self, state: &State, named: &[BatchRef]) {
+        let capacity = state.capacity();
+        let mut room = capacity.outcomes;
+        let held = named.iter().filter_map(|it| self.held.get(&it.hash)).map(Inspection::batch);
+        for batch in held.filter(|batch| !batch.transfers.is_empty()) {
+            let (before, mut is_cut) = (room, false);
+            for transfer in &batch.transfers {
+                match room.checked_sub(capacity.places(&transfer.order)) {
+                    Some(left) => room = left,
+                    None => is_cut = true,
+                }
+            }
+            let part = (before - room) as f64 / capacity.outcomes as f64;
+            self.lanes.note(batch.lane(), in_shares(state, batch.lane(), part), is_cut);
+        }
+        self.lanes.advance();
+    }
+
+    /// Forgets what is of no use once a block with the batches `named` has left `state`. Call
     /// it after [`KeyChanges::note_block`].
-    pub fn advance(&mut self, height: Height, named: &[BatchRef], max_block_bytes: u32) {
-        self.max_block_bytes = max_block_bytes;
+    pub fn advance(&mut self, state: &State, named: &[BatchRef]) {
+        let height = state.height();
+        self.max_block_bytes = state.governance().block_settings().max_block_bytes;
+        self.charge_lanes(state, named);
         let used = named.iter().filter_map(|batch| self.held.remove(&batch.hash));
         self.last_block = used.map(|held| held.batch().cost()).sum();
         self.held.retain(|_, held| held.batch().height().0.abs_diff(height.0) < BATCH_LIFE_BLOCKS);
@@ -399,22 +423,9 @@ fn cut(
     parts.filter_map(|(all, most)| state.start_verifying(all, most)).collect()
 }
 
-/// Sorts `batches` by how much their lane has used up to and with each, for its weight. Taking them
-/// in that order gives each lane at least its weight's part of any limit on `used`.
-fn by_share<'a>(
-    batches: impl Iterator<Item = &'a Inspection>,
-    committee: &Committee,
-    used: impl Fn(&Inspection) -> u128,
-) -> Vec<&'a Inspection> {
-    let mut so_far: BTreeMap<ValidatorId, u128> = BTreeMap::new();
-    let mut ranked = Vec::from_iter(batches.map(|held| {
-        let lane = held.batch().lane();
-        let sum = so_far.entry(lane).or_default();
-        *sum += used(held);
-        // A lane that has left the committee has no weight, and comes last.
-        let weight = committee.weight_of([lane]).0.into();
-        ((*sum << u64::BITS).checked_div(weight).unwrap_or(u128::MAX), held)
-    }));
-    ranked.sort_by_key(|(rank, _)| *rank);
-    ranked.into_iter().map(|(_, held)| held).collect()
+/// How many of `lane`'s shares a `part` of a block comes to. A lane that has left the committee counts
+/// as lighter than any member.
+fn in_shares(state: &State, lane: ValidatorId, part: f64) -> f64 {
+    let committee = state.committee();
+    part * committee.total_weight().0 as f64 / (committee.weight_of([lane]).0 as f64).max(1e-9)
 }

@@ -76,10 +76,6 @@ impl Peers {
         self.get(Peer::Validator(id))
     }
 
-    pub fn guests(&self) -> usize {
-        self.links.keys().filter(|peer| matches!(peer, Peer::Guest(_))).count()
-    }
-
     pub fn validators(&self) -> impl Iterator<Item = (ValidatorId, &Link)> {
         self.links.iter().filter_map(|(peer, link)| match peer {
             Peer::Validator(id) => Some((*id, link)),

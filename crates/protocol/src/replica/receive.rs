@@ -48,8 +48,9 @@ impl Replica {
             }
             (_, Consensus::Inquiry(inquiry)) => self.answer(from, inquiry),
             (_, Consensus::Forward(bundle)) => {
-                let (has_lane, guests) = (self.cx.lane().is_some(), self.cx.peers.guests());
-                if has_lane && self.cx.own_lane.admits(from, &bundle, guests, self.cx.limits) {
+                if self.cx.lane().is_some()
+                    && self.cx.own_lane.admits(from, &bundle, self.cx.limits)
+                {
                     self.cx.fx.task(Task::CheckForwarded(from, bundle));
                 }
             }

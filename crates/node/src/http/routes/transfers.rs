@@ -50,7 +50,7 @@ pub async fn submit(
 ) -> Answer {
     let room = app
         .admission
-        .look(|admission| admission.require_room(Client::at(payload.connection.address)));
+        .drive(|admission, _| admission.require_room(Client::at(payload.connection.address)));
     app.require_caught_up()?;
     room.map_err(|error| app.blame_disk(error))?;
     match payload.form {
