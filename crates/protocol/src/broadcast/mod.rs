@@ -58,6 +58,12 @@ impl Columns {
         self.members.div_ceil(self.count as usize)
     }
 
+    /// How many neighbours take one relay. Any others take its column directly, and the relay keeps its
+    /// further places for when it stands in. While blocks are `heavy`, twice the mean would fill its link.
+    pub fn places_of_a_relay(self, heavy: bool) -> usize {
+        self.count as usize * if heavy { 1 } else { 2 }
+    }
+
     /// A relay has as many subscribers as there are columns on average. Many more would make it late.
     fn max_subscribers(self) -> usize {
         2 * self.count as usize + 2

@@ -19,8 +19,6 @@ use crate::{Consensus, Feed};
 
 /// How often silent relays are looked for in one phase. By then the signers have been asked.
 const LOOKS: u32 = 8;
-/// The subscribers that a relay keeps room for as a stand-in.
-const SPARE_PLACES: usize = 2;
 /// Relays are dealt anew this seldom, and one that has held back or spoiled a vote sits out as long.
 const TERM_BLOCKS: u64 = 128;
 /// A silent relay is passed over until it would no longer seem to be alive.
@@ -77,6 +75,9 @@ pub struct Sources {
     relays: BTreeMap<u32, Relay>,
     /// Those that were relays at this height or the last, whose messages may still be on their way.
     former: BTreeSet<ValidatorId>,
+    /// Relays whose columns come directly from this height on. They go on until the next, since far lanes
+    /// have yet to hear of that, and would not send again what is on its way.
+    outgoing: BTreeSet<ValidatorId>,
     /// The peers that were told again at this height to send directly.
     reminded: BTreeSet<ValidatorId>,
     /// Relays that have fallen silent, or held back or spoiled an item, and until when they sit out.
@@ -175,13 +176,13 @@ impl Sources {
         *until = (self.open + blocks).max(*until);
     }
 
-    /// Chooses the relays for a height. With no `voter` it takes all directly, since a node that is
-    /// catching up has to hear how far each of its peers is.
+    /// Chooses the relays for a height, each of which has so many `places`. With no `voter` it takes all
+    /// directly, since a node that is catching up has to hear how far each of its peers is.
     pub fn advance(
         &mut self,
         (open, columns): (Height, Columns),
         voter: Option<ValidatorId>,
-        near: &[Neighbour],
+        (near, places): (&[Neighbour], usize),
         fx: &mut Effects,
     ) {
         (self.open, self.columns, self.awaited) = (open, columns, None);
@@ -195,15 +196,22 @@ impl Sources {
         }
         self.shunned.retain(|_, until| *until > open);
         let voter = voter.filter(|_| !self.is_behind);
-        let relays = voter.map(|me| self.choose(me, near)).unwrap_or_default();
+        let relays = voter.map(|me| self.choose(me, near, places)).unwrap_or_default();
         let last = std::mem::replace(&mut self.relays, relays);
+        let is_outgoing = |(column, relay): &(&u32, &Relay)| {
+            voter.is_some()
+                && !relay.has_failed
+                && !self.shunned.contains_key(&relay.id)
+                && !self.relays.contains_key(column)
+        };
+        self.outgoing = last.iter().filter(is_outgoing).map(|(_, relay)| relay.id).collect();
         self.former = last.into_values().map(|relay| relay.id).collect();
         self.ask_for_plan(|_| true, fx);
     }
 
     /// Neighbours take a column's members among them in turn, so that each has as many to serve. Their
     /// views of each other keep changing, so they deal the relays anew only now and then.
-    fn choose(&self, me: ValidatorId, near: &[Neighbour]) -> BTreeMap<u32, Relay> {
+    fn choose(&self, me: ValidatorId, near: &[Neighbour], places: usize) -> BTreeMap<u32, Relay> {
         let mut fit = BTreeMap::<_, Vec<_>>::new();
         for &Neighbour { id, is_prompt } in near {
             let can_relay = self.asked.contains_key(&id) && !self.shunned.contains_key(&id);
@@ -218,7 +226,7 @@ impl Sources {
         };
         let choice = |(column, mut fit): (u32, Vec<ValidatorId>)| {
             let (turn, count) = (turn(column), fit.len());
-            let has_room = turn / count < self.columns.max_subscribers() - SPARE_PLACES;
+            let has_room = turn / count < places;
             let is_dealt = self.open.0.is_multiple_of(TERM_BLOCKS / 4);
             let last = self.relays.get(&column).filter(|it| !is_dealt && !it.has_failed);
             let kept = last.and_then(|last| fit.iter().position(|id| *id == last.id));
@@ -247,6 +255,9 @@ impl Sources {
                 Some(relay) if relay == peer => self.column_feed(self.columns.column(peer)),
                 Some(_) => Feed::Nothing,
                 None if self.is_behind => Feed::Votes,
+                None if self.outgoing.contains(&peer) && self.former.contains(&peer) => {
+                    self.column_feed(self.columns.column(peer))
+                }
                 None => Feed::Own,
             };
             if discriminant(asked) != discriminant(&feed) {

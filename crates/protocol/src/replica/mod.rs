@@ -138,6 +138,10 @@ impl Context {
         self.batch_store.waiting_cost(committee, is_in_column)
     }
 
+    fn has_heavy_blocks(&self) -> bool {
+        tuning::is_heavy(self.batch_store.last_block_cost, self.pacemaker.block)
+    }
+
     fn relay_silence(&self) -> Duration {
         relay_silence(self.pacemaker.to_prepared.typical(), self.batch_store.last_block_cost)
     }

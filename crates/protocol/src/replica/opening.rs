@@ -71,7 +71,8 @@ impl Replica {
         let near = cx.peers.live(open).filter(|(_, round_trip)| *round_trip <= reach);
         let near = near.map(|(id, _)| Neighbour { id, is_prompt: cx.health.is_prompt(id) });
         let voter = cx.me.filter(|_| cx.core.is_voting());
-        cx.sources.advance((open, cx.columns), voter, &Vec::from_iter(near), &mut cx.fx);
+        let places = cx.columns.places_of_a_relay(cx.has_heavy_blocks());
+        cx.sources.advance((open, cx.columns), voter, (&Vec::from_iter(near), places), &mut cx.fx);
         self.roll_call.outdate();
         self.repair = Repair::default();
         self.restore_record();

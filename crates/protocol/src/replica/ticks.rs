@@ -17,7 +17,8 @@ use keyturn_mempool::{Passes, size};
 use super::Context;
 use super::rounds::Rounds;
 use super::tuning::{
-    FOLLOWER_PORTION_BYTES, PASS_RETRY, PORTIONS_A_BATCH, PUT_OFF, overdue_after, quick_batch,
+    FOLLOWER_PORTION_BYTES, HEAVY_TICKS, PASS_RETRY, PORTIONS_A_BATCH, PUT_OFF, overdue_after,
+    quick_batch,
 };
 use crate::Consensus;
 use crate::broadcast::Phase;
@@ -158,15 +159,15 @@ impl Ticks {
     /// The same ticks come in each block time, however late the open block is.
     fn plan_next(&mut self, open: Height, cx: &Context) {
         let (block, first_cut) = (cx.pacemaker.block, cx.pacemaker.due.saturating_sub(cx.lead));
-        let is_owed = self.cut < open;
+        let (is_owed, is_heavy) = (self.cut < open, cx.has_heavy_blocks());
         let passed = self.last.saturating_sub(first_cut).div_duration_f64(block) as u32;
         for cycle in if is_owed { 0 } else { passed }.. {
             let (cut, mut earlier) = (first_cut + block * cycle, 1.0);
-            for &before in cx.tuning.ticks(cx.columns) {
+            for &before in if is_heavy { HEAVY_TICKS } else { cx.tuning.ticks(cx.columns) } {
                 // Batches would hold up the open block's last votes, so they give those some time.
-                // In a backlog the rate matters more, and the verifiers must not idle.
-                let before =
-                    if cycle > 0 && !cx.is_backlogged() { before * PUT_OFF } else { before };
+                // With heavy blocks or a backlog the rate matters more, and the verifiers must not idle.
+                let is_put_off = cycle > 0 && !is_heavy && !cx.is_backlogged();
+                let before = if is_put_off { before * PUT_OFF } else { before };
                 (self.next, self.part) =
                     (cut.saturating_sub(block.mul_f64(before)), earlier - before);
                 self.cuts = (before == 0.0).then_some(open + u64::from(cycle > 0));

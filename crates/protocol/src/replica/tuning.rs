@@ -283,6 +283,13 @@ pub const RECORDED_AHEAD_BYTES: usize = 2 << 20;
 pub const BATCH_MARGIN: Duration = ms(12);
 /// While the block before is undecided, a tick keeps only this part of its distance from the cut.
 pub const PUT_OFF: f64 = 2.0 / 3.0;
+/// Blocks that `cost` so much are *heavy*: their batches keep links and verifiers busy for longer than
+/// their votes do.
+pub fn is_heavy(cost: Duration, block: Duration) -> bool {
+    cost > block / 4
+}
+/// The ticks of heavy blocks. They leave links and verifiers no gap, and little for the cut to bring.
+pub const HEAVY_TICKS: &[f64] = &[0.75, 0.45, 0.15, 0.0];
 /// The bytes of a batch that delays nothing. All its copies take 8 ms at 1 Gbit/s.
 pub fn quick_batch(columns: Columns) -> usize {
     (1 << 20) / columns.length()
