@@ -91,4 +91,4 @@ A quiet AMD EPYC ran release 0.3 and this work in turn, with four validators, bl
 | 108,000 Ed25519, four cores | 95,442; 94,239; 95,612 | 91,231; 88,625; 86,908 |
 | 420,000 in bulks of 16, four cores | 348,490; 414,473; 291,227 | 380,288; 335,719; 272,418 |
 
-**Singly signed Ed25519 payments have lost 7%.** The other two differences lie within the ranges. The verifiers' own pool and the slower execution are the suspects, and neither has been measured alone.
+**Singly signed Ed25519 payments have lost 7%.** The other two differences lie within the ranges. The verifiers' own pool and the slower execution are the suspects, and [idle-cores](idle-cores.md) follows them up.
