@@ -8,8 +8,8 @@ use keyturn::output::{Report, progress};
 use keyturn::test_accounts::TestAccounts;
 use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{
-    AccountId, Amount, Founder, Genesis, Header, History, Order, Payment, Reference, Round,
-    ValidatorId, Weight, decode, encode,
+    AccountId, AccountKind, Action, Amount, Details, Founder, Genesis, Header, History, Order,
+    Payment, Reference, Round, ValidatorId, Weight, decode, encode,
 };
 use keyturn_crypto::{Hash, ProtocolVersion, Suite};
 use keyturn_ledger::{Batch, Bundle, Restore, State, allocation};
@@ -29,6 +29,9 @@ pub struct Args {
     /// The suite of every account.
     #[arg(long, default_value = "classical")]
     suite: Suite,
+    /// Open the accounts as dated ones, which is not timed.
+    #[arg(long)]
+    dated: bool,
     /// Payments under one signature.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=256))]
     bulk: u16,
@@ -94,8 +97,12 @@ impl Args {
         progress(format_args!("making {} accounts", self.accounts));
         keyturn_accelerator::install();
         let accounts = TestAccounts::new([0; 32], self.accounts.into());
-        let (genesis, state, ids) =
-            first_state(&accounts, self.suite, ProtocolVersion(self.protocol_version))?;
+        let funder = TestAccounts::new([0; 32], 1);
+        let (genesis, state, ids) = first_state(
+            if self.dated { &funder } else { &accounts },
+            self.suite,
+            ProtocolVersion(self.protocol_version),
+        )?;
         let pool = rayon::ThreadPoolBuilder::new().thread_name(|_| "timed".to_owned());
         let pool = pool.num_threads(self.threads.into()).build()?;
         let figures = Bench { args: self, accounts, ids, genesis, pool }.measure(state)?;
@@ -114,7 +121,8 @@ fn first_state(
     let mut keys = vec![0; width * accounts.count as usize];
     let each = keys.par_chunks_mut(width).enumerate();
     each.for_each(|(index, bytes)| bytes.copy_from_slice(&encoded(index as u64)));
-    let funded = || keys.chunks(width).map(|one| (decode(one).expect("it was encoded"), BALANCE));
+    let balance = Amount(u64::MAX / accounts.count);
+    let funded = || keys.chunks(width).map(|one| (decode(one).expect("it was encoded"), balance));
     let founder = Founder::sign("bench", "bench".to_owned(), Weight(1), &accounts.signer(0));
     let genesis = Genesis::new("bench".to_owned(), 0, vec![founder], allocation(funded())?);
     let max_block_bytes = *BlockSettings::MAX_BLOCK_BYTES.end();
@@ -127,9 +135,40 @@ fn first_state(
 }
 
 impl Bench {
-    fn measure(&self, mut state: State) -> Result<Figures> {
+    /// Has the one account of genesis open all the others.
+    fn open_dated(&mut self, state: &mut State, history: &mut History) -> Result<()> {
+        let (funder, kind) = (self.ids.remove(0), AccountKind::Dated);
+        let (network, signer) =
+            (self.genesis.hash(), self.accounts.signer_of_suite(0, self.args.suite));
+        for numbers in Vec::from_iter(0..self.accounts.count).chunks(state.capacity().openings) {
+            let open = state.height().next();
+            let opening = |&number: &u64| {
+                let keys = self.accounts.signer_of_suite(number, self.args.suite).keys().into();
+                let action = Action::Open { keys, amount: BALANCE, kind, asset: None };
+                Order::new(funder, Reference(u128::from(number).to_le_bytes()), open, action)
+                    .sign(&network, &signer)
+            };
+            let transfers: Vec<_> = numbers.par_iter().map(opening).collect();
+            self.ids.extend(transfers.iter().map(|it| it.order.effect().1));
+            let batch =
+                Batch::new(ValidatorId(0), open, Bundle { controls: Vec::new(), transfers });
+            let batches = state.pre_verify(&[Arc::new(batch)]);
+            let block = state.execute_trusting(Round(0), 0, Hash::default(), &batches);
+            if block.body.postings.len() != numbers.len() + 1 {
+                bail!("the chain has not opened all dated accounts");
+            }
+            history.push(block.header(history.cursor()).hash());
+            state.apply(block);
+        }
+        Ok(())
+    }
+
+    fn measure(&mut self, mut state: State) -> Result<Figures> {
         progress(format_args!("running {} blocks", self.args.blocks));
         let mut history = History::new(self.genesis.epochs(), self.genesis.hash());
+        if self.args.dated {
+            self.open_dated(&mut state, &mut history)?;
+        }
         let mut rng = StdRng::seed_from_u64(self.args.seed);
         let (mut steps, mut tip, mut body_bytes) = ([const { Vec::new() }; 6], None, 0);
         for _ in 0..self.args.blocks {
@@ -235,12 +274,16 @@ impl Bench {
         let (network, open) = (self.genesis.hash(), state.height().next());
         let signer = |index| self.accounts.signer_of_suite(index, self.args.suite);
         let payment = |&(_, receiver, reference): &(u64, u64, _)| {
-            Payment::new(Reference(reference), self.ids[receiver as usize], Amount(1))
+            let details = Details { created: self.args.dated.then_some(open.0), ..Details::NONE };
+            Payment {
+                details,
+                ..Payment::new(Reference(reference), self.ids[receiver as usize], Amount(1))
+            }
         };
         let transfer = |drawn: &[(u64, u64, _)]| {
             let (signer, payments) =
                 (signer(drawn[0].0), Vec::from_iter(drawn.iter().map(payment)));
-            let order = Order::bulk(AccountId::of(&signer.keys()), open + 100, &payments);
+            let order = Order::bulk(self.ids[drawn[0].0 as usize], open + 100, &payments);
             order.expect("no chunk is empty").sign(&network, &signer)
         };
         let mut transfers: Vec<_> = drawn.par_chunks(self.args.bulk.into()).map(transfer).collect();
