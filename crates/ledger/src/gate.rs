@@ -4,7 +4,7 @@ use keyturn_chain::control::{Grant, GrantPath, Holder};
 use keyturn_chain::{Action, LogKey, Order, Place, Transfer};
 use keyturn_crypto::{Owner, ProtocolVersion, Rule, SignatureError};
 
-use crate::accounts::{AccountKeys, Record};
+use crate::accounts::{AccountKeys, View};
 use crate::parallel::{self, ITEMS_A_JOB};
 use crate::rules::Rules;
 use crate::{Admissibility, Refusal, State};
@@ -90,7 +90,7 @@ impl State {
             };
             let (order, account) = (&transfer.order, self.accounts.record(number));
             let log_room = rules.log_room(&account.standing);
-            let sender = self.signer(&rules, transfer, account);
+            let sender = self.signer(&rules, transfer, &account);
             let sender = sender.map(|keys| Sender { number, keys, log_room });
             let members = (0..).zip(order.names()).zip(&mut places);
             let dropped = members.filter_map(|((at, (_, created)), place)| {
@@ -113,7 +113,7 @@ impl State {
         &self,
         rules: &Rules<'_>,
         transfer: &Transfer,
-        account: &Record,
+        account: &View<'_>,
     ) -> Result<AccountKeys, Refusal> {
         let (order, suite) = (&transfer.order, account.keys.suite());
         let open = self.height().next();
@@ -143,7 +143,7 @@ impl State {
             Err(Refusal::OutOfTurn)
         } else if let Action::Claim { keys, grant } = &order.action {
             self.granted(rules, account, keys, grant).ok_or(Refusal::NotGranted)
-        } else if rules.freezes(&account.keys) {
+        } else if rules.freezes(account.keys) {
             Err(Refusal::Frozen)
         } else if !suite.usable_in(rules.version) {
             // Only genesis can hold such keys, and only some binaries could check them.
@@ -162,11 +162,11 @@ impl State {
     fn granted(
         &self,
         rules: &Rules<'_>,
-        account: &Record,
+        account: &View<'_>,
         keys: &Owner,
         path: &GrantPath,
     ) -> Option<AccountKeys> {
-        let claimed = rules.freezes(&account.keys).then(|| rules.accept(keys))??;
+        let claimed = rules.freezes(account.keys).then(|| rules.accept(keys))??;
         let holder = Holder::Account(account.posting.account);
         let grant = Grant { holder, old: account.keys.fingerprint(), new: claimed.fingerprint() };
         let may_claim = rules.strength(&claimed) > 0 && self.governance.has_granted(&grant, path);

@@ -26,13 +26,14 @@ pub fn allocation(
     accounts: impl IntoIterator<Item = (Keys, Amount)>,
 ) -> Result<Allocation, AllocationError> {
     let accounts = Accounts::first(accounts)?;
-    let weakness = |record: &&Record| {
+    let weakness = |&number: &u32| {
+        let record = accounts.record(number);
         let error = record.keys.expand().check(ProtocolVersion::newest()).err()?;
         Some(AllocationError::Key(record.posting.account, error))
     };
-    let records: Vec<_> = accounts.records.iter().collect();
-    let first_weak = |records: &[&Record]| records.iter().find_map(weakness).into_iter().collect();
-    let weak = parallel::flat_map(&records, ITEMS_A_JOB, first_weak);
+    let numbers = Vec::from_iter(0..accounts.records.len());
+    let first_weak = |some: &[u32]| some.iter().find_map(weakness).into_iter().collect();
+    let weak = parallel::flat_map(&numbers, ITEMS_A_JOB, first_weak);
     weak.into_iter().next().map_or_else(|| Ok(accounts.allocation()), Err)
 }
 
@@ -52,7 +53,7 @@ impl Accounts {
         };
         let records: Pages = accounts.into_iter().map(record).collect::<Result<_, _>>()?;
         let mut widths = KeyWidths::default();
-        (0..).zip(records.iter()).for_each(|(number, record)| widths.note(number, &record.keys));
+        (0..).zip(records.iter()).for_each(|(number, record)| widths.note(number, record.keys));
         let tree = Levels::new(group_roots(widths.leaves(0, records.iter())));
         Self::new(records, tree, widths)
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use keyturn_chain::{Amount, AssetId};
 use keyturn_crypto::Suite;
 
-use super::{AccountKeys, Record};
+use super::{AccountKeys, View};
 
 /// Some accounts, and their money.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -27,7 +27,7 @@ pub struct Holdings {
 
 impl Holding {
     #[inline]
-    fn of(Record { posting, standing, .. }: &Record) -> Self {
+    fn of(View { posting, standing, .. }: View<'_>) -> Self {
         Self { accounts: 1, money: Amount(posting.balance.0.wrapping_add(standing.held().0)) }
     }
 
@@ -40,13 +40,13 @@ impl Holding {
 
 impl Holdings {
     #[inline]
-    pub fn count_in(&mut self, record: &Record) {
+    pub fn count_in(&mut self, record: View<'_>) {
         self.long_key_bytes += long_key_bytes(record);
         self.sum_for(record).add(Holding::of(record));
     }
 
     #[inline]
-    pub fn count_out(&mut self, record: &Record) {
+    pub fn count_out(&mut self, record: View<'_>) {
         self.long_key_bytes -= long_key_bytes(record);
         let Holding { accounts, money } = self.sum_for(record);
         (*accounts, money.0) = (*accounts - 1, money.0.wrapping_sub(Holding::of(record).money.0));
@@ -76,7 +76,7 @@ impl Holdings {
     }
 
     #[inline]
-    fn sum_for(&mut self, record: &Record) -> &mut Holding {
+    fn sum_for(&mut self, record: View<'_>) -> &mut Holding {
         match (record.standing.asset(), &record.keys) {
             (AssetId::FIRST, AccountKeys::Ed25519(_)) => &mut self.inline,
             (asset, keys) => self.others.entry((asset, keys.suite())).or_default(),
@@ -85,7 +85,7 @@ impl Holdings {
 }
 
 #[inline]
-fn long_key_bytes(record: &Record) -> u64 {
+fn long_key_bytes(record: View<'_>) -> u64 {
     match record.keys {
         AccountKeys::Ed25519(_) => 0,
         AccountKeys::Long { .. } => record.keys.width().into(),

@@ -101,14 +101,11 @@ impl AccountKeys {
         }
     }
 
-    /// Is called as they enter the table, and gives long keys their lasting place.
+    /// Long keys in their lasting place, if they are just entering the table.
     #[inline]
-    pub(super) fn store(&mut self, store: Option<&KeyStore>) {
-        if let (Self::Long(_, long), Some(store)) = (self, store)
-            && let Some(filed) = long.filed_in(store)
-        {
-            *long = Arc::new(filed);
-        }
+    pub(super) fn filed_in(&self, store: Option<&KeyStore>) -> Option<Self> {
+        let Self::Long(suite, long) = self else { return None };
+        Some(Self::Long(*suite, Arc::new(long.filed_in(store?)?)))
     }
 }
 

@@ -5,6 +5,7 @@ mod holdings;
 mod key_store;
 mod keys;
 mod long_keys;
+mod page;
 mod pages;
 mod record;
 mod tree;
@@ -26,7 +27,7 @@ use keyturn_crypto::Hash;
 pub use long_keys::is_disk_fault;
 pub(crate) use long_keys::{KeyName, LongKeys};
 pub(crate) use pages::Pages;
-pub(crate) use record::{Leaf, Record};
+pub(crate) use record::{Leaf, Record, View};
 pub(crate) use tree::{GROUP_ACCOUNTS, Patch, Subtree, group_roots};
 use tree::{Group, group_of};
 pub(crate) use widths::{ACCOUNT_OVERHEAD_BYTES, KeyWidths, STRETCH_ACCOUNTS};
@@ -146,14 +147,14 @@ impl Accounts {
         self.numbers.guesses(ids.map(key))
     }
 
-    #[inline]
-    pub fn record(&self, number: u32) -> &Record {
+    #[inline(always)]
+    pub fn record(&self, number: u32) -> View<'_> {
         self.records.get(number).expect("a number names an account")
     }
 
     /// Brings records into the cache, all at once, ahead of slower work on one after the other.
     pub fn warm(&self, numbers: impl Iterator<Item = u32>) {
-        numbers.filter_map(|number| self.records.get(number)).for_each(Record::warm);
+        numbers.for_each(|number| self.records.warm(number));
     }
 
     pub fn summary(&self) -> Tree {
@@ -208,7 +209,10 @@ impl Accounts {
         tree::group_roots(groups.iter().flat_map(|&(group, changed)| {
             tree::members(group, count).map(move |number| {
                 let new = changed.iter().find(|(changed, _)| *changed == number);
-                widths.leaf(number, new.map_or_else(|| self.record(number), |(_, record)| record))
+                widths.leaf(
+                    number,
+                    new.map_or_else(|| self.record(number), |(_, record)| record.view()),
+                )
             })
         }))
     }
@@ -229,7 +233,9 @@ impl Accounts {
                     .take(WRITTEN_AT_A_TIME)
                     .for_each(|(at, _)| records.warm_for_writing(*at));
                 for (at, mut record) in new.by_ref().take(WRITTEN_AT_A_TIME) {
-                    record.keys.store(key_store.as_deref());
+                    if let Some(filed) = record.keys.filed_in(key_store.as_deref()) {
+                        record.keys = filed;
+                    }
                     write(records, numbers, (holdings, written), at, record);
                 }
             }
@@ -248,12 +254,12 @@ fn write(
     new: Record,
 ) {
     let old = all.get(number);
-    written.note(number, old.is_none_or(|old| old.keys != new.keys));
+    written.note(number, old.is_none_or(|old| *old.keys != new.keys));
     match old {
         Some(old) => holdings.count_out(old),
         None => numbers.insert(&key(&new.posting.account), number),
     }
-    holdings.count_in(&new);
+    holdings.count_in(new.view());
     all.set(number, new);
 }
 

@@ -4,17 +4,12 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 
-use super::{AccountKeys, KeyStore, Record};
+use super::page::{PAGE_ACCOUNTS, Page};
+use super::{AccountKeys, KeyStore, Record, View};
 use crate::snapshot::{ListReader, SnapshotError, WithKeys};
 
-pub const PAGE_ACCOUNTS: usize = 32;
 /// At most one record in this many is set aside. Beyond that, shared pages are copied.
 const ACCOUNTS_AN_ASIDE: usize = 8;
-
-type Page = [Record; PAGE_ACCOUNTS];
-
-// With its reference counts a page must fit 7 KiB, or the allocator rounds it up by a seventh.
-const _: () = assert!(size_of::<Page>() + 2 * size_of::<usize>() <= 7168);
 
 /// Records in pages that clones share.
 ///
@@ -22,7 +17,7 @@ const _: () = assert!(size_of::<Page>() + 2 * size_of::<usize>() <= 7168);
 /// a snapshot is taken. New records are set aside instead, until the clones are gone.
 #[derive(Debug, Clone, Default)]
 pub struct Pages {
-    pages: Vec<Arc<Page>>,
+    pages: Vec<Page>,
     len: u32,
     aside: HashMap<u32, Record>,
     /// Counts the clones.
@@ -37,13 +32,9 @@ impl Pages {
     /// Decodes each record straight into its page. [`Self::store_keys`] is left to the caller, who
     /// may first hash them.
     pub fn decode(mut list: ListReader<'_>) -> Result<Self, SnapshotError> {
-        let mut all = Self { len: list.len, ..Self::default() };
-        for first in (0..all.len as usize).step_by(PAGE_ACCOUNTS) {
-            let mut page = Arc::new(std::array::from_fn(|_| Record::vacant()));
-            for record in Arc::make_mut(&mut page).iter_mut().take(all.len as usize - first) {
-                *record = list.next()?;
-            }
-            all.pages.push(page);
+        let mut all = Self::default();
+        for number in 0..list.len {
+            all.set(number, list.next()?);
         }
         list.finish().map(|()| all)
     }
@@ -52,16 +43,19 @@ impl Pages {
         self.len
     }
 
-    #[inline]
-    pub fn get(&self, number: u32) -> Option<&Record> {
+    #[inline(always)]
+    pub fn get(&self, number: u32) -> Option<View<'_>> {
         (number < self.len).then(|| self.at(number))
     }
 
     #[inline(always)]
-    fn at(&self, number: u32) -> &Record {
+    fn at(&self, number: u32) -> View<'_> {
         let (page, slot) = place(number);
         let aside = if self.aside.is_empty() { None } else { self.find_aside(number) };
-        aside.unwrap_or_else(|| &self.pages[page][slot])
+        match aside {
+            Some(record) => record.view(),
+            None => self.pages[page].get(slot),
+        }
     }
 
     #[inline(never)]
@@ -69,17 +63,21 @@ impl Pages {
         self.aside.get(&number)
     }
 
+    /// As [`Page::warm`], if there is such an account.
+    #[inline]
+    pub fn warm(&self, number: u32) {
+        let (page, slot) = place(number);
+        self.pages.get(page).inspect(|page| page.warm(slot));
+    }
+
     /// Brings into the cache all that replacing a record touches.
     #[inline]
     pub fn warm_for_writing(&self, number: u32) {
-        let (page, slot) = place(number);
-        if let Some(page) = self.pages.get(page) {
-            page[slot].warm();
-            std::hint::black_box(Arc::strong_count(page));
-        }
+        self.warm(number);
+        std::hint::black_box(self.pages.get(place(number).0).map(Page::is_shared));
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Record> {
+    pub fn iter(&self) -> impl Iterator<Item = View<'_>> {
         (0..self.len).map(|number| self.at(number))
     }
 
@@ -89,7 +87,7 @@ impl Pages {
         assert!(number <= self.len, "accounts are opened in order");
         let (page, slot) = place(number);
         if page == self.pages.len() {
-            self.pages.push(Arc::new(std::array::from_fn(|_| Record::vacant())));
+            self.pages.push(Page::vacant());
         }
         self.len += u32::from(number == self.len);
         if !self.aside.is_empty() && Arc::strong_count(&self.clones) == 1 {
@@ -98,17 +96,17 @@ impl Pages {
         let has_room = self.aside.len() < self.len as usize / ACCOUNTS_AN_ASIDE;
         if let Some(aside) = self.aside.get_mut(&number) {
             *aside = record;
-        } else if has_room && Arc::strong_count(&self.pages[page]) > 1 {
+        } else if has_room && self.pages[page].is_shared() {
             self.aside.insert(number, record);
         } else {
-            Arc::make_mut(&mut self.pages[page])[slot] = record;
+            self.pages[page].set(slot, record);
         }
     }
 
     fn put_back(&mut self) {
         for (number, record) in std::mem::take(&mut self.aside) {
             let (page, slot) = place(number);
-            Arc::make_mut(&mut self.pages[page])[slot] = record;
+            self.pages[page].set(slot, record);
         }
     }
 
@@ -136,8 +134,15 @@ impl Pages {
 
     /// Gives the long keys of decoded records their lasting place.
     pub fn store_keys(&mut self, store: Option<&KeyStore>) {
-        let records = self.pages.iter_mut().flat_map(Arc::make_mut);
-        records.for_each(|record| record.keys.store(store));
+        for number in 0..self.len {
+            let account = self.at(number);
+            if let Some(keys) = account.keys.filed_in(store) {
+                self.set(
+                    number,
+                    Record { posting: *account.posting, standing: account.standing, keys },
+                );
+            }
+        }
     }
 
     /// Cuts the array into parts of these lengths, all but the last of them whole pages. Each part
@@ -161,12 +166,8 @@ impl WithKeys for Record {
 
 impl FromIterator<Record> for Pages {
     fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
-        let (mut records, mut all) = (records.into_iter().fuse().peekable(), Self::default());
-        while records.peek().is_some() {
-            let next = |_| records.next().inspect(|_| all.len += 1).unwrap_or_else(Record::vacant);
-            let page = Arc::new(std::array::from_fn(next));
-            all.pages.push(page);
-        }
+        let mut all = Self::default();
+        records.into_iter().for_each(|record| all.set(all.len, record));
         all
     }
 }
@@ -188,7 +189,7 @@ mod tests {
         let mut model: Vec<_> = (0..1000).map(worth).collect();
         let mut live: Pages = model.iter().cloned().collect();
         let (frozen, was) = (live.clone(), model.clone());
-        let is_shared = |live: &Pages| live.pages.iter().all(|page| Arc::strong_count(page) > 1);
+        let is_shared = |live: &Pages| live.pages.iter().all(Page::is_shared);
         for step in 0..1500 {
             let number = step * 37 % 1000;
             live.set(number, worth(5000 + step));
@@ -196,12 +197,15 @@ mod tests {
             assert_eq!(is_shared(&live), step < 125);
         }
         let parts: Vec<_> = live.clone().split([64, 936].into_iter()).collect();
-        assert!(parts.iter().flat_map(Pages::iter).eq(&model));
-        assert!(live.iter().eq(&model) && frozen.iter().eq(&was));
+        assert!(parts.iter().flat_map(Pages::iter).eq(model.iter().map(Record::view)));
+        assert!(
+            live.iter().eq(model.iter().map(Record::view))
+                && frozen.iter().eq(was.iter().map(Record::view))
+        );
 
         drop((frozen, parts));
         live.set(1000, worth(1));
         model.push(worth(1));
-        assert!(live.aside.is_empty() && live.iter().eq(&model));
+        assert!(live.aside.is_empty() && live.iter().eq(model.iter().map(Record::view)));
     }
 }

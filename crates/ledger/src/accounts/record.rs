@@ -15,10 +15,18 @@ pub struct Record {
     pub keys: AccountKeys,
 }
 
+/// An account as the table lends it, whatever the layout of its page.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct View<'a> {
+    pub posting: &'a Posting,
+    pub standing: Standing,
+    pub keys: &'a AccountKeys,
+}
+
 /// A record as the tree of accounts has it.
 #[derive(Debug, Clone, Copy)]
 pub struct Leaf<'a> {
-    pub record: &'a Record,
+    pub record: View<'a>,
     /// Whether its stretch is converted, so that long keys stand there as their fingerprint.
     pub is_converted: bool,
 }
@@ -30,7 +38,7 @@ impl Record {
 
     /// As [`Account::sent`].
     pub fn sent(&self) -> Sent {
-        self.standing.sent(&self.posting)
+        self.view().sent()
     }
 
     /// Its sent record, which is fixed at its start if it has none yet. Under protocol version 4,
@@ -60,26 +68,42 @@ impl Record {
         Self::new(AccountId::default(), AccountKeys::Ed25519([0; 32]), Amount(0))
     }
 
-    /// Brings it into the cache. A loop that does only this lets the processor overlap its misses.
-    #[inline]
-    pub fn warm(&self) {
-        self.warm_hash();
-        std::hint::black_box(self.standing);
-        std::hint::black_box((self.posting.account.0[0], self.keys.identity().0));
-    }
-
-    /// The same of the running hash of its entries.
+    /// Brings the running hash of its entries into the cache.
     #[inline]
     pub fn warm_hash(&self) {
         std::hint::black_box([self.posting.entries_hash.0[0], self.posting.entries_hash.0[31]]);
     }
 
+    #[inline]
+    pub fn view(&self) -> View<'_> {
+        View { posting: &self.posting, standing: self.standing, keys: &self.keys }
+    }
+}
+
+impl View<'_> {
+    /// As [`Account::sent`].
+    pub fn sent(&self) -> Sent {
+        self.standing.sent(self.posting)
+    }
+
+    #[inline]
+    pub fn to_record(self) -> Record {
+        Record { posting: *self.posting, standing: self.standing, keys: self.keys.clone() }
+    }
+
     pub fn expand(&self) -> Account {
-        Account { posting: self.posting, standing: self.standing, keys: self.keys.expand() }
+        Account { posting: *self.posting, standing: self.standing, keys: self.keys.expand() }
     }
 }
 
 impl BorshSerialize for Record {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.view().serialize(writer)
+    }
+}
+
+impl BorshSerialize for View<'_> {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.posting.serialize(writer)?;
@@ -100,9 +124,9 @@ impl BorshDeserialize for Record {
 impl BorshSerialize for Leaf<'_> {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        match &self.record.keys {
+        match self.record.keys {
             AccountKeys::Long(suite, long) if self.is_converted => {
-                let Record { posting, standing, .. } = self.record;
+                let View { posting, ref standing, .. } = self.record;
                 ShortAccount { posting, standing, suite: *suite, fingerprint: &long.fingerprint }
                     .serialize(writer)
             }

@@ -8,8 +8,8 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash};
 
-use super::pages::PAGE_ACCOUNTS;
-use super::{AccountKeys, Leaf, Record, Subtree};
+use super::page::PAGE_ACCOUNTS;
+use super::{AccountKeys, Leaf, Subtree, View};
 
 pub const STRETCH_ACCOUNTS: u32 = 8192;
 /// Sent records and the holders of joint accounts can make a chunk up to half as long again.
@@ -44,7 +44,7 @@ impl KeyWidths {
 
     /// How the account `number` stands in the tree.
     #[inline]
-    pub fn leaf<'a>(&self, number: u32, record: &'a Record) -> Leaf<'a> {
+    pub fn leaf<'a>(&self, number: u32, record: View<'a>) -> Leaf<'a> {
         let item = self.0.get((number / STRETCH_ACCOUNTS) as usize);
         Leaf { record, is_converted: item.is_some_and(|item| item & CONVERTED != 0) }
     }
@@ -53,7 +53,7 @@ impl KeyWidths {
     pub fn leaves<'a>(
         &self,
         first: u32,
-        records: impl IntoIterator<Item = &'a Record>,
+        records: impl IntoIterator<Item = View<'a>>,
     ) -> impl Iterator<Item = Leaf<'a>> {
         records.into_iter().zip(first..).map(|(record, number)| self.leaf(number, record))
     }

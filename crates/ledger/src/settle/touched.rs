@@ -62,7 +62,8 @@ impl<'a> Touched<'a> {
         let expected = Ranks::new(expected, before.records.len());
         let mut numbers = Vec::with_capacity(expected.len);
         expected.numbers().for_each(|number| numbers.push(number));
-        let records = parallel::map(&numbers, |&number| (number, before.record(number).clone()));
+        let records =
+            parallel::map(&numbers, |&number| (number, before.record(number).to_record()));
         let (tallies, posted) =
             (parallel::map(&records, Tally::of), Vec::with_capacity(expected.len));
         Self {
@@ -101,7 +102,7 @@ impl<'a> Touched<'a> {
     /// The slot of any account that is open by now.
     pub fn slot(&mut self, number: u32) -> u32 {
         let known = self.expected.rank(number).or_else(|| self.other_slots.get(&number).copied());
-        known.unwrap_or_else(|| self.add(number, self.before.record(number).clone()))
+        known.unwrap_or_else(|| self.add(number, self.before.record(number).to_record()))
     }
 
     /// Adds a new account, and gives its slot.

@@ -9,7 +9,7 @@ use keyturn_crypto::Hash;
 use super::manifest::Point;
 use super::{Manifest, encode_list, encode_sized};
 use crate::State;
-use crate::accounts::{AccountKeys, KeyStore, Pages, Written};
+use crate::accounts::{AccountKeys, KeyStore, Pages, View, Written};
 use crate::holds::Slots;
 use crate::references::Run;
 
@@ -122,8 +122,8 @@ impl Frozen {
             encode_sized(&runs[chunk].iter().map(|run| &*run.held).collect::<Vec<_>>())
         });
         let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
-        let accounts =
-            accounts.map(move |it| encode_list(it.iter().cloned(), key_store.as_deref()));
+        let accounts = accounts
+            .map(move |it| encode_list(it.iter().map(View::to_record), key_store.as_deref()));
         accounts.chain(references.chain(keys).chain(holds.into_chunks()).map(Ok))
     }
 }

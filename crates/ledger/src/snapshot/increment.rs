@@ -16,7 +16,7 @@ use super::{
     encode_sized,
 };
 use crate::Redo;
-use crate::accounts::{AccountKeys, KeyStore, Pages, Record, Written};
+use crate::accounts::{AccountKeys, KeyStore, Pages, Record, View, Written};
 
 pub(super) struct Logged {
     number: u32,
@@ -59,9 +59,9 @@ impl Frozen {
             records.split(lengths.into_iter()).zip(chunks).map(move |(records, numbers)| {
                 let changed =
                     numbers.zip(records.iter()).filter(|(at, _)| written.postings.contains(*at));
-                let log = |(number, Record { posting, standing, keys }): (u32, &Record)| {
+                let log = |(number, View { posting, standing, keys }): (u32, View<'_>)| {
                     let keys = written.keys.contains(number).then(|| keys.clone());
-                    Logged { number, posting: *posting, standing: *standing, keys }
+                    Logged { number, posting: *posting, standing, keys }
                 };
                 encode_list(changed.map(log), key_store.as_deref())
             });

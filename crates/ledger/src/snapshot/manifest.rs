@@ -153,7 +153,9 @@ impl Manifest {
         let found = self.account_chunks().zip(&self.subtrees).nth(index as usize);
         let (subtree, root) = found.ok_or(SnapshotError::NoSuchChunk(index))?;
         let records: Vec<Record> = decode(chunk)?;
-        let leaves = Vec::from_iter(self.key_widths.leaves(subtree.accounts.start, &records));
+        let leaves = Vec::from_iter(
+            self.key_widths.leaves(subtree.accounts.start, records.iter().map(Record::view)),
+        );
         let is_right = Tree::of(&leaves).root == *root;
         if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index)) }
     }

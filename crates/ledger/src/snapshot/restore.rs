@@ -11,7 +11,9 @@ use keyturn_governance::{KeyChunk, UsedKeys};
 
 use super::manifest::Point;
 use super::{KeySource, ListReader, Manifest, SnapshotError, encode_list};
-use crate::accounts::{Accounts, GROUP_ACCOUNTS, KeyStore, Pages, Subtree, Written, group_roots};
+use crate::accounts::{
+    Accounts, GROUP_ACCOUNTS, KeyStore, Pages, Subtree, View, Written, group_roots,
+};
 use crate::holds::{Holds, Page};
 use crate::references::{References, Run};
 use crate::{AllocationError, Redo, State, parallel};
@@ -132,7 +134,7 @@ impl Restore {
     pub fn to_stored(&self, index: u32, chunk: &[u8]) -> io::Result<Vec<u8>> {
         match self.accounts.get(index as usize) {
             Some((_, Some(records))) => {
-                encode_list(records.iter().cloned(), self.key_store.as_deref())
+                encode_list(records.iter().map(View::to_record), self.key_store.as_deref())
             }
             _ => Ok(chunk.to_vec()),
         }
