@@ -1,7 +1,9 @@
 """Assets, suspension, holds and atomic bulks, on running nodes."""
 
+import json
 from dataclasses import replace
 from datetime import UTC, datetime
+from functools import partial
 
 import httpx
 import pytest
@@ -9,6 +11,7 @@ import pytest
 from keyturn import (
     Accept,
     Conflict,
+    Draft,
     Invalid,
     NodeError,
     Pay,
@@ -17,6 +20,7 @@ from keyturn import (
     Rejected,
     SettlementTerms,
     Suspension,
+    TermsFile,
     Unpaid,
     Verifier,
     Wallet,
@@ -187,3 +191,49 @@ def test_two_assets_change_hands(network, client, bank, dollars, tmp_path):
     assert half.reason is Reason.WRONG_TERMS
     assert all(it.settled for it in client.settle(seller, terms, ["IN", "OUT"]))
     assert money(client, bank, seller, buyers, sellers) == [(500, 0), (1500, 0), (541, 0), (360, 0)]
+
+
+def by_draft(network, client, wallet, *command):
+    """The command line drafts, Python signs and submits, and the command line accepts that file."""
+    file = wallet.directory / "draft"
+    file.unlink(missing_ok=True)
+    network.run(*command, "--from", wallet.directory, "--draft", file)
+    draft = client.sign_draft(Draft.load(file), wallet)
+    assert "no payment, but" in draft.describe(network.genesis)
+    with pytest.raises(Invalid):
+        Draft.from_text(json.dumps(json.loads(draft.to_text()) | {"format": 2}))
+    draft.save(file)
+    receipts = client.submit_draft(draft)
+    assert network.run("payment", "submit", file)["earlier"]
+    assert [it.reason for it in receipts] == [None] * len(draft.payments)
+    return receipts[0]
+
+
+def test_it_signs_each_order_that_the_command_line_drafts(network, client, issuer, tmp_path):
+    member = Wallet.create(tmp_path / "member", "classical", asset="USD")
+    to, order = member.directory, partial(by_draft, network, client)
+    order(issuer, "account", "issue", "--amount", 9, "--reference", "DRAFTED")
+    order(issuer, "account", "open", to, "--amount", 5)
+    for end in ("accept", "decline"):
+        held = order(issuer, "transfer", "--to", to, "--amount", 2, "--hold", 600, "--memo", end)
+        assert order(member, "hold", end, held.order.id.hex()).memo == end.encode()
+    order(issuer, "account", "redeem", "--amount", 2, "--reference", "UNDRAFTED")
+    order(issuer, "account", "suspend", to)
+    assert money(client, member) == [(7, 0)]
+    assert client.account(member.account).suspension is Suspension.BOTH
+
+
+def test_it_shares_a_file_of_terms_with_the_command_line(network, client, bank, tmp_path):
+    payer = Wallet.create(tmp_path / "payer", "classical", dated=True)
+    client.open(bank, payer.directory, 500, "OPEN")
+    house, csv, out = network.fund(tmp_path / "house"), tmp_path / "csv", tmp_path / "terms"
+    a, b, c = (it.account.hex() for it in (payer, house, bank))
+    csv.write_text(f"from,to,amount\n{a},{b},500\n{b},{c},1500\n")
+    drawn = network.run("terms", "draw", csv, "--name", "DAY", "--settler", b, "--out", out)
+    file = TermsFile.load(out, network.genesis)
+    assert file.terms.digest.hex() == drawn["digest"]
+    client.hold(payer, *file.legs[0][1:], seconds=600, terms=file.terms)
+    by_draft(network, client, house, "terms", "settle", out)
+    again = client.settle(house, file.terms, file.references())
+    assert [(it.settled, it.earlier) for it in again] == [(True, True)] * 2
+    assert money(client, payer, house, bank) == [(0, 0), (0, 0), (2000, 0)]

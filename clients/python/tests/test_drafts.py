@@ -516,7 +516,7 @@ def test_a_frozen_joint_account_claims_new_holders(tmp_path, holders):
 @pytest.mark.parametrize(
     ("change", "problem"),
     [
-        ({"format": 3}, "format 3 is unknown"),
+        ({"format": 5}, "format 5 is unknown"),
         ({"format": 2}, "has no `after`"),
         ({"cancel": True}, "needs protocol version 5"),
         ({"bulk_size": 0}, "bulk_size"),

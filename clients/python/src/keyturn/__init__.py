@@ -37,6 +37,7 @@ from .references import make_reference
 from .results import Conflict, TooOld
 from .schedule import Schedule
 from .signer import JointSigner, Signer
+from .terms import TermsFile
 from .transfers import (
     Cancel,
     Claim,
@@ -104,6 +105,7 @@ __all__ = [
     "Statement",
     "Suite",
     "Suspension",
+    "TermsFile",
     "Timeout",
     "TooFewSignatures",
     "TooOld",

@@ -44,7 +44,7 @@ from .verifier import Verifier
 from .wallet import Wallet
 
 _KIND = "keyturn-payments"
-_FORMAT_OF_VERSION_5 = 2
+_FORMAT_OF_VERSION_5, _FORMAT_OF_AN_ACT, _ATOMIC_FORMAT = _LONG_FORMATS = 2, 3, 4
 _WHAT = "a draft of payments"
 
 
@@ -85,6 +85,8 @@ class Draft:
     """Whether it is of protocol version 5, under which alone its orders count."""
     cancels: bool = False
     """Whether it withdraws its `payments`, and makes none."""
+    atomic: bool = False
+    """Whether its `payments` settle together or not at all."""
     after: bytes | None = None
     """Chains its orders under version 4: the hash of the sender's sent record when it was drafted."""
     history: SentHistory | None = field(default=None, repr=False)
@@ -103,6 +105,11 @@ class Draft:
         require(1 <= self.bulk_size <= MAX_BULK_PAYMENTS, "bulk_size must be from 1 to 256")
         kinds = sum(map(bool, (self.payments, self.rekey, self.claim)))
         require(kinds <= 1, "it has more than one of payments, a rekey and a claim")
+        if self.atomic or self._has_act:
+            is_one_order = bool(self.payments) if self.atomic else len(self.payments) == 1
+            require(
+                self.long and is_one_order and not self.cancels, "its fields do not go together"
+            )
         if self.long:
             require(self.after is None, "a draft of protocol version 5 has no `after`")
         else:
@@ -129,7 +136,7 @@ class Draft:
     def to_text(self) -> str:
         fields: dict[str, Any] = {
             "kind": _KIND,
-            "format": _FORMAT_OF_VERSION_5 if self.long else FORMAT_VERSION,
+            "format": self._format,
             "network": self.network.hex(),
             "sender": self.sender.hex(),
             "since": self.since or None,
@@ -158,6 +165,18 @@ class Draft:
         return json.dumps({k: v for k, v in fields.items() if v is not None}, indent=2) + "\n"
 
     @property
+    def _has_act(self) -> bool:
+        return any(line.act for line in self.payments)
+
+    @property
+    def _format(self) -> int:
+        if self.atomic:
+            return _ATOMIC_FORMAT
+        if self._has_act:
+            return _FORMAT_OF_AN_ACT
+        return _FORMAT_OF_VERSION_5 if self.long else FORMAT_VERSION
+
+    @property
     def new_keys(self) -> Owner | None:
         """The keys that the account is to get, by a rekey or a claim."""
         if self.rekey:
@@ -168,7 +187,8 @@ class Draft:
     def total(self) -> int:
         """Of its payments. A change of keys has none to go by, since it gives away all the money."""
         require(not (self.rekey or self.claim), "the draft gives the account to other keys")
-        return 0 if self.cancels else sum(line.amount for line in self.payments)
+        require(self._format != _FORMAT_OF_AN_ACT, "the draft orders no payment, so read its `act`")
+        return 0 if self.cancels else sum(line.amount for line in self.payments if not line.act)
 
     @property
     def signed_by(self) -> list[bytes]:
@@ -192,7 +212,9 @@ class Draft:
             lines.append("The frozen account and all its money go to the keys that it was granted.")
         elif self.cancels:
             lines.append(f"These {len(self.payments)} payments are withdrawn, and no money moves.")
-        else:
+        elif self.atomic:
+            lines.append(f"All settle, or none does. This account pays {self.total} in all.")
+        elif not self._has_act:
             lines.append(f"{len(self.payments)} payments, {self.total} in all.")
         role = "new holder" if self.claim else "present holder"
         lines += _describe_holders(role, self.keys, self.approvals)
@@ -261,6 +283,8 @@ class Draft:
                 replace(it.order(self.sender, self.last_valid), after=after, long=self.long)
                 for it in run
             ]
+            if self.atomic:
+                return [Order.atomic(members)]
             orders.append(members[0] if len(members) == 1 else Order.bulk(members))
             after = after and hash_if_settled(after, members)
         return orders
@@ -320,7 +344,7 @@ class Draft:
             yield [
                 Intent(Claim(self.keys, claim.grant.position, claim.grant.path), [claim.reference])
             ]
-        size = 1 if self.cancels else self.bulk_size
+        size = len(self.payments) if self.atomic else 1 if self.cancels else self.bulk_size
         for at in range(0, len(self.intents), size):
             yield self.intents[at : at + size]
 
@@ -356,7 +380,7 @@ class Draft:
     @classmethod
     def _from_fields(cls, fields: Any) -> Self:
         require(fields["kind"] == _KIND, "it is of another kind")
-        is_long = fields["format"] == _FORMAT_OF_VERSION_5
+        is_long = fields["format"] in _LONG_FORMATS
         require(type(cancels := fields.get("cancel", False)) is bool, "cancel is not true or false")
         require(
             is_long or fields["format"] == FORMAT_VERSION, f"format {fields['format']!r} is unknown"
@@ -383,6 +407,7 @@ class Draft:
             last_valid=fields["last_valid"],
             long=is_long,
             cancels=cancels,
+            atomic=fields["format"] == _ATOMIC_FORMAT,
             after=None if after is None else encode(from_hex(after), Hash),
             history=None if history is None else decode(SentHistory, from_hex(history)),
             proof=None if proof is None else decode(ProvedState, from_hex(proof)),
@@ -392,6 +417,7 @@ class Draft:
             claim=claim,
             approvals=_read_approvals(keys, approvals),
         )
+        require(draft._format == fields["format"], "its format is not that of its orders")
         draft._check_references()
         return draft
 

@@ -3,11 +3,18 @@
 from contextlib import suppress
 from typing import Any, NamedTuple, Self
 
+from .acts import act_from_json, act_to_json, describe_act
 from .details import MILLISECOND, NO_DETAILS, START_OF_1970, Details
 from .encoding import U64, encode, from_hex
 from .errors import Invalid, require
 from .intents import Intent
-from .transfers import Pay
+from .transfers import Action, Open, Pay
+
+
+def amount_from_json(amount: Any) -> int:
+    is_number = isinstance(amount, str) and amount.isascii() and amount.isdigit()
+    require(is_number, f"the amount {amount!r:.40} is not digits in quotes")
+    return int(amount)
 
 
 class Line(NamedTuple):
@@ -17,6 +24,8 @@ class Line(NamedTuple):
     line: int
     """Its place in the list or file that it came from, counted from 1."""
     details: Details = NO_DETAILS
+    act: Action | None = None
+    """What it orders in place of a payment."""
 
     @property
     def name(self) -> str:
@@ -24,7 +33,7 @@ class Line(NamedTuple):
 
     @property
     def intent(self) -> Intent:
-        return Intent.of(Pay(self.receiver, self.amount), self.reference, self.details)
+        return Intent.of(self.act or Pay(self.receiver, self.amount), self.reference, self.details)
 
     @property
     def memo(self) -> str:
@@ -35,14 +44,18 @@ class Line(NamedTuple):
 
     @classmethod
     def from_json(cls, fields: Any) -> Self:
-        amount, reference = fields["amount"], fields["reference"]
-        is_number = isinstance(amount, str) and amount.isascii() and amount.isdigit()
-        require(is_number, f"the amount {amount!r:.40} is not digits in quotes")
+        amount, reference = amount_from_json(fields["amount"]), fields["reference"]
         require(isinstance(reference, str), f"the reference {reference!r:.40} is not text")
         details = Details(fields.get("created_ms"), Details.of(fields.get("memo", "")).memo)
-        line = cls(from_hex(fields["to"]), int(amount), reference, fields["line"], details)
+        line = cls(from_hex(fields["to"]), amount, reference, fields["line"], details)
         encode(Pay(line.receiver, line.amount)), encode(line.line, U64), encode(details)
-        return line
+        if fields.get("act") is None:
+            return line
+        act = act_from_json(fields["act"], line.receiver, amount)
+        encode(act)
+        is_honest = not isinstance(act, Open) or act.account == line.receiver
+        require(is_honest, f"{line.name} opens another account than it names")
+        return line._replace(act=act)
 
     def to_json(self) -> dict[str, object]:
         fields = {
@@ -52,11 +65,14 @@ class Line(NamedTuple):
             "reference": self.reference,
             "memo": self.memo or None,
             "created_ms": self.details.created_ms,
+            "act": self.act and act_to_json(self.act),
         }
         return {name: value for name, value in fields.items() if value is not None}
 
     def describe(self) -> str:
         text = f"  to {self.receiver.hex()}  {self.amount:>20}  {self.reference.strip()}"
+        if self.act:
+            text += f"  no payment, but: {describe_act(self.act)}"
         if (created_ms := self.details.created_ms) is not None:
             created = f"{created_ms} ms after 1970"
             with suppress(OverflowError):

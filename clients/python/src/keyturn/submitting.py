@@ -121,7 +121,9 @@ class Submission:
 
     def _foresee(self, account: Account) -> None:
         def check(due: Sequence[Intent]) -> None:
-            require_covered(account, payments_among(due))
+            # The holds that terms accept can fund their payments.
+            if not any(line.act for line in self._draft.payments):
+                require_covered(account, payments_among(due))
 
         self._tally.take(self._search.foresee(account, self._open(), check)[0])
         if self._draft.new_keys is not None:
