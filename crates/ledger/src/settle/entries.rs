@@ -112,6 +112,10 @@ impl Share<'_> {
             let each = (start..).zip(some);
             own.extend(each.filter_map(|(link, line)| Some((self.place_of(line.slot)?, link))));
             own.iter().for_each(|&(at, _)| self.records[at].1.warm_hash());
+            let positions = own.iter().map(|&(_, link)| entries.lines[link as usize].position);
+            positions
+                .filter_map(|at| entries.decided.get(at as usize))
+                .for_each(|it| it.member.warm());
             own.drain(..).for_each(|(at, link)| unhashed.push(at, link, self.records));
         }
         unhashed.finish(self.records);

@@ -34,6 +34,17 @@ impl<'a> Member<'a> {
         self.whole.pays(self.index as usize)
     }
 
+    /// Brings into the cache what its entries are made of. A loop that does only this lets the processor
+    /// overlap its misses.
+    #[inline]
+    pub fn warm(&self) {
+        let (id, (reference, details)) = (&self.cleared.id, self.whole.label(self.index as usize));
+        let paid = self.pays().map(|(receiver, amount)| receiver.0[0] ^ amount.0 as u8);
+        let bytes =
+            id.0[0] ^ id.0[31] ^ reference.0[0] ^ self.whole.sender.0[0] ^ paid.unwrap_or(0);
+        std::hint::black_box(bytes ^ u8::from(details.created.is_some()));
+    }
+
     pub fn pledge(&self) -> Option<&'a Pledge> {
         self.whole.pledge(self.index as usize)
     }
