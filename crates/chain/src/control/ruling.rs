@@ -115,6 +115,8 @@ pub enum Refusal {
     LastScheme,
     #[error("the accounts of a post-quantum scheme are closed or frozen only once it is retired")]
     NotRetired,
+    #[error("the suite has a scheme that signs too slowly for votes, and is only for accounts")]
+    SlowScheme,
 }
 
 /// Why a control message has no outcome and changes nothing.
@@ -153,5 +155,12 @@ mod tests {
     fn the_last_refusal_of_each_released_version_keeps_its_tag() {
         let last = [Refusal::NotDue, Refusal::TooLargeAStep, Refusal::TooLittleWeight];
         assert_eq!(encode(&last), [22, 26, 27]);
+    }
+
+    #[test]
+    fn refusals_keep_the_tags_of_the_specification() {
+        use super::Refusal::{BadAsset, SlowScheme, TooLargeAStep, TooLittleWeight};
+        let tags = crate::encode(&[TooLargeAStep, TooLittleWeight, BadAsset, SlowScheme]);
+        assert_eq!(tags, [26, 27, 28, 34]);
     }
 }
