@@ -237,6 +237,7 @@ impl Committee {
             return Err(Rejection::UnknownVersion(self.version));
         }
         require(self.suite.usable_in(self.version), "its suite is outside its protocol version")?;
+        require(self.suite.can_vote(), "its suite has a scheme that is only for accounts")?;
         require(self.members.len() <= Self::MAX_MEMBERS, "it has more than 1,024 members")?;
         require(self.members.is_sorted_by(|a, b| a.id < b.id), "its members are out of order")?;
         if let Some(terms) = self.terms() {

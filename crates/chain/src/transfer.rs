@@ -317,24 +317,31 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// The longest encoding of a transfer in any protocol version.
-    pub const MAX_BYTES: usize = 64 * 1024;
+    /// The longest encoding of a transfer in any protocol version. Eight hybrid holders who have each
+    /// added a hash-based key can all sign, and prove the keys that replace theirs.
+    pub const MAX_BYTES: usize = 192 << 10;
     /// The longest encoding of a joint account's keys, which every node stores.
     pub const MAX_OWNER_BYTES: usize = 16 * 1024;
 
     /// The longest encoding of a transfer in `version`. A longer one is dropped.
     #[inline]
     pub const fn max_bytes(version: ProtocolVersion) -> usize {
-        if version.has(Rule::WideTransfers) { Self::MAX_BYTES } else { Self::MAX_BYTES / 2 }
+        if version.has(Rule::WiderTransfers) {
+            Self::MAX_BYTES
+        } else if version.has(Rule::WideTransfers) {
+            64 << 10
+        } else {
+            32 << 10
+        }
     }
 
     /// Whether `owner` is small enough to have an account. Whichever of its holders sign, they must
     /// be able to replace it by one like it, or a stolen key would stay for good.
-    pub fn has_room_for(owner: &Owner) -> bool {
+    pub fn has_room_for(owner: &Owner, version: ProtocolVersion) -> bool {
         /// A long rekey, less its keys and the bytes of its proof and its signatures.
         const FRAME_BYTES: usize = 98;
         let keys = borsh::object_length(owner).expect("measuring writes nothing");
-        let fits = |signatures| FRAME_BYTES + keys + 2 * signatures <= Self::MAX_BYTES;
+        let fits = |signatures| FRAME_BYTES + keys + 2 * signatures <= Self::max_bytes(version);
         keys <= Self::MAX_OWNER_BYTES && owner.longest_signatures().is_some_and(fits)
     }
 

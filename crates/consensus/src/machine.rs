@@ -1,6 +1,7 @@
 //! Takes each input to its rule, and asks for the signatures that the rules then call for.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyturn_chain::control::{Notice, UnsignedNotice, Word};
 use keyturn_chain::{Ballot, Height, Round, SeatId, Statement, ValidatorId, Vote};
@@ -197,6 +198,11 @@ impl Core {
 
 /// What the caller may learn, to choose its next input.
 impl Core {
+    /// About how long a member of the open height's committee takes to sign.
+    pub fn signing_time(&self) -> Duration {
+        self.open.as_ref().map_or(Duration::ZERO, |open| open.committee().suite.signing_time())
+    }
+
     pub fn standing(&self) -> Standing {
         match (&self.keys, self.restart.standing(self.height())) {
             _ if self.stopping => Standing::Stopping,

@@ -59,6 +59,8 @@ pub enum Rule {
     ProposerTime,
     /// There are several assets with issuers, and suspensions, holds and atomic bulks.
     Clearing,
+    /// A transfer may be three times as long, so that every holder can add a hash-based key.
+    WiderTransfers,
     /// A block opens sixteen times as many accounts.
     ManyOpenings,
     /// A block has twice as many outcomes for its bytes.
@@ -88,6 +90,7 @@ impl Rule {
             | Self::NoDeadEnds => ProtocolVersion::V4,
             Self::LastingReferences
             | Self::Seats
+            | Self::WiderTransfers
             | Self::LeanBodies
             | Self::AcceptedHandovers
             | Self::Lineage

@@ -1,10 +1,12 @@
 //! What a signature covers.
 
 use std::fmt;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::registry::REGISTRY;
 use crate::{Domain, Hash, SharedBytes, Suite};
 
 /// A kind of statement. No two kinds share a domain.
@@ -32,6 +34,16 @@ pub fn signed_bytes<S: Signable>(network: &Hash, suite: Suite, statement: &S) ->
 }
 
 impl Signatures {
+    /// About the longest that post-quantum signatures of this length take to verify, whatever their
+    /// schemes. It is 0 for those that are too short for any.
+    #[inline]
+    pub fn verifying_time(&self) -> Duration {
+        let len = self.0.len();
+        let possible = REGISTRY.iter().filter(|it| it.strength > 0 && it.signature_len <= len);
+        let nanos = possible.map(|it| it.verifying.as_nanos() as usize * len / it.signature_len);
+        Duration::from_nanos(nanos.max().unwrap_or(0) as u64)
+    }
+
     /// Whether they have the length of a sole holder's of `suite` on a [digest](crate::Digest).
     #[inline]
     pub fn are_on_digest(&self, suite: Suite) -> bool {

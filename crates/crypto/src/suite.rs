@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::str::FromStr;
+use std::time::Duration;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::registry::REGISTRY;
+use crate::registry::{Entry, REGISTRY};
 use crate::{ProtocolVersion, Scheme};
 
 /// One to three schemes, in rising order of id.
@@ -97,6 +98,25 @@ impl Suite {
 
     pub fn usable_in(&self, version: ProtocolVersion) -> bool {
         self.schemes().iter().all(|&scheme| version.allows(scheme))
+    }
+
+    /// Whether each of its schemes signs quickly enough for a committee.
+    pub fn can_vote(&self) -> bool {
+        self.entries().all(|entry| entry.can_vote)
+    }
+
+    /// About how long one signer takes to sign.
+    pub fn signing_time(&self) -> Duration {
+        self.entries().map(|entry| entry.signing).sum()
+    }
+
+    /// Whether signing takes so long that nothing urgent should wait behind it.
+    pub fn signs_slowly(&self) -> bool {
+        self.signing_time() > Duration::from_millis(1)
+    }
+
+    fn entries(&self) -> impl Iterator<Item = &'static Entry> {
+        self.schemes().iter().filter_map(|scheme| scheme.entry())
     }
 
     /// The length of one signer's signatures, if this binary knows every scheme.

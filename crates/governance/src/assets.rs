@@ -36,7 +36,8 @@ impl Governance {
         require(*decimals <= AssetTerms::MAX_DECIMALS && has_room, Refusal::BadAsset)?;
         require(self.place_of(*code).is_none(), Refusal::AssetExists)?;
         let is_open = self.statuses().of(keys.suites()) == AccountStatus::Open;
-        let is_good = keys.check(self.committee.version).is_ok() && Transfer::has_room_for(keys);
+        let is_good = keys.check(self.committee.version).is_ok()
+            && Transfer::has_room_for(keys, self.committee.version);
         require(is_open && is_good, Refusal::BadAsset)
     }
 

@@ -132,6 +132,7 @@ fn check_suite(old: &Committee, suite: Suite) -> Result<(), Refusal> {
     // The version is checked first, since the ratchet needs each scheme's strength, and a build
     // knows that only for the schemes of its versions.
     require(suite.usable_in(old.version), Refusal::OutsideVersion)?;
+    require(suite.can_vote(), Refusal::SlowScheme)?;
     require(suite != old.suite, Refusal::NoChange)?;
     check_ratchet(old.suite, suite, old.retired()).map_err(|rejection| match rejection {
         Rejection::RatchetStrength(..) => Refusal::RatchetStrength,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use borsh::BorshSerialize;
 use keyturn_chain::control::{Change, Control, Proposal, Request};
 use keyturn_chain::{Action, Transfer};
+use keyturn_crypto::Signatures;
 
 const fn micros(count: u64) -> Duration {
     Duration::from_micros(count)
@@ -20,10 +21,11 @@ const SIGNER_CHECK: Duration = micros(100);
 /// To receive, hash and verify it: 7 µs with an Ed25519 signature, and 72 with one of ML-DSA-65.
 /// Each further member of a bulk adds 1.
 pub fn of_transfer(transfer: &Transfer) -> Duration {
-    let signatures = micros(6) + Duration::from_nanos(20 * transfer.signatures.0.len() as u64);
-    match transfer.order.action {
+    let by_length = Duration::from_nanos(20 * transfer.signatures.0.len() as u64);
+    let signatures = micros(6) + checking(&transfer.signatures, by_length);
+    match &transfer.order.action {
         Action::Open { .. } | Action::Claim { .. } => signatures + micros(20),
-        Action::Rekey { .. } => signatures + SIGNER_CHECK,
+        Action::Rekey { proof, .. } => signatures + checking(proof, SIGNER_CHECK),
         _ => signatures + micros(transfer.order.member_count() as u64 - 1),
     }
 }
@@ -41,9 +43,20 @@ pub(crate) fn of_dropping(item: &impl BorshSerialize) -> Duration {
 
 /// The most that judging it can take: its own signatures, a proof, and each applicant's.
 pub fn of_control(control: &Control) -> Duration {
-    let applicants = match &control.request {
-        Request::Propose(Proposal { change: Change::Members(members), .. }) => members.add.len(),
-        _ => 0,
+    let of_signer = |signatures| checking(signatures, SIGNER_CHECK);
+    let proofs = match &control.request {
+        Request::Propose(Proposal { change: Change::Members(members), .. }) => {
+            SIGNER_CHECK + members.add.iter().map(|it| checking(&it.proof, LONE_CHECK)).sum()
+        }
+        Request::Propose(Proposal { change: Change::Keys(new), .. }) => of_signer(&new.proof),
+        Request::Register(registration) => of_signer(&registration.proof),
+        Request::Ready(readiness) => of_signer(&readiness.proof),
+        _ => SIGNER_CHECK,
     };
-    of_dropping(control) + 2 * SIGNER_CHECK + LONE_CHECK * applicants as u32
+    of_dropping(control) + of_signer(&control.signatures) + proofs
+}
+
+#[inline]
+fn checking(signatures: &Signatures, least: Duration) -> Duration {
+    signatures.verifying_time().max(least)
 }

@@ -166,7 +166,8 @@ impl<'a> Rules<'a> {
 
     /// `keys` as an account keeps them, unless they are bad.
     pub fn accept(&self, keys: &Owner) -> Option<AccountKeys> {
-        let is_good = keys.check(self.version).is_ok() && Transfer::has_room_for(keys);
+        let is_good =
+            keys.check(self.version).is_ok() && Transfer::has_room_for(keys, self.version);
         is_good.then(|| AccountKeys::new(keys))?
     }
 

@@ -14,7 +14,7 @@ use super::fault::Fault;
 use super::frame::Signal;
 use super::identity::Proof;
 use super::identity::Prover;
-use super::limits::{ASK_TICKS, SIGNATURE_COST_BYTES};
+use super::limits::{ASK_TICKS, SIGNATURE_COST_BYTES, verifying_cost_bytes};
 use super::link::LinkId;
 use super::signing::Purpose;
 use crate::PeerAddress;
@@ -161,7 +161,7 @@ impl Mesh {
         wanted: Vec<(ValidatorId, u64)>,
     ) -> Result<(), Fault> {
         let link = self.link(id)?;
-        link.credit -= SIGNATURE_COST_BYTES as isize;
+        link.credit -= verifying_cost_bytes(&proof.signatures) as isize;
         let far_end = link.session.as_ref().ok_or(Fault::OutOfTurn)?.own_end.opposite();
         if self.credentials.proves_new_seat(proof, far_end)? {
             self.give_addresses(id, wanted)?;
@@ -175,7 +175,7 @@ impl Mesh {
         from: Peer,
         announcement: Announcement,
     ) -> Result<(), Fault> {
-        self.link(id)?.credit -= SIGNATURE_COST_BYTES as isize;
+        self.link(id)?.credit -= verifying_cost_bytes(&announcement.signatures) as isize;
         let is_own = Peer::Validator(announcement.whereabouts.validator) == from;
         let source = if is_own { Source::Signer } else { Source::Relay };
         let keys = self.credentials.current_keys(announcement.whereabouts.validator);

@@ -170,8 +170,8 @@ impl Credentials {
 }
 
 impl Prover {
-    pub fn has_custodian(&self) -> bool {
-        self.signer.has_custodian()
+    pub fn is_slow(&self) -> bool {
+        self.signer.has_custodian() || self.signer.suite().signs_slowly()
     }
 
     /// `None` if a remote signer did not sign, as for [`Self::announce`].

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyturn_chain::Genesis;
-use keyturn_crypto::Suite;
+use keyturn_crypto::{Signatures, Suite};
 use keyturn_ledger::Manifest;
 pub use keyturn_mempool::MESSAGE_COST_BYTES;
 use keyturn_mempool::{GUEST_BYTES_A_SECOND, Limits};
@@ -59,7 +59,10 @@ pub const MAX_GUESTS_A_HOST: usize = 16;
 /// A validator's processes that may be linked at once: twins, and earlier runs whose links still seem alive.
 pub const MAX_INSTANCES: usize = 3;
 /// A flood of connections can use these up, but not the links that this node dials.
-pub const ACCEPTS_A_TICK: usize = 20;
+/// Each is greeted with a signature of `suite`, and those may take half of one thread's time.
+pub fn accepts_a_tick(suite: Suite) -> usize {
+    ((TICK / 2).div_duration_f64(suite.signing_time()) as usize).clamp(1, 20)
+}
 pub const ACCEPT_BURST: usize = 512;
 /// Handshakes and proofs are costly, so votes are handled between every few.
 pub const COSTLY_STEPS_A_TURN: usize = 4;
@@ -85,11 +88,17 @@ pub const WITH_A_VOTE_BYTES: usize = 8 << 10;
 /// The most of a long message that a vote waits for, besides [`UNSENT_BYTES`] in the kernel.
 pub const PIECE_BYTES: usize = 32 << 10;
 pub const UNSENT_BYTES: u32 = 64 << 10;
-pub const MAX_SIGNAL_BYTES: usize = 32 << 10;
+/// A validator's signatures, beside a process's proof or a request for every member's address.
+pub const MAX_SIGNAL_BYTES: usize = Suite::LONGEST_VOTE + (16 << 10);
 
 /// What an announcement costs of a link's rate besides, for its signatures. A second's rate covers
 /// those of the largest committee.
 pub const SIGNATURE_COST_BYTES: usize = 32 << 10;
+
+/// That is the price of 100 µs, and slower signatures cost in proportion.
+pub fn verifying_cost_bytes(signatures: &Signatures) -> usize {
+    SIGNATURE_COST_BYTES * (signatures.verifying_time().as_micros() as usize).max(100) / 100
+}
 
 /// When links hold too much memory, guests lose theirs first unless together they hold less than this.
 pub const GUESTS_HELD_BYTES: usize = 16 << 20;

@@ -1,5 +1,5 @@
-//! Signs with the validator's keys. If a signer has those, another thread waits for it, since the mesh
-//! shares its thread with consensus.
+//! Signs with the validator's keys. If they are slow or a signer has them, another thread does that,
+//! since the mesh shares its thread with consensus.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -43,7 +43,7 @@ impl SigningQueue {
 }
 
 impl Mesh {
-    /// Runs `sign` and then `sequel`, which with keys in memory is now. It does neither while another
+    /// Runs `sign` and then `sequel`, which with quick keys is now. It does neither while another
     /// request of that `purpose` is under way.
     pub(super) fn sign_then<T: Send + 'static>(
         &mut self,
@@ -54,7 +54,7 @@ impl Mesh {
         if self.signing.waiting.contains(&purpose) {
             return;
         }
-        if !prover.has_custodian() {
+        if !prover.is_slow() {
             return sequel(self, sign(&prover));
         }
         if self.signing.waiting.len() >= MAX_WAITING {

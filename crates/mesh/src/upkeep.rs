@@ -4,18 +4,20 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use keyturn_api::Absence;
+use keyturn_crypto::Suite;
 use keyturn_protocol::Peer;
 
 use super::fault::Fault;
 use super::frame::Signal;
-use super::limits::{ACCEPT_BURST, ACCEPTS_A_TICK, Allowance, GUESTS_HELD_BYTES, TICK};
+use super::limits::{ACCEPT_BURST, Allowance, GUESTS_HELD_BYTES, TICK, accepts_a_tick};
 use super::link::LinkId;
 use super::{Mesh, News};
 
 impl Mesh {
     pub(super) fn tick(&mut self) {
         self.next_tick = Instant::now() + TICK;
-        self.accepts_left = (self.accepts_left + ACCEPTS_A_TICK).min(ACCEPT_BURST);
+        let suite = self.credentials.committees.front().map_or(Suite::CLASSICAL, |it| it.suite);
+        self.accepts_left = (self.accepts_left + accepts_a_tick(suite)).min(ACCEPT_BURST);
         if self.must_reroute {
             self.reroute();
         }

@@ -62,6 +62,28 @@ impl Gated {
         self.waiting.extend(later.waiting);
     }
 
+    /// Takes out the answers that should wait for a later [`Self::persist`], since their suite signs
+    /// slowly. Such answers go one at a time, validators' first, and only while nothing else waits.
+    pub fn defer_slow_answers(&mut self) -> Option<Self> {
+        let is_slow =
+            |it: &mut Waiting| matches!(it, Waiting::Answer(_, request) if request.signs_slowly());
+        let mut slow: Vec<(To, AnswerRequest)> = Vec::new();
+        for waiting in self.waiting.extract_if(.., is_slow) {
+            let Waiting::Answer(to, request) = waiting else { unreachable!("it was picked") };
+            // A peer's newest answer takes the place of its last, so the queue has a bound.
+            match slow.iter_mut().find(|(earlier, _)| *earlier == to) {
+                Some(held) => held.1 = request,
+                None => slow.push((to, request)),
+            }
+        }
+        slow.sort_by_key(|(to, _)| matches!(to, To::One(Peer::Guest(_))));
+        let mut slow = slow.into_iter().map(|(to, request)| Waiting::Answer(to, request));
+        if self.waiting.is_empty() {
+            self.waiting.extend(slow.next());
+        }
+        (slow.len() > 0).then(|| Self { waiting: slow.collect(), ..Self::default() })
+    }
+
     /// Signs and writes. It waits for the disk, and for a signer.
     pub fn persist(self, guard: &mut Guard, log: &mut impl Log) -> io::Result<Released> {
         if self.forgets_earlier_ids {

@@ -78,6 +78,9 @@ impl Signable for Authorization<'_> {
     const DOMAIN: Domain = Domain::new("keyturn/1/control");
 }
 
+// In every suite, a message has room for its signatures, and for one validator's keys and proof.
+const _: () = assert!(2 * Suite::LONGEST_VOTE + (8 << 10) <= Control::MAX_BYTES);
+
 impl Control {
     /// The longest encoding of a control message. A longer one is dropped.
     pub const MAX_BYTES: usize = 64 * 1024;

@@ -57,6 +57,11 @@ pub struct AnswerRequest {
 }
 
 impl AnswerRequest {
+    pub fn signs_slowly(&self) -> bool {
+        let suite = self.by.seat(self.report.open_height).and_then(|it| it.member.keys.suite());
+        suite.is_some_and(|suite| suite.signs_slowly())
+    }
+
     pub fn report(&self) -> &Report {
         &self.report
     }

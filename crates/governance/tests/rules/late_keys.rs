@@ -4,7 +4,7 @@ use keyturn_chain::control::{
     Author, Change, Control, Dropped, Grant, Grants, Refusal, Replacement, Request, Ruling,
 };
 use keyturn_chain::{Committee, Height, Roster, ValidatorId, encode};
-use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Signer, Suite};
+use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Scheme, Signer, Suite};
 
 use crate::chain::*;
 
@@ -197,6 +197,19 @@ fn the_view_does_not_doom_new_keys_that_go_before_a_migration() {
     assert_eq!(chain.view().open[0].voided_by, None);
     chain.all(0..10, Request::Approve(id));
     assert_eq!(chain.pending().terms.proposal, id);
+}
+
+#[test]
+fn a_claim_with_keys_of_a_later_version_fails_to_verify_as_in_a_build_that_lacks_them() {
+    let mut chain = hybrid_with_window(0);
+    let signer = Signer::from(chain.new_key(Scheme::SLH_DSA_128F));
+    let granted = Grant::of_seat(ValidatorId(7), signer.keys().fingerprint());
+    let grants = Grants::new([granted]);
+    chain.enact(Change::Grants(grants.tree()));
+    let forged = claim(&chain, 7, &signer, &grants, granted);
+    let verifies =
+        |version| forged.verify(version, chain.schedule.network(), &signer.keys()).is_ok();
+    assert_eq!([ProtocolVersion::V4, ProtocolVersion::V5].map(verifies), [false, true]);
 }
 
 #[test]

@@ -5,8 +5,8 @@ use keyturn_chain::control::AccountStatus::{Closed, Frozen};
 use keyturn_chain::control::{Change, Grant, Grants, Holder, Parameter};
 use keyturn_chain::{AccountId, Action, Amount, Order, Reason, Rekeying, Transfer, encode};
 use keyturn_crypto::{
-    Hash, Joint, Owner, ProtocolVersion, PublicKey, Scheme, Signable, SignatureError, Signatures,
-    Signer, Suite,
+    Hash, Joint, Keys, Owner, ProtocolVersion, PublicKey, Scheme, Signable, SignatureError,
+    Signatures, Signer, Suite,
 };
 use keyturn_ledger::Admissibility::{Fit, Refused};
 use keyturn_ledger::Refusal;
@@ -165,6 +165,43 @@ fn the_largest_board_that_is_taken_can_replace_itself_by_a_long_order() {
     assert_eq!(encode(&rekey).len(), 98 + encode(&new.owner).len() + 2 * signatures);
     assert!(encode(&rekey).len() > 60_000);
     assert_eq!(bank.commit(&[rekey]), [Settled]);
+}
+
+#[test]
+fn every_like_board_of_version_4_has_room_in_version_5_for_a_hash_based_key_each() {
+    let owner = |schemes: &[u8], holders: u8, threshold| {
+        let key = |holder, id| PublicKey {
+            scheme: Scheme(id),
+            bytes: vec![holder; Scheme(id).entry().unwrap().key_len],
+        };
+        let keys = |holder| Keys::new(schemes.iter().map(|&id| key(holder, id))).unwrap();
+        Owner::from(Joint::new(threshold, (0..holders).map(keys)).unwrap())
+    };
+    let mut outgrown = 0;
+    for old in [&[1][..], &[2], &[3], &[1, 2], &[1, 3], &[2, 3]] {
+        for (holders, threshold) in (2..=8).flat_map(|n| (1..=n).map(move |m| (n, m))) {
+            if Transfer::has_room_for(&owner(old, holders, threshold), ProtocolVersion::V4) {
+                let new = owner(&[old, &[Scheme::SLH_DSA_128S.0]].concat(), holders, threshold);
+                assert!(Transfer::has_room_for(&new, ProtocolVersion::V5), "{new:?}");
+                outgrown += usize::from(!Transfer::has_room_for(&new, ProtocolVersion::V4));
+            }
+        }
+    }
+    assert!(outgrown > 0);
+}
+
+#[test]
+fn hash_based_keys_get_an_account_only_from_version_5() {
+    let joint = Board::new(2, &[Suite::LATTICE_AND_HASH; 2], 10).owner;
+    for keys in [joint.holders()[0].clone().into(), joint] {
+        for (mut bank, outcome) in [
+            (Bank::of_version_4(funded(1)), Rejected(Reason::BadKeys)),
+            (Bank::of_version_5(funded(1)), Settled),
+        ] {
+            let opening = bank.transfer(0, 1, Action::open(keys.clone(), Amount(1)));
+            assert_eq!(bank.commit(&[opening]), [outcome]);
+        }
+    }
 }
 
 #[test]

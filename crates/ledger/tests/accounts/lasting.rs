@@ -114,8 +114,8 @@ fn each_members_memo_is_signed_and_stands_in_both_statements() {
     let bulk = bank.bulk(0, &payments);
     altered.order = bulk.order.clone();
     assert!(matches!(bank.admit(&altered)[0], Refused(Refusal::Signature(_))));
-    altered.signatures.0 = vec![0; 15_000].into();
-    assert_eq!(bank.admit(&altered)[0], Refused(Refusal::TooLarge(65_536)));
+    altered.signatures.0 = vec![0; 146_072].into();
+    assert_eq!(bank.admit(&altered)[0], Refused(Refusal::TooLarge(196_608)));
 
     assert_eq!(bank.commit(&[bulk]).len(), Order::MAX_MEMBERS);
     for (who, count) in [(0, Order::MAX_MEMBERS), (1, BALANCE as usize)] {

@@ -89,8 +89,10 @@ fn run_log(
     requests: &Receiver<Gated>,
     post: &Post,
 ) -> Result<()> {
-    while let Ok(mut gated) = requests.recv() {
+    let mut deferred = None;
+    while let Some(mut gated) = deferred.or_else(|| requests.recv().ok()) {
         requests.try_iter().for_each(|later| gated.merge(later));
+        deferred = gated.defer_slow_answers();
         let started = Instant::now();
         let released =
             gated.persist(&mut guard, &mut record).context("cannot write the signing record")?;

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Height, ValidatorId};
+use keyturn_crypto::Suite;
+use keyturn_governance::Leaders;
 
 use super::{Columns, Item, Phase, Step, is_relayed};
 use crate::effects::{Effects, to};
@@ -15,7 +17,8 @@ use crate::{Consensus, Feed};
 const FULL_BUNDLE_BYTES: usize = 1 << 20;
 /// What is passed on of one origin's drafts, proposals and votes for one height. That is a vote in the
 /// largest suite for each phase of the relayed rounds, and the lead of one of them.
-const STATEMENT_BYTES: usize = 128 << 10;
+const STATEMENT_BYTES: usize =
+    2 * Leaders::FAST_ROUNDS.0 as usize * Suite::LONGEST_VOTE + (64 << 10);
 /// A relay sends once it has gathered this part of its column's items.
 const BUNDLES_A_PHASE: usize = 3;
 

@@ -8,8 +8,8 @@ use keyturn_consensus::{Answer, Report, VerifiedAnswer, VoteSet};
 
 use super::Context;
 use super::tuning::{
-    INQUIRE_EVERY, INQUIRE_WHILE_VOTING_EVERY, INQUIRY_TIME, MAX_ANSWERS_OWED,
-    MAX_SHOWN_ONCE_SETTLED, TWIN_PROBE_BLOCKS,
+    INQUIRE_EVERY, INQUIRE_WHILE_VOTING_EVERY, MAX_ANSWERS_OWED, MAX_SHOWN_ONCE_SETTLED,
+    TWIN_PROBE_BLOCKS, inquiry_time,
 };
 use crate::Consensus;
 use crate::effects::to;
@@ -100,7 +100,8 @@ impl Inquiries {
         let waits = |peer: &_| self.unproved.get(peer).is_some_and(|held| held.report.voting);
         let linked = cx.peers.validators().map(|(peer, _)| peer);
         let awaited: Vec<_> = linked.filter(|peer| cx.core.awaits(*peer) && !waits(peer)).collect();
-        self.next = self.next.max(cx.fx.now + INQUIRY_TIME * awaited.len() as u32);
+        let each = inquiry_time(cx.core.signing_time());
+        self.next = self.next.max(cx.fx.now + each * awaited.len() as u32);
         awaited.into_iter().for_each(|peer| self.ask(peer, cx));
     }
 }

@@ -82,7 +82,9 @@ pub const VOTED_LATELY_BLOCKS: u64 = 2;
 pub const INQUIRE_EVERY: Duration = ms(500);
 /// What each peer that is asked adds to the wait, if that is longer. An answer is signed, sent and
 /// verified, so 500 validators that start together would otherwise do little else.
-pub const INQUIRY_TIME: Duration = ms(4);
+pub fn inquiry_time(signing: Duration) -> Duration {
+    ms(4).max(3 * signing)
+}
 /// A node that already votes with an intact record asks more rarely: it only watches for twins.
 pub const INQUIRE_WHILE_VOTING_EVERY: Duration = ms(3000);
 /// Answers are dear to verify, so a peer may send one for each inquiry, and save up only this many.

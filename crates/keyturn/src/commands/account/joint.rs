@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use keyturn_chain::{AccountId, AccountKind, AssetCode, Transfer};
 use keyturn_client::{AccountFile, Wallet};
-use keyturn_crypto::{Joint, Owner};
+use keyturn_crypto::{Joint, Owner, ProtocolVersion};
 use serde_json::json;
 
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
@@ -42,15 +42,13 @@ impl Holders {
         let holders = self.holder.iter().map(keys).collect::<Result<Vec<_>>>()?;
         let threshold = self.threshold.unwrap_or_default();
         let owner = Owner::from(Joint::new(threshold, holders).code(BAD_INPUT)?);
-        if !Transfer::has_room_for(&owner) {
+        if !Transfer::has_room_for(&owner, ProtocolVersion::newest()) {
             let cause = "so many keys and signatures of these suites do not fit in one transfer; \
                          name fewer holders, or lower the threshold";
             return Err(failure(BAD_INPUT, cause));
         }
-        if usize::from(threshold) == Joint::MAX_HOLDERS {
-            progress(
-                "warning: post-quantum keys allow a threshold of at most 7, so it will have to fall",
-            );
+        if !Transfer::has_room_for(&owner, ProtocolVersion::V4) {
+            progress("warning: so many keys and signatures need protocol version 5");
         }
         let wallet = Wallet::create_with(directory, kind, || anyhow::Ok(owner.clone()))?;
         let (id, file, suite) = (wallet.id, wallet.account_file(), owner.suite());

@@ -36,6 +36,7 @@ pub async fn report(link: &NodeAccess, suite: Suite, min_ready: Share) -> Result
     let view = schedule.governance;
     for (holds, refusal) in [
         (suite.usable_in(view.version), Refusal::OutsideVersion),
+        (suite.can_vote(), Refusal::SlowScheme),
         (suite != view.suite, Refusal::NoChange),
         (min_ready >= Share::LEAST_READY, Refusal::MinReady),
     ] {

@@ -61,11 +61,11 @@ fn is_sound(policy: &Owner) -> bool {
 }
 
 /// Whether nodes may store these keys, and any of their holders could replace them by their like.
-pub fn is_small_enough(keys: &Owner) -> bool {
+pub fn is_small_enough(keys: &Owner, is_version_5: bool) -> bool {
     let mut parts: Vec<_> = keys.holders().iter().map(|it| 1 + signatures_len(it)).collect();
     parts.sort_unstable_by(|a, b| b.cmp(a));
     let (stored, signed) = (encode(keys).len(), parts[..keys.threshold()].iter().sum::<usize>());
-    stored <= 16_384 && 98 + stored + 2 * signed <= 65_536
+    stored <= 16_384 && 98 + stored + 2 * signed <= if is_version_5 { 196_608 } else { 65_536 }
 }
 
 fn signatures_len(keys: &Keys) -> usize {

@@ -21,6 +21,7 @@ pub struct Books {
     pub(super) clearing: Clearing,
     /// In the block that is being judged.
     worth: Worth,
+    is_version_5: bool,
     /// For each account of genesis: what it has opened once the common room was used up.
     quotas_used: BTreeMap<AccountId, usize>,
     /// What the accounts' owners have really signed. It and `outcomes` are only looked into, so their
@@ -51,6 +52,7 @@ impl Books {
             accounts,
             clearing,
             worth: Worth::default(),
+            is_version_5: false,
             quotas_used,
             authorized: HashSet::new(),
             outcomes: HashMap::new(),
@@ -85,6 +87,7 @@ impl Books {
 
     /// Judges the block that follows the state `before`. `signed` are its transfers with bulks whole.
     pub fn enter(&mut self, before: &State, body: &Body, signed: &[Transfer]) -> Verdict {
+        self.is_version_5 = before.committee().version >= ProtocolVersion::V5;
         let has_rules = before.committee().version >= ProtocolVersion::V3;
         let (height, rules) =
             (before.height().next(), has_rules.then(|| before.governance().account_rules()));
@@ -153,7 +156,11 @@ impl Books {
     pub(super) fn settle(&mut self, order: &Order, rules: Option<&AccountRules>) -> bool {
         let sender = &self.accounts[&order.sender];
         match &order.action {
-            action if action.keys().is_some_and(|keys| !is_small_enough(keys)) => false,
+            action
+                if action.keys().is_some_and(|keys| !is_small_enough(keys, self.is_version_5)) =>
+            {
+                false
+            }
             &Action::Pay { receiver, amount } => {
                 let settles = amount.0 <= sender.balance
                     && self.may_receive(&order.sender, &receiver, amount);

@@ -227,7 +227,8 @@ impl Node<'_> {
     }
 
     fn run_log(&mut self) {
-        let Some(gated) = self.live().queues.log.take() else { return };
+        let Some(mut gated) = self.live().queues.log.take() else { return };
+        self.live().queues.log = gated.defer_slow_answers();
         let mut counted = Counted { log: &mut self.log, bytes: 0, syncs: 0 };
         let guard = &mut self.process.as_mut().expect("a thread runs in a process").guard;
         let released = gated.persist(guard, &mut counted).expect("memory can be written");
