@@ -123,6 +123,8 @@ class Committee:
         for scheme in map(find_scheme, (*self.suite.schemes, *self.retired)):
             usable = scheme.since_version <= self.version
             require(usable, f"{scheme.name} is not usable in protocol version {self.version}")
+        can_vote = all(find_scheme(scheme).can_vote for scheme in self.suite.schemes)
+        require(can_vote, "the suite has a scheme that is only for accounts")
         require(len(self.members) <= MAX_MEMBERS, "the committee has too many members")
         require(rises([member.id for member in self.members]), "the members' ids do not rise")
         for member in self.members:

@@ -24,7 +24,8 @@ from .errors import Invalid, KeyFileError, require
 from .files import write_file
 from .hashing import digest
 from .keys import PublicKey
-from .schemes import ED25519, ML_DSA_65, ML_DSA_87, PrivateKey, Scheme
+from .schemes import ED25519, ML_DSA_65, ML_DSA_87, SLH_DSA_128F, SLH_DSA_128S, PrivateKey, Scheme
+from .slh_dsa import SlhDsaPrivateKey
 
 MAX_FILE_BYTES = 1 << 20
 
@@ -32,6 +33,8 @@ _SCHEMES = {
     ObjectIdentifier("1.3.101.112"): ED25519,
     ObjectIdentifier("2.16.840.1.101.3.4.3.18"): ML_DSA_65,
     ObjectIdentifier("2.16.840.1.101.3.4.3.19"): ML_DSA_87,
+    ObjectIdentifier("2.16.840.1.101.3.4.3.20"): SLH_DSA_128S,
+    ObjectIdentifier("2.16.840.1.101.3.4.3.21"): SLH_DSA_128F,
 }
 # FIPS 204's k and l, and the length of an expanded key.
 _SHAPES = {ML_DSA_65: (6, 5, 4032), ML_DSA_87: (8, 7, 4896)}
@@ -103,7 +106,7 @@ def check_passphrase(directory: Path, passphrase: str | None) -> None:
 
 def write_key(file: Path, key: PrivateKey, passphrase: str | None) -> None:
     """Returns once the key is on disk. Raises `FileExistsError` rather than replace a file."""
-    der, label = key.private_bytes(Encoding.DER, PrivateFormat.PKCS8, NoEncryption()), "PRIVATE KEY"
+    der, label = _encode(key), "PRIVATE KEY"
     if passphrase:
         der, label = pbes2.encrypt(der, passphrase), f"ENCRYPTED {label}"
     lines = [
@@ -113,6 +116,14 @@ def write_key(file: Path, key: PrivateKey, passphrase: str | None) -> None:
         f"-----END {label}-----",
     ]
     write_file(file, "".join(f"{line}\n" for line in lines).encode(), replace=False)
+
+
+def _encode(key: PrivateKey) -> bytes:
+    if not isinstance(key, SlhDsaPrivateKey):
+        return key.private_bytes(Encoding.DER, PrivateFormat.PKCS8, NoEncryption())
+    oid = next(oid for oid, it in _SCHEMES.items() if isinstance(key, it.private_type))
+    kind, raw = _KeyType(id=oid, parameters=None), key.private_bytes_raw()
+    return asn1.encode_der(_Key(version=0, type=kind, private=raw, attributes=None, public=None))
 
 
 def _fingerprint(key: PrivateKey) -> str:
@@ -168,6 +179,8 @@ def _private_key(file: _Key) -> PrivateKey:
     scheme = _SCHEMES[file.type.id]
     if scheme is ED25519:
         key = scheme.from_seed(asn1.decode_der(bytes, file.private))
+    elif issubclass(scheme.private_type, SlhDsaPrivateKey):
+        key = scheme.from_seed(file.private)
     else:
         key = _ml_dsa_key(scheme, asn1.decode_der(asn1.TLV, file.private))
     if file.public is not None:

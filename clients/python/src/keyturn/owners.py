@@ -14,7 +14,7 @@ from .keys import Keys, Suite
 
 MAX_HOLDERS = 8
 MAX_JOINT_BYTES = 16_384
-MAX_TRANSFER_BYTES = 65_536
+MAX_TRANSFER_BYTES = 196_608
 # What a long `Rekey` takes besides its keys, its proof and its signatures.
 _REKEY_BYTES = 98
 

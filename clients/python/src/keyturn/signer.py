@@ -1,6 +1,5 @@
 """Private keys, from PKCS#8 files or new."""
 
-import secrets
 from itertools import count
 from pathlib import Path
 from typing import Self
@@ -28,7 +27,7 @@ class Signer:
     def generate(cls, suite: str) -> Self:
         """New keys. No client gives them an account before they are saved."""
         schemes = map(find_scheme, Suite.parse(suite).schemes)
-        signer = cls(*(scheme.from_seed(secrets.token_bytes(32)) for scheme in schemes))
+        signer = cls(*(scheme.private_type.generate() for scheme in schemes))
         UNSAVED.update(zip(signer.keys.keys, signer.private_keys, strict=True))
         return signer
 

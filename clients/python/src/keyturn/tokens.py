@@ -92,11 +92,10 @@ class Token:
 
     def sign(self, label: str, scheme: int, message: bytes) -> bytes:
         def sign(session: "pkcs11.Session") -> bytes:
-            from pkcs11 import Mechanism, ObjectClass
+            from pkcs11 import ObjectClass
 
             key: Any = session.get_key(ObjectClass.PRIVATE_KEY, label=label)
-            mechanism = Mechanism.EDDSA if scheme == ED25519.id else Mechanism.ML_DSA
-            return bytes(key.sign(message, mechanism=mechanism))
+            return bytes(key.sign(message, mechanism=find_scheme(scheme).mechanism))
 
         return self._use(sign)
 
