@@ -1,4 +1,4 @@
-//! The demo's last act: accounts move to lattice keys, and those that stay behind are frozen.
+//! The demo's last act: accounts move to post-quantum keys, and those that stay behind are frozen.
 
 use anyhow::{bail, ensure};
 use futures_util::future::try_join_all;
@@ -6,7 +6,7 @@ use keyturn_api::ErrorCode;
 use keyturn_chain::control::{AccountStatus, Change, Parameter};
 use keyturn_chain::{Action, Amount, Order, Outcome, Reference, Rekeying};
 use keyturn_client::{Answer, Client, Light, Options};
-use keyturn_crypto::{Signer, Suite};
+use keyturn_crypto::{Scheme, Signer, Suite};
 use serde::Serialize;
 
 use crate::failure::Result;
@@ -19,10 +19,12 @@ use crate::test_accounts::TestAccounts;
 #[derive(Serialize)]
 pub struct Accounts {
     pub lattice: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hash_based: Option<u64>,
     pub frozen: u64,
 }
 
-pub async fn move_and_freeze(localnet: &Localnet) -> Result<Accounts> {
+pub async fn move_and_freeze(localnet: &Localnet, to_hashes: bool) -> Result<Accounts> {
     let accounts = TestAccounts::read(&localnet.dir)?;
     let options = Options { anchors: None, ..Options::default() };
     let light = Light::with_options(localnet.genesis()?, None, &localnet.network.apis(), options)?;
@@ -32,12 +34,17 @@ pub async fn move_and_freeze(localnet: &Localnet) -> Result<Accounts> {
         let order = Order::new(accounts.id(index), reference, last_valid, action);
         client.submit(order.sign(&network, &keys), None).answer().await
     };
-    let lattice = |index| accounts.signer_of_suite(index, Suite::LATTICE);
+    let (suite, kind, moving) = if to_hashes {
+        // Each proof takes a quarter of a second, and this one process plays all the owners.
+        (Suite::single(Scheme::SLH_DSA_128S), "hash-based", 10)
+    } else {
+        (Suite::LATTICE, "lattice", accounts.count * 9 / 10)
+    };
+    let renewed = |index| accounts.signer_of_suite(index, suite);
 
-    let moving = accounts.count * 9 / 10;
-    progress(format_args!("The owners of {moving} accounts move them to lattice keys"));
+    progress(format_args!("The owners of {moving} accounts move them to {kind} keys"));
     let rekey = async |index| {
-        let (new, reference) = (lattice(index), Reference(rand::random()));
+        let (new, reference) = (renewed(index), Reference(rand::random()));
         let keys = new.keys().into();
         let proof =
             new.sign(&network, &Rekeying { account: accounts.id(index), reference, keys: &keys });
@@ -49,20 +56,24 @@ pub async fn move_and_freeze(localnet: &Localnet) -> Result<Accounts> {
     let freeze = Change::Parameters(vec![Parameter::ClassicalAccounts(AccountStatus::Frozen)]);
     let from = localnet.enact(freeze, Terms::default()).await?;
     let pay = |to| Action::Pay { receiver: accounts.id(to), amount: Amount(1) };
-    settled(send(0, lattice(0), Reference(rand::random()), pay(moving)).await)?;
+    settled(send(0, renewed(0), Reference(rand::random()), pay(moving)).await)?;
     let forged = send(moving, accounts.signer(moving), Reference(rand::random()), pay(0)).await;
     let is_frozen =
         matches!(&forged, Answer::Refused(why) if why.api_code() == Some(ErrorCode::Frozen));
     ensure!(is_frozen, "a classical account is not frozen: {forged:?}");
     progress(format_args!(
-        "From height {from}, a lattice key pays and an Ed25519 key moves nothing"
+        "From height {from}, a {kind} key pays and an Ed25519 key moves nothing"
     ));
 
     let supply = localnet.node(0)?.supply().await?;
     let count = |suite| {
         supply.suites.iter().find(|held| held.suite == suite).map_or(0, |held| held.accounts)
     };
-    Ok(Accounts { lattice: count(Suite::LATTICE), frozen: count(Suite::CLASSICAL) })
+    Ok(Accounts {
+        lattice: count(Suite::LATTICE),
+        hash_based: to_hashes.then(|| count(suite)),
+        frozen: count(Suite::CLASSICAL),
+    })
 }
 
 fn settled(answer: Answer) -> Result<()> {

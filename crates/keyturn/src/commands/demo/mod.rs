@@ -9,9 +9,10 @@ use std::time::Duration;
 use anyhow::Context;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keyturn_audit::{NodeSource, Options};
+use keyturn_chain::control::Change;
 use keyturn_chain::{Era, Height, encode};
 use keyturn_client::Node;
-use keyturn_crypto::Suite;
+use keyturn_crypto::{Scheme, Suite};
 use serde::Serialize;
 
 use super::{block_on, interruptible};
@@ -34,6 +35,9 @@ pub struct Args {
     /// The number of validators, each a process of its own
     #[arg(long, value_name = "N", default_value_t = 4)]
     validators: usize,
+    /// Also leave lattices behind: add SLH-DSA, retire ML-DSA-65, and drop it
+    #[arg(long)]
+    five_eras: bool,
     /// Leave the network running afterwards, and its files in place
     #[arg(long)]
     keep: bool,
@@ -68,14 +72,15 @@ impl Args {
         let (binary, timeout) = (std::env::current_exe()?, self.timeout.timeout);
         let localnet = Owned(Localnet { binary, timeout, ..self.builds.init(dir.path(), &init)? });
         let story = block_on(interruptible(
-            self.timeout.wait_for("the demo to end", tell(&localnet, &self.builds)),
+            self.timeout.wait_for("the demo to end", tell(&localnet, &self.builds, self.five_eras)),
         ))?;
 
         let Story { eras, acknowledged, lost, load, accounts, audit, .. } = &story;
         let is_ok = audit.ok && *lost == 0 && *acknowledged > 0 && load.bad_receipts == 0;
-        let (eras, accounts::Accounts { lattice, frozen }) = (eras.len(), accounts);
+        let (eras, accounts::Accounts { lattice, hash_based, frozen }) = (eras.len(), accounts);
+        let (moved, kind) = hash_based.map_or((*lattice, "lattice"), |count| (count, "hash-based"));
         let mut text = format!(
-            "{acknowledged} transfers acknowledged in {eras} eras, {lost} lost\n{lattice} accounts have lattice keys, and {frozen} are frozen\n{audit}"
+            "{acknowledged} transfers acknowledged in {eras} eras, {lost} lost\n{moved} accounts have {kind} keys, and {frozen} are frozen\n{audit}"
         );
         let mut fields = serde_json::to_value(&story)?;
         if self.keep {
@@ -89,7 +94,7 @@ impl Args {
     }
 }
 
-async fn tell(localnet: &Localnet, builds: &Builds) -> Result<Story> {
+async fn tell(localnet: &Localnet, builds: &Builds, five_eras: bool) -> Result<Story> {
     let validators = &localnet.network.validators;
     progress(format_args!("Starting {} validators", validators.len()));
     let others = upgrade::start_other_build(localnet, builds)?;
@@ -102,19 +107,20 @@ async fn tell(localnet: &Localnet, builds: &Builds) -> Result<Story> {
     let (outcome, ()) = tokio::try_join!(load.run(&watched), async {
         show_era(localnet, &watched, Suite::CLASSICAL, Height::GENESIS).await?;
         for suite in [Suite::HYBRID, Suite::LATTICE] {
-            progress(format_args!("The operators agree to move to {suite}"));
-            let from = tokio::select! {
-                from = localnet.migrate(suite, Terms::default()) => from?,
-                never = show_counts(&watched) => match never {},
-            };
-            show_era(localnet, &watched, suite, from).await?;
+            migrate(localnet, &watched, suite).await?;
         }
         upgrade::to_this_build(localnet, &others).await?;
+        if five_eras {
+            migrate(localnet, &watched, Suite::LATTICE_AND_HASH).await?;
+            progress(format_args!("The operators agree to retire {}", Scheme::ML_DSA_65));
+            localnet.enact(Change::Retire([Scheme::ML_DSA_65].into()), Terms::default()).await?;
+            migrate(localnet, &watched, Suite::HASH_BASED).await?;
+        }
         watched.stop();
         Ok(())
     })?;
 
-    let accounts = accounts::move_and_freeze(localnet).await?;
+    let accounts = accounts::move_and_freeze(localnet, five_eras).await?;
 
     let node = localnet.node(validators.len() - 1)?;
     let acknowledged: Vec<_> = outcome.rows.iter().filter(|row| row.height.is_some()).collect();
@@ -138,6 +144,15 @@ async fn tell(localnet: &Localnet, builds: &Builds) -> Result<Story> {
         accounts,
         audit,
     })
+}
+
+async fn migrate(localnet: &Localnet, watched: &Monitor, suite: Suite) -> Result<()> {
+    progress(format_args!("The operators agree to move to {suite}"));
+    let from = tokio::select! {
+        from = localnet.migrate(suite, Terms::default()) => from?,
+        never = show_counts(watched) => match never {},
+    };
+    show_era(localnet, watched, suite, from).await
 }
 
 async fn show_era(localnet: &Localnet, load: &Monitor, suite: Suite, from: Height) -> Result<()> {
