@@ -101,9 +101,10 @@ def test_a_joint_owner_has_one_encoding():
 
 
 def test_holders_must_be_able_to_replace_themselves():
-    for threshold, count, suite in ((8, 8, "classical"), (7, 8, "hybrid"), (5, 6, "ml-dsa-87")):
+    fast = "slh-dsa-sha2-128f"
+    for threshold, count, suite in ((8, 8, "hybrid"), (6, 6, "ml-dsa-87"), (5, 8, fast)):
         Joint.of(threshold, [blank(number, suite) for number in range(count)])
-    for threshold, count, suite in ((8, 8, "lattice"), (1, 7, "ml-dsa-87"), (6, 6, "ml-dsa-87")):
+    for threshold, count, suite in ((1, 7, "ml-dsa-87"), (6, 6, fast)):
         with pytest.raises(Invalid, match="do not fit"):
             Joint.of(threshold, [blank(number, suite) for number in range(count)])
     mixed = Joint.of(2, [blank(1, "ml-dsa-87"), blank(2, "lattice"), blank(3, "hybrid")])
