@@ -38,6 +38,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [bulks](bulks.md), [openings](openings.md) | One signature covers many payments, and openings have quotas |
 | [version-4](version-4.md) | Joint accounts, long orders and the sent record |
 | [retiring-a-scheme](retiring-a-scheme.md) | The way out of lattices: what a retirement ends, and freezing by scheme |
+| [Hash-based signatures](hash-based-signatures.md) | SLH-DSA for votes and accounts, and what slow signing broke |
 | [version-5-types](version-5-types.md) | A reference is used once, for ever: the log, the floor, and room for assets and holds |
 | [clearing-ledger](clearing-ledger.md) | Assets, holds and atomic bulks: every movement is a listed transfer, and nothing is undone |
 | [key-files](key-files.md) | Long keys are written once, a join resumes, and a large state loads on all workers |
