@@ -2,7 +2,7 @@
 
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use keyturn_chain::{AccountKind, Order};
 use keyturn_crypto::Suite;
@@ -57,6 +57,12 @@ pub struct Args {
     /// Pay between dated accounts, which are opened first. It needs protocol version 5
     #[arg(long)]
     dated: bool,
+    /// Open no accounts, since an earlier run has
+    #[arg(long)]
+    opened: bool,
+    /// When the first row is due, in seconds since 1970, so that several runs begin together
+    #[arg(long, value_name = "TIME")]
+    start_at: Option<u32>,
     /// Let each signature cover this many payments of one sender. It needs protocol version 3
     #[arg(long, value_name = "N", default_value = "1", conflicts_with_all = ["trace", "storm"])]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=Order::MAX_MEMBERS as i64))]
@@ -136,6 +142,8 @@ impl Args {
             gateways: self.gateways.read()?,
             entries: self.entries.clone(),
             near: self.near,
+            are_opened: self.opened,
+            start_at: self.start_at.map(|time| UNIX_EPOCH + Duration::from_secs(time.into())),
             busy_patience: self.give_up,
             suite: self.suite,
             kind: if self.dated { AccountKind::Dated } else { AccountKind::Lasting },

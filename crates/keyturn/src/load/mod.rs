@@ -10,7 +10,7 @@ mod run;
 mod signing;
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use keyturn_chain::{AccountKind, Checkpoint, Genesis, Height};
 use keyturn_client::{Client, Light, Options};
@@ -52,6 +52,10 @@ pub struct Load {
     pub suite: Suite,
     /// Dated accounts are opened first too, and need protocol version 5.
     pub kind: AccountKind,
+    /// Whether an earlier run has opened the accounts.
+    pub are_opened: bool,
+    /// When the first row is due, unless that is as soon as possible.
+    pub start_at: Option<SystemTime>,
     /// How many payments one signature covers. Those share a sender, an entry node and a due time.
     /// More than one needs protocol version 3, and a plan of rates.
     pub bulk: usize,
@@ -96,6 +100,8 @@ impl Load {
             accounts: TestAccounts::read(files::directory_of(network_file))?,
             suite: Suite::CLASSICAL,
             kind: AccountKind::Lasting,
+            are_opened: false,
+            start_at: None,
             bulk: 1,
             keep_rows: true,
             patience: Duration::from_secs(30),
@@ -112,14 +118,37 @@ impl Load {
             gateways if is_plain => gateways,
             _ => return Err(failure(BAD_INPUT, "gateways take no bulks, storm or trace")),
         };
-        let mut rows = self.plan.rows(self.accounts.count, entries, self.entries, self.bulk)?;
+        let mut rows =
+            self.plan.rows(self.accounts.count, entries, self.entries.clone(), self.bulk)?;
         if self.near {
             rows = Box::new(rows.map(|row| plan::Planned { entry: None, ..row }));
         }
+        let (client, sort) = (self.prepare().await?, (self.suite, self.kind));
+        let mut signing = Signing::new(self.accounts, sort, self.bulk, client.light().clone());
+        if self.plan.peak_rate() >= FAST_RATE || self.start_at.is_some() {
+            signing = tokio::task::spawn_blocking(|| {
+                signing.derive_ahead();
+                signing
+            })
+            .await?;
+        }
+        if !self.gateways.is_empty() {
+            let callers = gateways::Callers::connect(self.gateways, signing, self.patience).await?;
+            let lead = lead_until(self.start_at, Duration::ZERO)?;
+            let run = run::Run::new(monitor.clone(), true, self.busy_patience, lead);
+            return Ok(callers.offer(run, &client, rows, self.patience).await);
+        }
+        let lead = lead_until(self.start_at, signing.lead())?;
+        let run = run::Run::new(monitor.clone(), self.keep_rows, self.busy_patience, lead);
+        Ok(run.offer(&client, signing, rows, self.patience).await)
+    }
+
+    /// Reaches the network, and opens the accounts that need it. A run begins with this.
+    pub async fn prepare(&self) -> Result<Client> {
         // A test network is not worth remembering.
         let options = Options { anchors: None, ..Options::default() };
         let client = Client::start(Light::with_options(
-            self.genesis,
+            self.genesis.clone(),
             self.checkpoint,
             &self.nodes,
             options,
@@ -140,24 +169,16 @@ impl Load {
             return Err(failure(BAD_INPUT, cause));
         }
         let sort = (self.suite, self.kind);
-        if sort != (Suite::CLASSICAL, AccountKind::Lasting) {
+        if sort != (Suite::CLASSICAL, AccountKind::Lasting) && !self.are_opened {
             opening::open(&client, &self.accounts, sort, self.patience).await?;
         }
-        let mut signing = Signing::new(self.accounts, sort, self.bulk, client.light().clone());
-        if self.plan.peak_rate() >= FAST_RATE {
-            signing = tokio::task::spawn_blocking(|| {
-                signing.derive_ahead();
-                signing
-            })
-            .await?;
-        }
-        if !self.gateways.is_empty() {
-            let callers = gateways::Callers::connect(self.gateways, signing, self.patience).await?;
-            let run = run::Run::new(monitor.clone(), true, self.busy_patience, Duration::ZERO);
-            return Ok(callers.offer(run, &client, rows, self.patience).await);
-        }
-        let run =
-            run::Run::new(monitor.clone(), self.keep_rows, self.busy_patience, signing.lead());
-        Ok(run.offer(&client, signing, rows, self.patience).await)
+        Ok(client)
     }
+}
+
+/// The time until the first row is due, which is at least `least`.
+fn lead_until(start_at: Option<SystemTime>, least: Duration) -> Result<Duration> {
+    let Some(start) = start_at else { return Ok(least) };
+    let lead = start.duration_since(SystemTime::now()).ok().filter(|&lead| lead >= least);
+    lead.ok_or_else(|| failure(BAD_INPUT, "the load was not ready by --start-at"))
 }

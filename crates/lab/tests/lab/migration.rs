@@ -1,9 +1,12 @@
 //! The migration benchmark at a small size, on loopback.
 
+use std::path::Path;
 use std::process::Command;
+use std::time::UNIX_EPOCH;
+use std::{fs, thread};
 
 use keyturn::commands::block_on;
-use keyturn::localnet::{Init, Localnet, Owned};
+use keyturn::localnet::{Init, Localnet, Owned, free_ports};
 use keyturn_crypto::Suite;
 
 use crate::lab;
@@ -39,7 +42,7 @@ fn the_steps_for_separate_machines_migrate_nodes_that_run_in_copies_of_the_homes
 
     lab(&format!("bench apart keys --dir {dir}"));
     assert!(Command::new("cp").arg("-a").args([&own, &machines]).status().unwrap().success());
-    let binary = std::path::Path::new(LAB).with_file_name("keyturn");
+    let binary = Path::new(LAB).with_file_name("keyturn");
     let net = Owned(Localnet::open(&machines).unwrap().with_binary(binary));
     block_on(net.0.up()).unwrap();
     assert_eq!(lab(&operate)["laggards"]["validators"], 1);
@@ -55,4 +58,63 @@ fn the_chain_has_every_answer_of_two_dated_gateways_through_both_migrations() {
     let gateways = "--gateways 2 --suite lattice --dated";
     let figures = lab(&format!("bench migration {small} --no-waves --migrate-at 8 20 {gateways}"));
     assert_eq!((&figures["settled"], &figures["wrong_balances"]), (&4500.into(), &0.into()));
+}
+
+/// Four validators and two clients of `scripts/run-apart.py`, each with an address on loopback.
+struct Apart(tempfile::TempDir);
+
+impl Apart {
+    fn script(&self, script: &str, words: &str) -> Result<String, String> {
+        let mut command = Command::new("python3");
+        command.args(["-B", script]).args(words.split_whitespace()).current_dir(&self.0);
+        let done = command.output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        if done.status.success() { Ok(text(done.stdout)) } else { Err(text(done.stderr)) }
+    }
+
+    fn on_all(&self, step: &str) -> Result<String, String> {
+        let on = |n| {
+            let words = format!("{step} 127.0.0.{n} --data data/{n} --results results/{n}");
+            self.script("run/run-apart.py", &words)
+        };
+        thread::scope(|scope| {
+            let machines = Vec::from_iter((1..=6).map(|n| scope.spawn(move || on(n))));
+            machines.into_iter().map(|machine| machine.join().unwrap()).collect()
+        })
+    }
+}
+
+impl Drop for Apart {
+    fn drop(&mut self) {
+        drop(self.on_all("stop"));
+    }
+}
+
+#[test]
+fn the_script_for_separate_machines_judges_two_clients_through_a_wave() {
+    let apart = Apart(tempfile::tempdir().unwrap());
+    let file = |name: &str| apart.0.path().join(name);
+    fs::write(file("validators"), "127.0.0.1\n127.0.0.2\n127.0.0.3\n127.0.0.4\n").unwrap();
+    fs::write(file("clients"), "127.0.0.5\n127.0.0.6\n").unwrap();
+    std::os::unix::fs::symlink(Path::new(LAB).parent().unwrap(), file("programs")).unwrap();
+    let prepare = format!(
+        "prepare --dir run --validators validators --clients clients --programs programs --seed 1 \
+         --base-port {} --suite lattice --accounts 20 --rate 20 --seconds 8 \
+         --waves 1 --first-wave 2 --down-for 3 --migrate-at",
+        free_ports(10).unwrap()
+    );
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/run-apart.py");
+    apart.script(script, &prepare).unwrap();
+    apart.on_all("start").unwrap();
+    let at = UNIX_EPOCH.elapsed().unwrap().as_secs() + 30;
+    apart.on_all(&format!("play --at {at}")).unwrap();
+    apart.on_all("judge").unwrap();
+    let report = apart.script("run/run-apart.py", "report results").unwrap();
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    assert_eq!((&report["settled"], &report["waves"][0]["returned"]), (&160.into(), &1.into()));
+    assert_eq!(report["audit"]["transfers_checked"], 180, "each account is opened once");
+    assert!(report["started_ms"].as_u64().unwrap() >= at * 1000);
+
+    fs::write(file("data/6/history"), "").unwrap();
+    assert!(apart.on_all("judge").unwrap_err().contains("verdict failed"));
 }

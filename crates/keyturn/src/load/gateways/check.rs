@@ -2,10 +2,15 @@
 
 use std::collections::{HashMap, HashSet};
 
+use futures_util::{StreamExt, stream};
 use keyturn_chain::{Entry, Height, Outcome as Verdict, Reference, Role};
 use keyturn_client::Light;
 
 use crate::load::{Fate, Outcome, Row};
+
+/// Millions of entries would take minutes if each page waited for the one before it.
+const PARTS_AT_ONCE: usize = 12;
+const PART_BLOCKS: u64 = 32;
 
 /// Counts each wrong answer as a bad receipt, and gives rows that were paid unanswered their ids.
 /// No row was sent `before` that height.
@@ -19,13 +24,14 @@ pub async fn against_statements(
     let mut books = Books::new(&mut outcome.rows, reference);
     let read = async {
         let tip = light.tip().await?.height;
-        for sender in senders {
-            let mut from = before;
-            while from <= tip {
-                let page = light.statement_page(sender, from, tip).await?;
-                page.entries.iter().for_each(|entry| books.enter(entry));
-                from = page.through.next();
-            }
+        let starts = (before.0..=tip.0).step_by(PART_BLOCKS as usize).map(Height);
+        let parts =
+            Vec::from_iter(starts.flat_map(|from| senders.iter().map(move |&it| (it, from))));
+        let mut statements = stream::iter(parts)
+            .map(|(sender, from)| light.statement(sender, from, tip.min(from + (PART_BLOCKS - 1))))
+            .buffer_unordered(PARTS_AT_ONCE);
+        while let Some(statement) = statements.next().await {
+            statement?.entries.iter().for_each(|entry| books.enter(entry));
         }
         keyturn_client::Result::<()>::Ok(())
     };

@@ -56,7 +56,7 @@ impl Callers {
         let before = client.light().height();
         let send = async |give_up: &watch::Sender<()>, last_due: &mut Duration| {
             for planned in rows {
-                if run.start.elapsed() < planned.due {
+                if Instant::now() < run.start + planned.due {
                     sleep_until((run.start + planned.due).into()).await;
                 }
                 *last_due = planned.due;

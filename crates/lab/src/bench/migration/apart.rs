@@ -9,6 +9,7 @@ use anyhow::Context;
 use keyturn::commands::block_on;
 use keyturn::failure::{BAD_INPUT, Result, USAGE, failure};
 use keyturn::files;
+use keyturn::load::Plan;
 use keyturn::localnet::Localnet;
 use keyturn::operator::OperatorClient;
 use keyturn::output::Report;
@@ -18,10 +19,10 @@ use keyturn_crypto::Scheme;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use super::clients::Record;
+use super::clients::{Record, Traffic};
 use super::laggards::Laggards;
 use super::meter::Usage;
-use super::operators::{Intent, Timetable};
+use super::operators::{Intent, MIGRATIONS, Timetable};
 use super::scenario::{Phases, Scenario};
 use super::topology::Topology;
 use super::verdict::Verdict;
@@ -43,11 +44,19 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         weights: PathBuf,
     },
-    /// Makes each validator's lattice key. Run it before the homes are copied to their machines.
+    /// Makes each validator's post-quantum keys. Run it before the homes are copied to their machines.
     Keys {
         /// The network's directory
         #[arg(long, value_name = "D")]
         dir: PathBuf,
+    },
+    /// Opens the test accounts, for several runs of `load --opened`.
+    Open {
+        /// A copy of the network's directory
+        #[arg(long, value_name = "D")]
+        dir: PathBuf,
+        #[command(flatten)]
+        traffic: Traffic,
     },
     /// Measures what a running network's validators spend, and takes the operators' steps.
     Operate {
@@ -57,8 +66,8 @@ pub enum Command {
         /// For how long to measure
         #[arg(long, value_parser = seconds)]
         seconds: Duration,
-        /// Activate hybrid and lattice about this many seconds from now, or with one value only hybrid
-        #[arg(long, num_args = 1..=2, value_names = ["HYBRID", "LATTICE"], value_parser = seconds)]
+        /// The seconds from now of up to five activations, as for `bench migration`
+        #[arg(long, num_args = 1..=MIGRATIONS.len(), value_name = "SECONDS", value_parser = seconds)]
         migrate_at: Option<Vec<Duration>>,
         /// Activate protocol version 3 about this many seconds from now, or once all are ready
         #[arg(long, value_name = "SECONDS", value_parser = seconds)]
@@ -112,9 +121,19 @@ impl Command {
             Self::Keys { dir } => {
                 let validators = Localnet::open(&dir)?.network.validators;
                 for each in &validators {
-                    OperatorClient::open(&each.home, None)?.prepare_key(Scheme::ML_DSA_65)?;
+                    let operator = OperatorClient::open(&each.home, None)?;
+                    operator.prepare_key(Scheme::ML_DSA_65)?;
+                    operator.prepare_key(Scheme::SLH_DSA_128F)?;
                 }
                 table(&serde_json::json!({"keys": validators.len()}))
+            }
+            Self::Open { dir, traffic } => {
+                let nothing = Plan::Steps { steps: Vec::new(), seed: 0 };
+                let load = traffic.load(&Localnet::open(&dir)?, nothing, &[])?;
+                let start = Instant::now();
+                block_on(load.prepare())?;
+                let (accounts, seconds) = (load.accounts.count, start.elapsed().as_secs_f64());
+                table(&serde_json::json!({"accounts": accounts, "seconds": seconds}))
             }
             Self::Operate { dir, seconds, migrate_at, version_3_at, absent, laggards } => {
                 let intent = Intent {

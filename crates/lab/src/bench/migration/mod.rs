@@ -35,7 +35,7 @@ use self::disk::{DiskNeed, PRUNED_WINDOW_BLOCKS};
 use self::gateways::Gateways;
 use self::laggards::Laggards;
 use self::meter::Usage;
-use self::operators::{Intent, Timetable};
+use self::operators::{Intent, MIGRATIONS, Timetable};
 use self::scenario::{Harm, Phases, Scenario};
 use self::testbed::Testbed;
 use self::topology::Topology;
@@ -81,9 +81,10 @@ pub struct Args {
     /// Activate protocol version 3 near this second [default with --upgrade: two thirds of the run]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     version_3_at: Option<Duration>,
-    /// Activate hybrid and lattice near these seconds. With one, the run stays hybrid [default: a
-    /// third and two thirds of the run, or with --scenario or --upgrade only hybrid, at once]
-    #[arg(long, num_args = 1..=2, value_names = ["HYBRID", "LATTICE"], value_parser = seconds)]
+    /// The seconds of up to five activations: hybrid, lattice, lattice with SLH-DSA, the retirement
+    /// of ML-DSA, and SLH-DSA alone [default: a third and two thirds of the run, or with --scenario
+    /// or --upgrade only hybrid, at once]
+    #[arg(long, num_args = 1..=MIGRATIONS.len(), value_name = "SECONDS", value_parser = seconds)]
     migrate_at: Option<Vec<Duration>>,
     /// The time between blocks
     #[arg(long, value_name = "MS", default_value_t = 500)]

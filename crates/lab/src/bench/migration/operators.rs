@@ -9,7 +9,7 @@ use keyturn::operator::{self, OperatorClient, Terms};
 use keyturn::output::progress;
 use keyturn_chain::Height;
 use keyturn_chain::control::Change;
-use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use tokio::time::{Instant, sleep_until};
 
 use super::laggards::{self, LATE_EPOCHS, Laggards, RETURN_EPOCHS};
@@ -21,7 +21,7 @@ const NOTICE_EPOCHS: u64 = 4;
 /// What the operators mean to do.
 #[derive(Debug, Clone, Default)]
 pub struct Intent {
-    /// When hybrid is to activate, and then lattice, from the start of the run.
+    /// When each of the first [`MIGRATIONS`] is to activate, from the start of the run.
     pub times: Vec<Duration>,
     /// When protocol version 3 is to activate, if all validators are ready for it by then.
     pub version_3: Option<Duration>,
@@ -34,13 +34,24 @@ pub struct Intent {
 #[derive(Debug, Clone, Copy)]
 pub enum Activation {
     Suite(Suite),
+    Retirement(Scheme),
     Version3,
 }
+
+/// The way from classical signatures to lattices, and on to hashes.
+pub const MIGRATIONS: [Activation; 5] = [
+    Activation::Suite(Suite::HYBRID),
+    Activation::Suite(Suite::LATTICE),
+    Activation::Suite(Suite::LATTICE_AND_HASH),
+    Activation::Retirement(Scheme::ML_DSA_65),
+    Activation::Suite(Suite::HASH_BASED),
+];
 
 impl fmt::Display for Activation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Suite(suite) => suite.fmt(f),
+            Self::Retirement(scheme) => write!(f, "the retirement of {scheme}"),
             Self::Version3 => f.write_str("protocol version 3"),
         }
     }
@@ -75,8 +86,7 @@ impl Timetable {
             free_from = epoch + lag;
             epochs.start(epoch)
         };
-        let suites = [Suite::HYBRID, Suite::LATTICE].map(Activation::Suite).into_iter();
-        let mut timed: Vec<_> = suites.zip(intent.times.iter().copied()).collect();
+        let mut timed: Vec<_> = MIGRATIONS.into_iter().zip(intent.times.iter().copied()).collect();
         if let Some(time) = intent.version_3 {
             let place = timed.iter().take_while(|(_, other)| *other <= time).count();
             timed.insert(place, (Activation::Version3, time));
@@ -103,7 +113,9 @@ impl Timetable {
         let operator_clients = |are_late: bool| {
             let present = localnet.network.validators.iter().filter(|v| !absent.contains(&v.index));
             let chosen = present.filter(|each| laggards.contains(&each.index) == are_late);
+            // The first one proposes and watches, and no wave takes the last validators down.
             chosen
+                .rev()
                 .map(|each| OperatorClient::open(&each.home, Some(&each.api)))
                 .collect::<Result<Vec<_>>>()
         };
@@ -118,6 +130,10 @@ impl Timetable {
             let height = match what {
                 Activation::Suite(suite) => {
                     operator::migrate(&operator_clients, suite, terms).await?
+                }
+                Activation::Retirement(scheme) => {
+                    operator::enact(&operator_clients, Change::Retire([scheme].into()), terms)
+                        .await?
                 }
                 Activation::Version3 => {
                     // A validator on an older build would stop, so this waits until all are ready.

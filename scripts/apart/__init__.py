@@ -1,0 +1,1 @@
+"""The parts of run-apart.py. They need only the standard library."""

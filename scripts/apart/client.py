@@ -1,0 +1,57 @@
+"""A client's machine: its share of the load, and its gateways. The first also is the operators."""
+
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from . import samples
+from .machine import Machine
+
+
+def start(machine: Machine) -> None:
+    plan = machine.plan
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(machine.await_voting, range(len(plan.validators))))
+        list(pool.map(partial(start_gateway, machine), plan.gateways_of(machine.index)))
+    if machine.index == 0:
+        step = ("bench", "apart", "open", "--dir", machine.net)
+        machine.call("open", "keyturn-lab", *step, *plan.account_options())
+
+
+def start_gateway(machine: Machine, number: int) -> None:
+    bank, half_a_balance = f"bank{number}", 500_000_000
+    shutil.copytree(machine.net / bank, machine.data / bank)
+    funds = ("--from", f"test:{number}", "--amount", half_a_balance)
+    machine.call(f"open-{bank}", "keyturn", "account", "open", bank, *funds)
+    door = ("--listen", machine.plan.gateway_address(number), "--token-file", f"token{number}")
+    machine.spawn(f"gateway{number}", "keyturn", "gateway", "--from", bank, *door)
+
+
+def play(machine: Machine, at: int) -> None:
+    plan = machine.plan
+    running = {"load": machine.spawn("load", "keyturn", "load", *load_options(machine, at))}
+    if machine.index == 0:
+        lead = round(at - time.time())
+        times = [lead + second for second in plan.migrate_at]
+        step = ("bench", "apart", "operate", "--dir", machine.net, "--seconds", lead + plan.seconds)
+        migrations = ["--migrate-at", *times] if times else []
+        running["operate"] = machine.spawn("operate", "keyturn-lab", *step, *migrations)
+    samples.record(machine, at, "load", None)
+    for name, process in running.items():
+        machine.finish(name, process)
+
+
+def load_options(machine: Machine, at: int) -> list[object]:
+    plan, clients = machine.plan, len(machine.plan.clients)
+    options: list[object] = ["--start-at", at, "--seconds", plan.seconds, "--history", "history"]
+    options += ["--opened", "--accounts", plan.accounts, *plan.account_options()]
+    if plan.gateways:
+        for number in plan.gateways_of(machine.index):
+            options += ["--gateway", f"http://{plan.gateway_address(number)}"]
+            options += ["--token-file", f"token{number}"]
+        return [*options, "--rate", plan.rate / clients, "--seed", plan.seed + machine.index]
+    # All draw the same rows, and each sends those of its own entry nodes.
+    entries = ",".join(map(str, range(machine.index, len(plan.validators), clients)))
+    options += ["--rate", plan.rate, "--seed", plan.seed, "--entries", entries]
+    return [*options, "--bulk", plan.bulk, *["--near"] * plan.near]

@@ -1,0 +1,68 @@
+"""What every machine of a run knows."""
+
+import json
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Self
+
+PLAN_FILE = "plan.json"
+CLEAN_STOP, KILL, POWER_LOSS = KINDS = ("clean stop", "kill", "silent power loss")
+
+
+class RunError(Exception):
+    """A step cannot go on."""
+
+
+@dataclass(frozen=True)
+class Wave:
+    """Its times are seconds since the load began."""
+
+    kind: str
+    validators: list[int]
+    down_s: int
+    started_s: int
+
+
+@dataclass(frozen=True)
+class Plan:
+    validators: list[str]
+    clients: list[str]
+    base_port: int
+    # The validator that never goes down and prunes nothing.
+    witness: int
+    seed: int
+    rate: float
+    seconds: int
+    accounts: int
+    suite: str
+    dated: bool
+    bulk: int
+    near: bool
+    gateways: int
+    migrate_at: list[int]
+    waves: list[Wave]
+
+    @classmethod
+    def read(cls, run: Path) -> Self:
+        if not (run / PLAN_FILE).exists():
+            raise RunError("use the copy of this script that `prepare` put in the run's directory")
+        fields = json.loads((run / PLAN_FILE).read_text())
+        return cls(**fields | {"waves": [Wave(**wave) for wave in fields["waves"]]})
+
+    def write(self, run: Path) -> None:
+        (run / PLAN_FILE).write_text(json.dumps(asdict(self)))
+
+    def api(self, validator: int) -> str:
+        return f"http://{self.validators[validator]}:{self.base_port + 2 * validator + 1}"
+
+    def records_port(self, client: int) -> int:
+        return self.base_port + 2 * len(self.validators) + client
+
+    def gateway_address(self, gateway: int) -> str:
+        return f"127.0.0.1:{self.records_port(len(self.clients)) + gateway}"
+
+    def gateways_of(self, client: int) -> range:
+        return range(client, self.gateways, len(self.clients))
+
+    def account_options(self) -> list[str]:
+        return ["--suite", self.suite, *["--dated"] * self.dated]

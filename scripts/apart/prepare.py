@@ -1,0 +1,121 @@
+"""Writes the directory that every machine of a run gets."""
+
+import argparse
+import csv
+import random
+import re
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from .plan import KINDS, Plan, RunError, Wave
+
+EPOCH_MS = 20_000
+PRUNED_WINDOW_MS = 60_000
+# The audit reads the whole chain through the witness's API.
+WITNESS_API_MBIT_S = 100_000
+
+
+def add_options(parser: argparse.ArgumentParser) -> None:
+    parser.formatter_class = argparse.ArgumentDefaultsHelpFormatter
+    add = parser.add_argument
+    add("--dir", type=Path, required=True, help="the run's directory, which must be new")
+    add("--validators", type=Path, required=True, help="a file with one host a validator")
+    add("--clients", type=Path, required=True, help="a file of the hosts that share the load")
+    add("--programs", type=Path, default="target/release", help="has keyturn and keyturn-lab")
+    add("--seed", type=int, help="fixes the weights and the traffic")
+    add("--rate", type=float, default=3000, help="payments a second, of all clients together")
+    add("--seconds", type=int, default=600, help="for how long to send")
+    add("--accounts", type=int, default=100_000, help="how many accounts pay and are paid")
+    add("--suite", default="classical", help="the accounts' suite")
+    add("--dated", action="store_true", help="use dated accounts")
+    add("--bulk", type=int, default=1, help="payments a signature")
+    add("--near", action="store_true", help="let clients choose near nodes")
+    add("--gateways", type=int, default=0, help="pay through so many, on the clients' machines")
+    add("--block-ms", type=int, default=500, help="the time between blocks; an epoch lasts 20 s")
+    add("--max-block-bytes", type=int, default=64 << 20, help="the most bytes of a block")
+    add("--workers", type=int, default=1, help="each validator's threads for transfers")
+    add("--prune", action="store_true", help="all but one validator keep 60 s of signatures")
+    add("--waves", type=int, default=8, help="how many waves go down")
+    add("--first-wave", type=int, default=100, help="the second at which the first one does")
+    add("--down-for", type=int, default=40, help="the seconds for which each stays down")
+    add("--wave-every", type=int, default=60, help="the seconds from one wave to the next")
+    add("--migrate-at", type=int, nargs="*", default=[180, 420], help="seconds of activations")
+    add("--base-port", type=int, default=7600, help="the first of the run's ports")
+
+
+def write(args: argparse.Namespace, script: Path) -> None:
+    run, net = args.dir, args.dir / "net"
+    validators, clients = args.validators.read_text().split(), args.clients.read_text().split()
+    check(args, validators, clients)
+    seed = random.getrandbits(32) if args.seed is None else args.seed
+    run.mkdir(parents=True)
+    shutil.copy(script, run)
+    shutil.copytree(script.with_name("apart"), run / "apart")
+    (run / "bin").mkdir()
+    for program in ("keyturn", "keyturn-lab"):
+        shutil.copy(args.programs / program, run / "bin")
+
+    def call(program: str, *words: object) -> None:
+        command = [str(word) for word in (run / "bin" / program, *words)]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        if done.returncode != 0:
+            raise RunError(done.stderr.strip().removeprefix("error: "))
+
+    cast, apart = run / "cast.csv", ("keyturn-lab", "bench", "apart")
+    call(*apart, "cast", "--validators", len(validators), "--seed", seed, "--weights", cast)
+    window = PRUNED_WINDOW_MS // args.block_ms
+    call(
+        *("keyturn", "localnet", "init", "--dir", net, "--weights", cast),
+        *("--hosts", args.validators, "--base-port", args.base_port, "--workers", args.workers),
+        *("--block-ms", args.block_ms, "--epoch-blocks", EPOCH_MS // args.block_ms),
+        *("--accounts", args.accounts, "--max-block-bytes", args.max_block_bytes),
+        *("--window-blocks", window, "--signature-blocks", window) * args.prune,
+    )
+    call(*apart, "keys", "--dir", net)
+    groups = [row["wave"] for row in csv.DictReader(cast.read_text().splitlines())]
+    chosen: dict[str, Any] = {name: getattr(args, name, None) for name in Plan.__annotations__}
+    chosen |= {"seed": seed, "witness": groups.index(""), "waves": waves(args, groups)}
+    plan = Plan(**chosen | {"validators": validators, "clients": clients})
+    for gateway in range(plan.gateways):
+        call("keyturn", "account", "new", net / f"bank{gateway}", *plan.account_options())
+    keep_everything(net / f"node{plan.witness}/config.toml")
+    # Every home has the same snapshot of genesis, so the directory carries it once.
+    shutil.copytree(net / "node0/data/snapshots", net / "snapshots")
+    for snapshots in net.glob("node*/data/snapshots"):
+        shutil.rmtree(snapshots)
+    plan.write(run)
+    print(f"Wrote {run}, with seed {seed}. {cast} gives each validator's region.")
+
+
+def check(args: argparse.Namespace, validators: list[str], clients: list[str]) -> None:
+    last_return = args.first_wave + (args.waves - 1) * args.wave_every + args.down_for
+    hosts = validators + clients
+    for is_wrong, cause in [
+        (not 0 < len(clients) <= len(validators), "list from one client to one a validator"),
+        (len(set(hosts)) < len(hosts), "a host is listed twice"),
+        (0 < args.gateways < len(clients), "each client needs a gateway"),
+        (args.gateways and (args.bulk > 1 or args.near), "gateways choose their bulks and nodes"),
+        (args.block_ms <= 0, "--block-ms must be above 0"),
+        (args.down_for >= args.wave_every, "a wave must be back before the next goes down"),
+        (args.waves and last_return >= args.seconds, "the last wave would return after the end"),
+    ]:
+        if is_wrong:
+            raise RunError(cause)
+
+
+def waves(args: argparse.Namespace, groups: list[str]) -> list[Wave]:
+    def wave(number: int) -> Wave:
+        lap, group = divmod(number, len(set(groups) - {""}))
+        members = [index for index, each in enumerate(groups) if each == str(group)]
+        down_s = args.first_wave + number * args.wave_every
+        # Shifting by one each time round gives each group every kind of failure.
+        return Wave(KINDS[(number + lap) % len(KINDS)], members, down_s, down_s + args.down_for)
+
+    return [wave(number) for number in range(args.waves)]
+
+
+def keep_everything(config: Path) -> None:
+    kept = re.sub(r"(?m)^(signature_blocks|discard_last_copy) = .*\n", "", config.read_text())
+    config.write_text(f"api_mbit_s = {WITNESS_API_MBIT_S}\n{kept}")

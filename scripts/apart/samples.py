@@ -1,0 +1,66 @@
+"""What a whole machine spends during a run, which a node's own metrics do not show."""
+
+import json
+import os
+import shutil
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from .machine import Machine, fetch, sleep_until
+
+FILE = "samples.jsonl"
+PERIOD_S = 2
+TICK_S = 1 / os.sysconf("SC_CLK_TCK")
+
+Sample = dict[str, float]
+
+
+def record(machine: Machine, at: int, process: str, api: str | None) -> None:
+    """Writes a line a period until the load ends. Each has the values that have changed."""
+    last: Sample = {}
+    with (machine.results / FILE).open("a", buffering=1) as file:
+        for second in range(0, machine.plan.seconds + 1, PERIOD_S):
+            if time.time() > at + second + PERIOD_S / 2:
+                continue
+            sleep_until(at + second)
+            sample = {"second": second, "disk_bytes": shutil.disk_usage(machine.data).used}
+            now = sample | of_kernel() | of_threads(machine.pid(process)) | of_node(api)
+            print(json.dumps(dict(sorted(now.items() - last.items()))), file=file)
+            last = now
+
+
+def read(file: Path) -> Iterator[Sample]:
+    sample: Sample = {}
+    for line in file.read_text().splitlines():
+        yield (sample := sample | json.loads(line))
+
+
+def of_kernel() -> Sample:
+    ticks = map(int, Path("/proc/stat").read_text().split()[1:9])
+    user, nice, system, _idle, waiting, interrupts, soft_interrupts, stolen = ticks
+    busy = user + nice + system + interrupts + soft_interrupts
+    spent = {"busy": busy, "waiting for disk": waiting, "withheld by the host": stolen}
+    sample = {f"cores:{name}": round(count * TICK_S, 2) for name, count in spent.items()}
+    for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
+        link, *counts = line.replace(":", " ").split()
+        sample[f"mbit:{link} in"] = int(counts[0]) // 125_000
+        sample[f"mbit:{link} out"] = int(counts[8]) // 125_000
+    return sample
+
+
+def of_threads(pid: int | None) -> Sample:
+    ticks: dict[str, int] = defaultdict(int)
+    with suppress(OSError):
+        for file in Path(f"/proc/{pid}/task").glob("*/stat"):
+            name, _, rest = file.read_text().partition("(")[2].rpartition(")")
+            ticks[name.rstrip("-0123456789")] += sum(map(int, rest.split()[11:13]))
+    return {f"cores:thread {name}": round(count * TICK_S, 2) for name, count in ticks.items()}
+
+
+def of_node(api: str | None) -> Sample:
+    lines = ((api and fetch(f"{api}/metrics")) or "").splitlines()
+    series = (line.rpartition(" ") for line in lines if line.startswith("keyturn_"))
+    return {name: float(value) for name, _, value in series if "_bucket{" not in name}
