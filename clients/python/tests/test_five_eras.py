@@ -1,0 +1,85 @@
+"""A real network leaves lattices behind, under load and while its validators are killed."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+from threading import Event
+
+import httpx
+
+from keyturn import HeaderRun, Verifier, Wallet, decode_frames, verify_history
+
+VERSION = 5
+FAST, SMALL = "slh-dsa-sha2-128f", "slh-dsa-sha2-128s"
+ERAS = ["ed25519", "ed25519+ml-dsa-65", "ml-dsa-65", f"ml-dsa-65+{FAST}", FAST]
+
+
+def keep_loading(network, done: Event) -> list[dict]:
+    """Returns every row that was sent."""
+    rows = []
+    for seed in count(1):
+        history = network.directory / f"history-{seed}"
+        network.run(
+            "load",
+            "--rate=50",
+            "--seconds=5",
+            "--timeout=300",
+            "--seed",
+            seed,
+            "--history",
+            history,
+        )
+        rows += map(json.loads, history.read_text().splitlines())
+        if done.is_set():
+            break
+    return rows
+
+
+def test_five_eras_lose_nothing_and_both_verifiers_follow_them(
+    network, client, bank, shop, tmp_path
+):
+    receipts, done = [client.pay(bank, shop, 1, "era-0")], Event()
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(keep_loading, network, done)
+        try:
+            for index, suite in enumerate(ERAS[1:]):
+                if suite == FAST:
+                    network.enact("--retire", "ml-dsa-65")
+                network.localnet("migrate", "--suite", suite)
+                network.localnet("kill", index)
+                # Three are left, so the one that was killed in the last era must vote again.
+                receipts.append(client.pay(bank, shop, 1, f"era-{index + 1}"))
+                network.localnet("up")
+            network.localnet("kill", *range(4))
+            network.localnet("up")
+        finally:
+            done.set()
+    rows = load.result()
+    assert all(row["height"] for row in rows)
+
+    # Each client reads the key files of the other, and each library checks the other's signatures.
+    for suite in (SMALL, FAST):
+        wallet = network.fund(tmp_path / suite, suite)
+        assert client.pay(wallet, shop, 1, "by-python").settled
+        network.run("transfer", "--from", tmp_path / suite, "--to=test:1", "--amount=1")
+    network.run("account", "rekey", tmp_path / "bank", "--suite", f"ed25519+{SMALL}")
+    last = client.pay(Wallet.load(tmp_path / "bank"), shop, 1, "rekeyed")
+    assert last.settled
+
+    schedule = client.verifier.schedule
+    assert [str(schedule.committee(receipt.height).suite) for receipt in receipts] == ERAS
+    assert all(Verifier(network.genesis).verify(it.proof).outcome.settled for it in receipts)
+    with httpx.Client(base_url=network.urls[0], trust_env=False, timeout=300) as node:
+        for row in rows:
+            found = node.get(f"/v1/transfers/{row['id']}").raise_for_status().json()
+            assert found["height"] == row["height"]
+        epochs = last.height // network.genesis.epoch_blocks
+        runs = decode_frames(HeaderRun, node.get(f"/v1/archive/runs?from=0&to={epochs}").content)
+    head = verify_history(network.genesis, runs, schedule.handovers)
+    assert head.height >= receipts[-1].height
+
+    audit = network.run(
+        "audit", "--genesis=net/genesis.json", "--node", network.urls[0], "--depth=transfers"
+    )
+    assert audit["ok"]
+    assert [era["suite"] for era in audit["eras"]] == ERAS
