@@ -130,7 +130,7 @@ fn a_far_lane_on_a_thin_link_can_regain_its_rate_after_a_burst() {
 #[test]
 #[should_panic(expected = "of 40 a second")]
 fn known_limit_a_far_lane_on_a_thin_link_always_regains_its_rate_after_a_burst() {
-    for seed in 1..=16 {
+    for seed in 1..=64 {
         let rate = rate_after_a_burst(seed, FAR);
         assert!(rate >= 38.0, "of 40 a second, {rate} settled");
     }
