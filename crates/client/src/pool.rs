@@ -23,6 +23,11 @@ const MOST_PATIENCE: Duration = Duration::from_secs(10);
 /// A node whose read takes this much longer than its distance explains is then asked last, for this long.
 const SLOW: Duration = Duration::from_millis(100);
 const ASKED_LAST: Duration = Duration::from_secs(10);
+/// A node counts as this much farther than it is, unless it has sent receipts within the last time.
+const DOUBT: Duration = Duration::from_millis(10);
+const ALIVE: Duration = Duration::from_millis(250);
+/// Distances far under this do not differ.
+const LEAST_DELAY: Duration = Duration::from_millis(2);
 
 #[derive(Debug)]
 pub(crate) struct Pool {
@@ -31,6 +36,8 @@ pub(crate) struct Pool {
     health: Mutex<Vec<Health>>,
     /// When each node last held up a read.
     was_slow: Mutex<Vec<Option<Instant>>>,
+    /// When each node last sent receipts.
+    was_alive: Mutex<Vec<Option<Instant>>>,
     pub downloads: Downloads,
 }
 
@@ -40,8 +47,8 @@ impl Pool {
             return Err(Error::NoNodes);
         }
         let health = Mutex::new(vec![Health::new(); nodes.len()]);
-        let was_slow = Mutex::new(vec![None; nodes.len()]);
-        Ok(Self { nodes, health, was_slow, downloads: Downloads::default() })
+        let [was_slow, was_alive] = [(); 2].map(|()| Mutex::new(vec![None; nodes.len()]));
+        Ok(Self { nodes, health, was_slow, was_alive, downloads: Downloads::default() })
     }
 
     pub fn health(&self, node: usize) -> Health {
@@ -61,6 +68,11 @@ impl Pool {
         self.was_slow.lock()[node] = Some(Instant::now());
     }
 
+    /// It has just sent receipts, so it has their block and has not lost power.
+    pub fn note_alive(&self, node: usize) {
+        self.was_alive.lock()[node] = Some(Instant::now());
+    }
+
     /// Notes a finished read that left at `sent`, unless the node's distance is known.
     pub fn note_read(&self, node: usize, sent: Instant) {
         let delay = &mut self.health.lock()[node].delay;
@@ -75,7 +87,8 @@ impl Pool {
         let (mut random, health) = (rand::rng(), self.health.lock());
         let mut order: Vec<_> = (0..self.nodes.len()).collect();
         order.sort_by_cached_key(|&node| {
-            let delay = health[node].delay.usual() + Duration::from_millis(2);
+            let is_alive = self.was_alive.lock()[node].is_some_and(|it| it.elapsed() < ALIVE);
+            let delay = health[node].delay.usual() + if is_alive { LEAST_DELAY } else { DOUBT };
             let was_slow = self.was_slow.lock()[node].is_some_and(|it| it.elapsed() < ASKED_LAST);
             (!health[node].is_trusted(), was_slow, delay.mul_f64(random.random_range(1.0..2.0)))
         });

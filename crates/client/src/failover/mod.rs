@@ -91,7 +91,7 @@ pub struct Failover<T> {
     next_send: Duration,
     /// No near node takes longer to answer.
     near: Duration,
-    copies_next: bool,
+    insures: bool,
     resent: u64,
     copied: u64,
     outputs: Vec<Output<T>>,
@@ -171,17 +171,18 @@ impl<T: Clone> Failover<T> {
             next_check: Duration::ZERO,
             next_send: Duration::MAX,
             near: Duration::MAX,
-            copies_next: false,
+            insures: false,
             resent: 0,
             copied: 0,
             outputs: Vec::new(),
         }
     }
 
-    /// If its first transfer is a single payment, that goes to two nodes at once. A node that drops it
-    /// would otherwise cost several blocks, since there is nothing to compare that node with.
-    pub fn copy_first_payment(&mut self) {
-        self.copies_next = self.nodes.len() > 1;
+    /// From now on, what it sends to a node that has yet to bring a receipt also goes to another at once.
+    /// A node that drops it would otherwise cost several blocks, since there is nothing to compare that
+    /// node with. While few transfers are open, the same holds for a node on trial.
+    pub fn insure_transfers(&mut self) {
+        self.insures = self.nodes.len() > 1;
     }
 
     /// How many transfers have no answer.

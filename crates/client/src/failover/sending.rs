@@ -17,6 +17,8 @@ const CANDIDATES: usize = 3;
 const NEAR_MARGIN: Duration = Duration::from_millis(15);
 /// The most that a node's silence counts against it, since an idle node is silent too.
 const MAX_SILENCE_COST: Duration = Duration::from_millis(300);
+/// With fewer open transfers, only the passing of blocks shows that a node has dropped one.
+const FEW_TO_COMPARE: usize = 8;
 /// A node takes 4 MiB, but nginx by default only 1 MiB.
 const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// The pause after a request to a node, for each request that it has open. A lone transfer leaves
@@ -206,8 +208,25 @@ impl<T: Clone> Failover<T> {
         entry.owning.insert(id);
         entry.owned += payments;
         self.next_check = self.next_check.min(now + CHECK_PERIOD);
-        if std::mem::take(&mut self.copies_next) && payments == 1 {
-            self.hand_on(now, id, ids[0], Setback::Silence, Duration::ZERO);
+        let is_doubted = entry.health.delivered == Height::GENESIS
+            || (!entry.health.is_trusted() && self.tickets.len() < FEW_TO_COMPARE);
+        if self.insures && is_doubted {
+            ids.iter().for_each(|&ticket| self.insure(now, ticket, node));
+        }
+    }
+
+    /// Has another node than `doubted` see to a new transfer. That is no sign of a slow link, so it is
+    /// not counted as [`Self::copied`].
+    fn insure(&mut self, now: Duration, id: TicketId, doubted: usize) {
+        let proven = self.choose(now, Some(doubted), self.frontier.newest_receipt());
+        let Some(other) = proven.or_else(|| self.choose(now, Some(doubted), Height::GENESIS))
+        else {
+            return;
+        };
+        let ticket = self.tickets.get_mut(&id).expect("it was just sent");
+        if ticket.tries == 0 && !std::mem::replace(&mut ticket.is_insured, true) {
+            self.disown(id);
+            self.enqueue(id, other);
         }
     }
 }

@@ -40,6 +40,8 @@ pub(super) struct Ticket<T> {
     /// silence or any other error, its node may have passed the transfer on.
     pub carriers: Vec<RequestId>,
     pub heard_busy: bool,
+    /// Whether it has gone to two nodes at once.
+    pub is_insured: bool,
 }
 
 impl<T> Ticket<T> {
@@ -54,6 +56,7 @@ impl<T> Ticket<T> {
             asked: Vec::new(),
             carriers: Vec::new(),
             heard_busy: false,
+            is_insured: false,
         }
     }
 

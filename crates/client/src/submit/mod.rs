@@ -86,6 +86,11 @@ impl Client {
         self.statistics().copied
     }
 
+    /// As [`Failover::insure_transfers`].
+    pub(crate) fn insure_transfers(&self) {
+        self.driver.failover.lock().insure_transfers();
+    }
+
     pub(crate) fn teller_of(&self, payer: &Payer) -> Teller {
         self.tellers.of(self, payer)
     }
@@ -95,7 +100,7 @@ impl Client {
         Self::launch(light, Streams::AtOnce)
     }
 
-    /// As [`Self::start`], for a program that pays and ends. It sends a single payment through
+    /// As [`Self::start`], for a program that pays and ends. It sends its first payments through
     /// two nodes at once, and follows the commit stream only if it still waits some blocks later.
     pub fn start_briefly(light: Light) -> Self {
         Self::launch(light, Streams::IfPaymentsTakeLong)
@@ -105,7 +110,7 @@ impl Client {
         let nodes = light.pool().nodes.len();
         let mut failover = Failover::new(nodes, light.block_time(), rand::random());
         if streams == Streams::IfPaymentsTakeLong {
-            failover.copy_first_payment();
+            failover.insure_transfers();
         }
         let driver = Arc::new(Driver {
             start: Instant::now(),

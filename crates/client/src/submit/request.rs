@@ -82,6 +82,7 @@ impl Request {
     }
 
     async fn confirm(&self, header: &Header) -> Result<()> {
+        self.driver.light.pool().note_alive(self.node);
         let has_stream = self.driver.certificate_streams.load(Relaxed) > 0;
         let grace = if has_stream { CERTIFICATE_GRACE } else { Duration::ZERO };
         self.driver.light.confirm(self.node(), header, grace).await.map_err(|error| {

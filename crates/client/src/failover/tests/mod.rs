@@ -206,14 +206,32 @@ fn transfers_that_name_no_node_go_to_all_the_near_ones_and_to_no_far_one() {
 }
 
 #[test]
-fn only_a_brief_clients_first_single_payment_goes_to_two_nodes() {
-    for (payments, expected) in [(1, [2, 1]), (2, [1, 1])] {
-        let mut failover = Failover::new(4, Duration::from_millis(BLOCK_MS), 1);
-        failover.copy_first_payment();
-        let counts = [0, 20].map(|ms| {
-            failover.submit(Duration::from_millis(ms), (), Size { bytes: 140, payments }, None);
-            BTreeSet::from_iter(sends_at(&mut failover, ms, |_| 1)).len()
-        });
-        assert_eq!(counts, expected);
+fn insured_transfers_go_to_two_nodes_until_theirs_has_brought_a_receipt() {
+    const LIAR: usize = 0;
+    let mut failover = Failover::new(4, Duration::from_millis(BLOCK_MS), 1);
+    failover.insure_transfers();
+    for height in 1..100 {
+        let (start, mut requests) = (Duration::from_millis(height * BLOCK_MS), Vec::new());
+        let ticket = failover.submit(start, (), Size { bytes: 9000, payments: 100 }, None);
+        for now in [0, 1, 2].map(|ms| start + Duration::from_millis(ms)) {
+            for output in failover.poll(now) {
+                match output {
+                    Output::Send { request, node, .. } => requests.push((request, node)),
+                    Output::Probe { node, .. } => failover.probed(now, node, Ok(())),
+                    _ => {}
+                }
+            }
+        }
+        assert!(requests.iter().any(|it| it.1 != LIAR), "{height}");
+        assert!(height < 10 || requests.len() == 1 || requests[0].1 == LIAR, "{height}");
+        let now = start + Duration::from_millis(2);
+        for (request, node) in requests {
+            failover.admitted(now, request);
+            if node != LIAR {
+                failover.receipts(now, request, Height(height), &[ticket]);
+                failover.ended(now, request, None);
+            }
+        }
     }
+    assert_eq!(failover.copied(), 0);
 }

@@ -1,7 +1,7 @@
 //! The calls that wait at a teller. Each reference has at most one payment under way.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use keyturn_chain::Reference;
 use tokio::sync::oneshot;
@@ -10,6 +10,10 @@ use crate::{Error, Paid, Payment, Result};
 
 /// About three seconds of 10,000 payments a second.
 const MAX_CALLS: usize = 32_768;
+/// How many callers are woken before all other tasks get a turn. A backlog goes in larger parts, so
+/// that new calls cannot crowd it out.
+const ANSWERS_A_ROUND: usize = 48;
+const MAX_ROUNDS: usize = 128;
 
 /// What a [`Teller`](crate::Teller) has to do, and has done.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -31,15 +35,22 @@ pub(super) struct Job {
 
 #[derive(Debug)]
 struct Call {
+    /// Later calls have higher ones.
+    number: u64,
     job: Job,
-    reply: oneshot::Sender<Result<Paid>>,
+    reply: Reply,
 }
+
+type Reply = oneshot::Sender<Result<Paid>>;
 
 #[derive(Debug, Default)]
 pub(super) struct Calls {
     /// Each reference that is queued or under way, with its calls from the oldest.
     open: HashMap<Reference, Vec<Call>>,
     queue: VecDeque<Reference>,
+    /// The answers that have yet to be handed over, by their calls' numbers.
+    answers: BTreeMap<u64, Box<(Reply, Result<Paid>)>>,
+    last_number: u64,
     pub counts: Counts,
 }
 
@@ -49,12 +60,13 @@ impl Calls {
             return Err(Error::Busy);
         }
         self.counts.waiting += 1;
-        let (reply, answer) = oneshot::channel();
+        self.last_number += 1;
+        let (number, (reply, answer)) = (self.last_number, oneshot::channel());
         match self.open.entry(job.payment.reference) {
-            Entry::Occupied(calls) => calls.into_mut().push(Call { job, reply }),
+            Entry::Occupied(calls) => calls.into_mut().push(Call { number, job, reply }),
             Entry::Vacant(place) => {
                 self.queue.push_back(*place.key());
-                place.insert(vec![Call { job, reply }]);
+                place.insert(vec![Call { number, job, reply }]);
             }
         }
         Ok(answer)
@@ -83,9 +95,11 @@ impl Calls {
     /// the chain can tell them of a conflict.
     pub fn answer(&mut self, payment: &Payment, mut result: Result<Paid>) {
         let mut calls = self.open.remove(&payment.reference).expect("it is under way");
-        for Call { reply, .. } in calls.extract_if(.., |call| call.job.payment == *payment) {
-            self.counts.waiting -= 1;
-            if let (Ok(()), Ok(Paid::Now(record))) = (reply.send(result.clone()), &result) {
+        for Call { number, reply, .. } in calls.extract_if(.., |call| call.job.payment == *payment)
+        {
+            let is_wanted = !reply.is_closed();
+            self.answers.insert(number, Box::new((reply, result.clone())));
+            if let (true, Ok(Paid::Now(record))) = (is_wanted, &result) {
                 result = Ok(Paid::Before(*record));
             }
         }
@@ -93,6 +107,20 @@ impl Calls {
             self.open.insert(payment.reference, calls);
             self.queue.push_back(payment.reference);
         }
+    }
+
+    pub fn has_answers(&self) -> bool {
+        !self.answers.is_empty()
+    }
+
+    /// The next few answers to hand over. One block answers thousands of calls, whose callers take a
+    /// while to serve. The oldest go first, since the youngest have most of a block time to spare.
+    pub fn take_answers(&mut self) -> Vec<(Reply, Result<Paid>)> {
+        let most = ANSWERS_A_ROUND.max(self.answers.len() / MAX_ROUNDS);
+        let oldest = std::iter::from_fn(|| self.answers.pop_first()).take(most);
+        let answers = Vec::from_iter(oldest.map(|(_, answer)| *answer));
+        self.counts.waiting -= answers.len();
+        answers
     }
 
     /// Forgets the calls for these open references that were given up. If that is all of them, it
@@ -135,11 +163,22 @@ mod tests {
         let record =
             Record { id: TransferId::default(), height: Height(1), outcome: Outcome::Settled };
         calls.answer(&job(1, 5).payment, Ok(Paid::Now(record)));
+        calls.take_answers().into_iter().for_each(|(reply, paid)| drop(reply.send(paid)));
         assert_eq!(first.try_recv(), Ok(Ok(Paid::Now(record))));
         assert_eq!(late.try_recv(), Ok(Ok(Paid::Before(record))));
         assert!(rival.try_recv().is_err());
         assert_eq!(calls.take(9), [job(1, 6)]);
         assert_eq!(calls.counts, Counts { waiting: 1, bulks: 2 });
+    }
+
+    #[test]
+    fn the_oldest_calls_get_their_answers_first() {
+        let mut calls = Calls::default();
+        let mut answers = Vec::from_iter((0..100).map(|it| calls.add(job(it, 1)).unwrap()));
+        calls.take(100).iter().rev().for_each(|it| calls.answer(&it.payment, Err(Error::TooOld)));
+        calls.take_answers().into_iter().for_each(|(reply, paid)| drop(reply.send(paid)));
+        assert_eq!(answers.iter_mut().position(|it| it.try_recv().is_err()), Some(ANSWERS_A_ROUND));
+        assert_eq!(calls.counts.waiting, 100 - ANSWERS_A_ROUND);
     }
 
     #[test]

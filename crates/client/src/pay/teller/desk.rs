@@ -41,6 +41,7 @@ pub(super) struct Desk {
     calls: Mutex<Calls>,
     /// Signals that the queue has its first payment, or a whole bulk.
     has_work: Notify,
+    has_answers: Notify,
     pace: Mutex<Pace>,
     start: Instant,
 }
@@ -66,6 +67,7 @@ impl Desk {
             sieve: OnceLock::new(),
             calls: Mutex::default(),
             has_work: Notify::new(),
+            has_answers: Notify::new(),
             pace: Mutex::default(),
             start: Instant::now(),
             client,
@@ -104,11 +106,28 @@ impl Desk {
 
     fn change_calls<T>(&self, change: impl FnOnce(&mut Calls) -> T) -> T {
         let mut calls = self.calls.lock();
+        let had_answers = calls.has_answers();
         let (before, result) = (calls.queued(), change(&mut calls));
         if calls.queued() > before && [1, Order::MAX_MEMBERS].contains(&calls.queued()) {
             self.has_work.notify_one();
         }
+        if calls.has_answers() && !had_answers {
+            self.has_answers.notify_one();
+        }
         result
+    }
+
+    /// Hands answers to their callers, for ever. New calls and bulks never queue behind a block's answers.
+    pub async fn hand_over(self: Arc<Self>) {
+        loop {
+            let answers = self.calls.lock().take_answers();
+            if answers.is_empty() {
+                self.has_answers.notified().await;
+                continue;
+            }
+            answers.into_iter().for_each(|(reply, paid)| drop(reply.send(paid)));
+            tokio::task::yield_now().await;
+        }
     }
 
     /// Sends what is queued, for ever.

@@ -9,7 +9,7 @@ mod pace;
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use keyturn_chain::{AccountId, Action, Details, Memo, Reference};
+use keyturn_chain::{AccountId, AccountKind, Action, Details, Memo, Reference};
 use keyturn_crypto::Keys;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -49,8 +49,10 @@ impl Teller {
     }
 
     fn start(client: &Client, payer: Payer, wallet: Option<Wallet>) -> Self {
+        client.insure_transfers();
         let (desk, mut task) = (Arc::new(Desk::new(client.clone(), payer, wallet)), JoinSet::new());
         task.spawn(desk.clone().gather());
+        task.spawn(desk.clone().hand_over());
         Self(Arc::new(Running { desk, _task: task }))
     }
 
@@ -93,6 +95,11 @@ impl Teller {
 
     pub fn account(&self) -> AccountId {
         self.0.desk.account
+    }
+
+    /// `None` before protocol version 5.
+    pub async fn kind(&self) -> Result<Option<AccountKind>> {
+        Ok(self.0.desk.sender().await?.map(|it| it.account.standing.kind()))
     }
 
     pub fn light(&self) -> &Light {
