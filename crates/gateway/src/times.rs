@@ -22,11 +22,11 @@ impl Times {
     /// A block's verified time, unless no node proves it soon.
     pub async fn of(&self, light: &Light, height: Option<Height>) -> Option<u64> {
         let height = height?;
-        let read = async || match light.newest().filter(|newest| newest.height == height) {
-            Some(newest) => Ok(newest.time_ms),
-            // Boxed, or each waiting payment would carry room for a whole read.
-            None => Box::pin(light.time(height)).await,
-        };
+        if let Some(time) = light.known_time(height) {
+            return Some(time);
+        }
+        // Boxed, or each waiting payment would carry room for a whole read.
+        let read = || Box::pin(light.time(height));
         timeout(PATIENCE, self.cell(height).get_or_try_init(read)).await.ok()?.ok().copied()
     }
 

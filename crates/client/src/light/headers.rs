@@ -20,14 +20,6 @@ impl Light {
         if height <= self.height() { self.read_known(read).await } else { self.read(read).await }
     }
 
-    /// The time of the block at `height`, in milliseconds since 1970. It never falls.
-    pub async fn time(&self, height: Height) -> Result<u64> {
-        match height {
-            Height::GENESIS => Ok(self.genesis().time_ms),
-            _ => Ok(self.header(height).await?.time_ms),
-        }
-    }
-
     pub(super) async fn header_from(&self, node: &Node, height: Height) -> Result<Header> {
         self.start(node).await?;
         // An anchor from a node of release 0.1 lies below the checkpoint, so no path leads to it.

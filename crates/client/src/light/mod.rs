@@ -15,6 +15,7 @@ mod receipts;
 mod standings;
 mod statements;
 mod survey;
+mod times;
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
@@ -74,6 +75,8 @@ struct Shared {
     last_support: Mutex<Option<(Hash, Support)>>,
     /// The account that was proved last and its height, since a search often needs it next.
     last_account: Mutex<Option<(AccountProof, Header)>>,
+    /// Those of the newest verified blocks.
+    times: Mutex<BTreeMap<Height, u64>>,
     /// How long the last page of a statement took to arrive.
     page_time: Mutex<Duration>,
     /// The newest trusted height. It signals each newly trusted header, older ones too.
@@ -134,6 +137,7 @@ impl Light {
             handovers: Mutex::default(),
             last_support: Mutex::default(),
             last_account: Mutex::default(),
+            times: Mutex::default(),
             page_time: Mutex::default(),
             tip: watch::Sender::default(),
             expected: Mutex::default(),
@@ -273,6 +277,7 @@ impl Light {
     fn remember(&self, header: &Verified<Header>) -> Result<()> {
         let remembered = self.0.trust.write().remember(header).map_err(Error::from);
         remembered.map_err(|error| self.stop_if_conflict(error))?;
+        self.note_time(header);
         self.0.tip.send_modify(|tip| *tip = header.height.max(*tip));
         self.no_conflict()
     }

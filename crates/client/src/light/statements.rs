@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use keyturn_api::StatementQuery;
 use keyturn_chain::{AccountId, Amount, Entry, Height, StatementPage};
 use keyturn_crypto::Hash;
@@ -12,8 +11,6 @@ use tokio::time::Instant;
 use super::{Light, Notice};
 use crate::{Node, Result};
 
-/// Enough to hide the round trips to a far node.
-const HEADERS_AT_ONCE: usize = 64;
 /// Each round trip of a search narrows its range to one of this many parts.
 const SEARCH_PARTS: u64 = 16;
 
@@ -122,15 +119,6 @@ impl Light {
             opening_hash,
             closing_hash: proved.entries.iter().fold(opening_hash, hash_after),
         })
-    }
-
-    /// The verified time of each entry's block, in milliseconds since 1970.
-    pub async fn times(&self, entries: &[Entry]) -> Result<Vec<u64>> {
-        let blocks = entries.chunk_by(|one, next| one.height == next.height);
-        let blocks: Vec<_> = blocks.map(|block| (block[0].height, block.len())).collect();
-        let times = stream::iter(blocks)
-            .map(async |(height, count)| self.time(height).await.map(|time| vec![time; count]));
-        times.buffered(HEADERS_AT_ONCE).try_concat().await
     }
 
     /// The first height whose block's time is `time_ms` or later, or the one after the trusted
