@@ -1,7 +1,5 @@
 //! What the chain itself remembers of an account's orders, from protocol version 5.
 
-use std::collections::HashSet;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
@@ -11,14 +9,14 @@ use keyturn_api::LogProofs;
 use keyturn_api::limits::MAX_REFERENCES;
 use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{
-    Account, AccountId, Entry, EpochCount, Floor, Header, Height, LogProof, LogReceipt, Outcome,
-    Reference, Role,
+    Account, AccountId, Entry, EpochCount, Floor, Header, Height, LogProof, LogReceipt, Reference,
+    Role,
 };
-use keyturn_crypto::Rule;
+use keyturn_crypto::{Hash, Rule};
 use tokio::time::{sleep, timeout};
 
-use crate::past::{Record, Sent};
-use crate::{Light, Node, Notice, Result};
+use crate::past::Sent;
+use crate::{Error, Light, Node, Notice, Result};
 
 /// How many look-ups in the log are under way at once.
 const REQUESTS_AT_ONCE: usize = 4;
@@ -161,50 +159,25 @@ impl Light {
     }
 
     /// The wanted orders in `sender`'s statement under protocol version 5, from the height `from` on.
+    /// It must go on from any `known` running hash.
     /// If `dated` has their creation times, it reads only as far as one of them can be.
     pub(crate) async fn stated_orders(
         &self,
         sender: &Sender,
-        from: Height,
+        (from, mut known): (Height, Option<Hash>),
         dated: &[u64],
         is_wanted: &(dyn Fn(&Entry) -> bool + Sync),
     ) -> Result<Vec<Sent>> {
         let latest = dated.iter().copied().max();
-        self.stated_up_to(sender, from, latest, latest.map(|_| dated.len()), is_wanted).await
-    }
-
-    /// The settled payments of the dated account `sender` under `references`. It gives all that
-    /// have a time in `created`, and may give others.
-    pub async fn settled_around(
-        &self,
-        sender: AccountId,
-        references: &HashSet<Reference>,
-        created: RangeInclusive<u64>,
-    ) -> Result<Vec<(Reference, Record)>> {
-        let Some(sender) = self.sender(sender).await? else { return Ok(Vec::new()) };
-        let from = self.first_height_for(*created.start(), sender.height).await?;
-        let is_wanted =
-            |it: &Entry| it.outcome == Outcome::Settled && references.contains(&it.reference);
-        let found =
-            self.stated_up_to(&sender, from, Some(*created.end()), None, &is_wanted).await?;
-        Ok(found.into_iter().map(|it| (it.reference, it.record)).collect())
-    }
-
-    /// Stops when it has `enough`, or where no order can be that was created by `latest`.
-    async fn stated_up_to(
-        &self,
-        sender: &Sender,
-        from: Height,
-        latest: Option<u64>,
-        enough: Option<usize>,
-        is_wanted: &(dyn Fn(&Entry) -> bool + Sync),
-    ) -> Result<Vec<Sent>> {
-        let (mut found, mut from, mut known) = (Vec::new(), from.max(sender.log_since), None);
+        let (mut found, mut from) = (Vec::new(), from.max(sender.log_since));
         let mut to = sender.height;
         while from <= to && !sender.has_been_silent() {
             let page = self.statement_page_after(known, sender.id(), from, to).await?;
+            if known.is_some_and(|hash| hash != page.opening_hash) {
+                return Err(Error::OtherCursor);
+            }
             found.extend(page.entries.iter().filter(|it| is_wanted(it)).filter_map(Sent::of));
-            if Some(found.len()) == enough {
+            if latest.is_some() && found.len() == dated.len() {
                 break;
             }
             // A window after an outcome, the floor has reached its creation time.

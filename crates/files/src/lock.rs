@@ -4,8 +4,6 @@ use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-const FILE_NAME: &str = ".lock";
-
 /// A directory's lock, which is held from [`Self::lock`] until it is dropped.
 ///
 /// NFS and FUSE pass only a file's lock on to their server, so this locks a file in the directory. It
@@ -26,6 +24,8 @@ enum LockFile {
 }
 
 impl DirectoryLock {
+    pub const FILE_NAME: &str = ".lock";
+
     /// Waits for the lock.
     pub fn lock(dir: &Path) -> io::Result<Self> {
         Self::open(dir)?.take(File::lock, File::lock_shared)
@@ -38,7 +38,7 @@ impl DirectoryLock {
 
     fn open(dir: &Path) -> io::Result<Self> {
         use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
-        let (directory, path) = (File::open(dir)?, dir.join(FILE_NAME));
+        let (directory, path) = (File::open(dir)?, dir.join(Self::FILE_NAME));
         let file = match File::options().append(true).create(true).open(&path) {
             Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {
                 match File::open(&path) {
@@ -73,7 +73,7 @@ mod tests {
     #[test]
     fn it_excludes_a_holder_of_only_the_file_and_one_of_only_the_directory() {
         let dir = tempfile::tempdir().unwrap();
-        for path in [dir.path().join(FILE_NAME), dir.path().to_owned()] {
+        for path in [dir.path().join(DirectoryLock::FILE_NAME), dir.path().to_owned()] {
             let own = DirectoryLock::lock(dir.path()).unwrap();
             let other = File::open(path).unwrap();
             assert!(matches!(other.try_lock(), Err(TryLockError::WouldBlock)));

@@ -13,11 +13,14 @@ mod tls;
 mod token;
 pub mod wire;
 
+use std::convert::Infallible;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use keyturn_chain::Height;
 use keyturn_client::{Light, Search, Teller};
 use keyturn_serve::server::{self, TlsAcceptor};
 use keyturn_serve::{Connections, process};
@@ -38,6 +41,8 @@ const MAX_HELD_BYTES: usize = 512 << 20;
 /// Open files that callers cannot take from the links to nodes, the keys and the log.
 const RESERVED_FILES: usize = 512;
 const MAX_READS: usize = 256;
+/// Requests to accept or decline a hold.
+const MAX_ENDS: usize = 16_384;
 /// Each is held in memory.
 const MAX_STATEMENTS: usize = 4;
 /// Under the time after which the server closes a silent connection.
@@ -65,6 +70,8 @@ struct App {
     times: Times,
     reads: Semaphore,
     statements: Semaphore,
+    ends: Semaphore,
+    hold_reads: Semaphore,
 }
 
 impl Gateway {
@@ -79,6 +86,8 @@ impl Gateway {
             readiness: Readiness::default(),
             metrics: Metrics::default(),
             times: Times::default(),
+            ends: Semaphore::new(MAX_ENDS),
+            hold_reads: Semaphore::new(MAX_READS),
             reads: Semaphore::new(MAX_READS),
             statements: Semaphore::new(MAX_STATEMENTS),
         });
@@ -87,6 +96,7 @@ impl Gateway {
         tokio::select! {
             failed = server::run(listener, tls, routes::router(app.clone()), connections) => failed,
             never = app.readiness.watch(app.light()) => match never {},
+            never = app.index_references() => match never {},
             () = app.finish_after(stop) => Ok(()),
         }
     }
@@ -104,10 +114,20 @@ impl App {
     /// Runs a read within the limits on their number and their time.
     async fn read<T>(&self, read: impl Future<Output = Answer<T>>) -> Answer<T> {
         let _place = self.reads.try_acquire().map_err(|_| Refusal::busy("reads"))?;
-        let late = format!("the nodes proved no answer within {} s", READ_TIMEOUT.as_secs());
-        timeout(READ_TIMEOUT, Box::pin(read))
-            .await
-            .map_err(|_| Refusal::new(504, "timeout", late))?
+        in_time(read).await
+    }
+
+    async fn index_references(&self) -> Infallible {
+        let has_failed = AtomicBool::new(false);
+        let on_step = |reached: keyturn_client::Result<Height>| match (
+            has_failed.swap(reached.is_err(), Relaxed),
+            reached,
+        ) {
+            (_, Ok(height)) => self.metrics.indexed_height.store(height.0, Relaxed),
+            (false, Err(error)) => tracing::warn!(%error, "cannot index the account's references"),
+            (true, Err(_)) => {}
+        };
+        self.light().index_references(self.teller().account(), on_step).await
     }
 
     async fn finish_after(&self, stop: impl Future) {
@@ -122,4 +142,12 @@ impl App {
         drop(timeout(STOP_PATIENCE, answered).await);
         sleep(STOP_PAUSE).await;
     }
+}
+
+async fn in_time<T>(read: impl Future<Output = Answer<T>>) -> Answer<T> {
+    let late = |_| {
+        let seconds = READ_TIMEOUT.as_secs();
+        Refusal::new(504, "timeout", format_args!("the nodes proved no answer within {seconds} s"))
+    };
+    timeout(READ_TIMEOUT, Box::pin(read)).await.map_err(late)?
 }

@@ -1,5 +1,6 @@
 //! Prometheus metrics. They need no token, so they name no amount and no account.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -23,6 +24,7 @@ pub struct Metrics {
     payments: Counters<&'static str>,
     waits: Histogram,
     answers: Counters<u16>,
+    pub indexed_height: AtomicU64,
 }
 
 impl Default for Metrics {
@@ -35,7 +37,7 @@ impl Default for Metrics {
         for status in [200, 400, 401, 429, 503, 504] {
             drop(answers.get_or_create(&[("status", status)]));
         }
-        Self { payments, answers, waits: Histogram::new(WAIT_BUCKETS_S) }
+        Self { payments, answers, indexed_height: 0.into(), waits: Histogram::new(WAIT_BUCKETS_S) }
     }
 }
 
@@ -72,9 +74,11 @@ impl Metrics {
             ConstCounter::new(counts.bulks),
         );
         scrape.register("http_answers", "Answers, by status", self.answers.clone());
+        let indexed = self.indexed_height.load(Relaxed);
         for (name, help, value) in [
             ("ready", "Whether /readyz passes", app.readiness.check().is_ok().into()),
             ("height", "The newest verified block", app.light().height().0),
+            ("indexed_height", "The block that the index of references reaches", indexed),
             ("waiting_payments", "Payments that have no answer yet", counts.waiting as u64),
             ("http_connections", "Open connections of callers", app.connections.count() as u64),
         ] {

@@ -1,7 +1,7 @@
 //! Assets, and what has become of a hold.
 
 use keyturn_api::paths::{self, fill};
-use keyturn_api::{HoldRecord, Supply};
+use keyturn_api::{HoldRecord, StateQuery, Supply};
 use keyturn_chain::{Asset, AssetId, AssetTerms, Entry, Height, Hold, Outcome, Role, TransferId};
 use tokio::time::Duration;
 
@@ -64,7 +64,11 @@ impl Light {
     /// blocks of its life.
     pub async fn hold(&self, id: TransferId) -> Result<(Hold, HoldState)> {
         let tip = self.tip().await?.height;
-        if let Ok(open) = self.pool().ask(async |node| self.open_hold(&node, id, tip).await).await {
+        let read = async |node: Node| {
+            let record = self.current(&node, &fill(paths::HOLD, id)).await?;
+            self.open_hold(&node, record, id, tip).await
+        };
+        if let Ok(open) = self.pool().ask(read).await {
             return Ok(open);
         }
         let receipt = self.receipt(id).await?;
@@ -87,6 +91,20 @@ impl Light {
         Ok((hold, HoldState::Open { through }))
     }
 
+    /// As [`Self::hold`], for someone who will end it. If it is open, that takes one request to a near
+    /// node, whose block may not be the newest. The chain rejects a second end.
+    pub async fn hold_to_end(&self, id: TransferId) -> Result<(Hold, HoldState)> {
+        let (floor, path) = (self.floor(), fill(paths::HOLD, id));
+        let read = async |node: Node| {
+            let record = node.get(&path, &StateQuery { stale: Some(true) }).await?;
+            self.open_hold(&node, record, id, floor).await
+        };
+        match self.pool().ask(read).await {
+            Ok(open) => Ok(open),
+            Err(_) => Box::pin(self.hold(id)).await,
+        }
+    }
+
     /// Its sender's entry for the end of the hold that `record` has made. `None` if that is open, or it
     /// made none.
     pub async fn end_of(&self, record: &Record) -> Result<Option<Entry>> {
@@ -101,10 +119,10 @@ impl Light {
     async fn open_hold(
         &self,
         node: &Node,
+        HoldRecord { proof, header, .. }: HoldRecord,
         id: TransferId,
         floor: Height,
     ) -> Result<(Hold, HoldState)> {
-        let HoldRecord { proof, header, .. } = self.current(node, &fill(paths::HOLD, id)).await?;
         let (proof, header) = (proof.0, header.0);
         proof.check(&header).map_err(|cause| node.bad_answer(cause))?;
         if proof.hold.id != id {

@@ -110,6 +110,11 @@ impl Light {
 }
 
 impl Following {
+    /// For a cursor that is near the newest block: it opens a stream without first asking all nodes.
+    pub fn caught_up(self) -> Self {
+        Self { source: Source::Behind(self.cursor.next.back(1)), ..self }
+    }
+
     /// Waits for the next page, which may have no payments. After an error, which means that no node
     /// could give one, it may be called again. Cancelling it loses nothing.
     pub async fn next(&mut self) -> Result<Incoming> {

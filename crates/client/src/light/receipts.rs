@@ -11,7 +11,7 @@ use keyturn_chain::{
 
 use super::Light;
 use crate::log::Sender;
-use crate::past::{Extent, Record, Search, Sent, Wanted};
+use crate::past::{Bookmark, Extent, Record, Search, Sent, Wanted};
 use crate::{Error, Node, ReferenceText, Result};
 
 /// With no statement, nodes are asked about only the first few spellings of a reference.
@@ -86,6 +86,8 @@ impl Light {
         logged: &[Reference],
         search: &Search,
     ) -> Result<(Lookup, Option<Vec<Record>>)> {
+        // First, so that the mark is not above the heights that follow.
+        let unused = self.unused_up_to(sender, logged).await;
         self.tip().await?;
         let through = self.end_of_search(search.since).await?;
         let wanted = Wanted::new(references.iter().map(|&reference| (reference, 0)));
@@ -103,7 +105,7 @@ impl Light {
                 entries.truncate(1);
             }
             let wanted = Wanted::new(logged.iter().map(|&reference| (reference, 0)));
-            later = self.later_outcomes(&state, &wanted, &entries, search.since).await;
+            later = self.later_outcomes(&state, &wanted, &entries, search.since, unused).await;
         }
         let (mut records, mut gap) = (Vec::new(), None);
         for part in [found, later] {
@@ -143,11 +145,24 @@ impl Light {
         sender: &Sender,
         wanted: &Wanted,
         entries: &[LogProof],
-        since: Height,
+        mut since: Height,
+        unused: Option<Bookmark>,
     ) -> Result<Vec<Sent>> {
         let is_wanted = |entry: &Entry| wanted.places(entry.reference).next().is_some();
         if entries.is_empty() {
-            return self.stated_orders(sender, since, &[], &is_wanted).await;
+            let mut known = None;
+            match unused {
+                Some(mark) if mark.hash == sender.account.posting.entries_hash => {
+                    return Ok(Vec::new());
+                }
+                Some(mark)
+                    if (since.max(sender.log_since)..sender.height).contains(&mark.through) =>
+                {
+                    (since, known) = (mark.through.next(), Some(mark.hash));
+                }
+                _ => {}
+            }
+            return self.stated_orders(sender, (since, known), &[], &is_wanted).await;
         }
         Ok(entries.iter().sorted_by_key(|it| it.index).map(|it| Sent::logged(&it.entry)).collect())
     }

@@ -123,7 +123,7 @@ impl EarlierOrders {
         orders.dedup_by_key(|it| it.transfer);
         files::create_directory(dir, 0o700)?;
         let (path, name) = place(dir, frozen, orders.len() as u64);
-        Run::write(path, name, &orders).map(drop)
+        Run::write(path, name, orders.into_iter().map(Ok)).map(drop)
     }
 }
 

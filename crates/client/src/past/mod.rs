@@ -9,6 +9,7 @@ mod offline;
 pub(crate) mod old_record;
 mod reading;
 mod run;
+mod used;
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
@@ -26,6 +27,7 @@ pub use self::dormant::{Attempt, Signed};
 pub use self::earlier::EarlierOrders;
 pub(crate) use self::earlier::Sieve;
 pub use self::offline::{History, ProvedState};
+pub(crate) use self::used::Bookmark;
 use crate::log::Sender;
 use crate::{Error, Light, Notice, Result};
 

@@ -56,10 +56,14 @@ impl<T: Item> Run<T> {
         self.name.count.div_ceil(T::PER_PAGE as u64)
     }
 
-    pub fn write(path: PathBuf, name: RunName, sorted: &[T]) -> io::Result<Self> {
+    pub fn write(
+        path: PathBuf,
+        name: RunName,
+        sorted: impl Iterator<Item = io::Result<T>>,
+    ) -> io::Result<Self> {
         let mut file = BufWriter::new(Replacement::new(&path)?);
-        for (page, items) in (0..).zip(sorted.chunks(T::PER_PAGE)) {
-            let mut content = encode(&items);
+        for (page, items) in (0..).zip(&sorted.chunks(T::PER_PAGE)) {
+            let mut content = encode(&items.collect::<io::Result<Vec<T>>>()?);
             assert!(content.len() <= PAGE_BYTES - size_of::<Hash>(), "a page's items fit in it");
             content.resize(PAGE_BYTES - size_of::<Hash>(), 0);
             file.write_all(&name.checksum(page, &content).0)?;

@@ -183,8 +183,9 @@ impl Tally<'_> {
             })
         };
         let dated: Option<Vec<_>> = places.iter().map(|&at| list[at].details.created).collect();
-        let found =
-            light.stated_orders(state, from, &dated.unwrap_or_default(), &is_wanted).await?;
+        let found = light
+            .stated_orders(state, (from, None), &dated.unwrap_or_default(), &is_wanted)
+            .await?;
         self.judge_all(found, on_result).await?;
         for &place in places {
             if self.is_below_floor(place) {

@@ -11,7 +11,7 @@ use keyturn_serve::extract::Path;
 
 use crate::refusal::{Answer, Refusal};
 use crate::wire::{ErrorBody, HoldAnswer};
-use crate::{App, paths};
+use crate::{App, in_time, paths};
 
 /// Whether a hold is open, or how it has ended.
 #[utoipa::path(get, path = paths::HOLD, tag = "holds", params(("id" = String, Path)), responses((status = OK, body = HoldAnswer)))]
@@ -73,8 +73,13 @@ impl App {
         wanted: &str,
     ) -> Answer<HoldAnswer> {
         let (light, own) = (self.light(), self.teller().account());
-        let both = async { Ok(tokio::try_join!(light.hold(id), light.account_with_block(own))?) };
-        let ((hold, mut state), (account, block)) = self.read(both).await?;
+        let _place = self.ends.try_acquire().map_err(|_| Refusal::busy("ends of holds"))?;
+        // Their callers come by the thousand after each block, and so queue.
+        let read = async {
+            let _turn = self.hold_reads.acquire().await;
+            Ok((Box::pin(light.hold_to_end(id)).await?, Box::pin(self.teller().kind()).await?))
+        };
+        let ((hold, mut state), kind) = in_time(read).await?;
         if hold.pledge.receiver != own {
             return Err(Refusal::malformed(format_args!(
                 "the hold is for {}",
@@ -86,7 +91,7 @@ impl App {
             let mut payment =
                 Payment::new(Drawn::random().reference(), end(hold.pledge.clone().into()));
             payment.details.created =
-                (account.standing.kind() == AccountKind::Dated).then_some(block.time_ms);
+                light.newest().filter(|_| kind == Some(AccountKind::Dated)).map(|it| it.time_ms);
             let record = match self.pay(self.teller().pay(payment)).await? {
                 Paid::Now(record) | Paid::Before(record) => record,
                 Paid::Refused(error) => return Err(Refusal::new(503, &error.code(), error)),

@@ -20,6 +20,9 @@ const MAX_WAIT: Duration = Duration::from_secs(30);
 /// An answer takes no further page once it has this many payments, or has read for this long.
 const ENOUGH_PAYMENTS: usize = 10_000;
 const ENOUGH_TIME: Duration = Duration::from_secs(5);
+/// A caller that is at most this far behind, and will wait this long, gets a node's pushed pages at once.
+const FEW_BLOCKS: u64 = 2;
+const LONG_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -51,14 +54,20 @@ pub async fn incoming(
             "now" => light.cursor_now(account).await?,
             text => cursor::read(text, light.network(), account).ok_or(Error::OtherCursor)?,
         };
-        let (mut found, mut more) = catch_up(light, start, roles).await?;
+        let keeps_up = start.entries_hash.is_some() && start.next + FEW_BLOCKS > light.height();
+        let (mut found, mut more) = match keeps_up && wait >= LONG_WAIT {
+            true => (Incoming { payments: Vec::new(), cursor: start }, false),
+            false => catch_up(light, start, roles).await?,
+        };
+        let mut pushed = light.follow_entries(found.cursor, roles).caught_up();
         while found.payments.is_empty() && !more && Instant::now() < end {
-            let next = async {
-                light.await_entries(found.cursor).await;
-                catch_up(light, found.cursor, roles).await
-            };
-            let Ok(next) = timeout_at(end, next).await else { break };
-            (found, more) = next?;
+            let Ok(page) = timeout_at(end, pushed.next()).await else { break };
+            found = page?;
+            more = !found.payments.is_empty() && found.cursor.next <= light.height();
+        }
+        if found.payments.is_empty() && found.cursor == start && !wait.is_zero() {
+            // One node's silence does not show that nothing has come.
+            (found, more) = catch_up(light, start, roles).await?;
         }
         let payments = found.payments.iter().map(|(entry, time)| Line::new(entry, *time)).collect();
         Ok(Json(IncomingAnswer { payments, cursor: cursor::write(&found.cursor), more }))

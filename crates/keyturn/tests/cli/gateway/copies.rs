@@ -9,7 +9,7 @@ use keyturn_payments::period::now_ms;
 use super::{Gateway, earlier, ok, orders, refused, with};
 use crate::operators::api;
 use crate::paying::short_window;
-use crate::relay::{Fault, Relay};
+use crate::relay::{Fault, LOG, Relay};
 use crate::support::{Sandbox, quick, until, wait_blocks};
 use crate::wallets::sent_record::prune;
 use crate::wallets::{balance, shell, with_bank};
@@ -112,4 +112,24 @@ fn a_dated_repeat_below_the_floor_gets_its_first_outcome_and_is_never_too_old_wi
     refused(503, "pruned", look_up("rent", then));
     ok(pay("new", 1, now_ms()));
     assert_eq!(balance(&sandbox), 899);
+}
+
+#[test]
+fn a_restarted_copy_proves_unpaid_without_the_old_statement_and_never_of_a_hidden_payment() {
+    let (sandbox, net) = with_bank(&quick(1));
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference before");
+    let first = Gateway::start(&sandbox, "--from bank");
+    let beside = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference beside");
+    let height = beside["height"].as_u64().unwrap();
+    until("it has indexed both", || first.metric("indexed_height") >= height);
+    drop(first);
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference after");
+
+    let hiding = Relay::new(api(&net, 0), LOG, Fault::empty_log());
+    let pruned = Relay::new(&hiding.url, "statement", Fault::PrunedBelow(height + 1));
+    let gateway = Gateway::start(&sandbox, &format!("--from bank --node {}", pruned.url));
+    refused(404, "unpaid", gateway.get("/v1/payments/never"));
+    for paid in ["before", "beside", "after"] {
+        assert_eq!(gateway.read(&format!("/v1/payments/{paid}"))["outcome"], "settled");
+    }
 }

@@ -136,6 +136,8 @@ fn what_a_node_only_says_is_never_an_outcome_a_conflict_or_unpaid() {
     let hider = Relay::new(api(&net, 0), LOG, Fault::empty_log());
     assert_eq!(through(&hider).read("/v1/payments/rent")["id"], rent["id"]);
     let pruned = Relay::new(&hider.url, HISTORY, Fault::Refuse(ErrorCode::Pruned));
+    // With them goes the index, which proves what the statement does.
+    sandbox.forget_anchors();
     refused(503, "pruned", through(&pruned).get("/v1/payments/never"));
     assert_eq!(balance(&sandbox), 999);
 }
