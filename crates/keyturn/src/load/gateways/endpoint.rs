@@ -92,7 +92,7 @@ impl Endpoint {
         })
     }
 
-    fn client(&self) -> reqwest::Result<reqwest::Client> {
+    pub fn client(&self) -> reqwest::Result<reqwest::Client> {
         let builder = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT);
         let builder =
             if self.url.scheme() == "https" { builder } else { builder.tls_certs_only([]) };

@@ -32,10 +32,10 @@ pub struct Running {
 }
 
 impl Gateways {
-    pub fn one(is_http1: bool) -> Self {
+    pub fn new(count: u16, is_http1: bool) -> Self {
         let mut others = Endpoints::default();
         others.http1 = is_http1;
-        Self { count: Some(1), others }
+        Self { count: Some(count), others }
     }
 
     /// Their wallets are `bank0` and so on, in the network's directory. They get this thread's cores.

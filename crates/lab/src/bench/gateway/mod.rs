@@ -1,5 +1,7 @@
 //! One account's single payments through one gateway on cores of its own, beside other traffic.
 
+mod holds;
+
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
@@ -56,6 +58,12 @@ pub struct Args {
     /// Call it over HTTP/1.1, with a connection for each waiting payment [default: HTTP/2]
     #[arg(long)]
     http1: bool,
+    /// Each request is a hold, which a second gateway then accepts. There is no other traffic
+    #[arg(long, conflicts_with_all = ["earlier", "other_rate"])]
+    holds: bool,
+    /// The time between blocks [default: that of a new network]
+    #[arg(long, value_name = "MS")]
+    block_ms: Option<u32>,
     /// Write the network's files under this directory [default: the system's temporary directory]
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
@@ -97,6 +105,7 @@ impl Args {
             weights: Some(weights),
             hosts: testbed.hosts(scratch.path())?,
             accounts: Some(100_000),
+            block_ms: self.block_ms,
             epoch_blocks: Some(10),
             ..Init::default()
         };
@@ -108,8 +117,14 @@ impl Args {
             localnet.migrate(Suite::HYBRID, Terms::default()).await
         }))?;
         let traffic = Traffic { suite: Suite::LATTICE, bulk: 1, dated: self.dated };
-        let start = || Gateways::one(self.http1).start((&testbed, 0), &localnet, traffic);
-        let running = cores.start_apart(self.cores.get(), start)?;
+        let count = 1 + u16::from(self.holds);
+        let start = || Gateways::new(count, self.http1).start((&testbed, 0), &localnet, traffic);
+        let running = cores.start_apart(self.cores.get() * usize::from(count), start)?;
+        if self.holds {
+            let waits = holds::measure(&running.endpoints, self.rate[0], self.seconds);
+            let waits = block_on(interruptible(waits))?;
+            return Ok(Report::new(&waits, serde_json::to_string(&waits)?));
+        }
         let figures = block_on(interruptible(self.measure(&localnet, &running.endpoints[0])))?;
         let is_right = figures.turns.iter().chain(&figures.after_earlier).all(|it| it.wrong == 0);
         Ok(Report::new(&figures, serde_json::to_string_pretty(&figures)?).ok_if(is_right))
