@@ -10,7 +10,7 @@ import pytz
 
 from keyturn import Header, Invalid, NodeError, Payment, Wallet
 from keyturn.times import start_ms
-from local_network import Meddler
+from local_network import Counter, Meddler
 from test_failover import change
 from test_payments import wait_for
 
@@ -73,6 +73,30 @@ def test_a_node_cannot_move_a_date(network, client, bank):
     now = moment(client.tip().time_ms)
     with network.client(transport=Meddler(postdate)) as deceived, pytest.raises(NodeError):
         deceived.statement(bank.account, now)
+
+
+@pytest.mark.parametrize("is_spoilt", [False, True])
+def test_a_follower_takes_pushed_pages_only_if_they_are_its_own(network, client, bank, is_spoilt):
+    payer = Wallet.load_test(network.directory / "net", 2)
+
+    class Pushing(Counter):
+        def handle_request(self, request):
+            if request.url.path.endswith("/follow"):
+                if not self.count("/follow"):
+                    client.pay(payer, bank.account, 1, f"{bank.account.hex()}-1")
+                if is_spoilt:
+                    path = request.url.path.replace(bank.account.hex(), payer.account.hex())
+                    request.url = request.url.copy_with(path=path).copy_remove_param("hash_before")
+            return super().handle_request(request)
+
+    with network.client(transport=(counter := Pushing())) as follower:
+        incoming = follower.follow(bank.account, client.cursor(bank.account))
+        assert next(incoming).entry.amount == 1
+        for amount in range(2, 7):
+            paid = client.pay(payer, bank.account, amount, f"{bank.account.hex()}-{amount}")
+            payment = next(incoming)
+            assert (payment.entry.transfer, payment.time_ms) == (paid.order.id, paid.time_ms)
+        assert (counter.count("/statement?") >= 6) == is_spoilt
 
 
 def test_following_from_any_cursor_gives_each_payment_once(network, client, bank):

@@ -4,17 +4,27 @@ import logging
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 from itertools import groupby
 from typing import Literal
 
-from .accounts import Entry, Role, Statement
+from .accounts import Entry, Role, Statement, StatementPage
+from .blocks import Header
 from .cursors import Cursor
-from .encoding import U64, encode
+from .encoding import U64, decode, encode
 from .errors import NodeError, Timeout, require
+from .node import Node
 from .queries import Queries
 from .times import block_times
+from .trust import Trust
 
 Start = int | Literal["now"]
+
+# One node pushes the pages. If it proves no recent block for this long, all nodes are asked.
+MAX_UNPROVED_S = 10
+# A node sends a sign of life every two seconds.
+SILENCE_S = 3
+_SIGN_OF_LIFE = b"\0"
 
 _log = logging.getLogger("keyturn")
 
@@ -74,6 +84,12 @@ def _payments(queries: Queries, account: bytes, cursor: Cursor) -> Iterator[Inco
             if cursor.height <= state.height:
                 cursor = Cursor(cursor.owner, state.height + 1, 0, state.entries_hash)
             has_caught_up = True
+            pushed = partial(_pushed_pages, queries.trust, account, cursor)
+            for page, header in queries.nodes.listen(pushed, MAX_UNPROVED_S):
+                yield from _new_payments(queries, page, cursor, header)
+                cursor = Cursor(cursor.owner, page.through + 1, 0, page.closing_hash)
+                if time.time() - header.time_ms / 1000 > MAX_UNPROVED_S:
+                    break
         except (Timeout, NodeError) as error:
             # Once it has worked, a refusal is no slip of the caller's. A node that has lost its disk,
             # say, answers `pruned` until it has fetched the blocks again.
@@ -83,7 +99,25 @@ def _payments(queries: Queries, account: bytes, cursor: Cursor) -> Iterator[Inco
         time.sleep(queries.trust.block_s)
 
 
-def _new_payments(queries: Queries, page: Statement, after: Cursor) -> list[Incoming]:
+def _pushed_pages(
+    trust: Trust, account: bytes, cursor: Cursor, node: Node
+) -> Iterator[tuple[Statement, Header]]:
+    first, known = cursor.height, cursor.entries_hash
+    query = f"from={first}" + (f"&hash_before={known.hex()}" if known else "")
+    for frame in node.frames(f"/v1/accounts/{account.hex()}/statement/follow?{query}", SILENCE_S):
+        if frame == _SIGN_OF_LIFE:
+            continue
+        page = decode(StatementPage, frame[1:])
+        statement = page.check(account, first, page.header.height, known)
+        require(known in (None, statement.opening_hash), "the page does not follow the last")
+        trust.prove(node, page.header)
+        yield statement, page.header
+        first, known = statement.through + 1, statement.closing_hash
+
+
+def _new_payments(
+    queries: Queries, page: Statement, after: Cursor, proved: Header | None = None
+) -> list[Incoming]:
     new, running = [], page.opening_hash
     for height, group in groupby(page.entries, lambda entry: entry.height):
         entries, before_block = list(group), running
@@ -96,5 +130,6 @@ def _new_payments(queries: Queries, page: Statement, after: Cursor) -> list[Inco
             else:
                 new.append((entry, Cursor(after.owner, height, entry.position + 1, before_block)))
     new = [it for it in new if (it[0].height, it[0].position) >= (after.height, after.position)]
-    times = block_times(queries, (entry.height for entry, _ in new))
+    times = {proved.height: proved.time_ms} if proved else {}
+    times |= block_times(queries, {entry.height for entry, _ in new} - times.keys())
     return [Incoming(entry, times[entry.height], str(cursor)) for entry, cursor in new]

@@ -2,7 +2,8 @@
 
 import json
 import time
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, Self, TypeVar
 
@@ -161,6 +162,34 @@ class Node:
         self, method: str, path: str, body: object, accept: str = "*/*"
     ) -> tuple[httpx.Response, bytearray]:
         data = bytearray()
+        with self._open(method, path, body, accept, self.seconds_left()) as response:
+            for chunk in response.iter_bytes():
+                self._take(chunk, data)
+        return response, data
+
+    def frames(self, path: str, silence_s: float) -> Iterator[bytes]:
+        """Those of an endless stream, each without its length."""
+        data = bytearray()
+        with self._open("GET", path, None, "application/octet-stream", silence_s) as response:
+            for chunk in response.iter_bytes() if response.status_code == httpx.codes.OK else ():
+                self._take(chunk, data)
+                while len(data) >= (end := 4 + int.from_bytes(data[:4], "little")):
+                    yield bytes(data[4:end])
+                    del data[:end]
+        raise NodeError("unreachable", "its stream has ended")
+
+    def _take(self, chunk: bytes, data: bytearray) -> None:
+        data += chunk
+        require(len(data) <= MAX_ANSWER_BYTES, "the answer is too long")
+        # Half of the call's time is kept for other nodes.
+        if self.deadline.left() - self.patience.left() > self.deadline.seconds / 2:
+            self.patience.extend(len(chunk) / SLOWEST_BYTES_PER_S)
+        self.seconds_left()
+
+    @contextmanager
+    def _open(
+        self, method: str, path: str, body: object, accept: str, silence_s: float
+    ) -> Iterator[httpx.Response]:
         try:
             with self.http.stream(
                 method,
@@ -169,22 +198,15 @@ class Node:
                 auth=self.address.auth,
                 # A compressed answer could grow past the limit within one chunk.
                 headers={"Accept-Encoding": "identity", "Accept": accept},
-                timeout=self.seconds_left(),
+                timeout=silence_s,
                 extensions={"trace": self._check_before_sending},
             ) as response:
                 require("Content-Encoding" not in response.headers, "the answer is compressed")
-                for chunk in response.iter_bytes():
-                    data += chunk
-                    require(len(data) <= MAX_ANSWER_BYTES, "the answer is too long")
-                    # Half of the call's time is kept for other nodes.
-                    if self.deadline.left() - self.patience.left() > self.deadline.seconds / 2:
-                        self.patience.extend(len(chunk) / SLOWEST_BYTES_PER_S)
-                    self.seconds_left()
+                yield response
         except httpx.HTTPError as error:
             # A proxy's refusal of a tunnel comes as text that starts with its status.
             is_refusal = isinstance(error, httpx.ProxyError) and str(error)[:3] in ("403", "407")
             raise NodeError("unauthorized" if is_refusal else "unreachable", repr(error)) from error
-        return response, data
 
     def _check_before_sending(self, event: str, _details: object) -> None:
         """A connection may open long after the caller has left. Nothing is sent on it then."""

@@ -198,6 +198,21 @@ class Nodes:
                     self._silent.add(index)
         return answers
 
+    def listen(self, stream: Callable[[Node], Iterator[T]], patience_s: float) -> Iterator[T]:
+        """The items of one node's endless stream, until that fails or an item takes too long."""
+        forks.renew_if_forked()
+        index, limit = self._first, Deadline(patience_s)
+        node = Node(self._connections.http, self._addresses[index], limit, limit, limit)
+        items = stream(node)
+        try:
+            while True:
+                limit.restart()
+                yield _Attempt(node, lambda _: next(items), self._abandoned[index]).result()
+        except NodeError:
+            self._first = (index + 1) % self.count
+        finally:
+            limit.cancel()
+
     def _start(
         self,
         index: int,
