@@ -62,6 +62,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [paying-once](paying-once.md) | The chain proves what a wallet has paid. Under protocol version 4, the [sent record](version-4.md) replaces reading the whole statement |
 | [paying-without-state](paying-without-state.md) | From protocol version 5 a client signs at once, and keeps only a list of the references from before that version |
 | [gateway](gateway.md) | The gateway keeps nothing, and gives a final status only on a proof |
+| [Proving "unpaid"](proving-unpaid.md) | An index of the verified statement, which is only a cache |
 | [gathering-payments](gathering-payments.md) | A teller gathers single payments into bulks, which leave most often when a block is about to close |
 | [certificates-on-demand](certificates-on-demand.md) | A client streams certificates only while it is busy, and waits for no single node |
 | [one-search-before-signing](one-search-before-signing.md) | A reference is signed only after a search of all the account's orders |

@@ -23,8 +23,8 @@ A command has no history from which to judge nodes, so it waited for each in tur
 |---|---|
 | The payer's account | Under version 5 an old state pays nothing twice. So two thirds of the nodes, and at least three, are enough, and the highest claim is tried last. Other reads still wait for all |
 | Later reads | A node that has held one up is asked last for ten seconds. So it costs 400 ms once |
-| Sending | A single payment goes through two nodes at once |
+| Sending | What goes to a node that has yet to bring a receipt also goes to another. So does what goes to a node on trial, while few transfers are open. Files and tellers do this too |
 | The warning of a frozen receiver | It runs beside the payment |
 
 With blocks of 500 ms and four nodes behind proxies, `transfer` took 0.53 to 0.56 s on average. One proxy then hung, altered or refused each of its five routes in turn, for 14 payments each.
-The worst mean was 0.68 s, for a certificate that never came, and the longest payment took 1.13 s. A file of payments is not sent twice, so a node that swallows its first bulk still costs several blocks.
+The worst mean was 0.68 s, for a certificate that never came, and the longest payment took 1.13 s. Files and gateways have not been timed so. A node that first serves and then swallows still costs a client with little traffic several blocks.

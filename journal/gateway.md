@@ -14,7 +14,7 @@ Callers act on a status without reading further, so 200, 404, 409 and 410 each n
 | An address that others can reach | Warn; need a proxy; speak TLS | TLS of its own, or an explicit option. The token alone spends the money |
 | The cursor of incoming payments | A height; a name for stored state; the height, the running hash and a checksum | The last. Any copy takes it, and another account's is refused |
 | A long statement | Stream it; cut it with a mark; refuse it | Refused unless the caller asks for parts, since a program that misses the mark would reconcile half a day |
-| Proving "unpaid" | The statement; an index of the account's references in the gateway | The statement, from `since` on. A debug build read 168,000 entries in 0.7 s, so a day at 500 a second would not fit in a request. An index would take as long to build at each start. A repeat of the payment needs neither |
+| Proving "unpaid" | The statement; an index of the account's references in the gateway | [An index of the verified statement](proving-unpaid.md) |
 
 ## Speed
 
