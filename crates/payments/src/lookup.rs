@@ -24,15 +24,7 @@ pub async fn find(
     if created.is_some() {
         let details = Details { created, ..Details::NONE };
         let probe = Payment { details, ..Payment::new(text.reference(), Action::Cancel) };
-        let found = find_dated(light, sender, probe).await;
-        // A caller may give the time of an ISO 20022 transaction, whose order has none.
-        let mut is_logged = false;
-        if !matches!(found, Ok(Found::Outcome(..))) && light.has_log() {
-            light.log_entries(sender, &[text.reference()], |_| is_logged = true).await?;
-        }
-        if !is_logged {
-            return found;
-        }
+        return find_dated(light, sender, probe).await;
     }
     Ok(match light.lookup_as(sender, text, search).await? {
         Lookup::Found(it) => Found::Outcome(Record::of(&it), Some(Subject::Transfer(it))),

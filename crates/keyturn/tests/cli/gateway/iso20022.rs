@@ -128,10 +128,9 @@ fn a_dated_accounts_transaction_keeps_its_first_status_whatever_its_time() {
     }
     let timeless = message(&[(1, "1")]).replace("AccptncDtTm", "PoolgAdjstmntDt");
     assert_eq!(statuses(&gateway, &timeless), "ACSC");
-    for query in [String::new(), format!("?created={time}")] {
-        let path = format!("/v1/payments/3f2b8c1e-7a45-4d09-9b6e-000000000001{query}");
-        assert_eq!(gateway.read(&path)["outcome"], "settled");
-    }
+    let path = "/v1/payments/3f2b8c1e-7a45-4d09-9b6e-000000000001";
+    assert_eq!(gateway.read(path)["outcome"], "settled");
+    refused(404, "unpaid", gateway.get(&format!("{path}?created={time}")));
     assert_eq!(balance(&sandbox), 800);
 }
 
