@@ -30,6 +30,15 @@ So the bottleneck is HTTP, and not signing. This is a profile at 5,000 a second,
 No function but the allocator's has more than 5%. A request lives for half a second and holds about 10 KB, so its memory has probably left the cache by the time of its answer.
 A route that takes many payments in one request should come near the teller's cost. It was not built.
 
+## A block's burst
+
+Over HTTP/1.1 the profile is flat, with 38% in the kernel. But one block answers 5,000 callers at once, in no order, and those that had just missed the block before make the p99. So a teller now hands answers over oldest first, 48 at a time, and lets other tasks run in between.
+
+In three alternate runs of 6 s on a shared machine, the callers' p99 lay 67, 340 and 27 ms over `load`'s before (762926fd), and −6, −3 and 29 ms after. One more run of each gave 44 before and 60 after.
+The builds differ in their nodes too, and the ranges overlap, so this change's own gain is not established.
+
+An end of a hold asked every node for its height and for the account, and the 257th caller heard "busy". It now takes one proof from a near node, and callers queue. A wait for incoming payments takes pushed pages, and a statement's times come as runs of headers. None of these was timed by itself.
+
 ## What failed
 
 - **A block's time seemed free**, since the light client had just verified that header. But it asks a node for a hash path to any header but its newest. A gateway that fell one block behind made one such request for each answer, and fell further behind.
@@ -40,7 +49,8 @@ A route that takes many payments in one request should come near the teller's co
 
 ## Not done
 
-- Over HTTP/1.1 the p99 is 120 to 196 ms over `load`'s. The gateway's processor time is no higher there, and the callers sent up to 95 ms late. The rest is not explained.
+- Holds miss their target at 3,000 a second, and that run was not profiled. Each hold and each acceptance takes a lattice signature, and each acceptance a JSON read from a validator of one core.
+- One run at 20,000 a second over HTTP/1.1, right after one at 10,000, answered only 11,688 a second. The limit on open files is a suspect. The earlier build kept up in a shorter run, at a p99 of 1.5 s, so a regression is not ruled out.
 - "No slower after many earlier orders" is measured after one million, and not after a day's 43 million. No run had 40 gateways or 150 validators.
 - Two copies that get one payment at once can sign the same bytes, and both say that it is not `earlier`. Nothing on the chain can tell them apart, short of a nonce in each order. Nor would that let a caller count answers, since the one `false` can be lost on its way. The field is documented as one-sided.
 - A hold is given in seconds and signed in blocks. After a change of the block time, its repeat is a `conflict` that names the hold itself.
