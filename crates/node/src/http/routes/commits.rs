@@ -44,7 +44,8 @@ struct Shape {
     transfers: bool,
 }
 
-/// The newest blocks as readers get them. Each shape is made once, for all who want it.
+/// The newest blocks as readers get them, and older ones that are still being sent. Each shape is made
+/// once for all who want it, or a crowd that fell behind would be closed for the memory of its copies.
 #[derive(Default)]
 pub struct SharedCommits(Mutex<BTreeMap<(Height, Shape), Rendered>>);
 
@@ -90,9 +91,17 @@ pub async fn commits(
 }
 
 impl SharedCommits {
-    /// Drops what no reader that keeps up will want after `tip`.
+    /// Drops what no reader holds, and none that keeps up will want after `tip`.
     pub fn advance(&self, tip: Height) {
-        self.0.lock().retain(|(height, _), _| *height + SHARED_BLOCKS > tip);
+        self.0.lock().retain(|(height, _), cell| {
+            let is_held =
+                Arc::strong_count(cell) > 1 || cell.get().is_some_and(|it| !it.is_unique());
+            is_held || *height + SHARED_BLOCKS > tip
+        });
+    }
+
+    fn cell(&self, height: Height, shape: Shape) -> Rendered {
+        self.0.lock().entry((height, shape)).or_default().clone()
     }
 }
 
@@ -128,14 +137,17 @@ impl Subscription {
     /// HTTP/2 clients take many tiny frames for an attack.
     async fn next(self, height: Height) -> Result<Bytes, ApiError> {
         self.connection.keep_open(self.reader.wait_for(height)).await;
-        if height + SHARED_BLOCKS > self.reader.tip()? {
-            let cell =
-                self.app.shared_commits.0.lock().entry((height, self.shape)).or_default().clone();
+        let (shared, tip) = (&self.app.shared_commits, self.reader.tip()?);
+        let render = async || {
             // It takes a turn of its own, so one reader's other requests hold up nobody else.
-            let reader = self.reader.taking(Arc::default());
-            return cell.get_or_try_init(|| self.shape.render(reader, height)).await.cloned();
-        }
-        self.app.in_bulk(self.shape.render(self.reader.clone(), height)).await
+            let render = self.shape.render(self.reader.taking(Arc::default()), height);
+            if height + SHARED_BLOCKS > tip {
+                return render.await;
+            }
+            shared.advance(tip);
+            self.app.in_bulk(render).await
+        };
+        shared.cell(height, self.shape).get_or_try_init(render).await.cloned()
     }
 }
 
@@ -181,4 +193,22 @@ fn frame(header: &Header, evidence: Option<&[u8]>, body: Option<&[u8]>) -> Bytes
         [&header, &flags[0], evidence.unwrap_or_default(), &flags[1], body.unwrap_or_default()];
     let prefix = frames::prefix(parts.iter().map(|part| part.len()).sum());
     [&[&prefix[..]], &parts[..]].concat().concat().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_old_block_is_shared_for_as_long_as_a_reader_holds_it() {
+        let shared = SharedCommits::default();
+        let shape = Shape { form: Form::Json, certificates: false, transfers: true };
+        let being_sent = Bytes::from(vec![7; 100]);
+        shared.cell(Height(1), shape).set(being_sent.clone()).unwrap();
+        shared.advance(Height(9));
+        assert!(shared.cell(Height(1), shape).initialized());
+        drop(being_sent);
+        shared.advance(Height(9));
+        assert!(shared.0.lock().is_empty());
+    }
 }
