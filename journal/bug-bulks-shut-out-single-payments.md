@@ -15,3 +15,5 @@
 **Left.** Four clients that hold a whole block's bytes still keep it out, as `known_limit_very_large_transfers_keep_out_no_single_payment` shows. That bound limits the node's memory, and one payment of a joint account can have tens of kilobytes. I tried no other.
 
 **Test.** `bulks_keep_out_no_single_payment_until_there_are_as_many_clients_as_places`.
+
+[One fair queue](fair-queue.md) has since replaced this fix, and the expected failure is an ordinary test.

@@ -14,3 +14,5 @@ Both are bounded for all guests together, since anyone can link again under a ne
 **What stays open.** Followers that are all busy do not take turns. The last to pass can lose each time, and its clients must then use another node.
 
 **Tests.** `busy_guests_shut_out_no_quiet_one`, `guests_that_link_again_and_again_pass_a_bounded_amount` and `known_limit_busy_guests_take_turns`.
+
+[One fair queue](fair-queue.md) has since replaced this fix, and the expected failure is an ordinary test.

@@ -17,3 +17,5 @@ The order is the leader's choice, so no rule of the chain changes. A leader of a
 **What stays open.** A lane's turns come in proportion to its weight, and a dropped batch is offered again only every third block. At a tenth of the others' weight a bulk waited for up to 85 blocks in the unit test, though 12 blocks' shares would hold it.
 
 **Tests.** `the_lane_that_is_furthest_over_its_share_gets_room_within_twelve_blocks`, `a_lane_within_its_share_always_gets_room` and `known_limit_a_very_light_lanes_bulk_waits_only_twelve_blocks_more_than_its_share_needs`.
+
+[One fair queue](fair-queue.md) has since replaced this fix, and the expected failure is an ordinary test.
