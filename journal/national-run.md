@@ -12,3 +12,48 @@ But its p99 was 3.2 s, and 3.8 s in the era in which the first wave returned. Al
 2. What fills first at 12,000 a second with 30% of the weight down or returning: a core, a disk, or the link of a relay or of the busiest entry node?
 
 Columns, relays and the number of votes all follow the committee's size, so fewer than 150 machines would answer another question. The run is cut to 200 s and three waves.
+
+## The first run
+
+The nodes were those of `762926fd`, on AMD EPYC machines in four regions 80 ms apart, with links of 1 Gbit/s and blocks of 64 MiB. Three clients of eight cores in one region paid between 100,000 lasting lattice accounts, which took 22 s to open.
+Waves went down at 20, 80 and 140 s, each for 40 s. The third was frozen, cut off and then killed, so it lost no unsynced write.
+
+All 2.4 million payments settled, none was lost, and the audit at depth `transfers` passed. **The median wait was 1.8 s, the p99 40.5 s, the worst ten seconds 41.9 s, and the longest gap 4.6 s.**
+Hybrid activated during the first wave. The chain had lost so much time that lattice activated only after the load.
+
+| Of the median validator, unless said | Calm | First wave, classical | Second wave, hybrid | Third wave, hybrid |
+|---|---|---|---|---|
+| Seconds | 4 to 18 | 30 to 42 | 90 to 118 | 150 to 176 |
+| Blocks a second | 1.71 | 1.67 | 1.21 | 1.12 |
+| Payments a second | 12,200 | 11,500 | 10,750 | 11,000 |
+| From due to commit, ms | 440 | 480 | 720 | 760 |
+| Busy cores of four | 1.9 | 1.8 | 1.75 | 1.8 |
+| Cores that the host withheld: median; 90th percentile; most | 0.2; 1.0; 1.9 | 0.2; 0.7; 2.0 | 0.2; 1.0; 1.8 | 0.2; 0.8; 1.8 |
+| Mbit/s sent: the same | 345; 510; 930 | 341; 497; 642 | 316; 541; 905 | 368; 552; 845 |
+| Admission's window, transfers | 219 | 873 | 219 | 219 |
+
+- **No rule of version 5 bound.** Every restarted validator got its seat, and the handover was accepted with a wave down.
+- **Admission's window capped the rate.** It stood at its floor from the first seconds. 106 nodes that each hold 219 transfers for 2 s carry 11,600 a second, which is about what was served. The rest waited at the clients.
+- **Even the calm missed,** with a p99 of 1.4 to 2.1 s in each two seconds. No core was full: a payment cost 75 µs in the verifiers and 19 µs on the consensus thread.
+  The busiest relays sent more than twice the median, and a tenth of the hosts withheld a core or more. With 30% down a quorum needs those machines too. This run could not split the delay between the two causes.
+- **A wave voted again after 7.7, 7.0 and 7.2 s** at the median, and its slowest after 19, 49 and 30 s. On the sixth of the hosts that withheld most, the median was 12 s, and on the quietest it was still 6.9.
+  The slowest node reached the tip ten times, and fell behind again before its claim applied.
+- **The longest gap was partly the script's doing.** Waves keep to the clock, and the third began while two validators of the second did not vote yet.
+- **The load was not the limit.** No client used more than 3.6 cores or 310 Mbit/s in those stretches, and no payment left more than 75 ms late.
+
+## Wrong guesses
+
+- **That a block's limit on control messages would bind.** A full block still takes each validator's first message, so claims and acceptances fit at any size of committee.
+- **That pruning would keep a disk under 8 GB.** A node keeps all signatures since the older of two full snapshots. With this state one is due every 2 million payments or so, which makes 8 to 16 GB (calculated).
+- **That 25 s were enough to give a step to all machines.** The first try missed its start, and was begun again on wiped nodes.
+- **That a timed load through gateways began on time.** Its first row left at once, since the time elapsed before a start counts as zero. A rehearsal showed it, as 5.4 blocks a second at an interval of 250 ms.
+
+## 500 validators
+
+This is one simulated run of `predict power-cut --validators 500 --seconds 12`, on a development build with refitted costs: one core each, hybrid votes, and 3,000 payments a second. It had no activation and no return.
+The worst ten seconds had a p99 of 2.18 s, against a target of 1.6, and the longest gap was 1.47 s. The slowest payments spent 1.39 s between their block's due time and its decision, and 5 of 23 blocks needed a later round.
+So the rounds around the power cut fail first. A block cost a validator 138 ms, of which 66 went to checking votes, and it sent 3.8 MB, or 53 Mbit/s. Memory was not measured.
+
+## The question for a second run
+
+Admission's window, the verifiers, the relays' load, the ticks and the fetching of signatures were then changed, on the evidence of the simulator and of a few processes. Do the same 150 machines now keep the pace?
