@@ -16,12 +16,23 @@ Statements, the history's index and receipts are all made from a block's body al
 
 The last also shows a signer what it accepts, and lets terms be written before their holds exist. An expiry is listed as an order of the all-zero sender, whose id follows from the hold. So it has an ordinary receipt.
 
-A user's trial found two prices of the pledge:
+## A pledge has its hold's details
 
-- An end's entries took the end's memo, so a receiver could put words into the payer's receipt. An end may now have none. The hold's own memo does not reach the settled line.
-- A dated sender can pledge the same again after a window, and an unused end of the first hold then fits the second. The hold's id cannot be in a leg of terms, since it covers their digest.
-  The hold's `created` could be, and a single accept could name the id. For now clients only check that an outcome lies within the life of the hold they were asked about.
-  Terms whose payers were all dated settled twice in that trial. The commands now demand one lasting payer. A look at earlier outcomes would not have stopped a second draft.
+A model's trial as a user found three wrong answers with one cause: a dated sender could make the same pledge again after a window. An unused end of the first hold then ended the second, terms whose payers were all dated
+settled twice, and clients took one hold's end for another's. Four guards in the clients hid most of that, and the chain still allowed it.
+
+| Option | Cost |
+|---|---|
+| An end names the hold's id | Terms cannot, since that id covers their digest. They would need a second rule |
+| Every hold is lasting | Instant payments would grow the log, which dated accounts exist to avoid |
+| **The pledge repeats the hold's `created` and memo** | 2 to 150 bytes an end |
+
+A sender, a reference and a `created` already get one outcome at most, so the last needs no new rule, and the guards are gone. It also brings the payer's memo to the settled line.
+The holds of a file of terms have no `created`, so their parties need not agree on a time.
+
+A repeated hold still has the outcome `Held` on the chain, since an outcome is final. The command line and the gateway report the hold's end in its place, and Python raises if the money has come back.
+
+## A hold's life
 
 A hold names a count of blocks and no height. With a height, an attempt a minute later would be another payment under the same reference.
 
@@ -90,4 +101,5 @@ The ranges are wider than the 5% that the new rules may cost, so a quiet machine
 
 - Only payments share a plain bulk's signature, so a gateway signs each hold and each accept singly.
 - The forecast of `pay` does not foresee a receiver that is suspended, or of another asset. Such a row is rejected.
-- If all nodes have pruned a hold's block, it can still be ended, but its end cannot be read. `hold show`, `terms check` and a repeated accept then fail with `pruned`.
+- If all nodes have pruned a hold's block and none has an archive, it can still be ended, but its end cannot be read. `hold show`, `terms check`, and a repeated hold or accept then fail with `pruned`.
+- The gateway has no routes for issuers, bound holds or terms. Python signs and submits drafts of these orders, but only the command line writes them.
