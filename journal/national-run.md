@@ -57,3 +57,28 @@ So the rounds around the power cut fail first. A block cost a validator 138 ms, 
 ## The question for a second run
 
 Admission's window, the verifiers, the relays' load, the ticks and the fetching of signatures were then changed, on the evidence of the simulator and of a few processes. Do the same 150 machines now keep the pace?
+
+## The second run
+
+They do not. The build was `5bc66547` with one more change, which fetches left-out signatures at 512 KiB a block. The machines and the seed were new, 153 machines lacked AVX-512 IFMA, and nodes logged their timelines.
+So the two runs do not show what any one change did.
+
+**Only 2,126,576 of 2.4 million payments got a receipt, so the p99 is endless.** At one client, 135,471 ended as busy, 115,360 as refused and 22,593 unanswered. Transfers expired within 120 blocks.
+No acknowledged payment was lost, every balance was right, and the audit passed. The median wait was 2.1 s and the longest gap 3.5 s. Hybrid activated between two waves, and lattice was not reached.
+
+| Of the median validator, unless said | Calm | First wave | Second wave | Third wave |
+|---|---|---|---|---|
+| Blocks a second | 1.86 | 0.67 | 0.86 | 0.96 |
+| Payments a second | 11,800 | 7,500 | 8,300 | 11,200 |
+| Busy cores of four | 2.2 | 1.6 | 1.6 | 2.2 |
+| Mbit/s sent: median; 90th percentile; most | 348; 454; 657 | 257; 374; 566 | 243; 349; 604 | 356; 487; 716 |
+| Batches pulled a second: the same | 0; 0.1; 7 | 0.2; 1.7; 11 | 0.1; 2.6; 16 | 0; 1.8; 10 |
+| Admission's window, transfers | 143 | 163 | 166 | 193 |
+
+- **The calm was better,** with a p99 of 1.1 to 1.7 s in each two seconds after the first, and more even uplinks.
+- **The first two waves were worse.** In the second, the median validator voted prepare 140 ms after a block was due, and commit only after 770 ms. In the calm those votes were 89 ms apart.
+  So the time goes to waiting for the slowest prepare votes, nearly all of which a quorum then needs. Hosts again withheld up to two cores, and some validators pulled many batches. Which of them voted last was not traced.
+- **Admission's window stayed as small as before.** A window that shrinks with the delay may be wrong where slow voters cause that delay, and no queue. This is a guess.
+- **A wave voted again after 9.0, 9.9 and 11.2 s** at the median, and its slowest after 24, 64 and 28 s. So both later waves began before the one before was wholly back.
+
+The run through 40 gateways, blocks of 250 ms, bulks and the eras of SLH-DSA have not been on separate machines.
