@@ -199,3 +199,21 @@ fn an_account_gets_only_its_share_of_the_holds_and_a_block_ends_only_so_many() {
     assert_eq!(bank.commit(&[overdue])[..2], [Rejected(NoSuchHold), Expired]);
     assert_eq!(bank.money(0).1, SHARE as u64 - 2 * 4096);
 }
+
+#[test]
+fn a_snapshot_of_version_5_keeps_its_bytes() {
+    let mut bank = Bank::of_two_assets(3);
+    let orders = [
+        bank.transfer(1, 1, hold(2, 10, 50)),
+        bank.transfer(1, 2, open_dated(7, 20)),
+        bank.transfer(0, 1, suspend(2, Suspension::Debits)),
+    ];
+    assert_eq!(bank.commit(&orders), [Held, Settled, Settled]);
+    let details = created(bank.tip().unwrap().time_ms);
+    let dated = Order { sender: dated_id(7), details, ..bank.order(7, 1, pay(1, 1)) };
+    assert_eq!(bank.commit(&[bank.sign(dated, &signer(7))]), [Settled]);
+    let parts = keyturn_chain::encode(&Vec::from_iter(bank.state.freeze().into_parts()));
+    let golden = concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/version-5/snapshot");
+    assert!(parts == std::fs::read(golden).unwrap());
+    assert_eq!(restore(&bank, bank.state.freeze()).root(), bank.state.root());
+}

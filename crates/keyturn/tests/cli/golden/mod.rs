@@ -9,6 +9,8 @@ mod release_0_2;
 mod release_0_3;
 #[cfg(feature = "protocol-2")]
 mod version_4;
+#[cfg(feature = "protocol-2")]
+mod version_5;
 
 use std::collections::BTreeMap;
 use std::fs::{self, Permissions};

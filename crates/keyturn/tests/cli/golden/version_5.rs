@@ -1,0 +1,86 @@
+//! The kinds of file that protocol version 5 added or changed.
+
+use std::fs;
+
+use keyturn_chain::Height;
+use serde_json::{Value, json};
+
+use super::release_0_2::{Running, ok};
+use super::{digest, scratch_copy};
+
+const FOLDER: &str = "version-5";
+const HEAD: &str = "89eb11644d4c03b6aefaf73537863bc4492945a81dfaf792176f608be3ab94e3";
+
+#[test]
+fn the_files_and_the_verifiers_cases_have_not_changed() {
+    assert_eq!(
+        [FOLDER, "chains/written-5", "chains/written-retirement"].map(digest),
+        [
+            "3e7ec716067228468d7bfdac731680f2e38e7d27bbda85a8ded1640c380b4384",
+            "a12f9088d983808fbd4cd28d6f36db5075dcd478f966c8208d2859fa8392a7cc",
+            "36a742bf85cfd9cc6a46db2211375e0a87de4f58a7e7cb0e992784000442dbd8"
+        ]
+    );
+}
+
+#[test]
+fn the_archive_is_executed_from_version_4_to_hash_based_votes() {
+    let audit = "audit --genesis genesis.json --archive archive --depth transfers";
+    let report = ok(&scratch_copy(FOLDER), audit);
+    assert_eq!((&report["head_hash"], &report["transfers_checked"]), (&json!(HEAD), &json!(21)));
+    assert_eq!(report["assets"][1]["supply"], "5000");
+    assert_eq!(report["eras"][2], json!({"from_height": 120, "suite": "slh-dsa-sha2-128f"}));
+}
+
+#[test]
+fn each_receipt_still_proves_its_payment() {
+    let sandbox = scratch_copy(FOLDER);
+    for (file, from, reference, amount) in [
+        ("memo", "bank", "after", 2),
+        ("dated", "instant", "dated", 3),
+        ("accepted", "bank", "accepted", 10),
+        ("hashed", "bank", "hashed", 4),
+    ] {
+        let expected = format!("--from {from} --reference {reference} --amount {amount}");
+        let verify = format!("receipt verify receipts/{file} --genesis genesis.json {expected}");
+        assert_eq!(ok(&sandbox, &verify)["outcome"], "settled");
+    }
+}
+
+#[test]
+fn the_home_goes_on_and_repeats_nothing_and_takes_the_draft_that_waited() {
+    let sandbox = scratch_copy(FOLDER);
+    let node = Running::start(&sandbox, "home", None);
+    // Its record is a copy, and no other validator can commit its claim.
+    node.until("it is held back", |it| {
+        it.reason.as_ref().is_some_and(|it| it.starts_with("held back"))
+    });
+    ok(&sandbox, "resume --home home");
+    node.until("it commits", |status| status.voting && status.height > Height(123));
+    let online = |words: &str| ok(&sandbox, &format!("{words} {}", node.source()));
+
+    let holds = fs::read_to_string(sandbox.path("holds.jsonl")).unwrap();
+    let holds = Vec::from_iter(holds.lines().map(|it| it.parse::<Value>().unwrap()));
+    let state = |hold: &Value| {
+        online(&format!("hold show {}", hold["id"].as_str().unwrap()))["state"].take()
+    };
+    assert_eq!(
+        Vec::from_iter(holds.iter().map(state)),
+        ["accepted", "declined", "expired", "held"]
+    );
+    assert_eq!(online("terms check terms.json")["state"], "settled");
+    assert_eq!(online("account show house")["balance"], "2900");
+
+    let to = holds[0]["receiver"].as_str().unwrap();
+    for payment in [
+        "--from bank --amount 1 --reference before",
+        "--from bank --amount 2 --reference after --memo INV-7",
+        "--from instant --amount 3 --reference dated --created 2027-01-08T23:50:31Z",
+    ] {
+        assert_eq!(online(&format!("transfer --to {to} {payment}"))["earlier"], true, "{payment}");
+    }
+    online("payment submit issue.json");
+    assert_eq!(online("account show central")["balance"], "2100");
+    online("payment submit waiting.json");
+    assert_eq!(online("account show bank")["balance"], "968");
+}
