@@ -347,19 +347,20 @@ fn a_row_that_release_0_1_pays_from_a_column_after_the_forecast_is_not_paid_agai
 fn a_reference_that_has_lost_its_last_separators_is_not_paid_again() {
     let (sandbox, _net) = with_bank(&crate::support::version_4(quick(1)));
     // As release 0.3 paid them from a file.
-    let [.., last] = ["BILL-7;", "BILL-8,,,", "BILL-9;"].map(|text| {
+    let [.., last] = [("BILL-7;", 1), ("BILL-8,,,", 2), ("BILL-9;", 4)].map(|(text, amount)| {
         let hex = text.parse::<ReferenceText>().unwrap().reference();
-        sandbox.ok(&format!("transfer --from bank --to test:1 --amount 1 --reference {hex}"));
+        sandbox
+            .ok(&format!("transfer --from bank --to test:1 --amount {amount} --reference {hex}"));
         hex
     });
-    write(&sandbox, "to,amount,reference\nTO,1,BILL-7\nTO,1,BILL-8\n");
+    write(&sandbox, "to,amount,reference\nTO,1,BILL-7\nTO,2,BILL-8\n");
     assert_eq!(sandbox.ok(PAY)["earlier"], 2);
-    assert_eq!(balance(&sandbox), 997);
+    assert_eq!(balance(&sandbox), 993);
 
     // A file that has both spellings means two payments.
     let plain = "BILL-9".parse::<ReferenceText>().unwrap().reference();
-    let rows = format!("TO,1,BILL-9;,{last}\nTO,1,BILL-9,{plain}\n");
+    let rows = format!("TO,4,BILL-9;,{last}\nTO,4,BILL-9,{plain}\n");
     write(&sandbox, &format!("to,amount,reference,reference_hex\n{rows}"));
     assert_eq!(sandbox.ok(PAY)["earlier"], 1);
-    assert_eq!(balance(&sandbox), 996);
+    assert_eq!(balance(&sandbox), 989);
 }
