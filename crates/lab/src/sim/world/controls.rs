@@ -202,6 +202,8 @@ impl Simulation {
         });
         let host = &mut self.machines[machine];
         host.may_forget = !host.disk.log.is_lost();
+        host.has_stale_mark =
+            host.backup.is_some() && host.disk.log.held.lost && !host.disk.log.is_copy;
         host.had_never_voted = host.backup.is_some() && host.disk.log.signed().next().is_none();
     }
 
@@ -210,7 +212,7 @@ impl Simulation {
         self.restore(machine);
         trace!(self, Story, "m{machine} has a copy for a signing record");
         let host = &mut self.machines[machine];
-        (host.disk.log.is_copy, host.may_forget) = (true, false);
+        (host.disk.log.is_copy, host.may_forget, host.has_stale_mark) = (true, false, false);
     }
 
     /// Kills the process and empties the disk.
@@ -233,7 +235,7 @@ impl Simulation {
         change(self);
         let host = &mut self.machines[machine];
         (host.damaged_at, host.may_forget) = (Some(self.judge.height()), false);
-        host.had_never_voted = false;
+        (host.had_never_voted, host.has_stale_mark) = (false, false);
         self.judge.disk_replaced(host.validator, &host.disk.log);
     }
 

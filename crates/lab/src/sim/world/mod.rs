@@ -165,6 +165,7 @@ impl Simulation {
             backup: None,
             damaged_at: None,
             may_forget: false,
+            has_stale_mark: false,
             had_never_voted: false,
             clock: Clock::TRUE,
             slow: None,
