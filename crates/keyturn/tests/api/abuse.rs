@@ -61,7 +61,7 @@ async fn uploads_that_stall_just_short_of_their_end_are_evicted() {
 async fn streams_that_are_never_read_are_evicted() {
     let net = Net::up(&settings(1)).await;
     let transfers: Vec<_> = (0..4096).map(|reference| net.pay(0, 1, 1, reference)).collect();
-    join_all(transfers.chunks(MAX_TRANSFERS).map(|request| net.settle(0, request))).await;
+    net.settle_many(0, &transfers).await;
     let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
     let client = client.http2_initial_stream_window_size(1).build().unwrap();
     let url = net.url(0, paths::BODIES) + "?from=1&to=1000";

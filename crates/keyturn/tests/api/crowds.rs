@@ -3,7 +3,6 @@
 use std::process::Command;
 
 use futures_util::future::join_all;
-use keyturn_api::limits::MAX_TRANSFERS;
 use keyturn_api::paths;
 use keyturn_node::Config;
 use serde_json::json;
@@ -21,7 +20,7 @@ fn under_a_limit_on_files(net: &Net, limit: usize) -> Command {
 
 async fn fill_blocks(net: &Net, first_reference: u128) {
     let transfers: Vec<_> = (0..4096).map(|it| net.pay(0, 1, 1, first_reference + it)).collect();
-    join_all(transfers.chunks(MAX_TRANSFERS).map(|request| net.settle(0, request))).await;
+    net.settle_many(0, &transfers).await;
 }
 
 #[tokio::test]

@@ -152,6 +152,26 @@ impl Net {
         receipts(frames.unwrap(), transfers).await
     }
 
+    /// Sends all at once, though they may be more than a block holds, and again while the node is busy.
+    pub async fn settle_many(&self, index: usize, transfers: &[Transfer]) {
+        use keyturn_api::ErrorCode::Busy;
+        let is_taken = async |request: &[Transfer]| {
+            let frames = self.node(index).submit(&Vec::from_iter(request)).await;
+            let frames = frames.inspect_err(|error| assert_eq!(error.api_code(), Some(Busy)));
+            let (mut frames, mut is_whole) = (frames.ok()?, true);
+            while let Some(progress) = frames.next().await.unwrap() {
+                if let Progress::Failed(errors) = progress {
+                    errors.iter().for_each(|(_, error)| assert_eq!(error.code, Busy));
+                    is_whole = false;
+                }
+            }
+            is_whole.then_some(())
+        };
+        let settle = async |request| until("room", async || is_taken(request).await).await;
+        let requests = transfers.chunks(keyturn_api::limits::MAX_TRANSFERS);
+        futures_util::future::join_all(requests.map(settle)).await;
+    }
+
     pub async fn balance(&self, index: usize, account: u64) -> u64 {
         self.node(index).account(self.accounts.id(account)).await.unwrap().balance.0
     }
