@@ -50,6 +50,17 @@ links of 1 Gbit/s at 12,000 a second. Those blocks are not heavy, so a temporary
 
 **The cost** is messages. With both rules a validator sent 172 messages of batches a block against 97, and its consensus thread took 5% more.
 
+## Three audited runs of each build
+
+The same kind of machine ran release 0.3 and all of this work in turn, on protocol version 4. Four validators of four cores were offered 125,000 Ed25519 payments a second for 7 s.
+
+| | Answered a second | p99, ms | Cores in use |
+|---|---|---|---|
+| Release 0.3 | 102,811; 102,318; 94,052 | 3,697; 2,355; over 1% gave up | 72 to 76% |
+| This work | 122,590; 125,432; 110,845 | 1,210; 1,220; 1,807 | 87 to 89% |
+
+That is 1.2 times 0.3's median, and the aim was 1.5. Each whole run of the new build also took 11 s longer, and we have not found out why.
+
 ## The roofline, and what is left
 
 On that processor a node spends 30 µs on an Ed25519 payment, and 22 of them on its signature. A third of those go into the square roots that decompress points. So four cores end at 134,000 a second.
