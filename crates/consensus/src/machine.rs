@@ -1,7 +1,6 @@
 //! Takes each input to its rule, and asks for the signatures that the rules then call for.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use keyturn_chain::control::{Notice, UnsignedNotice, Word};
 use keyturn_chain::{Ballot, Height, Round, SeatId, Statement, ValidatorId, Vote};
@@ -198,9 +197,9 @@ impl Core {
 
 /// What the caller may learn, to choose its next input.
 impl Core {
-    /// About how long a member of the open height's committee takes to sign.
-    pub fn signing_time(&self) -> Duration {
-        self.open.as_ref().map_or(Duration::ZERO, |open| open.committee().suite.signing_time())
+    /// That of the open height's committee.
+    pub fn suite(&self) -> Option<keyturn_crypto::Suite> {
+        self.open.as_ref().map(|open| open.committee().suite)
     }
 
     pub fn standing(&self) -> Standing {

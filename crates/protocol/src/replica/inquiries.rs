@@ -100,7 +100,7 @@ impl Inquiries {
         let waits = |peer: &_| self.unproved.get(peer).is_some_and(|held| held.report.voting);
         let linked = cx.peers.validators().map(|(peer, _)| peer);
         let awaited: Vec<_> = linked.filter(|peer| cx.core.awaits(*peer) && !waits(peer)).collect();
-        let each = inquiry_time(cx.core.signing_time());
+        let each = inquiry_time(cx.core.suite().map(|it| it.signing_time()).unwrap_or_default());
         self.next = self.next.max(cx.fx.now + each * awaited.len() as u32);
         awaited.into_iter().for_each(|peer| self.ask(peer, cx));
     }
