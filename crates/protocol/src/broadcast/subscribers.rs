@@ -15,12 +15,17 @@ use crate::{Consensus, Feed};
 /// A message takes no further item once it is this long. With the longest item it then stays under the
 /// 4 MiB that every link takes.
 const FULL_BUNDLE_BYTES: usize = 1 << 20;
-/// What is passed on of one origin's drafts, proposals and votes for one height. That is a vote in the
-/// largest suite for each phase of the relayed rounds, and the lead of one of them.
-const STATEMENT_BYTES: usize =
-    2 * Leaders::FAST_ROUNDS.0 as usize * Suite::LONGEST_VOTE + (64 << 10);
 /// A relay sends once it has gathered this part of its column's items.
 const BUNDLES_A_PHASE: usize = 3;
+
+/// What is passed on of one origin's drafts, proposals and votes for one height. That is a vote in the
+/// largest suite of its kind for each phase of the relayed rounds, and the lead of one of them.
+fn statement_bytes(has_long_votes: bool) -> usize {
+    match has_long_votes {
+        true => 2 * Leaders::FAST_ROUNDS.0 as usize * Suite::LONGEST_VOTE + (64 << 10),
+        false => 128 << 10,
+    }
+}
 
 /// How long an item may wait for company.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,6 +39,8 @@ pub enum Haste {
 
 #[derive(Debug, Default)]
 pub struct Subscribers {
+    /// Whether the suite has a hash-based scheme.
+    pub has_long_votes: bool,
     me: Option<ValidatorId>,
     columns: Columns,
     open: Height,
@@ -136,7 +143,9 @@ impl Subscribers {
         let held = self.held.entry((phase.height, origin)).or_default();
         if phase.step != Step::Batch {
             let bytes = held.statement_bytes + item.bytes();
-            if bytes > STATEMENT_BYTES || held.items.iter().any(|it| it.phase() == phase) {
+            if bytes > statement_bytes(self.has_long_votes)
+                || held.items.iter().any(|it| it.phase() == phase)
+            {
                 return;
             }
             held.statement_bytes = bytes;

@@ -58,6 +58,7 @@ impl Replica {
         let progress = cx.progress(&expired, took, behind);
         cx.outflow.advance(progress, cx.fx.now);
         let wait = relay_wait(cx.pacemaker.to_prepared.typical());
+        cx.subscribers.has_long_votes = cx.core.suite().is_some_and(|it| it.signs_slowly());
         cx.subscribers.advance((open, cx.columns), cx.me, wait);
         let way = cx.peers.one_way() + cx.subscribers.longest_wait();
         cx.lead = (way + BATCH_MARGIN).min(cx.pacemaker.block / 2);
