@@ -98,11 +98,11 @@ def test_the_chain_and_the_client_agree_on_which_holders_fit(
     order = Order(bank.account, bytes(16), client.tip().height + 200, Open(joint, 1))
     post(network.urls[0], order.sign(bank.signer(bank.keys), network.genesis.hash))
     if threshold == 5:
-        joint.check_size()
+        joint.check_size(client.verifier.schedule.newest.version)
         assert client.account(joint.account_id).keys == joint
     else:
         with pytest.raises(Invalid, match="do not fit"):
-            joint.check_size()
+            joint.check_size(client.verifier.schedule.newest.version)
         assert client.receipt(order.id, allow_rejected=True).reason is Reason.BAD_KEYS
 
 

@@ -15,6 +15,7 @@ from .keys import Keys, Suite
 MAX_HOLDERS = 8
 MAX_JOINT_BYTES = 16_384
 MAX_TRANSFER_BYTES = 196_608
+_TRANSFER_BYTES_BEFORE_5 = 65_536
 # What a long `Rekey` takes besides its keys, its proof and its signatures.
 _REKEY_BYTES = 98
 
@@ -65,12 +66,13 @@ class Joint:
         """The id of the account that is opened for these holders."""
         return digest("account", encode(self))
 
-    def check_size(self) -> None:
+    def check_size(self, version: int = 5) -> None:
         """Raises `Invalid` if the keys are too long, or if the holders could not replace them."""
         size, parts = len(encode(self)), sorted(1 + it.signature_bytes for it in self.holders)
         rekey = _REKEY_BYTES + size + 2 * sum(parts[-self.threshold :])
+        limit = MAX_TRANSFER_BYTES if version >= 5 else _TRANSFER_BYTES_BEFORE_5
         require(
-            size <= MAX_JOINT_BYTES and rekey <= MAX_TRANSFER_BYTES,
+            size <= MAX_JOINT_BYTES and rekey <= limit,
             "so many keys and signatures of these suites do not fit in one transfer; "
             "name fewer holders, or lower the threshold",
         )

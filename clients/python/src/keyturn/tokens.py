@@ -92,10 +92,10 @@ class Token:
 
     def sign(self, label: str, scheme: int, message: bytes) -> bytes:
         def sign(session: "pkcs11.Session") -> bytes:
-            from pkcs11 import ObjectClass
+            from pkcs11 import Mechanism, ObjectClass
 
             key: Any = session.get_key(ObjectClass.PRIVATE_KEY, label=label)
-            return bytes(key.sign(message, mechanism=find_scheme(scheme).mechanism))
+            return bytes(key.sign(message, mechanism=Mechanism(find_scheme(scheme).mechanism)))
 
         return self._use(sign)
 
