@@ -461,3 +461,4 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Blocks' times ran ahead or behind](bug-wrong-dates.md)
 - [Wallets used up a shared token's tries](bug-wrong-pins-lock-the-token.md)
 - [Four wrong answers about drafts](bug-wrong-words-about-drafts.md)
+- [Two simulated stalls, and a judge that was too strict](bug-two-simulated-stalls.md)
