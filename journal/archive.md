@@ -68,7 +68,7 @@ five years equal numbers mean equal times, whatever the traffic.
 
 Now a range starts at any block. It takes in the bodies since the last snapshot as a restarting node does, with no signature or execution, and the
 state root proves the result. The cuts at first divided the bytes of the bodies, by the archive's tables. Those differ between sources, so the cuts
-[now divide the blocks](bug-audit-failed-true-history.md).
+[now divide the blocks](bugs/audit-failed-true-history.md).
 
 Of 101 million payments, the 16 parts had 6.1 to 6.5 million each, and the slowest took 6.9% of their CPU time. That allows a gain of 14.5 before
 what each part repeats. On 3 million singly signed payments the parts together took 12% more CPU time than the whole.
@@ -92,7 +92,7 @@ only its archive has.
 
 ## Left as it is
 
-- A merge of 4,096 epochs reads about 570 GB, or three hours at the default rate, by calculation. It has [a thread of its own](bug-merge-stopped-uploads.md). After a
+- A merge of 4,096 epochs reads about 570 GB, or three hours at the default rate, by calculation. It has [a thread of its own](bugs/merge-stopped-uploads.md). After a
   restart the merge starts again, though it writes nothing twice.
 - An old snapshot is neither scrubbed nor mended. An audit names a damaged one, and does without it once it is deleted.
 - If two nodes cut an epoch into different parts at the same moment, its table is written again, and that counts as damage once.

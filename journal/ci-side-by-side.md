@@ -18,4 +18,4 @@
 - **The profile `quick` gains little.** Dependencies are two thirds of a cold build, and they must stay optimised.
 - **A port was safe from other processes for only a minute.** That was enough while one process ran all tests, and handed ports out in turn. A process now keeps its stretches of ports until it ends.
 - **The broadcast did not move into `mempool`.** It carries votes and proposals, and writes straight into the replica's effects, so it stays in `protocol`.
-- **Several stories held only by their seed.** Changes that shifted the simulator's draws broke them. One showed a metric that missed the batches pulled with a block, and another [a real delay](bug-slow-validators-delay-payments.md).
+- **Several stories held only by their seed.** Changes that shifted the simulator's draws broke them. One showed a metric that missed the batches pulled with a block, and another [a real delay](bugs/slow-validators-delay-payments.md).

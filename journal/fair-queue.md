@@ -2,7 +2,7 @@
 
 ## The problem
 
-Lanes, clients and guests each had a rule of their own, and none remembered who had lost. So an item that was larger than a share got in only by luck: [lanes](bug-full-blocks-starved-a-lane.md), [clients](bug-bulks-shut-out-single-payments.md), [guests](bug-busy-guests-shut-out-another.md).
+Lanes, clients and guests each had a rule of their own, and none remembered who had lost. So an item that was larger than a share got in only by luck: [lanes](bugs/full-blocks-starved-a-lane.md), [clients](bugs/bulks-shut-out-single-payments.md), [guests](bugs/busy-guests-shut-out-another.md).
 
 The admission window had three faults. It allowed half a block's lasting entries, which refused part of 20,000 payments a second. Its floor grew with the block's limits.
 And on 150 machines whose blocks were late, it sat at its floor while half of the cores idled: it aimed at a wait of 1.2 s, which was less than the wait with no queue.
@@ -37,4 +37,4 @@ One run with a climb, on a shared machine, kept 94% of a peak of 41,300 Ed25519 
 - **The p99 in an overload did not improve.** We had blamed the window's fixed floors. The next suspects are the room that nodes give on trust as an overload begins, and that the shortest batch is verified first, so long ones can expire. Neither was tested.
 - The code did not shrink. Leaders still choose a block's bytes by a plain round robin, and the API's reads keep their own queues.
 - Many addresses together can hold more than twice the window, since the reserves are bounded for each block.
-- A thin uplink's pause [after a burst](bug-after-a-burst.md) comes from its outflow window, and not from unfair shares.
+- A thin uplink's pause [after a burst](bugs/after-a-burst.md) comes from its outflow window, and not from unfair shares.

@@ -39,12 +39,12 @@ In each, two runs look alike to the node that would have to act, and acting fork
 | Case | Verdict |
 |---|---|
 | The lost certificate, with the block gone | Holds. The block may have committed, so no other may, and nobody can execute it |
-| The lost certificate, after two proposals | **Too strong: a fix exists, and [is built](bug-two-proposals-and-a-takeover-halt.md).** W must not skip, but that is not the only way on. If a quorum has each signed skip or commit on X in a round, no other block can commit there, so the next round could propose X. That changes which proposals are justified, and helps only once a quorum runs it. |
+| The lost certificate, after two proposals | **Too strong: a fix exists, and [is built](bugs/two-proposals-and-a-takeover-halt.md).** W must not skip, but that is not the only way on. If a quorum has each signed skip or commit on X in a round, no other block can commit there, so the next round could propose X. That changes which proposals are justified, and helps only once a quorum runs it. |
 | A second stall soon after a resume | **A choice, not an impossibility.** The mark must stay, but the record could keep the operator's word, and the next process would risk only what the first did. A restart is now the one way to take back a mistaken `resume`, though, and that is worth a second command |
 | The standby without blocks | Holds |
 | Lost keys after a lock-in | Holds, by the brief. The partition rules out only a fallback by timeout: a quorum could call the switch off under the old keys, with no fork. But so could whoever breaks the old scheme later, and the brief allows a height only its scheduled schemes |
-| [A rollback with no trace](bug-restored-backups-fork.md) | Holds for a snapshot or a directory that is moved back, unless a counter is kept outside the disk. A backup that is written in place does leave a trace, which was judged too unreliable to use |
-| [Two copies that do not hear each other](bug-two-copies-both-sign.md) | Holds. Only something that both must ask before each vote can part them, which is a signer |
+| [A rollback with no trace](bugs/restored-backups-fork.md) | Holds for a snapshot or a directory that is moved back, unless a counter is kept outside the disk. A backup that is written in place does leave a trace, which was judged too unreliable to use |
+| [Two copies that do not hear each other](bugs/two-copies-both-sign.md) | Holds. Only something that both must ask before each vote can part them, which is a signer |
 
 ## What a tester of these fixes found
 

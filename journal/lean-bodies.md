@@ -38,7 +38,7 @@ Both networks ran at once on one AMD EPYC of 32 cores, and shared its disk. The 
 The newer build has other changes too, which bear on the waits. Its third run was slow in both networks, for a cause that was not found.
 At 12,000 a second it reaches the tip after 3.1 to 3.4 s, and the claim and the first vote take the rest.
 
-Where every link has 5 Mbit/s, half of a [burst](bug-after-a-burst.md#when-every-link-is-thin) now settles within half a minute in all of 16 seeds.
+Where every link has 5 Mbit/s, half of a [burst](bugs/after-a-burst.md#when-every-link-is-thin) now settles within half a minute in all of 16 seeds.
 
 ## What failed
 

@@ -23,7 +23,7 @@ The old limit was right for 0.2, and later code was slower here. The story's loo
 So the whole difference is in quick blocks. One follows a block that liars have delayed, and the story pays just as the lanes cut for it. In the story's own seeds, 33 of 34 late payments were in the next block,
 and one took six more. A leader that waits longer after a late block brings the count under 36, but breaks the limit of the story of thin links ([inclusion.md](inclusion.md)).
 
-The cause was a lane's early cut, [which is fixed](bug-empty-cut-ahead.md). The limit is 36 again, and a second story holds 240 further seeds to the same rate.
+The cause was a lane's early cut, [which is fixed](bugs/empty-cut-ahead.md). The limit is 36 again, and a second story holds 240 further seeds to the same rate.
 
 ## Late validators: their own payments may lose a block
 

@@ -16,7 +16,7 @@ A long order takes effect only right after its `after`, which is a hash of all t
 `after` is a hash that is still to come. That costs about 115 bytes of the file for each order, and a reading of them all for each draft. Past 2^20 it is left out.
 
 A short order binds no history, so its draft carries one together with a proof of the account's state in a certified block. It must expire within a window of that block.
-A payment that is made after the block then holds its reference for as long as the draft lives. [A draft with neither proof is not signed](bug-offline-copy-signs-a-paid-row.md).
+A payment that is made after the block then holds its reference for as long as the draft lives. [A draft with neither proof is not signed](bugs/offline-copy-signs-a-paid-row.md).
 
 ## An account whose orders are gone
 

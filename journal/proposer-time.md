@@ -1,7 +1,7 @@
 # A block's time is its proposer's
 
 **Problem.** Up to version 4 the time is the median of seven proposers' clocks, and rises by at most two minutes a block. A halt therefore leaves a debt, and the chain must either misdate payments or refuse them.
-[Three](bug-wrong-dates.md) [fixes](bug-time-stopped-payments.md) [in a row](bug-holds-gave-up.md) grew a module that guessed why the time was behind, and seven known issues remained. None could be fixed under the step.
+[Three](bugs/wrong-dates.md) [fixes](bugs/time-stopped-payments.md) [in a row](bugs/holds-gave-up.md) grew a module that guessed why the time was behind, and seven known issues remained. None could be fixed under the step.
 
 **Decision.** In version 5 the time is the greater of the parent's and the proposer's clock, and voters judge it when they first prepare a block. [The specification](../docs/specification/time.md) has the rules.
 The step was the only bound on a liar in the later rounds, so a time that is far ahead is now refused in every round. The parent's time is never ahead, which leaves one proposal that all voters take.

@@ -17,7 +17,7 @@ The test is repeated as `h` rises, so a liar's high number only takes the liar o
 - A refusal of a transfer is checked in the same way, and the transfer is then judged again.
 - A follower cannot reach a quorum. It asks its peers, each runs its own barrier, and it needs a third of the weight or half of its peers.
   A majority would let one dead peer of two stop its reads. The price is that one lying peer of two can keep it a moment behind.
-- A process that its standby has replaced may still answer as a voter, though [not beyond its lease](bug-replaced-node-confirmed-reads.md). It then counts as faulty, like any twin, and two quorums share more than a third of the weight.
+- A process that its standby has replaced may still answer as a voter, though [not beyond its lease](bugs/replaced-node-confirmed-reads.md). It then counts as faulty, like any twin, and two quorums share more than a third of the weight.
 - Questions and answers overtake batches on a link, as votes do. As ordinary signals they would have made later votes wait behind those batches.
 
 ## Earlier releases

@@ -1,6 +1,6 @@
 //! Fetching changes of committee can take minutes, so other reads wait for it and do not fetch the
 //! same beside it. But a node may send them slowly on purpose. So now and then another node is tried
-//! for one page, and goes on if it is much faster (journal/bug-dripped-handovers.md).
+//! for one page, and goes on if it is much faster (journal/bugs/dripped-handovers.md).
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Finding the rows that the Python client of release 0.1 paid with the spaces of a column around
 //! their references. A row has hundreds of such spellings, so only those that the account has used
-//! are kept (journal/bug-results-dropped-a-padding.md).
+//! are kept (journal/bugs/results-dropped-a-padding.md).
 
 use std::collections::HashSet;
 

@@ -180,7 +180,7 @@ impl Light {
     }
 
     /// The header at a height that some node says it has. However many others lack it, that one is
-    /// asked too (journal/bug-balance-before-a-receipt.md).
+    /// asked too (journal/bugs/balance-before-a-receipt.md).
     pub(super) async fn claimed_header(&self, height: Height) -> Result<Header> {
         let read =
             async |node| self.header_from(&node, height).await.map_err(Error::if_absent_behind);

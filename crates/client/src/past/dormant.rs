@@ -1,5 +1,5 @@
 //! Reads the directory `signed` of earlier releases. Those before 0.3 signed drafts that were dated
-//! ahead, which no search of the chain finds (journal/bug-drafter-gets-a-paid-row-signed.md).
+//! ahead, which no search of the chain finds (journal/bugs/drafter-gets-a-paid-row-signed.md).
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};

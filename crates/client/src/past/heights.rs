@@ -1,5 +1,5 @@
 //! Proving the heights of orders that came from a node's list. The sent hash does not cover those,
-//! so such an order comes with no height (journal/bug-liar-chooses-heights.md).
+//! so such an order comes with no height (journal/bugs/liar-chooses-heights.md).
 
 use std::collections::HashMap;
 

@@ -1,6 +1,6 @@
 //! How many bytes of payments may wait for their receipts. A request that is late is sent again, so
 //! more than the uplink carries in a few seconds would fill it with copies
-//! (journal/bug-pay-floods-its-uplink.md).
+//! (journal/bugs/pay-floods-its-uplink.md).
 
 use keyturn_chain::Transfer;
 

@@ -1,7 +1,7 @@
 //! Sending payments that were signed elsewhere.
 //!
 //! Their bytes are out, so nodes' refusals end nothing. A payment is called expired or void only on
-//! a proved state, and after a search through its height (journal/bug-live-draft-called-void.md).
+//! a proved state, and after a search through its height (journal/bugs/live-draft-called-void.md).
 
 use std::ops::Range;
 

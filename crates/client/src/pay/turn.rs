@@ -1,6 +1,6 @@
 //! A run reports a payment as its own if the receipt is of an order that it has sent. So runs on one
 //! machine sign different orders, and take turns to send the same one
-//! (journal/bug-live-draft-called-void.md).
+//! (journal/bugs/live-draft-called-void.md).
 
 use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::MetadataExt;

@@ -1,5 +1,5 @@
 //! A wallet's notes of transfers with no reference that have not reported their outcome. Running such
-//! a command again would be another payment (journal/bug-transfer-repeated-in-doubt.md).
+//! a command again would be another payment (journal/bugs/transfer-repeated-in-doubt.md).
 //!
 //! Each is an empty file, which its run keeps locked. So runs side by side are no repeats.
 

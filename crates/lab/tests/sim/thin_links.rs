@@ -1,4 +1,4 @@
-//! Bursts that are far more than one validator's link carries (journal/bug-one-thin-link.md).
+//! Bursts that are far more than one validator's link carries (journal/bugs/one-thin-link.md).
 
 use std::time::Duration;
 

@@ -71,7 +71,7 @@ pub struct Retention {
     /// needs them: set it where another node keeps them (journal/bulks.md).
     pub signature_blocks: Option<u64>,
     /// With no archive, prune also what no keeper says that it keeps for good. It is off because that
-    /// history is then lost to everyone: set it on test networks (journal/bug-last-copy-pruned.md).
+    /// history is then lost to everyone: set it on test networks (journal/bugs/last-copy-pruned.md).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub discard_last_copy: bool,
 }

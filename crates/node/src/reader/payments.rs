@@ -1,7 +1,7 @@
 //! The search for a payment's receipt among the uses of its reference.
 //!
 //! Anybody can start one with no signature, and a reference can have any number of uses. So each
-//! request has an [`Allowance`] (journal/bug-search-for-a-payment.md).
+//! request has an [`Allowance`] (journal/bugs/search-for-a-payment.md).
 
 use std::collections::HashMap;
 use std::io;

@@ -33,7 +33,7 @@ const DETAILS: [&str; 2] = ["memo", "created"];
 const KEPT_COLUMNS: [&str; 5] = ["id", "outcome", "reason", "height", "time"];
 
 /// Writes each row's outcome. It keeps those that only the file `replaced` knows, since no run can
-/// learn them again once nodes have pruned their blocks (journal/bug-results-lost-their-outcomes.md).
+/// learn them again once nodes have pruned their blocks (journal/bugs/results-lost-their-outcomes.md).
 pub fn write_results<W: Write>(run: &Run, to: W, replaced: Option<&Path>) -> io::Result<W> {
     let kept = LazyCell::new(|| replaced.map(|file| Kept::read(file, run.sender())));
     let mut file = table::Writer::new(to, COLUMNS)?;

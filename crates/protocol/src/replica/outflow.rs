@@ -1,4 +1,4 @@
-//! Holds the transfers that this node sends to what its links carry (journal/bug-one-thin-link.md).
+//! Holds the transfers that this node sends to what its links carry (journal/bugs/one-thin-link.md).
 //!
 //! A proposal leaves behind the batches that it names, and a vote behind all that the kernel has taken.
 //! So what the links cannot take soon must wait in the lane, where it delays nothing else.

@@ -1,7 +1,7 @@
 //! When a validator that has a new link, or has asked, is sent this node's votes again.
 //!
 //! A faulty one can dial as often as it likes, and a long stall leaves hundreds of votes. So each repeat
-//! is followed by a pause that outlasts the link (journal/bug-redials-multiplied-votes.md).
+//! is followed by a pause that outlasts the link (journal/bugs/redials-multiplied-votes.md).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

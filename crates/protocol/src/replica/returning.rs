@@ -1,5 +1,5 @@
 //! How a node that has fallen behind returns to the tip while the load goes on
-//! (journal/bug-never-catches-up.md).
+//! (journal/bugs/never-catches-up.md).
 //!
 //! Its link may carry little more than the load, so each transfer should cross it once: in a body that
 //! sync brings, or in a batch.

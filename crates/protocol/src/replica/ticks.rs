@@ -137,7 +137,7 @@ impl Ticks {
             self.plan_next(open, cx);
         }
         // After a late block the next leader proposes at once if it has every cut. So a cut that went
-        // ahead empty stays open for one batch (journal/bug-empty-cut-ahead.md).
+        // ahead empty stays open for one batch (journal/bugs/empty-cut-ahead.md).
         if self.cut > open && cx.batch_store.waiting_in(lane).all(|it| it.height() < self.cut) {
             self.send_transfers(lane, allowance(lane, cx), false, cx);
         }
@@ -261,7 +261,7 @@ impl Ticks {
     }
 
     /// A cut may miss its block. If that block is late, the next follows too soon for word that leaves
-    /// only at the commit (journal/bug-slow-validators-delay-payments.md).
+    /// only at the commit (journal/bugs/slow-validators-delay-payments.md).
     fn vouch_ahead(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let leader = rounds.likely_leader(self.cut.next(), Round(0));
         if self.vouched_ahead.replace(leader) != Some(leader)

@@ -6,7 +6,7 @@
 //! A peer that is silent is given up within seconds. One whose answer is arriving may be behind a thin
 //! link, which a second copy would only fill. It gets twice the time that the last such answer took,
 //! and twice as much again whenever that proves too short. A quick answer from anyone ends that, so a
-//! peer that drips its answers holds up little (journal/bug-snapshot-on-a-thin-link.md).
+//! peer that drips its answers holds up little (journal/bugs/snapshot-on-a-thin-link.md).
 
 use std::collections::{BTreeMap, HashMap};
 use std::mem::{Discriminant, discriminant};

@@ -1,0 +1,349 @@
+# Bugs
+
+Each says who found the bug, how it showed, its cause, the fix and the test. The README lists [those that are open](../../README.md#known-issues).
+
+- [One node's refusal ended `account follow` in an outage](a-refusal-hid-an-outage.md)
+- [A newcomer counted one that never started as reached](absent-newcomer-counted.md)
+- [Two messages advised a step that paid twice](advice-that-paid-twice.md)
+- [A burst's harm outlasted it](after-a-burst.md)
+- [`checkpoint prove` failed through a node of release 0.1](anchor-below-the-checkpoint.md)
+- [A node took another validator's signing record for its own](anothers-signing-record.md)
+- [The API differed from its page in four ways](api-differs-from-its-page.md)
+- [Operators approved what a lying node described](approval-of-a-liars-description.md)
+- [Readers of old statements use up a node's open files](archive-reads-use-up-files.md)
+- [An audit failed a true history](audit-failed-true-history.md)
+- [`audit` and `export` failed in a halt if the node had an `admin` address](audit-in-a-halt.md)
+- [An audit passed data that it had not read, and left out approvers](audit-passed-unread-data.md)
+- [A balance without the payment that had just been acknowledged](balance-before-a-receipt.md)
+- [Blocks that were full by their bytes did not count as full](blocks-full-of-bytes.md)
+- [A few clients' bulks shut every other client out](bulks-shut-out-single-payments.md)
+- [One burst all but stops the chain on slow links](burst-halts-slow-links.md)
+- [Busy followers shut out a quiet one](busy-guests-shut-out-another.md)
+- [The simulator waited for a change that was rightly postponed](calm-waited-for-a-lost-applicant.md)
+- [The fault check blamed a sound network](check-blamed-a-sound-network.md)
+- [A checkpoint hid a rollback](checkpoint-hid-a-rollback.md)
+- [Two right clocks did not count, so one wrong clock dated payments](clocks-went-untold.md)
+- [`pay` repeated a row that release 0.1 paid from a column during the run](columns-searched-once-a-run.md)
+- [Operators' commands went by an old schedule](commands-go-by-an-old-schedule.md)
+- [Operators' commands reported failure though they had worked](commands-report-false-failure.md)
+- [Ordinary platforms kept a validator down](platform-conventions.md)
+- [A node in a crash loop kept the signer from its standby](crash-loop-kept-the-signer.md)
+- [One cut listing ended an audit](cut-listing-ended-an-audit.md)
+- [A file that was cut inside a reference paid that row twice](cut-reference-paid-twice.md)
+- [Damage was never mended, though a good copy existed](damage-never-mended.md)
+- [A damaged frame head in `sealed/` cost the later epochs](damaged-head-hid-later-epochs.md)
+- [A disk fault under accounts' lattice keys left a node with no remedy that works](damaged-key-stops-a-node.md)
+- [A row of dead leaders halts a live quorum](dead-leaders.md)
+- [A report into a dead pipe removed the note of a transfer](dead-reader-forgot-a-transfer.md)
+- [`payment draft --from wallet/account.json` stopped with `pruned`](draft-ignored-the-wallets-record.md)
+- [A draft from `wallet/account.json` used another user's record](draft-used-another-users-record.md)
+- [A draft waits for a node that is down, if the other has archived the account's orders](draft-waits-for-a-dead-node.md)
+- [A drafter got a paid row signed](drafter-gets-a-paid-row-signed.md)
+- [Two drafts with no reference were one payment](drafts-share-a-fresh-reference.md)
+- [One node that dripped handovers stopped a command](dripped-handovers.md)
+- [A dry run passed without the keys, and a signer was told a wrong life](dry-run-without-keys.md)
+- [A row with a later `payment_date`, or another `sender_id`, was paid now](due-dates-were-ignored.md)
+- [The `resume` of earlier releases refused a node that was held back](earlier-resume-refuses.md)
+- [Lying lanes delayed twice as many payments as in release 0.2](empty-cut-ahead.md)
+- [Any error turned a holder's check off](error-turns-check-off.md)
+- [An export left out bodies without signatures](export-left-out-unsigned-bodies.md)
+- [An export misjudged a stranded node, and a slow one](export-misjudged-its-node.md)
+- [What an export of release 0.2 added was hidden by a later part](export-of-0.2-hidden-by-a-part.md)
+- [An export stopped at a lost body](export-stopped-at-a-lost-body.md)
+- [One failed read made an overtaken rekey report success](failed-read-hid-a-lost-rekey.md)
+- [A settled long order got `out_of_turn` if its search failed](failed-search-said-out-of-turn.md)
+- [One failed upload left a hole that broke audits, `restore` and look-ups](failed-upload-left-a-hole.md)
+- [One failing name in the store stopped all uploads](failing-name-stopped-all-uploads.md)
+- [A flood got another client's transfer handed back, and its test had one client](flood-test-had-one-client.md)
+- [`account follow` lost or repeated lines in a power cut](follow-and-a-power-cut.md)
+- [Both clients' `follow` ended when their node came back by a snapshot](follow-ended-when-its-node-refilled.md)
+- [After a full disk, `account follow >> log` left a payment on no valid line](follow-glued-a-torn-line.md)
+- [`account follow` lost payments in a pipe, and a kill emptied its cursor](follow-lost-lines.md)
+- [A crash at the first line of a file stopped `account follow` for good](follow-wedged-at-a-first-line.md)
+- [A follower never caught up with very large blocks](follower-behind-large-blocks.md)
+- [A follower falls behind under its own clients' load](follower-chokes.md)
+- [A Python follower could not save where it started](follower-had-no-first-cursor.md)
+- [A follower of an earlier release's validator denied a payment](follower-of-an-old-validator.md)
+- [`account forget` let a payment be made again](forget-pays-again.md)
+- [The halves of a fork raced for an epoch in their shared archive](fork-halves-share-an-archive.md)
+- [Three more ways to repeat what release 0.1 had paid](former-spellings-paid-again.md)
+- [Full blocks gave one lane no room](full-blocks-starved-a-lane.md)
+- [On a full disk an order was sent with no note](full-disk-sent-an-unnoted-order.md)
+- [A signer with a full disk voted on, and then served nobody](full-signer-disk-stopped-takeover.md)
+- [A guard did not know whose votes it held](guard-of-another-validator.md)
+- [Guests cost a node more than their limits say](guests-outgrow-their-limits.md)
+- [A halt just after a correction of the clocks was made up slowly](halt-after-a-clock-step.md)
+- [Seed 62043466: a halt for a block whose last holder has no keys](halt-for-a-keyless-holder.md)
+- [A handover or a snapshot of lost blocks failed a true history](handover-of-lost-blocks.md)
+- [A backup by hard links passed for an intact signing record](hard-linked-record-passes-for-intact.md)
+- [`pay` refuses some rows that no split can harm](harmless-splits-are-refused.md)
+- [Seed 508: a node with all its votes said that it was held back](held-back-again.md)
+- [Nodes with lost records vouched for an old height](held-back-nodes-vouch.md)
+- [Nodes gave up on the time, and dated payments early](holds-gave-up.md)
+- [A hole in the last epoch's headers passed for the archive's end](hole-in-the-last-headers.md)
+- [Three ways past the note of a transfer with no reference](holes-in-the-note-of-a-transfer.md)
+- [The check of the home could cost a node its signer](home-check-held-up-the-lease.md)
+- [`init` hid a lost signing record](init-hides-a-lost-record.md)
+- [`init --validator` made a follower in a home with no keys](init-ignores-validator.md)
+- [A joining node writes into the archive of another history](joining-node-writes-before-comparing.md)
+- [A joint account got its holders' replaced keys](joint-account-takes-retired-keys.md)
+- [In JSON, a draft that gave the account away looked empty](json-hides-new-keys.md)
+- [The JSON stream could not pass a very large block](json-stream-cut-at-a-large-block.md)
+- [The simulator's judge excused too much, and its liars had grown weaker](judge-excused-too-much.md)
+- [The judge skipped the date of a block that it read from a disk](judge-missed-a-blocks-date.md)
+- [`key register` and `key claim` reported success, and the validator got no vote](key-commands-report-false-success.md)
+- [A key file whose first read failed was never read again](key-file-never-read-again.md)
+- [A flipped bit made a key file another key](key-file-without-checksum.md)
+- [An operator who could not write to `data/` could make no key](key-needed-a-writable-data-folder.md)
+- [A process that got its keys signed at once, beside a voting copy](keyless-process-signs-beside-a-copy.md)
+- [Keys stayed in the clear after `key encrypt` and `key retire`](keys-left-in-the-clear.md)
+- [New keys were sealed under a mistyped passphrase](keys-sealed-under-a-typo.md)
+- [Under version 4 a key still signs over 5,000 bytes](keys-sign-over-5000-bytes.md)
+- [A wallet stopped with `pruned` after it was killed during a payment](killed-payment-stops-a-wallet.md)
+- [After a kill, the results called paid rows `not_sent`](killed-run-left-not-sent.md)
+- [One peer's low height cleared the mark of a validator that is a quorum by itself](laggard-clears-a-heavy-validators-mark.md)
+- [A node that lagged refused the resend of a settled payment](lagging-node-refuses-a-resend.md)
+- [Every node could prune the last copy](last-copy-pruned.md)
+- [An equivocation was not reported if its second vote came late](late-equivocation.md)
+- [A late `since` paid twice](late-since.md)
+- [A signer ended a lease while its node still counted on it](lease-ended-early.md)
+- [One liar and one lost disk forked the chain](liar-and-lost-disk-fork.md)
+- [One node chose a payment's block and time, and a checkpoint's age](liar-chooses-heights.md)
+- [In a halt, one liar chooses the balance that a client shows](liar-chooses-the-balance-in-a-halt.md)
+- [Liars decided whether a receiver exists](liars-decide-who-exists.md)
+- [Liars flooded each other, and a seed never ended](liars-flooded-the-simulator.md)
+- [Light founders set the date](light-founders-set-the-date.md)
+- [`light` and `checkpoint take` gave an old block as the tip](light-passed-a-halted-chain.md)
+- [`light` passed a node that lacked the remembered block](light-passed-a-node-that-is-behind.md)
+- [`light --state` replaced its checkpoint's file](light-replaced-its-checkpoint.md)
+- [Verdicts that rested on one node, or on an old state](live-draft-called-void.md)
+- [A node that met damage stayed in `catching up` for good](load-waited-for-a-dropped-snapshot.md)
+- [A lone validator's record stayed lost for good](lone-validator-stays-lost.md)
+- [Blocks that were full of long bulks did not count as full](long-bulks-never-filled-a-block.md)
+- [A long order that could still settle was answered as rejected](long-order-got-an-old-rejection.md)
+- [Within the hold, a long order that later settled was answered as rejected](long-order-rejected-within-the-hold.md)
+- [A look-up in a failing archive outlasted its client](look-up-outlasted-its-client.md)
+- [One lost certificate kept out all older ones](lost-certificate-kept-out-older.md)
+- [Lost history showed no gap](lost-history-showed-no-gap.md)
+- [Keys that were lost long before the cut-off still counted as ready](lost-keys-counted-as-ready.md)
+- [A lost pass cost three blocks](lost-pass-cost-three-blocks.md)
+- [After a height of hundreds of rounds, a quorum was slow to go on](many-rounds-slow-a-return.md)
+- [A merge of indexes stopped all uploads](merge-stopped-uploads.md)
+- [A mistyped bucket became a directory, and a foreign directory was called too new](mistyped-bucket-became-a-directory.md)
+- [Three more cuts passed, and past dates were refused](more-cut-files.md)
+- [A rehearsal with `--network` paid on the real network](network-option-lost-to-variables.md)
+- [A validator never catches up under a load that it carried before](never-catches-up.md)
+- [A new or reset guard counted as intact after one vote](new-guard-counts-as-intact.md)
+- [A new key got the file name of a lost one](new-key-takes-a-lost-name.md)
+- [A new node gave a shared archive another id](new-node-renamed-the-archive.md)
+- [Followers kept a needed replacement out](new-seat-had-no-place.md)
+- [A new seat reported ready before it had its links](new-seat-without-links.md)
+- [A new signer that had made a key vouched for older keys](new-signer-vouches-for-old-keys.md)
+- [A follower that was started in a halt could not be exported](no-export-from-a-halted-follower.md)
+- [A running validator with no key was listed as having no link](no-key-shown-as-no-link.md)
+- [A node could not read root's request to resume](node-could-not-read-a-resume.md)
+- [A stopped `pay` called rows `not_sent` that could still commit](not-sent-replaced-unknown.md)
+- [A node refused a proposal on an old state](objection-on-an-old-state.md)
+- [An offline copy of a wallet signed a row that another copy had paid](offline-copy-signs-a-paid-row.md)
+- [An offline owner signed a long draft, and then a short one of the same reference](offline-long-then-short.md)
+- [Old keys can forge a history, or take a laggard's seat](old-keys-forge-a-history.md)
+- [An old outcome was given as a reference's newest](old-outcome-below-a-gap.md)
+- [Old peers behind relays confirmed a stale node](old-peers-behind-relays.md)
+- [Three wrong answers about the schedule](old-schedule-and-used-keys.md)
+- [Three commands gave an old schedule as today's](old-schedule-given-as-todays.md)
+- [An older copy passed for the archive](older-copy-passed-by-an-upload.md)
+- [An older cursor repeated lines in a rotated file](older-cursor-repeats-lines.md)
+- [One kind of the uploader's work starved the others](one-backlog-starved-the-uploader.md)
+- [A node went on deleting bodies long after their other copy was gone](one-check-for-a-run-of-deletions.md)
+- [One holder signed for all who shared a token](one-holder-signs-for-all.md)
+- [One liar among four nodes stopped every command](one-liar-stops-a-client.md)
+- [One node's failure outranked the others' answers](one-node-outranked-the-others.md)
+- [One node's unproved word still decided](one-nodes-word-decided.md)
+- [A burst did harm where only one link is thin](one-thin-link.md)
+- [One epoch that a keeper could not read held up all later pruning](one-unreadable-epoch-held-up-pruning.md)
+- [An output replaced a node's files if they lay behind a link](output-behind-a-link.md)
+- [An output lost its access control list](output-drops-an-acl.md)
+- [An output option replaced an archive's objects](output-replaces-an-archive.md)
+- [A rekey that lost its block still reported success, as a draft or when repeated](overtaken-rekey-still-succeeded.md)
+- [A node denied a payment that had a receipt](paid-payment-denied.md)
+- [A read error that passed cost a node its only snapshot](passing-read-error-cost-a-snapshot.md)
+- [`localnet pause` returned before the nodes were frozen](pause-returned-early.md)
+- [`pay` flooded a thin uplink with its own resends](pay-floods-its-uplink.md)
+- [A payer ignored its timeout, and ended under `nohup`](payer-hangs-or-hangs-up.md)
+- [A command gave up on a catch-up that was about to end](payer-left-a-short-catch-up.md)
+- [A payment was refused just after the chain had restarted](payment-refused-after-a-restart.md)
+- [A node whose passphrase came through a pipe exited when it restarted itself](piped-passphrase-read-twice.md)
+- [`schedule propose` was refused for a height that it had chosen itself](proposal-outrun-by-blocks.md)
+- [A restarted node answered `pruned` before it had tried a new copy](pruned-before-a-new-copy-was-tried.md)
+- [Wrong words about a draft that was paid in a pruned block](pruned-draft-called-paid-now.md)
+- [A node answered 410 for what it held or could get](pruned-for-what-a-node-could-get.md)
+- [A node pruned into a place that was not its archive](pruned-into-another-place.md)
+- [A list with a pruned receipt hid its unpaid rows](pruned-list-hid-unpaid-rows.md)
+- [Signed bodies that were put back still counted as unsigned](put-back-bodies-stayed-unsigned.md)
+- [Python printed a node's control codes, and one rejection was false in an `if`](python-control-codes-and-false-reason.md)
+- [Python's statement of a day covered the wrong hours with a zone of `pytz`](python-day-with-pytz.md)
+- [Python's drafts lacked two guards of the command line](python-drafts-lacked-two-guards.md)
+- [Python's `Wallet.keys` gave keys that a rekey had replaced](python-gave-a-wallets-replaced-keys.md)
+- [Python gave an account keys that were in no file](python-gave-an-account-unsaved-keys.md)
+- [Python's drafts lacked their history on nodes with an archive](python-history-missed-the-archive.md)
+- [The Python client hung in the child of a `fork`](python-hung-after-a-fork.md)
+- [The Python client deleted a wallet's record of orders](python-lost-its-record.md)
+- [After a killed `payment submit`, Python stopped with `pruned`](python-missed-the-machines-notes.md)
+- [A power cut lost or tore a Python wallet's record](python-record-lost-in-a-power-cut.md)
+- [Three more loops in Python could outlive their timeout](python-repeats-counted-as-progress.md)
+- [`pay_many` half paid a list with a row to the sender itself](python-row-to-the-sender.md)
+- [Python sealed new keys under a passphrase that the wallet did not have](python-sealed-under-a-stray-passphrase.md)
+- [The Python client signed references that it had not looked for everywhere](python-signed-without-a-whole-search.md)
+- [With no fault, a Python wallet stopped with `pruned`, and a draft was called altered](python-stopped-with-no-fault.md)
+- [`pay_many` never got anywhere on a thin uplink](python-thin-uplink.md)
+- [The Python client took a node that was behind for the present](python-took-an-old-block-for-the-present.md)
+- [One lying node stopped or misled the Python client](python-took-one-nodes-word.md)
+- [The Python client called a live draft void, and an earlier payment new](python-verdicts-from-an-old-state.md)
+- [A lower limit let one bank use up another's quota](quotas-overbooked.md)
+- [A quoted name after a space shifted its row](quoted-name-shifted-a-row.md)
+- [The remedy for a quoted reference paid its row twice](quoted-reference-was-paid-again.md)
+- [Of two exports at once, the longer could leave a hole](racing-exports-left-a-hole.md)
+- [A request for a node's status could stop the node for good](read-lock-taken-twice.md)
+- [A node reported ready though its signer could not start again](ready-beside-a-signer-that-cannot-restart.md)
+- [Nodes reported ready though they could not vote at the activation](ready-but-unable-to-vote.md)
+- [A signer that was rebuilt from its backup trusted a record that a standby had outvoted](rebuilt-signer-trusts-a-stale-record.md)
+- [A record that began above genesis paid twice](record-above-genesis.md)
+- [The Rust client destroyed a wallet's only record](record-deleted.md)
+- [A record that named no signer vouched beside a rebuilt one](record-names-no-signer.md)
+- [A node took a rehearsal's signing record for its own](record-of-another-network.md)
+- [`key replace` took the signing record from under a node of an earlier release](record-replaced-under-an-old-node.md)
+- [A record vouched for keys that had signed elsewhere](record-vouched-for-any-keys.md)
+- [A machine held all of an account's orders, and its wallet stopped with `pruned`](records-that-did-not-join.md)
+- [A faulty validator got all of a node's votes with each new link](redials-multiplied-votes.md)
+- [A reference changed on its way, and was paid again](references-changed-on-their-way.md)
+- [A spreadsheet saved the reference R1001 as 1001](references-read-as-money.md)
+- [A refused start tied the record to a signer](refused-start-spoiled-the-record.md)
+- [A node refuses every start after a fault that it could get over](refused-starts.md)
+- [`key register` erased its key on one node's word](register-erases-on-a-refusal.md)
+- [`key register` gives the seat a key that was stolen](register-takes-a-stolen-key.md)
+- [`account rekey` sealed the new key under a stray passphrase](rekey-under-a-stray-passphrase.md)
+- [A lying relay kept a node from blaming any lane](relay-shields-a-lane.md)
+- [A node went on dropping signatures after their other copy was gone](released-signatures-never-expired.md)
+- [The remedy for damage left the record's mark behind](remedy-left-the-mark-behind.md)
+- [Repairs destroyed or hid intact bodies](repairs-destroyed-bodies.md)
+- [A repeated `genesis descriptor` left no signing record](repeated-descriptor-left-no-record.md)
+- [Three more ways in which replaced keys got an account](replaced-keys-again.md)
+- [A node whose lease had run out denied a payment](replaced-node-confirmed-reads.md)
+- [After a key's replacement the new node never voted](replaced-validator-never-votes.md)
+- [`key replace` sealed new keys under a stray passphrase](replacement-under-a-stray-passphrase.md)
+- [`key register` and `schedule check` overlooked a pending replacement of keys](replacement-voids-a-registration.md)
+- [A file that LibreOffice had opened and saved was paid twice](resaved-file-was-paid-twice.md)
+- [A restart hid an account's orders](restart-hides-sent-orders.md)
+- [A node that restarted itself seemed to have exited](restart-looks-like-an-exit.md)
+- [A node's own restart read settings that were meant for later](restart-read-later-settings.md)
+- [`restore` cut off the only copy of a handover before it wrote it again](restore-cut-the-last-handover.md)
+- [`restore` mended a sealed epoch, and dropped the intact ones after it](restore-dropped-intact-headers.md)
+- [`restore` kept a false history below its checkpoint](restore-kept-a-history-below-a-hole.md)
+- [`restore` checked one reading of the headers, and kept another](restore-kept-a-second-reading.md)
+- [`restore` left behind history that its archive had](restore-left-history-behind.md)
+- [`restore` succeeded with an archive of another history](restore-passed-a-shorter-history.md)
+- [`restore` did not read back the bodies that wait for a keeper](restore-skipped-bodies-that-await-a-keeper.md)
+- [`restore` reported success and left damage on the disk](restore-skipped-damage-on-the-disk.md)
+- [`restore` stopped at damage that need not have stopped it](restore-stops-at-damage.md)
+- [`restore` took no state below an epoch that did not verify](restore-took-no-state-below-a-false-epoch.md)
+- [`restore` took a forged history, and refused true ones](restore-trusted-and-refused-wrongly.md)
+- [Backups that were restored in a stall forked the chain](restored-backups-fork.md)
+- [Signatures that came back still counted as lacking, and were then pruned with no keeper](restored-signatures-counted-as-lacking.md)
+- [A node that ran on never heard that its signer was restored, or that its standby had voted](restored-signer-beside-a-running-node.md)
+- [A file of results paid a row again that release 0.1 had paid with a padded reference](results-dropped-a-padding.md)
+- [A reference with a space inside its quotes was paid twice](results-dropped-a-quoted-padding.md)
+- [A repeat of `payment submit` wrote `unknown` over settled rows](results-lost-their-outcomes.md)
+- [A node was resumed minutes after `resume` had failed](resume-outlived-its-command.md)
+- [`resume` passed beside an archive that had grown since the node's start](resume-went-by-an-old-survey.md)
+- [Resumed nodes wrote over the certified history in their archive](resumed-nodes-wrote-over-their-archive.md)
+- [A retention was recorded for the wrong network](retention-of-another-network.md)
+- [A slip in the settings deleted history unasked](retention-slips.md)
+- [`key retire` erased a key before the handover was safe](retire-before-the-handover-is-safe.md)
+- [`key retire` erased keys that were needed](retire-erases-a-needed-key.md)
+- [Seven tries of one payment stopped a wallet](retries-stopped-a-wallet.md)
+- [A node wrote over another history in epochs that it had read back before](root-vouched-for-another-history.md)
+- [Rows were dropped, or paid against their columns, and a list was half paid](rows-dropped-or-misread.md)
+- [Behind a replacement of keys, the schedule foretold what could not happen](schedule-behind-a-replacement.md)
+- [`schedule show` failed in a halt](schedule-not-shown-in-a-halt.md)
+- [`schedule check`, `show` and `wait` told what would not happen](schedule-tells-what-will-not-happen.md)
+- [Scrubs kept a failed upload from its next try](scrubs-starved-a-failed-upload.md)
+- [The search for a payment denied receipts, and had no bound](search-for-a-payment.md)
+- [Python's search for padded references used up a draft's time limit](search-used-up-a-drafts-time.md)
+- [A second archive was called whole with epochs left out](second-archive-skipped-epochs.md)
+- [A second descriptor held a founder back at the launch](second-descriptor.md)
+- [A repeat of a second draft loses its results](second-draft-loses-its-results.md)
+- [A slip in `config.toml` printed a password](settings-error-shows-a-password.md)
+- [Nodes that fetch the same skipped epoch call their archive damaged](shared-fetch-raises-false-damage.md)
+- [Short halts used up the hold of a long one](short-halts-used-up-the-hold.md)
+- [Signatures were dropped before their upload](signatures-dropped-before-upload.md)
+- [A signer told its operator of keys in its memory, not of its files](signer-answers-from-memory.md)
+- [A signer overlooked the loss of its token's files and keys](signer-overlooked-its-token.md)
+- [Commands replaced files that a signer needs](signers-files-replaced.md)
+- [A key whose file the signer had lost counted as ready](signers-lost-key-counted-as-ready.md)
+- [The signer's unit gave up on a token that came up late](signers-unit-gives-up.md)
+- [A pruning node left the blocks that it skipped out of its archive](skipped-bodies-miss-the-archive.md)
+- [Some skipped bodies reach the archive only by `mend_from`](skipped-bodies-out-of-reach.md)
+- [Two runs on one machine both reported `paid_now`](slot-taken-after-the-search.md)
+- [A validator with a slow signer cast no votes, and said that it voted](slow-signer-raised-no-alert.md)
+- [Slow validators delay payments](slow-validators-delay-payments.md)
+- [A snapshot never arrives on a thin link](snapshot-on-a-thin-link.md)
+- [Three amounts that a comma split were paid short](split-amounts-were-paid-short.md)
+- [A split cell changed an amount, or a reference with no trace](split-cell-changed-an-amount.md)
+- [Nodes denied payments that had receipts](stale-answers.md)
+- [The Rust client's check of a list's balance could be stale](stale-balance-rust.md)
+- [Certificates from an unfinished upload stayed in place of the true ones](stale-certificates-stayed.md)
+- [A standby that took over heard no clocks](standby-heard-no-clocks.md)
+- [A standby resumed on a guard that its active node had found to lack votes](standby-trusts-a-guard-found-lost.md)
+- [A node that started in a halt withheld its schedule and ended statements](start-in-a-halt-withholds-the-schedule.md)
+- [`keyturn status` said nothing while payments waited](status-hid-a-hold.md)
+- [`status` counted a stopped validator as voting](stopped-node-counted-as-voting.md)
+- [A restore that was stopped looked like damage](stopped-restore-looked-damaged.md)
+- [A stream of transfers ends when its node skips to a snapshot](stream-ends-at-a-snapshot.md)
+- [A node that could not vote kept the signer](stuck-node-kept-the-signer.md)
+- [Two seeds missed the limit for a takeover](takeover-judged-too-early.md)
+- [A node and its standby restarted each other for ever](takeover-lost-its-lease.md)
+- [Two wrong answers after a freeze](answers-after-a-freeze.md)
+- [Twelve tests failed on an overloaded machine](tests-on-an-overloaded-machine.md)
+- [Tests that failed now and then](tests-that-failed-now-and-then.md)
+- [A thief could hold up the replacement of the keys it had stolen](thief-keeps-the-report-out.md)
+- [Overlapping submits in Python shared a turn](three-submits-shared-a-turn.md)
+- [A store that throttled some objects left lasting gaps](throttled-objects-became-gaps.md)
+- [The catching up of time stopped payments, or was missed](time-stopped-payments.md)
+- [`key import` of a key that a token had lost wrote nothing](token-import-writes-nothing.md)
+- [Overlapping rekeys destroyed a token wallet's key](token-rekey-destroys-the-new-key.md)
+- [Python could not pay from a token wallet that had another one's keys](token-wallet-could-not-pay.md)
+- [Operators were told to wait for blocks that were gone](told-to-wait-for-lost-blocks.md)
+- [An export with torn last headers stopped the uploader for good](torn-export-stopped-the-uploader.md)
+- [A `transfer` with no reference paid again after a crash](transfer-repeated-in-doubt.md)
+- [Lost tries of settled payments stopped a wallet](tries-of-settled-payments-stopped-a-wallet.md)
+- [A true chain was reported as a fork](true-chain-called-a-fork.md)
+- [The signer's turns undid `keyturn resume`](turn-undoes-resume.md)
+- [In a long halt, all validators move to standbys that do not know each other](turns-strand-the-standbys.md)
+- [Two copies of a home could both sign](two-copies-both-sign.md)
+- [Damage to both an epoch and a handover defeated a restore from an early archive](two-damaged-heads-defeat-restore.md)
+- [Two followers with one `--out` wrote over each other's lines](two-followers-shared-a-file.md)
+- [Two copies with different holes restore nothing below a checkpoint](two-holed-copies-restore-nothing.md)
+- [One liar and one takeover halted the chain for good](two-proposals-and-a-takeover-halt.md)
+- [A wallet that held all its orders could not pay through the other client](two-records-in-one-wallet.md)
+- [Two lying nodes ended a payment that an honest one never got](two-refusers-ended-a-payment.md)
+- [A rekey reported success though another copy's keys had replaced its own](two-rekeys-in-one-block.md)
+- [Two rules said what a node serves after a start in a halt](two-rules-for-a-start-in-a-halt.md)
+- [One client freezes the API, or makes a node take gigabytes](unbounded-requests.md)
+- [Skipped epochs that could not be finished piled up on a pruning node](unfinished-epochs-filled-the-disk.md)
+- [A node that nobody heard kept openings for 30 s](unheard-node-keeps-openings.md)
+- [A key file that a node did not need stopped its start](unneeded-key-stops-the-start.md)
+- [Headers that could not be read counted as none, or as the node's own](unread-headers-counted-as-none.md)
+- [An unreadable newest epoch stops all uploads](unreadable-newest-epoch-stops-uploads.md)
+- [A `transfer` was paid twice past one note that its user could not open](unreadable-note-paid-twice.md)
+- [A `transfer` was repeated past a note that its user could not read](unreadable-notes-counted-as-none.md)
+- [Nodes that could not write their home all ended at the next handover](unwritable-home-halted-a-handover.md)
+- [A node vouched for history that it had lost](vouched-for-a-lost-archive.md)
+- [The manual's waits ended long before an epoch of an hour](waits-of-an-epoch.md)
+- [A wallet or a draft stopped with `pruned`, with no fault](wallet-stops-with-no-fault.md)
+- [Six more ways in which pruning stopped a wallet](wallets-stopped-by-pruning.md)
+- [A wiped node fetched less than it should keep](wiped-node-fetched-too-little.md)
+- [A wiped node read its archive at three epochs a second](wiped-node-read-its-archive-slowly.md)
+- [Blocks' times ran ahead or behind](wrong-dates.md)
+- [Wallets used up a shared token's tries](wrong-pins-lock-the-token.md)
+- [Four wrong answers about drafts](wrong-words-about-drafts.md)
+- [Two simulated stalls, and a judge that was too strict](two-simulated-stalls.md)
