@@ -5,7 +5,7 @@ Two simulator stories showed the halt when four of ten validators lose a key aft
 Each fix had added a guess: reports as late as possible, a count of the colleagues that a new seat reaches, and an exception for the last six blocks. Approvals were counted only once, so
 a migration activated after two of its three approvers had cancelled.
 
-**Decision.** From version 5 the cut-off fixes a candidate, its members answer in ordinary control messages, and the epoch's last block counts them. [The specification](../docs/specification/handover.md) has the rules.
+**Decision.** From version 5 the cut-off fixes a candidate, its members answer in ordinary control messages, and the epoch's last block counts them. [The specification](../docs/specification/governance.md) has the rules.
 
 ## Options
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Up to 0.3, an object was named by its epoch's number. That name did not say whose history the object was, and a repair had to write over it. So every writer had to judge whether what it found was damage,
-another node's half-finished upload, or the only copy of another certified history. That judgement took 155 lines of its own and grew with each report, as [the list of bugs](README.md#bugs) shows. Six known issues were left,
+another node's half-finished upload, or the only copy of another certified history. That judgement took 155 lines of its own and grew with each report, as [the list of bugs](bugs/README.md) shows. Six known issues were left,
 and a new test added a seventh: a node took objects in cold storage for rot, and wrote over 8 of 8. The uploader was one thread that mixed its choices with its I/O, so only real processes could test it, and one hanging request stopped all of it.
 
 ## The layout

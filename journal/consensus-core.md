@@ -67,5 +67,5 @@ ahead for ever, and never served the third.
 | An old committee misleads nobody | On its word, no node adopts a vote, counts as caught up, clears its mark or votes at another height than the handover |
 | There is no dead end | From every state, a fair schedule gets all three voting past the next block, with no mark of a lost record. The fourth is silent for that, unless there is both a liar and a lost disk. States with two lost disks are left out, since they may need an operator |
 
-It runs all [rules for restarts](../docs/specification.md#restarts). It does not model changes of members, twins, or answers that
+It runs all [rules for restarts](../docs/specification/seats.md#restarts). It does not model changes of members, twins, or answers that
 are long on their way. So it shows that R4 and R10 do no harm, but not that they stop a copy. Only the simulator checks that.

@@ -3,7 +3,7 @@
 ## The problem
 
 The ratchet compares NIST categories. ML-DSA-65 has 3 and SLH-DSA-128 has 1, so a suite or an account could add SLH-DSA but never drop ML-DSA, even a broken one. A freeze knew only Ed25519.
-[The specification](../docs/specification/retirement.md) has the rules, and [the runbook](../docs/weakened-scheme.md) the steps. Only one design was built, and none of the choices below rests on a measurement.
+[The specification](../docs/specification/governance.md#retiring-a-scheme) has the rules, and [the runbook](../docs/weakened-scheme.md) the steps. Only one design was built, and none of the choices below rests on a measurement.
 
 ## What a retired key could still do
 

@@ -20,7 +20,7 @@ def golden(name: str) -> ProofFile:
 
 
 def test_the_worked_example(tmp_path):
-    text = (REPOSITORY / "docs/specification.md").read_text().split("## Worked example")[1]
+    text = (REPOSITORY / "docs/specification/example.md").read_text()
     text = text.split("`version` of 4 gives")[0]
     (tmp_path / "genesis.json").write_text(re.search(r"```json(.*?)```", text, re.DOTALL)[1])
     given = {

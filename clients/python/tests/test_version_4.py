@@ -16,7 +16,8 @@ from keyturn.schemes import ED25519, find_scheme
 from keyturn.sent import ZERO, link
 from local_network import REPOSITORY
 
-TEXT = (REPOSITORY / "docs/specification.md").read_text().split("`version` of 4 gives")[1]
+PAGE = (REPOSITORY / "docs/specification/example.md").read_text()
+TEXT = PAGE.split("`version` of 4 gives")[1]
 EXAMPLE = {
     name: bytes.fromhex(value) for name, value in re.findall(r"([a-z ]+):([0-9a-f\s]+);", TEXT)
 }

@@ -9,7 +9,7 @@ use keyturn_crypto::{Digest, Joint, Owner, Suite, signed_bytes};
 
 use crate::bank::{Bank, batch, funded, id, pay, payment, signer};
 
-const SPECIFICATION: &str = include_str!("../../../../docs/specification.md");
+const SPECIFICATION: &str = include_str!("../../../../docs/specification/example.md");
 
 fn example() -> (String, Vec<(&'static str, String)>) {
     let mut bank = Bank::new(2);
