@@ -1,6 +1,6 @@
 # Bugs
 
-Each says who found the bug, how it showed, its cause, the fix and the test. The README lists [those that are open](../../docs/known-issues.md).
+Each says who found the bug, how it showed, its cause, the fix and the test. The manual lists [those that are open](../../docs/known-issues.md).
 
 - [One node's refusal ended `account follow` in an outage](a-refusal-hid-an-outage.md)
 - [A newcomer counted one that never started as reached](absent-newcomer-counted.md)
