@@ -14,11 +14,7 @@ use keyturn_chain::{Checkpoint, Height};
 
 use crate::errors::{cut_short, damaged, if_present, most_hopeful};
 use crate::part::{Frame, Part};
-use crate::{Archive, Kind, Supply, if_intact, is_loss, names};
-
-/// Tells whether a payload is the right one for its key. An error that is no [loss](is_loss) ends
-/// the reading.
-pub type Check<'a> = &'a mut dyn FnMut(u64, &[u8]) -> io::Result<()>;
+use crate::{Archive, Check, Kind, Supply, if_intact, is_loss, names};
 
 /// It reads rising keys.
 #[derive(Debug)]

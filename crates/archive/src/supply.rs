@@ -6,7 +6,11 @@ use bytes::Bytes;
 use keyturn_chain::{Checkpoint, Height, encode};
 use keyturn_storage::ChainReader;
 
-use crate::{Check, Kind, if_intact};
+use crate::{Kind, if_intact};
+
+/// Tells whether a payload is the right one for its key. An error that is no [loss](crate::is_loss) ends
+/// the reading.
+pub type Check<'a> = &'a mut dyn FnMut(u64, &[u8]) -> io::Result<()>;
 
 /// Gives a payload that passes the check for each of rising keys, if it has one.
 pub type Supply<'a> = Box<dyn FnMut(u64, Check<'_>) -> io::Result<Option<Bytes>> + 'a>;

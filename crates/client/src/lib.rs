@@ -21,9 +21,12 @@ pub mod failover;
 mod http;
 mod light;
 mod log;
+mod lookup;
 mod past;
 mod pay;
+mod payer;
 mod pool;
+mod record;
 mod reference;
 mod routes;
 mod submit;
@@ -32,11 +35,14 @@ mod wallet;
 pub use error::{Error, Result};
 pub use http::{Frames, Node};
 pub use light::{
-    Commits, Cursor, Following, HoldState, Incoming, Light, Lookup, Notice, Options, Standing,
-    Statement, Survey,
+    Commits, Cursor, Following, HoldState, Incoming, Light, Notice, Options, Standing, Statement,
+    Survey,
 };
-pub use past::{Attempt, EarlierOrders, History, Point, ProvedState, Record, Search, Signed};
-pub use pay::{Attempts, Counts, Drawn, NextPayment, Paid, Payer, Payment, Payments, Teller};
+pub use lookup::Lookup;
+pub use past::{Attempt, EarlierOrders, History, Point, ProvedState, Search, Signed};
+pub use pay::{Attempts, Counts, Drawn, NextPayment, Paid, Payment, Payments, Teller};
+pub use payer::Payer;
+pub use record::Record;
 pub use reference::ReferenceText;
 pub use submit::{Answer, Client, Pending, Statistics};
 pub use wallet::{AccountFile, RESTART, Wallet, require_unreplaced};

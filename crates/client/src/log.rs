@@ -15,7 +15,7 @@ use keyturn_chain::{
 use keyturn_crypto::{Hash, Rule};
 use tokio::time::{sleep, timeout};
 
-use crate::past::Sent;
+use crate::record::Sent;
 use crate::{Error, Light, Node, Notice, Result};
 
 /// How many look-ups in the log are under way at once.

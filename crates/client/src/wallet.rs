@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Duration, Instant, sleep};
 
 use crate::light::off_thread;
-use crate::{Error, Light, Payer, Result, Search, Signed};
+use crate::{EarlierOrders, Error, Light, Payer, Result, Search, Signed};
 
 const ACCOUNT_FILE: &str = "account.json";
 /// An empty file. It shows that the wallet has made later keys, also if those are in a token.
@@ -176,6 +176,12 @@ impl Wallet {
         }
         let damaged = |it: FileError| FileError { cause: format!("{}. {RESTORE}", it.cause), ..it };
         Ok(key_dir(&self.directory)?.keyring().map_err(damaged)?)
+    }
+
+    /// Its list for the frozen record with this hash. Its first payment or draft under protocol
+    /// version 5 makes that list.
+    pub fn earlier_orders(&self, frozen: Hash) -> Result<Option<EarlierOrders>> {
+        EarlierOrders::of_wallet(self.directory(), frozen)
     }
 
     /// The account with its current keys. A key file with a flipped bit may read as another key, so

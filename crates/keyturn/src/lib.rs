@@ -11,6 +11,7 @@ pub mod operator;
 pub mod output;
 mod party;
 mod paying;
+mod running;
 mod setting;
 mod source;
 pub mod test_accounts;

@@ -13,11 +13,11 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::sync::Notify;
 
-use crate::commands::block_on;
 use crate::failure::{BAD_INPUT, Result, TIMEOUT, USAGE, WithCode, code_of, failure};
 use crate::files;
 use crate::network::{Network, node_urls};
 use crate::output::{Report, progress};
+use crate::running::block_on;
 use crate::setting::Setting;
 use crate::test_accounts::TestAccounts;
 use crate::timeout::{Timeout, seconds};

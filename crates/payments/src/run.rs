@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, stream};
-use keyturn_chain::{AccountId, Details, Height, Outcome, Reason, Transfer};
+use keyturn_chain::{AccountId, Details, Height, Outcome, Transfer};
 use keyturn_client::{Client, Light, Paid, Payer, Record, Search};
 use serde_json::{Value, json};
 
-use crate::{Error, Forecast, Notice, Notify, Payroll, Purpose, Result};
+use crate::{Error, Forecast, Notice, Notify, Payroll, Purpose, Result, judge};
 
 const HEADERS_AT_ONCE: usize = 64;
 
@@ -218,33 +218,5 @@ fn record(paid: &Option<Paid>) -> Option<&Record> {
     match paid {
         Some(Paid::Now(record) | Paid::Before(record)) => Some(record),
         _ => None,
-    }
-}
-
-/// A row's outcome in a word, and its reason unless it is settled.
-pub fn judge(paid: &Paid) -> (&'static str, Option<String>) {
-    match paid {
-        Paid::Now(record) | Paid::Before(record) => match record.outcome {
-            Outcome::Settled => ("settled", None),
-            Outcome::Held => ("held", None),
-            Outcome::Declined => ("declined", None),
-            Outcome::Expired => ("expired", None),
-            Outcome::Rejected(reason) => ("rejected", Some(reason.to_string())),
-        },
-        Paid::Conflict(Record { id, outcome: Outcome::Rejected(Reason::Cancelled), .. }) => {
-            ("conflict", Some(format!("the order {id} has cancelled this reference")))
-        }
-        Paid::Conflict(Record { id, outcome: Outcome::Settled, .. }) => {
-            let doubt = "It has settled, and may be this row with another memo or amount";
-            ("conflict", Some(format!("the payment {id} has this reference. {doubt}")))
-        }
-        Paid::Conflict(other) => {
-            ("conflict", Some(format!("the payment {} has this reference", other.id)))
-        }
-        Paid::Refused(error) if error.is_proved_end() => ("refused", Some(error.to_string())),
-        Paid::Refused(error) if error.api_code().is_none() => ("unknown", Some(error.to_string())),
-        Paid::Refused(error) => {
-            ("unknown", Some(format!("{error}. That proves nothing; run the same command again")))
-        }
     }
 }

@@ -41,7 +41,6 @@ pub use self::following::Following;
 pub use self::incoming::{Cursor, Incoming};
 pub use self::newest::Standing;
 pub use self::options::{Notice, Options};
-pub use self::receipts::Lookup;
 pub use self::statements::Statement;
 pub use self::survey::Survey;
 use crate::pool::Pool;

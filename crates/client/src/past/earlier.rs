@@ -15,7 +15,7 @@ use super::run::{Item, Run, RunName};
 use super::{Extent, Record, Sent, Wanted};
 use crate::light::off_thread;
 use crate::log::Sender;
-use crate::{Light, Result, Wallet};
+use crate::{Light, Result};
 
 const DIR: &str = "earlier";
 
@@ -68,6 +68,12 @@ impl Sieve {
 }
 
 impl EarlierOrders {
+    /// The list in `wallet` for the frozen record with this hash.
+    pub(crate) fn of_wallet(wallet: &Path, frozen: Hash) -> Result<Option<Self>> {
+        let dir = wallet.join(DIR);
+        Ok(Self::open(&dir, frozen).map_err(FileError::at(&dir))?)
+    }
+
     fn sieve(&self) -> io::Result<Sieve> {
         let mut keys: Vec<_> =
             self.0.items().map_ok(|it| Sieve::key(it.reference)).try_collect()?;
@@ -130,15 +136,6 @@ impl EarlierOrders {
 fn place(dir: &Path, frozen: Hash, count: u64) -> (PathBuf, RunName) {
     let id = u64::from_le_bytes(*frozen.0.first_chunk().expect("a hash has 32 bytes"));
     (dir.join(format!("{frozen}-{count}.run")), RunName { id, count })
-}
-
-impl Wallet {
-    /// Its list for the frozen record with this hash. Its first payment or draft under protocol
-    /// version 5 makes that list.
-    pub fn earlier_orders(&self, frozen: Hash) -> Result<Option<EarlierOrders>> {
-        let dir = self.directory().join(DIR);
-        Ok(EarlierOrders::open(&dir, frozen).map_err(FileError::at(&dir))?)
-    }
 }
 
 impl Light {

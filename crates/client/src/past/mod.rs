@@ -17,9 +17,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{
-    AccountId, Entry, Height, LogEntry, Outcome, Receipt, Reference, SentOrder, TransferId,
-};
+use keyturn_chain::{AccountId, Height, Reference, TransferId};
 use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
@@ -29,6 +27,7 @@ pub(crate) use self::earlier::Sieve;
 pub use self::offline::{History, ProvedState};
 pub(crate) use self::used::Bookmark;
 use crate::log::Sender;
+use crate::record::{Record, Sent};
 use crate::{Error, Light, Notice, Result};
 
 /// Where to look for earlier attempts at a payment.
@@ -65,53 +64,6 @@ pub(crate) enum Extent<'a> {
     Since(Height, Option<Point>),
 }
 
-/// A committed transfer, proved by its receipt, the statement or its sender's sent record.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Record {
-    pub id: TransferId,
-    /// 0 if only the sent record proves the transfer, and no node has its block any more.
-    pub height: Height,
-    pub outcome: Outcome,
-}
-
-impl Record {
-    pub fn proved_height(&self) -> Option<Height> {
-        (self.height > Height::GENESIS).then_some(self.height)
-    }
-
-    pub fn logged(&LogEntry { height, transfer: id, outcome, .. }: &LogEntry) -> Self {
-        Self { id, height, outcome }
-    }
-
-    pub fn of(receipt: &Receipt) -> Self {
-        let (id, height) = (receipt.transfer.order.id(), receipt.header.height);
-        Self { id, height, outcome: receipt.outcome }
-    }
-}
-
-/// A sender's entry, cut down to what a search needs.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Sent {
-    pub reference: Reference,
-    pub record: Record,
-}
-
-impl Sent {
-    pub fn of(entry: &Entry) -> Option<Self> {
-        let record = Record { id: entry.transfer, height: entry.height, outcome: entry.outcome };
-        entry.role.is_senders().then_some(Self { reference: entry.reference, record })
-    }
-
-    pub fn logged(entry: &LogEntry) -> Self {
-        Self { reference: entry.key.reference, record: Record::logged(entry) }
-    }
-
-    fn link(self) -> SentOrder {
-        let Self { reference, record } = self;
-        SentOrder { transfer: record.id, reference, outcome: record.outcome }
-    }
-}
-
 /// References in order, each with the place of the payment that it may stand for.
 pub(crate) struct Wanted {
     sorted: Vec<(Reference, u32)>,
@@ -124,6 +76,22 @@ pub(crate) struct Wanted {
 pub struct Point {
     pub height: Height,
     pub hash: Hash,
+}
+
+/// An account's hashes after the block at `height`. The default is the time before its opening.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+struct Mark {
+    pub height: Height,
+    pub entries_hash: Hash,
+    pub sent_hash: Option<Hash>,
+}
+
+impl Mark {
+    /// The hash of its entries leads on only if the account's sent record started there.
+    fn points(self) -> Vec<Point> {
+        let hashes = self.sent_hash.into_iter().chain([self.entries_hash]);
+        hashes.map(|hash| Point { height: self.height, hash }).collect()
+    }
 }
 
 impl Wanted {

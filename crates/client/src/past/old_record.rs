@@ -8,9 +8,8 @@ use borsh::BorshDeserialize;
 use keyturn_chain::{AccountId, Format, Height, Reference};
 use keyturn_crypto::Hash;
 
-use super::reading::Mark;
 use super::run::{Item, Run, RunName};
-use super::{Point, Sent};
+use super::{Mark, Point, Sent};
 
 /// The directory `sent`.
 #[derive(Default)]

@@ -8,27 +8,11 @@ use keyturn_chain::{Account, AccountId, Height};
 use keyturn_crypto::{Hash, Rule};
 
 use super::old_record::OldRecord;
-use super::{Extent, Point, Sent, Wanted};
+use super::{Extent, Mark, Point, Sent, Wanted};
 use crate::{Light, Result};
 
 /// After how many of an old record's newest receipts a node's list may go on.
 const MAX_JOINS: usize = 4;
-
-/// An account's hashes after the block at `height`. The default is the time before its opening.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Mark {
-    pub height: Height,
-    pub entries_hash: Hash,
-    pub sent_hash: Option<Hash>,
-}
-
-impl Mark {
-    /// The hash of its entries leads on only if the account's sent record started there.
-    fn points(self) -> Vec<Point> {
-        let hashes = self.sent_hash.into_iter().chain([self.entries_hash]);
-        hashes.map(|hash| Point { height: self.height, hash }).collect()
-    }
-}
 
 /// One reading of the orders of `sender`, which gives those that are `wanted`.
 struct Reading<'a> {

@@ -4,31 +4,16 @@
 use keyturn_chain::{Account, AccountId, AccountKind, Action, Entry, Height, LogProof, Reference};
 use keyturn_crypto::Rule;
 
-use super::tally::Tally;
+use super::tally::{Proof, Spellings, Tally};
 use super::{Paid, Payment, Payments};
 use crate::log::Sender;
-use crate::past::Sent;
+use crate::record::Sent;
 use crate::{Error, Light, Result};
 
 /// A statement of this many entries, and so many more for each payment, costs no more to read than a
 /// request for each payment does.
 const FEW_ENTRIES: u64 = 4096;
 const ENTRIES_PER_PAYMENT: u64 = 32;
-
-/// How far a look-up goes to prove that a payment has had no outcome. Only the statement can.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Proof {
-    IfCheap,
-    AtAnyCost,
-}
-
-/// The references of each payment that the log is asked for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Spellings {
-    All,
-    /// Sending a payment finds its own reference, but to the chain these are other payments'.
-    Former,
-}
 
 impl Light {
     /// Fails if the network's version or the kind of `sender` does not take one of `payments`.

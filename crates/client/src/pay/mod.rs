@@ -1,5 +1,6 @@
 //! Paying exactly once, however long ago an earlier attempt was.
 
+mod drawn;
 mod flow;
 mod logged;
 mod next;
@@ -14,38 +15,21 @@ use std::ops::RangeInclusive;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Action, Details, Height, Order, Receipt, Reference, Transfer};
-use keyturn_crypto::{Hash, Rule, Signer, try_signing};
+use keyturn_chain::{AccountId, Action, Details, Height, Order, Receipt, Reference};
+use keyturn_crypto::Rule;
 
+pub use self::drawn::Drawn;
 use self::flow::Flow;
-use self::logged::{Proof, Spellings};
-pub use self::next::{Drawn, NextPayment};
-use self::tally::{Tally, Unused};
+pub use self::next::NextPayment;
+use self::tally::{Proof, Spellings, Tally, Unused};
 pub(crate) use self::teller::Tellers;
 pub use self::teller::{Counts, Teller};
 use self::turn::Slot;
-use crate::light::off_thread;
-use crate::past::Sent;
-use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search};
+use crate::record::Sent;
+use crate::{Answer, Client, Error, Light, Payer, Pending, Record, Result, Search};
 
 /// The most payments that wait for receipts at one time.
 const IN_FLIGHT: usize = 16_384;
-
-/// An account, with its current keys.
-#[derive(Debug, Clone)]
-pub struct Payer {
-    pub account: AccountId,
-    pub signer: Signer,
-}
-
-impl Payer {
-    /// Signs on another thread, since a token can take long.
-    pub async fn sign(&self, network: Hash, orders: Vec<Order>) -> Result<Vec<Transfer>> {
-        let signer = self.signer.clone();
-        let sign = move || orders.into_iter().map(|order| order.sign(&network, &signer)).collect();
-        off_thread(|| try_signing(sign)).await.map_err(|cause| Error::Unsigned(cause.to_string()))
-    }
-}
 
 /// What an account orders. All attempts at it have the same reference.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -2,6 +2,7 @@
 
 use keyturn_chain::{Action, Details, Height, Reference};
 
+use super::Drawn;
 use super::tally::Tally;
 use super::turn::Slot;
 use crate::{Client, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet};
@@ -13,21 +14,6 @@ pub struct NextPayment {
     payer: Payer,
     height: Height,
     wallet: Option<Wallet>,
-}
-
-/// A reference that has just been drawn at random, so that no order can have it. It serves once.
-#[derive(Debug)]
-pub struct Drawn(Reference);
-
-impl Drawn {
-    pub fn random() -> Self {
-        Self(Reference(rand::random()))
-    }
-
-    /// Keep it before sending: an attempt that is in doubt is finished under this reference.
-    pub fn reference(&self) -> Reference {
-        self.0
-    }
 }
 
 impl Wallet {

@@ -12,7 +12,7 @@ use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
 use super::flow::Flow;
-use super::logged::Proof;
+use super::tally::Proof;
 use super::tally::Tally;
 use super::turn::Turn;
 use super::{Attempts, Ending, Paid, Payment, Payments, conclude};

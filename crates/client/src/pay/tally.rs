@@ -14,10 +14,10 @@ use keyturn_chain::{AccountId, Checkpoint, Header, Height, Life, Order, Referenc
 use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
-use super::logged::{Proof, Spellings};
 use super::{Drawn, Paid, Payments};
 use crate::log::Sender;
-use crate::past::{Extent, Sent, Sieve, Wanted, old_record};
+use crate::past::{Extent, Sieve, Wanted, old_record};
+use crate::record::Sent;
 use crate::{Error, Light, Record, Result, Search};
 
 /// As in [`Client::pay_rest`](crate::Client::pay_rest).
@@ -58,6 +58,21 @@ impl Unused {
     pub fn through(self) -> Height {
         self.through
     }
+}
+
+/// How far a look-up goes to prove that a payment has had no outcome. Only the statement can.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Proof {
+    IfCheap,
+    AtAnyCost,
+}
+
+/// The references of each payment that the log is asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Spellings {
+    All,
+    /// Sending a payment finds its own reference, but to the chain these are other payments'.
+    Former,
 }
 
 impl<'a> Tally<'a> {

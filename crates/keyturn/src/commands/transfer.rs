@@ -1,27 +1,15 @@
-//! `keyturn transfer`, and the sending of any single order.
+//! `keyturn transfer`.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
-use futures_util::FutureExt;
-use keyturn_chain::{Action, Amount, Height, Order, Outcome, Reason, Subject};
-use keyturn_client::Error::TooOld;
-use keyturn_client::{
-    Drawn, HoldState, Light, Paid, Payment, Record, ReferenceText, Standing, Wallet,
-};
+use keyturn_chain::{Action, Amount};
+use keyturn_client::Light;
 use keyturn_crypto::Hash;
-use keyturn_payments::{Error, judge};
 
-use super::interruptible;
 use super::payment::Acting;
-use super::receipt::{report_receipt, report_subject, report_without_receipt};
-use super::unfinished::Unfinished;
-use crate::destination::Destination;
-use crate::failure::{Result, code_of, failure};
-use crate::output::{Report, progress};
+use crate::failure::Result;
+use crate::output::Report;
 use crate::party::Party;
-use crate::paying::{DetailOptions, warn_of_frozen};
 use crate::source::Source;
 use crate::timeout::seconds;
 
@@ -48,19 +36,6 @@ pub struct Args {
     source: Source,
 }
 
-#[derive(Debug, clap::Args)]
-pub struct Sending {
-    /// Names this payment, so that running the command again never pays twice [default: a new
-    /// one, so that each run is another payment]
-    #[arg(long, value_name = "TEXT")]
-    pub reference: Option<ReferenceText>,
-    #[command(flatten)]
-    pub details: DetailOptions,
-    /// Write the receipt to this file, for `receipt verify`
-    #[arg(long, value_name = "FILE")]
-    pub receipt: Option<PathBuf>,
-}
-
 impl Args {
     pub fn run(self) -> Result<Report> {
         let (receiver, amount) = (self.to.id(&self.source.roots)?, self.amount);
@@ -80,170 +55,4 @@ impl Args {
 pub async fn hold_blocks(light: &Light, time: Duration) -> Result<u32> {
     light.tip().await?;
     Ok(keyturn_payments::hold_blocks(light, time)?)
-}
-
-impl Sending {
-    /// Sends an order for `action`, and reports its receipt.
-    pub fn run(&self, source: &Source, sender: &Party, action: Action) -> Result<Report> {
-        let out = Destination::optional(self.receipt.as_deref())?;
-        let (named, drawn) = (self.reference.as_ref(), Drawn::random());
-        let reference = named.map_or(drawn.reference(), ReferenceText::reference);
-        let mut has_begun = false;
-        let work = async |light: Light| {
-            let unfinished = match (sender, &action) {
-                (
-                    Party::Path(wallet),
-                    &(Action::Pay { receiver, amount } | Action::Hold { receiver, amount, .. }),
-                ) => Some(Unfinished::new(
-                    &light,
-                    wallet,
-                    Wallet::open(wallet)?.id,
-                    receiver,
-                    amount,
-                )),
-                _ => None,
-            };
-            let drawn_note = unfinished.as_ref().filter(|_| named.is_none());
-            // An outage must not hide the reference that finishes an earlier run.
-            drawn_note.map(Unfinished::require_none).transpose()?;
-            let next = sender.next_payment(&source.roots, &light).await?;
-            let payment =
-                Payment { reference, action: action.clone(), details: self.details.details() };
-            next.require_fit(&payment).await?;
-            let running = drawn_note.map(|it| it.begin(reference)).transpose()?;
-            has_begun = true;
-
-            let order = payment.order(sender.id(&source.roots)?, Height::GENESIS);
-            let paid = match named {
-                Some(text) => next.send(payment, &light.former(text), None).await,
-                None => {
-                    progress(format_args!("sending with --reference {reference}"));
-                    next.send_new_with(drawn, payment.action, payment.details).await
-                }
-            };
-            let paid = paid.map_err(Error::of_search)?;
-            let is_finished = paid == Paid::Refused(TooOld)
-                || (named.is_some() && !matches!(paid, Paid::Refused(_)));
-            let report = report_paid(&light, order, paid, out.as_ref()).await;
-            let end = move || {
-                unfinished.inspect(|it| it.end(reference));
-                drop(running);
-            };
-            if report.is_err() && is_finished {
-                end();
-                return report;
-            }
-            Ok(report?.once_printed(end))
-        };
-        let sent = source.run("a receipt", async |light| {
-            // A warning is worth no wait.
-            let warning = check_receiver(&light, &action).then(|()| std::future::pending());
-            tokio::select! {
-                biased;
-                never = warning => never,
-                report = interruptible(work(light.clone())) => report,
-            }
-        });
-        sent.map_err(|error| {
-            let code = code_of(&error);
-            // With no reference of the user's, the same command would be another payment.
-            let is_cut_short = ["interrupted", "timeout"].contains(&code.as_str());
-            // The text also finds the payment under a former spelling, which its hash does not.
-            let name = match named {
-                Some(text) if is_cut_short => shell_word(text.as_given()),
-                None if has_begun && code != TooOld.code() => reference.to_string(),
-                None if is_cut_short => {
-                    return failure(&code, format_args!("{error:#}. This run sent nothing"));
-                }
-                _ => return error,
-            };
-            let doubt = format!("it may still commit, so retry only with --reference {name}");
-            failure(&code, format_args!("{error:#}; {doubt}"))
-        })
-    }
-}
-
-/// `text` as one word for any POSIX shell. A message cannot hold control characters such as a
-/// carriage return, so `printf` makes those.
-fn shell_word(text: &str) -> String {
-    let quote = |letter: char| match letter {
-        '\'' => r"'\''".to_owned(),
-        // A shell would drop a line's end from what `printf` gives.
-        _ if letter.is_control() && letter != '\n' => {
-            let octal = Vec::from_iter(letter.to_string().bytes().map(|it| format!("\\{it:03o}")));
-            format!(r#"'"$(printf '{}')"'"#, octal.concat())
-        }
-        _ => letter.to_string(),
-    };
-    format!("'{}'", text.chars().map(quote).collect::<String>())
-}
-
-async fn check_receiver(light: &Light, action: &Action) {
-    if let Action::Pay { receiver, .. } = *action
-        && let Ok(Standing::Frozen) = light.said_standing(receiver).await
-    {
-        warn_of_frozen(receiver);
-    }
-}
-
-/// Reports the receipt of a single payment, which is `order` but for its life, and writes it to `out`.
-pub async fn report_paid(
-    light: &Light,
-    order: Order,
-    paid: Paid,
-    out: Option<&Destination>,
-) -> Result<Report> {
-    let is_earlier = matches!(paid, Paid::Before(_));
-    let record = match paid {
-        Paid::Now(record) | Paid::Before(record) => record,
-        Paid::Conflict(Record { id, outcome, .. }) => {
-            let message = match outcome {
-                Outcome::Rejected(Reason::Cancelled) => {
-                    format!("this reference is cancelled: {id}")
-                }
-                _ => format!("another payment has this reference: {id}"),
-            };
-            return Err(failure("conflict", message));
-        }
-        Paid::Refused(error) if error.api_code().is_none() => return Err(error.into()),
-        Paid::Refused(error) => {
-            let doubt = "its outcome is unknown, so repeat it only as it stands";
-            return Err(anyhow::Error::from(error).context(doubt));
-        }
-    };
-    let report = async {
-        match light.receipt_of(&record).await {
-            Err(error) if error.is_pruned() && light.has_log() && out.is_none() => {
-                Ok(report_without_receipt(light, order, &record).await)
-            }
-            Err(error) if error.is_pruned() && light.has_log() => {
-                let logged = light.log_receipt(order.sender, order.reference).await.ok();
-                let own = logged.filter(|it| it.proof.entry.transfer == record.id).ok_or(error)?;
-                report_subject(light, Subject::Logged(own.naming(&order).into()), out).await
-            }
-            receipt => report_receipt(light, receipt?, out).await,
-        }
-    };
-    let outcome = judge(&Paid::Now(record)).0;
-    let when = if is_earlier { " since before this run" } else { "" };
-    let committed = || {
-        format!(
-            "the transfer {} is committed and {outcome}{when}, but its receipt is not at hand",
-            record.id
-        )
-    };
-    let mut report = report.await.with_context(committed)?.with_field("earlier", is_earlier);
-    if is_earlier {
-        report = report.headed("this payment was made before, and is not made again");
-        let unknown = || format!("the hold {} was made before, and may have ended", record.id);
-        if let Some(end) = light.end_of(&record).await.with_context(unknown)? {
-            let (outcome, state) = (end.outcome, HoldState::Ended(end));
-            return Ok(report
-                .headed(&format!("the hold is {} since block {}", state.name(), state.height()))
-                .with_field("state", state.name())
-                .with_field("outcome", judge(&Paid::Now(Record { outcome, ..record })).0)
-                .ok_if(outcome == Outcome::Settled));
-        }
-    }
-    Ok(report.ok_if(!record.outcome.is_rejected()))
 }

@@ -2,6 +2,7 @@
 
 mod builds;
 mod init;
+mod options;
 mod ports;
 mod process;
 mod seats;
@@ -12,12 +13,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 pub use builds::Builds;
-pub use init::Init;
 use keyturn_chain::control::Change;
 use keyturn_chain::{Genesis, Height};
 use keyturn_client::Node;
 use keyturn_crypto::Suite;
 use keyturn_node::Home;
+pub use options::Init;
 pub use ports::free_ports;
 pub use process::Process;
 use rustix::process::{Pid, Signal};

@@ -10,7 +10,7 @@ use keyturn_client::{Error, Node};
 use keyturn_crypto::Hash;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{REFUSED, proposals};
+use super::{REFUSED, obstacles};
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::output::progress;
 use crate::timeout::Timeout;
@@ -148,7 +148,7 @@ impl NodeAccess {
         let (mut told, mut told_hindrance) = (None, None);
         self.watch(|view| {
             let is_short = view.live(proposal).is_some_and(|it| view.lacks_approvals(it));
-            let hindrance = view.live(proposal).and_then(proposals::obstacle);
+            let hindrance = view.live(proposal).and_then(obstacles::obstacle);
             let hindrance = hindrance.or(is_short.then(|| "it lacks approvals".to_owned()));
             if hindrance != told_hindrance {
                 hindrance.iter().for_each(|why| progress(format_args!("waiting, but {why}")));

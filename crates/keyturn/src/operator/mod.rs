@@ -10,6 +10,7 @@ pub mod grants;
 mod keys;
 mod link;
 mod migration;
+pub mod obstacles;
 pub mod proposals;
 mod retirement;
 

@@ -9,10 +9,10 @@ use keyturn_payments::{Run, Sending, format_time};
 use serde_json::{Value, json};
 
 use super::notices::notices;
-use crate::commands::interruptible;
 use crate::destination::Destination;
 use crate::failure::{Result, code_of, failure};
 use crate::output::{List, Report, progress};
+use crate::running::interruptible;
 use crate::source::{Source, verified_report};
 
 /// The most rows that a text lists. The JSON and `--results` have all.

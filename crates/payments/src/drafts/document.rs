@@ -11,14 +11,13 @@ use keyturn_chain::{
     Transfer,
 };
 use keyturn_client::{History, Light, Payment, Point, ProvedState, ReferenceText};
-use keyturn_crypto::{Hash, Keyring, Owner, Signatures};
+use keyturn_crypto::{Hash, Owner, Signatures};
 use keyturn_files::files;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::act::Act;
-use super::check::Cleared;
-use super::holders::{Approvals, Signing, signed};
+use super::holders::{Approvals, Signing};
 use crate::{Error, Expected, Payroll, Result, Row};
 
 /// The file's `format`.
@@ -235,7 +234,7 @@ impl Document {
     }
 
     /// It fails for a change of keys that too few of the new holders have signed.
-    fn orders(&self, payroll: &Payroll) -> Result<Vec<Order>> {
+    pub(super) fn orders(&self, payroll: &Payroll) -> Result<Vec<Order>> {
         let change = self.change_of_keys()?;
         let payments = payroll.payments.iter().chain(&change);
         let orders = match self.format {
@@ -315,43 +314,6 @@ impl Document {
             Signing { owner: &self.keys, network, statements }.check(&self.approvals)?;
         }
         if self.signatures.is_empty() { Ok(()) } else { self.transfers(payroll).map(drop) }
-    }
-
-    /// Adds all the signatures that `keyring` can give by now.
-    pub fn sign(&mut self, payroll: &Payroll, keyring: &Keyring, _: Cleared) -> Result<()> {
-        let (network, mut has_signed) = (self.network, false);
-        if let Some(Rekey { reference, keys, proofs }) = &mut self.rekey
-            && proofs.lacking(keys) > 0
-        {
-            // The orders cover the proof, so it takes no further holder once it is whole.
-            let statements = &[Rekeying { account: self.sender, reference: *reference, keys }];
-            has_signed = Signing { owner: keys, network, statements }.sign(proofs, keyring)?;
-            if !has_signed {
-                let cause = "the new holders sign first, and this wallet is none of them";
-                return Err(Error::MissingKey(cause.into()));
-            } else if proofs.lacking(keys) > 0 {
-                return Ok(());
-            }
-        }
-        let statements = &self.orders(payroll)?;
-        match self.keys.sole().map(|keys| keyring.signer(keys)) {
-            Some(Err(_)) if has_signed => {}
-            Some(signer) => {
-                let signer = signer.map_err(|error| Error::MissingKey(error.to_string()))?;
-                let sign =
-                    |it: &Order| signed(|| Encoded(it.clone().sign(&network, &signer).signatures));
-                self.signatures = statements.par_iter().map(sign).collect::<Result<_>>()?;
-            }
-            None => {
-                let signing = Signing { owner: &self.keys, network, statements };
-                if !signing.sign(&mut self.approvals, keyring)? && !has_signed {
-                    return Err(Error::MissingKey(
-                        "this wallet is no holder of the account".into(),
-                    ));
-                }
-            }
-        }
-        Ok(())
     }
 
     /// The signed orders, if all signatures are there and valid.

@@ -8,6 +8,7 @@ mod check;
 mod document;
 mod holders;
 mod request;
+mod signing;
 mod submit;
 
 pub use self::act::Act;

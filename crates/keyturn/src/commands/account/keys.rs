@@ -6,19 +6,16 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use keyturn_chain::control::Holder;
-use keyturn_chain::{AccountId, Action, Entry, Height, Outcome, Reference, Rekeying, Role};
-use keyturn_client::{
-    AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, RESTART, Record, Wallet,
-};
+use keyturn_chain::{AccountId, Action, Reference, Rekeying};
+use keyturn_client::{AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, Wallet};
 use keyturn_crypto::{Hash, Owner, Signer, Suite};
 use keyturn_payments::may_be_frozen;
 use keyturn_signer::{KeyStore, local_store};
 use serde_json::json;
-use tokio::time::{Instant, sleep};
 
 use super::prepared::{Prepared, await_backup, second_step};
 use crate::commands::interruptible;
-use crate::commands::transfer::report_paid;
+use crate::commands::rekeyed::report_change_of_keys;
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::operator::{grants, signed};
 use crate::output::{Report, can_ask, progress};
@@ -223,51 +220,4 @@ async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) 
     let doubt =
         "interrupted; the change may still commit, and the wallet has the keys for either case";
     interruptible(send.map(Ok)).await.map_err(|_| failure("interrupted", doubt))?
-}
-
-/// Two rekeys can settle in one block, and the account keeps the later keys. The first is no success.
-pub async fn report_change_of_keys(
-    light: &Light,
-    sender: AccountId,
-    change: &Payment,
-    paid: Paid,
-) -> Result<Report> {
-    if let (Action::Rekey { keys, .. }, Paid::Now(record) | Paid::Before(record)) =
-        (&change.action, &paid)
-        && record.outcome == Outcome::Settled
-        && keys_after(light, sender, record).await? != *keys
-        && (matches!(paid, Paid::Now(_)) || !has_outlasted_its_block(light, sender, record).await)
-    {
-        let cause = "the rekey has settled, but another one has replaced its keys since. Keep \
-                     every copy of the wallet: only the one that made that rekey reaches the money";
-        return Err(failure("missing_key", cause));
-    }
-    report_paid(light, change.order(sender, Height::GENESIS), paid, None).await
-}
-
-/// The account's keys as of the block of `rekey`, or of a later one.
-async fn keys_after(light: &Light, sender: AccountId, rekey: &Record) -> Result<Owner> {
-    let give_up = Instant::now() + RESTART;
-    loop {
-        let cause = match light.account(sender).await {
-            Ok((account, height)) if height >= rekey.height => return Ok(account.keys),
-            Ok((_, height)) => format!("the newest state is of block {height}"),
-            Err(error) if error.is_unproved() => error.to_string(),
-            Err(error) => return Err(error.into()),
-        };
-        if Instant::now() >= give_up {
-            let doubt = "the rekey has settled, but no node shows whether another one has replaced \
-                         its keys. Keep every copy of the wallet";
-            return Err(failure("timeout", format!("{doubt}: {cause}")));
-        }
-        sleep(RESTART / 50).await;
-    }
-}
-
-/// Whether the statement shows that no change of keys followed `rekey` in its block.
-async fn has_outlasted_its_block(light: &Light, sender: AccountId, rekey: &Record) -> bool {
-    let is_rekey = |it: &&Entry| it.outcome == Outcome::Settled && it.role == Role::Rekeyer;
-    light.statement(sender, rekey.height, rekey.height).await.is_ok_and(|block| {
-        block.entries.iter().rfind(is_rekey).is_some_and(|last| last.transfer == rekey.id)
-    })
 }

@@ -2,7 +2,6 @@
 
 mod follow;
 mod issuing;
-pub mod joint;
 mod keys;
 mod lines;
 mod prepared;
@@ -21,7 +20,7 @@ use keyturn_crypto::Suite;
 use keyturn_payments::{can_freeze, is_frozen};
 use serde_json::json;
 
-pub(super) use self::keys::report_change_of_keys;
+use super::joint;
 use super::payment::Acting;
 use super::signer::Token;
 use crate::failure::{BAD_INPUT, Result, WithCode};

@@ -7,7 +7,7 @@ use keyturn_payments::drafts::Request;
 use keyturn_payments::{Payroll, Purpose, Row};
 
 use super::summary::Summary;
-use crate::commands::transfer::Sending;
+use crate::commands::sending::Sending;
 use crate::destination::Destination;
 use crate::failure::Result;
 use crate::output::Report;

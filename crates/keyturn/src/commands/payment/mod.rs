@@ -17,8 +17,8 @@ use serde_json::json;
 
 pub use self::act::{Acting, write_draft};
 use self::summary::VOIDING;
-use super::account::report_change_of_keys;
-use super::transfer::report_paid;
+use super::rekeyed::report_change_of_keys;
+use super::sending::report_paid;
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::operator::grants;

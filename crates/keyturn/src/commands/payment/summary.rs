@@ -10,7 +10,7 @@ use keyturn_payments::drafts::{Approvals, Cleared, Document, Form, Rekey};
 use keyturn_payments::{Payroll, Row};
 use serde_json::json;
 
-use crate::commands::account::joint;
+use crate::commands::joint;
 use crate::commands::receipt::{describe_action, describe_details};
 use crate::failure::Result;
 use crate::output::Report;

@@ -12,6 +12,7 @@ use serde_json::json;
 
 use super::show::{share, write_not_ready};
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
+use crate::operator::obstacles;
 use crate::operator::{NodeAccess, REFUSED, proposals};
 use crate::output::Report;
 
@@ -44,7 +45,7 @@ pub async fn report(link: &NodeAccess, suite: Suite, min_ready: Share) -> Result
     }
     check_ratchet(view.suite, suite, &view.retired).code(REFUSED)?;
     if let Some(first) = view.coming().find(|it| it.suite != suite && it.voids_others) {
-        return Err(failure(REFUSED, proposals::doom(&first.action)));
+        return Err(failure(REFUSED, obstacles::doom(&first.action)));
     }
     if let Some(first) = view.pending.as_ref().map(|pending| &pending.terms)
         && let Some(why) = &first.obstacle

@@ -16,6 +16,7 @@ use self::action::Action;
 use super::block_on;
 use super::homes::{Homes, Via};
 use crate::failure::{Result, failure};
+use crate::operator::obstacles;
 use crate::operator::proposals::{self, Expected};
 use crate::operator::{NodeAccess, OperatorClient, Outcome, Proposed, REFUSED, Terms, grants};
 use crate::output::{Report, progress};
@@ -125,7 +126,7 @@ impl Command {
                 }
                 let live = view.live(proposal);
                 let at = live.and_then(|live| live.earliest).unwrap_or(activation_height);
-                match live.and_then(proposals::obstacle) {
+                match live.and_then(obstacles::obstacle) {
                     Some(why) => progress(format_args!("Proposed to {summary}, but {why}")),
                     None => progress(format_args!("Proposed to {summary} at height {at}")),
                 }

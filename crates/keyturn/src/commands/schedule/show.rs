@@ -15,6 +15,7 @@ use serde_json::Value;
 
 use super::exposure::{self, Exposure};
 use crate::failure::{Result, failure};
+use crate::operator::obstacles;
 use crate::operator::proposals;
 use crate::output::Report;
 
@@ -67,7 +68,7 @@ pub fn subject(view: &GovernanceView, id: ProposalId) -> (String, String) {
             let ProposalView { min_ready, deadline, .. } = live;
             let at = live.earliest.unwrap_or_default().max(live.activation_height);
             let terms = format!("with min_ready {min_ready} and the deadline {deadline}");
-            match proposals::obstacle(live) {
+            match obstacles::obstacle(live) {
                 Some(why) => (&*live.action, format!("{terms}, but {why}")),
                 None => (&*live.action, format!("at height {at}, {terms}")),
             }
@@ -258,7 +259,7 @@ impl Shown<'_> {
         let view = self.view;
         writeln!(out, "\nOpen, from validator {}: {}", open.proposer, open.action)?;
         writeln!(out, "  proposal    {}", open.proposal)?;
-        let obstacle = proposals::obstacle(open);
+        let obstacle = obstacles::obstacle(open);
         if let Some(why) = &obstacle {
             writeln!(out, "  activation  none: {why}")?;
         } else if let Some(earliest) = open.earliest {
