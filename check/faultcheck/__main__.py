@@ -14,7 +14,7 @@ from keyturn.errors import KeyturnError
 
 from .apart import layout, operators
 from .apart.host import Host
-from .driver import forger, loopback, machines, network, scenario, storms
+from .driver import banks, forger, loopback, machines, network, scenario, storms
 from .driver.faults import Faults
 from .judge.verdicts import judge
 from .program import Stuck, attempt
@@ -33,7 +33,10 @@ async def _run(args: argparse.Namespace) -> list[Stuck]:
             await storms.false_start(net, Random(args.seed))
 
             async def inject(tap: Tap) -> None:
-                async with _background(tap, net.directory, args.background_rate):
+                async with (
+                    _background(tap, net.directory, args.background_rate),
+                    banks.serving(net, tap, Random(args.seed), args.gateway_rate),
+                ):
                     with (args.out / TIMELINE).open("w", encoding="utf-8") as timeline:
                         faults = Faults(net, tap, timeline, Random(args.seed))
                         await scenario.play(faults, rival, args.rounds)
@@ -115,6 +118,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument(
         "--from-version", type=int, choices=(1, 4, 5), default=5, help="1 rises to 4, and 4 to 5"
     )
+    run.add_argument("--gateway-rate", type=float, default=6, help="stories a second; 0 for none")
     watch = commands.add_parser("record", help="record a running network")
     watch.add_argument("--network", type=Path, required=True, help="holds network.json")
     watch.add_argument("--node", action="append", default=[], help="each validator's URL, in order")
@@ -156,6 +160,8 @@ def main(argv: list[str] | None = None) -> int:
         most = (machines if args.machines else loopback).MAX_VALIDATORS
         if not 4 <= args.validators <= most:
             parser.error(f"--validators must be from 4 to {most} on these hosts")
+        if args.gateway_rate < 0:
+            parser.error("--gateway-rate must be 0 or more")
         if args.round_trip_ms and not args.machines:
             parser.error("--round-trip-ms needs --machines")
     if args.command == "found" and not 4 <= len(args.validators) <= layout.MAX_VALIDATORS:

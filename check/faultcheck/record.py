@@ -11,6 +11,7 @@ from keyturn.genesis import Genesis
 from keyturn.owners import Identity, Owner, owner_from_json
 
 EXCHANGES = "exchanges.jsonl"
+CALLS = "calls.jsonl"
 TIMELINE = "timeline.jsonl"
 ACCOUNTS = "accounts.json"
 GENESIS = "genesis.json"
@@ -116,6 +117,8 @@ class Record:
     accounts: dict[bytes, Owner]
     exchanges: list[Exchange]
     faults: list[Fault]
+    calls: list[Exchange] = field(default_factory=list)
+    """With gateways, and what befell those. Here `node` is the number of a gateway."""
 
     @classmethod
     def load(cls, directory: Path, timeline: Path | None = None) -> Self:
@@ -125,11 +128,13 @@ class Record:
                 "Wait for its recorder to exit, or record again if that was cut short"
             )
         listed = json.loads((directory / ACCOUNTS).read_text())
+        calls = _read_lines(directory / CALLS) if (directory / CALLS).exists() else ()
         return cls(
             Genesis.load(directory / GENESIS),
             dict(map(_account, listed)),
             [Exchange(**fields) for fields in _read_lines(directory / EXCHANGES)],
             [Fault.parse(fields) for fields in _read_lines(timeline or directory / TIMELINE)],
+            [Exchange(**fields) for fields in calls],
         )
 
 

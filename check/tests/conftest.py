@@ -1,4 +1,4 @@
-"""One real run, which every test shares."""
+"""Two real runs, which the tests share."""
 
 import shutil
 import sys
@@ -39,7 +39,12 @@ def run(tmp_path_factory: pytest.TempPathFactory) -> Callable[..., Path]:
 
 @pytest.fixture(scope="session")
 def real_run(run: Callable[..., Path]) -> Path:
-    return run("--from-version", "1")
+    return run("--from-version", "1", "--gateway-rate", "0")
+
+
+@pytest.fixture(scope="session")
+def version_5_run(run: Callable[..., Path]) -> Record:
+    return Record.load(run("--from-version", "4", "--rounds", "0", "--gateway-rate", "3"))
 
 
 @pytest.fixture(scope="session")

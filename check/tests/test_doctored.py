@@ -730,6 +730,7 @@ def test_the_rule_fails(record: Record, rule: Rule, words: str, doctor: Doctor) 
 
 
 def test_every_rule_has_a_doctored_record() -> None:
-    """Those of version 5 have theirs in `test_version_5_run.py`."""
+    """Those of version 5 have theirs in `test_version_5_run.py` and `test_gateways.py`."""
     later = {module.__name__ for module in (dates, handovers, seats, version_5)}
+    later |= {it.__module__ for it in RULES if ".gateway_" in it.__module__}
     assert {rule for rule, _, _ in CASES} == {it for it in RULES if it.__module__ not in later}

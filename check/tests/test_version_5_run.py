@@ -9,7 +9,6 @@ from faultcheck.judge import chain, dates, handovers, money, seats, version_4, v
 from faultcheck.judge.candidacies import replay
 from faultcheck.judge.facts import Facts, parse
 from faultcheck.judge.verdicts import apply
-from faultcheck.record import Record
 from keyturn.accounts import AccountProof
 from keyturn.controls import Accept, Decline, Notice, Ready, Seat, Unchanged
 from keyturn.encoding import encode
@@ -18,8 +17,8 @@ from keyturn.profiles import Floor, Lasting, Rise
 
 
 @pytest.fixture(scope="module")
-def record(run):
-    return Record.load(run("--from-version", "4", "--rounds", "0"))
+def record(version_5_run):
+    return version_5_run
 
 
 @pytest.fixture

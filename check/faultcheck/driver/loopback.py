@@ -5,6 +5,7 @@ import shutil
 import socket
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from itertools import permutations
 from pathlib import Path
 
 from ..program import until
@@ -23,9 +24,10 @@ PORT_WAIT_S = 600
 class Loopback:
     def __init__(self, homes: list[Path], base_port: int) -> None:
         self.disks: list[Disk] = []
-        self.relays = Relays(len(homes), base_port)
         self._homes = homes
         self._base_port = base_port
+        pairs = permutations(range(len(homes)), 2)
+        self.relays = Relays({it: (self._relay_port(*it), self.p2p(it[1])) for it in pairs})
 
     def p2p(self, node: int) -> str:
         return f"{HOST}:{self._base_port + 2 * node}"
@@ -34,7 +36,11 @@ class Loopback:
         return f"{HOST}:{self._base_port + 2 * node + 1}"
 
     def peer(self, dialer: int, target: int) -> str:
-        return f"{HOST}:{self.relays.port(dialer, target)}"
+        return f"{HOST}:{self._relay_port(dialer, target)}"
+
+    def _relay_port(self, dialer: int, target: int) -> int:
+        """These follow the nodes' own ports."""
+        return self._base_port + (2 + dialer) * len(self._homes) + target
 
     def store(self) -> str:
         return f"{HOST}:{self._base_port + PORT_BLOCKS.step - 2}"

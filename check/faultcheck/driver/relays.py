@@ -1,10 +1,9 @@
-"""A TCP relay for each ordered pair of nodes, so that links can be cut with no privileges."""
+"""TCP relays, so that links can be cut with no privileges."""
 
 import asyncio
 from asyncio import StreamReader, StreamWriter
 from contextlib import suppress
 from functools import partial
-from itertools import permutations
 
 from ..program import until
 from .hosts import Direction
@@ -14,26 +13,25 @@ CLOSE_LIMIT_S = 30
 
 
 class Relays:
-    """Node `i` listens for peers on `base_port + 2i`. The relays' ports follow the nodes'."""
+    """One for each pair of a dialer and a target."""
 
-    def __init__(self, count: int, base_port: int) -> None:
-        self._count = count
-        self._base_port = base_port
-        self._open = {pair: asyncio.Event() for pair in permutations(range(count), 2)}
-        self._servers: list[asyncio.Server] = []
+    def __init__(self, routes: dict[Direction, tuple[int, str]]) -> None:
+        """A route is the relay's own port, or 0 for any, and the target's address."""
+        self._routes = routes
+        self._open = {way: asyncio.Event() for pair in routes for way in (pair, pair[::-1])}
+        self._servers: dict[Direction, asyncio.Server] = {}
         self._links: dict[StreamWriter, tuple[int, int]] = {}
         self.block(set(), reset=False)
 
     def port(self, dialer: int, target: int) -> int:
-        return self._base_port + (2 + dialer) * self._count + target
+        return int(self._servers[dialer, target].sockets[0].getsockname()[1])
 
     async def start(self) -> None:
-        for pair in self._open:
-            relay = partial(self._relay, pair)
-            self._servers.append(await asyncio.start_server(relay, HOST, self.port(*pair)))
+        for pair, (port, _) in self._routes.items():
+            self._servers[pair] = await asyncio.start_server(partial(self._relay, pair), HOST, port)
 
     async def close(self) -> None:
-        for server in self._servers:
+        for server in self._servers.values():
             server.close()
         for link in self._links:
             link.transport.abort()
@@ -53,7 +51,8 @@ class Relays:
         try:
             # Python 3.11 prints a traceback for each handler that an interrupt cancels.
             with suppress(OSError, asyncio.CancelledError):
-                answers, far = await asyncio.open_connection(HOST, self._base_port + 2 * pair[1])
+                host, _, port = self._routes[pair][1].rpartition(":")
+                answers, far = await asyncio.open_connection(host, port)
                 await asyncio.gather(
                     self._pump(pair, reader, far), self._pump(pair[::-1], answers, near)
                 )

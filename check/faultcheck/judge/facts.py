@@ -18,6 +18,7 @@ from keyturn.schedule import Schedule
 from keyturn.transfers import Order, Transfer
 
 from ..record import Exchange, Fault, Record
+from .books import Books
 from .tally import MISSHAPEN
 from .timeline import Highest, Timeline
 
@@ -170,8 +171,17 @@ class Facts:
     @cached_property
     def ledger(self) -> dict[bytes, list[Entry]]:
         """Every entry of the recorder's accounts, from the closing statements."""
-        ledger: dict[bytes, list[Entry]] = {account: [] for account in self.record.accounts}
-        for exchange in self.answered("statement"):
+        return self._entries("statement", self.record.accounts)
+
+    @cached_property
+    def books(self) -> Books:
+        """The same for the accounts that gateways serve."""
+        accounts = {from_hex(call.args["bank"]) for call in self.record.calls}
+        return Books(self._entries("book", accounts), self.record.calls)
+
+    def _entries(self, route: str, accounts: Collection[bytes]) -> dict[bytes, list[Entry]]:
+        ledger: dict[bytes, list[Entry]] = {account: [] for account in accounts}
+        for exchange in self.answered(route):
             if exchange.closing:
                 with suppress(Invalid, *MISSHAPEN):
                     ledger[from_hex(exchange.args["account"])] += self.statement(exchange).entries

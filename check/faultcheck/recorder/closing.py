@@ -27,12 +27,16 @@ async def await_rejoin(tap: Tap) -> None:
 async def read_ledger(tap: Tap, accounts: Iterable[bytes]) -> None:
     """Each account's whole statement from one node, and its balance from all."""
     for index, account in enumerate(map(bytes.hex, accounts)):
-        first = 0
-        while first is not None:
-            args = {"account": account, "from": first, "limit": 1000}
-            first = (await _from_any(tap, index, "statement", args))["next"]
+        await read_statement(tap, index, "statement", account)
         asks = (tap.ask(node, "account", {"account": account}, closing=True) for node in tap.nodes)
         await asyncio.gather(*asks)
+
+
+async def read_statement(tap: Tap, turn: int, route: str, account: str) -> None:
+    first = 0
+    while first is not None:
+        args = {"account": account, "from": first, "limit": 1000}
+        first = (await _from_any(tap, turn, route, args))["next"]
 
 
 async def await_backfill(tap: Tap, retention: dict[int, dict[str, Any]]) -> None:

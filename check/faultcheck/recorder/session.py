@@ -74,9 +74,9 @@ def _pay_by_long_orders(
 
 
 async def _reaches(tap: Tap, payments: Payments, version: int) -> bool:
-    """Whether a block of that version commits before the load ends. Clients act on no less."""
+    """Whether a block of that version commits before the load ends."""
     while not payments.is_over:
-        if tap.version >= version and tap.height >= tap.version_by:
+        if tap.has_reached(version):
             return True
         await asyncio.sleep(0.1)
     return False

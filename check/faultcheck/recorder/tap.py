@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+from collections.abc import Awaitable
 from itertools import count
 from typing import Any, TextIO
 
@@ -34,6 +35,7 @@ PATHS = {
     "reference": "/v1/accounts/{account}/references/{reference}",
     "entry": "/v1/accounts/{account}/references/{reference}/entry",
     "statement": "/v1/accounts/{account}/statement",
+    "book": "/v1/accounts/{account}/statement",
     "payer": "/v1/accounts/{account}",
     "metrics": "/metrics",
     "supply": "/v1/supply",
@@ -80,18 +82,8 @@ class Tap:
         self, node: int, route: str, args: dict[str, Any] | None = None, closing: bool = False
     ) -> Exchange:
         args = args or {}
-        sent, status, failure = now(), 0, None
-        answer: Any = None
-        try:
-            async with asyncio.timeout(CLOSING_TIMEOUT_S if closing else REQUEST_TIMEOUT_S):
-                status, answer = await self._request(node, route, args)
-        except TimeoutError:
-            failure = "timeout"
-        except aiohttp.ClientConnectorError as error:
-            refused = isinstance(error.os_error, ConnectionRefusedError)
-            failure = "refused" if refused else "unreachable"
-        except (aiohttp.ClientError, EOFError):
-            failure = "broken"
+        sent, limit_s = now(), CLOSING_TIMEOUT_S if closing else REQUEST_TIMEOUT_S
+        status, answer, failure = await within(limit_s, self._request(node, route, args))
         exchange = Exchange(node, route, args, sent, now(), status, answer, failure, closing)
         self.write(exchange)
         if route == "status":
@@ -115,6 +107,10 @@ class Tap:
     def report(self, node: int, what: str, args: dict[str, Any], began: float, result: Any) -> None:
         """Records what a command printed, or how a process ended."""
         self.write(Exchange(node, what, args, began, now(), 200, result))
+
+    def has_reached(self, version: int) -> bool:
+        """Whether a block of that version has committed. Clients act on no less."""
+        return self.version >= version and self.height >= self.version_by
 
     def says(self, node: int, reason: str) -> bool:
         return str(self.statuses[node].get("reason")).startswith(reason)
@@ -148,7 +144,23 @@ class Tap:
             if route == "metrics" and response.ok:
                 gauges = GAUGES.findall(await response.text())
                 return response.status, {name: int(value) for name, value in gauges}
-            return response.status, _parse(await response.read())
+            return response.status, parse(await response.read())
+
+
+async def within(
+    limit_s: float, request: Awaitable[tuple[int, Any]]
+) -> tuple[int, Any, str | None]:
+    """The status and the answer, or else why none came."""
+    try:
+        async with asyncio.timeout(limit_s):
+            return *await request, None
+    except TimeoutError:
+        return 0, None, "timeout"
+    except aiohttp.ClientConnectorError as error:
+        refused = isinstance(error.os_error, ConnectionRefusedError)
+        return 0, None, "refused" if refused else "unreachable"
+    except (aiohttp.ClientError, EOFError):
+        return 0, None, "broken"
 
 
 async def _first_lines(response: aiohttp.ClientResponse) -> list[Any]:
@@ -156,7 +168,7 @@ async def _first_lines(response: aiohttp.ClientResponse) -> list[Any]:
     async for chunk in response.content.iter_any():
         data += chunk
         if data.count(b"\n") >= STREAM_LINES:
-            return [_parse(line) for line in data.split(b"\n")[:STREAM_LINES]]
+            return [parse(line) for line in data.split(b"\n")[:STREAM_LINES]]
     raise EOFError
 
 
@@ -166,7 +178,7 @@ def _gist(body: Body) -> dict[str, Any]:
     return {"contents": encode(body.contents()).hex(), "controls": controls}
 
 
-def _parse(body: bytes) -> Any:
+def parse(body: bytes) -> Any:
     """What is not JSON is kept as text, for the judge to object to."""
     try:
         return json.loads(body)

@@ -1,0 +1,63 @@
+"""Rules that gateways serve, whatever fails."""
+
+import json
+import signal
+from collections import Counter
+
+from keyturn.accounts import Role
+from keyturn.errors import require
+
+from ..record import Exchange
+from ..recorder.callers import FINAL
+from ..recorder.desk import ROUTES
+from .facts import Facts
+from .tally import Tally
+
+TRY_AGAIN = (408, 429, 503, 504)
+
+
+def requests_end(facts: Facts, tally: Tally) -> None:
+    """A request that is repeated gets a final answer, and gateways pay in each era and after a rekey"""
+    books, last = facts.books, dict[str, Exchange]()
+    for call in books.asked(*ROUTES):
+        if call.args.get("insists"):
+            last[json.dumps([call.route, call.args])] = call
+    for call in last.values():
+        with tally.case(call):
+            require(call.status in FINAL, f"its last answer was {call.answer or call.failure}")
+    for account, entries in books.entries.items():
+        with tally.case(f"account {account.hex()}"):
+            paid = [it.height for it in entries if it.role is Role.PAYER and it.outcome.settled]
+            suites = {str(facts.schedule.committee(height).suite) for height in paid}
+            unpaid = {str(suite) for _, suite in facts.schedule.eras()} - suites
+            require(not unpaid, f"it paid nothing under {unpaid}")
+            rekeys = [it.height for it in entries if it.role is Role.REKEYER and it.outcome.settled]
+            require(bool(rekeys) and max(rekeys) < max(paid), "it paid nothing after a rekey")
+    tally.applies = bool(books.entries)
+    faults = Counter(call.answer["kind"] for call in books.asked("fault"))
+    tally.note = f"{faults.total()} faults of {len(faults)} kinds"
+
+
+def stays_up(facts: Facts, tally: Tally) -> None:
+    """A gateway that listens exits only on a signal, and calls no sound request bad"""
+    answered = [call for call in facts.books.asked(*ROUTES) if call.status]
+    for call in answered:
+        if call.status not in FINAL:
+            with tally.case(call):
+                is_allowed = call.status in TRY_AGAIN or _lacks_version_5(facts, call)
+                require(is_allowed, f"it got {call.status} {call.answer}")
+    for life in facts.books.asked("exit"):
+        with tally.case(life):
+            ending = life.answer
+            own = (it for it in answered if it.node == life.node and life.sent < it.sent)
+            has_listened = any(it.done < ending.get("signalled", life.done) for it in own)
+            right = {-signal.SIGKILL} if ending.get("signal") == "SIGKILL" else set()
+            right |= {0} if ending.get("signal") == "SIGTERM" else set()
+            right |= set() if has_listened else {1, -signal.SIGTERM}
+            require(ending["status"] in right, f"it exited with {ending}")
+    tally.applies = bool(facts.books.entries)
+
+
+def _lacks_version_5(facts: Facts, call: Exchange) -> bool:
+    """A copy that was cut off may not know yet that the network has that version."""
+    return call.status == 501 and facts.genesis.version < 5
