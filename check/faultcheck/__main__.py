@@ -27,7 +27,12 @@ BACKGROUND_RUN_S = 10
 
 async def _run(args: argparse.Namespace) -> list[Stuck]:
     async with network.running(
-        args.out / "net", args.validators, args.machines, args.prune, args.from_version
+        args.out / "net",
+        args.validators,
+        args.machines,
+        args.prune,
+        args.from_version,
+        args.from_release,
     ) as net:
         with forger.running(net) as rival:
             await storms.false_start(net, Random(args.seed))
@@ -118,6 +123,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument(
         "--from-version", type=int, choices=(1, 4, 5), default=5, help="1 rises to 4, and 4 to 5"
     )
+    run.add_argument("--from-release", type=Path, help="an earlier `keyturn`, to upgrade from")
     run.add_argument("--gateway-rate", type=float, default=6, help="stories a second; 0 for none")
     watch = commands.add_parser("record", help="record a running network")
     watch.add_argument("--network", type=Path, required=True, help="holds network.json")
@@ -160,6 +166,8 @@ def main(argv: list[str] | None = None) -> int:
         most = (machines if args.machines else loopback).MAX_VALIDATORS
         if not 4 <= args.validators <= most:
             parser.error(f"--validators must be from 4 to {most} on these hosts")
+        if args.from_release and args.from_version != 4:
+            parser.error("--from-release needs --from-version 4")
         if args.gateway_rate < 0:
             parser.error("--gateway-rate must be 0 or more")
         if args.round_trip_ms and not args.machines:

@@ -22,6 +22,22 @@ from .treasury import restored_wallet
 LATE_STORIES = 40
 
 
+async def upgrade(f: Faults) -> None:
+    """The nodes leave an earlier release in waves, and each mix of the two meets faults."""
+    for first in range(0, len(f.net.nodes), f.spare):
+        for episode in (storm, episodes.power_cut, f.random.choice(episodes.STALLS)):
+            await episode(f)
+            await await_rejoin(f.tap)
+            await f.blocks(3)
+            await until(f.tap.all_records_are_whole, REJOIN_LIMIT_S, "whole records")
+        wave = f.net.nodes[first : first + f.spare]
+        async with f.down(f.random.choice(["stop", f.outage]), wave):
+            for node in wave:
+                del f.net.outdated[node]
+            await f.blocks(2)
+        await await_rejoin(f.tap)
+
+
 async def to_hybrid(f: Faults) -> None:
     """First too few register. Then just enough do, and the rest only after the activation."""
     last, *late = f.random.sample(f.net.nodes, f.spare + 1)

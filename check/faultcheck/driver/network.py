@@ -15,7 +15,7 @@ from random import Random
 from typing import Any
 from urllib.request import ProxyHandler, build_opener
 
-from ..program import Stuck, binary, keyturn, say, until
+from ..program import Stuck, binary, say, tool, until
 from ..record import COMMIT_LIMIT_S
 from . import files, loopback, store
 from .hosts import Hosts
@@ -34,13 +34,14 @@ async def init(
     p2p: Callable[[int], str],
     api: Callable[[int], str],
     version: int = 1,
+    program: Path | None = None,
 ) -> None:
     """Writes a network that starts at that protocol version, and lists those addresses for it."""
     shape = ["--validators", count, "--accounts", 1000, "--base-port", 7600]
     shape += ["--protocol-version", version]
     pace = ["--block-ms", BLOCK_MS, "--epoch-blocks", EPOCH_BLOCKS]
     window = ["--window-blocks", PRUNING_WINDOW_BLOCKS] if prune or version >= 4 else []
-    await keyturn("localnet", "init", "--dir", directory, *shape, *pace, *window)
+    await tool(program or binary(), "localnet", "init", "--dir", directory, *shape, *pace, *window)
     (directory / "logs").mkdir(exist_ok=True)
     listing = json.loads((directory / "network.json").read_text())
     for node, validator in enumerate(listing["validators"]):
@@ -85,6 +86,8 @@ class Network:
         self.archivers = archivers(self.nodes)
         self.environment = store.environment(hosts.store())
         self.options = ("--network", directory / "network.json")
+        self.outdated: dict[int, Path] = {}
+        """The program of each node that still runs an earlier release."""
         self._homes = homes
         self._prune = prune
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
@@ -95,10 +98,10 @@ class Network:
     def home_options(self, nodes: list[int]) -> list[object]:
         return [word for node in nodes for word in ("--home", self.home(node))]
 
-    async def found(self, version: int) -> None:
-        await init(
-            self.directory, len(self.nodes), self._prune, self.hosts.p2p, self.hosts.api, version
-        )
+    async def found(self, version: int, release: Path | None) -> None:
+        addresses = self.hosts.p2p, self.hosts.api
+        await init(self.directory, len(self.nodes), self._prune, *addresses, version, release)
+        self.outdated = dict.fromkeys(self.nodes, release) if release else {}
         for node in self.nodes:
             first = self.home(node).rename(self.directory / "first")
             await self.install(node, first, first / "data")
@@ -108,7 +111,7 @@ class Network:
         for node in nodes:
             command = [
                 *self.hosts.launcher(node),
-                f"{binary()}",
+                f"{self.outdated.get(node, binary())}",
                 "node",
                 f"--home={self.home(node)}",
             ]
@@ -242,7 +245,7 @@ class Network:
 
 @asynccontextmanager
 async def running(
-    directory: Path, count: int, machines: bool, prune: bool, version: int
+    directory: Path, count: int, machines: bool, prune: bool, version: int, release: Path | None
 ) -> AsyncIterator[Network]:
     homes = [*(directory / f"node{node}" for node in range(count)), directory / "twin"]
     async with AsyncExitStack() as stack:
@@ -254,5 +257,5 @@ async def running(
         objects = await stack.enter_async_context(store.running(hosts.store()))
         net = Network(directory, homes, hosts, objects, prune)
         stack.callback(net.close)
-        await net.found(version)
+        await net.found(version, release)
         yield net

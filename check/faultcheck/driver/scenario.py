@@ -40,7 +40,7 @@ async def play(f: Faults, forger: Forger, rounds: int) -> None:
     if openings := OPENINGS.get(f.tap.genesis.version):
         await f.back_up(f.net.nodes)
         await await_rejoin(f.tap)
-        for opening in openings:
+        for opening in [changes.upgrade] * bool(f.net.outdated) + openings:
             await _play(f, opening)
         if rounds == 0:
             f.tap.report(0, "no_migrations", {}, now(), {})
