@@ -6,7 +6,7 @@ import os
 import signal
 import sys
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from pathlib import Path
 from random import Random
 
@@ -17,7 +17,7 @@ from .apart.host import Host
 from .driver import banks, forger, loopback, machines, network, scenario, storms
 from .driver.faults import Faults
 from .judge.verdicts import judge
-from .program import Stuck, attempt
+from .program import Stuck, attempt, wait
 from .record import TIMELINE, Record, now
 from .recorder.session import record
 from .recorder.tap import Tap
@@ -64,7 +64,7 @@ async def _background(tap: Tap, directory: Path, rate: int) -> AsyncIterator[Non
         async with asyncio.TaskGroup() as group:
             while rate and not over.is_set():
                 group.create_task(load())
-                await _wait(over, BACKGROUND_RUN_S)
+                await wait(over, BACKGROUND_RUN_S)
 
     loading = asyncio.create_task(keep_loading())
     try:
@@ -74,19 +74,14 @@ async def _background(tap: Tap, directory: Path, rate: int) -> AsyncIterator[Non
         await loading
 
 
-async def _wait(event: asyncio.Event, most_s: float) -> None:
-    with suppress(TimeoutError):
-        await asyncio.wait_for(event.wait(), most_s)
-
-
 async def _record(args: argparse.Namespace) -> list[Stuck]:
-    async def wait(tap: Tap) -> None:
+    async def meanwhile(tap: Tap) -> None:
         over = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, over.set)
         async with _background(tap, args.network, args.background_rate):
-            await _wait(over, args.seconds)
+            await wait(over, args.seconds)
 
-    return await record(args.network, args.node, args.out, args.seed, args.rate, wait)
+    return await record(args.network, args.node, args.out, args.seed, args.rate, meanwhile)
 
 
 async def _conduct(args: argparse.Namespace) -> list[Stuck]:

@@ -70,5 +70,10 @@ async def until(condition: Callable[[], object], limit_s: float, what: str) -> N
         await asyncio.sleep(0.02)
 
 
+async def wait(event: asyncio.Event, most_s: float) -> None:
+    with suppress(TimeoutError):
+        await asyncio.wait_for(event.wait(), most_s)
+
+
 def say(text: str) -> None:
     print(f"{now():.3f} {text}", file=sys.stderr, flush=True)

@@ -10,7 +10,7 @@ from random import Random
 
 import aiohttp
 
-from ..program import Stuck, keyturn, say
+from ..program import Stuck, keyturn, say, wait
 from ..record import CALLS, REJOIN_LIMIT_S, WALLETS, now
 from ..recorder.accounts import FUNDS
 from ..recorder.callers import Callers
@@ -28,6 +28,8 @@ COPIES = 2
 FIRST_SPARE = 100
 NAMED_NODES = 4
 REKEY_AT_TURN = 8
+CALM_EVERY_TURNS = 24
+CALM_S = 70
 
 
 @asynccontextmanager
@@ -87,7 +89,9 @@ async def _harm(net: Network, copies: list[Gateway], random: Random, over: async
     """Each kind of fault comes before any comes again, and strikes one copy or both."""
     deck: list[str] = []
     for turn in count():
-        await asyncio.sleep(random.uniform(1, 6))
+        # Some processes must live long enough to see a window pass, or a committee change.
+        is_calm = turn % CALM_EVERY_TURNS == CALM_EVERY_TURNS - 1
+        await wait(over, CALM_S if is_calm else random.uniform(1, 6))
         if over.is_set() and turn > REKEY_AT_TURN:
             return
         if turn == REKEY_AT_TURN:
