@@ -20,67 +20,80 @@ use utoipa::ToSchema;
 )]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
-    /// The request, or a transfer in it, cannot be decoded.
+    /// The request, or a transfer in it, cannot be decoded, or the request has an unknown parameter.
     Malformed,
     /// The signatures are not those of the signer's current keys.
     Forged,
-    /// The transfer's last valid height has passed with no outcome.
+    /// The transfer's last valid height has passed with no outcome. Sign it anew with the same
+    /// reference.
     Expired,
-    /// The transfer's last valid height is further ahead than the window allows.
+    /// The transfer's last valid height is further ahead than the window allows. Sign it anew with the
+    /// same reference.
     BeyondWindow,
     /// The sender has no account.
     UnknownSender,
-    /// The ledger would drop or refuse this control message.
+    /// The ledger would drop or refuse this control message, or the message would leave no way to
+    /// change the members.
     Refused,
-    /// There is no such route, block, account, transfer or validator.
+    /// There was no such route, block, account, transfer or validator when the request arrived.
     NotFound,
+    /// The route does not take this method.
     MethodNotAllowed,
     /// The request took too long to arrive.
     Timeout,
     /// Another payment holds the reference.
     Conflict,
-    /// The control message's sequence number or suite is no longer the current one, or another
-    /// payment of the bulk had its outcome too long ago. Sign it again, without that payment.
+    /// The control message's sequence number or suite is no longer current: read `/v1/schedule`, and
+    /// sign again. Or a payment of the bulk had its outcome too long ago: sign the bulk again without
+    /// that payment.
     Stale,
-    /// This node does not hold the data. Another may.
+    /// This node does not hold the data. Ask another.
     Pruned,
+    /// The request, or a transfer in it, is larger than the limits allow.
     TooLarge,
-    /// The node is overloaded, and has not taken the request, or this transfer of it.
+    /// The node is overloaded, and has not taken the request, or this transfer of it. Send it again
+    /// later, or to another node.
     Busy,
-    /// The node failed, for example to read its disk.
+    /// The node failed, for example to read its disk. Ask another.
     Internal,
+    /// The node is behind the chain. Ask another.
     CatchingUp,
-    /// The node sees no commits.
+    /// The node sees no commits, or cannot confirm that it has the newest block. Ask another.
     Stalled,
     /// No outcome came in time. One still may: send the same bytes again.
     Undecided,
-    /// The sender's account is frozen, since it has no post-quantum key.
+    /// The validators have frozen accounts with the sender's kind of keys.
     Frozen,
     /// The claim's account is not frozen, or no proposal in force grants it these keys.
     NotGranted,
-    /// A bulk or a claim came to a node that has not reached protocol version 3.
+    /// A bulk or a claim came before protocol version 3.
     NeedsVersion3,
     /// A joint account, a long order or a signature on a digest came before protocol version 4.
     NeedsVersion4,
-    /// The long order is not its sender's next: another has voided it, or the one before it has
-    /// not settled. It has had no outcome.
+    /// Only under protocol version 4: the long order is not its sender's next, or a rejected attempt
+    /// still holds its reference. It has had no outcome. A node that has pruned a block in which it
+    /// could have had one says `pruned` instead.
     OutOfTurn,
-    /// A long life, a `created`, a memo, a cancellation or a dated account came before protocol version 5.
+    /// A memo, a `created`, a cancellation, a dated account or a long order without `after` came before
+    /// protocol version 5.
     NeedsVersion5,
     /// The order has an `after`, so no block takes it from protocol version 5 on.
     AfterRetired,
     /// The order has a `created`, and is no payment of a dated account.
     NotDated,
-    /// The payment was created at or below its sender's floor, so no attempt at it takes effect any
-    /// more. An earlier one may have.
+    /// The payment's `created` is at or below its sender's floor, so no attempt at it takes effect any
+    /// more. An earlier attempt may have, in a block that this node lacks.
     TooOld,
-    /// The payment's `created` is too far ahead of the blocks' time. It may be sent again later.
+    /// The payment's `created` is too far ahead of the blocks' time. Send the same bytes again later.
     CreatedAhead,
-    /// The sender has used as many lasting references as it may in this epoch.
+    /// The sender has used as many lasting references as it may in this epoch. Send the same bytes
+    /// again later.
     LastingLimit,
-    /// The issuer has stopped debits from the sender's account.
+    /// The issuer has stopped debits from the sender's account. The same bytes can take effect once the
+    /// account is reinstated.
     Suspended,
-    /// Another member of the atomic bulk has a used reference or is refused.
+    /// Another member of the atomic bulk has a used reference or is refused. That member's own result
+    /// says which.
     BrokenBulk,
 }
 

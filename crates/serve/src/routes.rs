@@ -29,7 +29,7 @@ pub async fn health() -> Json<Health> {
     Json(Health { ok: true })
 }
 
-/// This description.
+/// The OpenAPI description of every route and field.
 #[utoipa::path(get, path = paths::OPENAPI, tag = "node", responses((status = OK, body = Object)))]
 pub async fn openapi(Extension(description): Extension<Arc<OpenApi>>) -> Json<Arc<OpenApi>> {
     Json(description)

@@ -47,6 +47,8 @@ mod proxied;
 mod purposes;
 mod readiness;
 mod receipts;
+#[cfg(feature = "protocol-2")]
+mod reference;
 mod relay;
 mod replaced_keys;
 mod restarts;

@@ -18,43 +18,57 @@ const USUAL_API_MBIT_S: NonZeroU32 = NonZeroU32::new(400).unwrap();
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// The validator that this node runs. A node without one only follows and serves.
+    /// The id of the validator that this node runs. Without it the node is a follower, and needs no
+    /// keys.
     pub validator: Option<ValidatorId>,
-    /// A block that its history must include. It trusts no committee from before that.
+    /// A block that the node's history must include, as `HEIGHT:HASH`. The node trusts no committee
+    /// from before it.
     pub checkpoint: Option<Checkpoint>,
-    /// Where it listens for other nodes.
+    /// Where the node listens for other nodes.
     pub p2p: SocketAddr,
-    /// Where it listens for HTTP.
+    /// Where the node listens for HTTP.
     pub api: SocketAddr,
-    /// Where it listens for its operator. Metrics, the page and control messages are then only there.
+    /// A second HTTP address, for the operator. Metrics, the page and control messages are then served
+    /// only there.
     pub admin: Option<SocketAddr>,
-    /// The nodes that it dials. The list may name this node too, and is read again when it changes.
+    /// The `HOST:PORT` addresses that the node dials. The list may name this node too. A follower needs
+    /// a voting validator among them. A change takes no restart.
     pub peers: Vec<PeerAddress>,
-    /// The nodes whose word it takes that they keep history for good. With no archive, it prunes only
-    /// on that word. It dials them as it does `peers`, and reads the list again when it changes.
+    /// The addresses of the nodes that this one trusts to keep history for good. With no archive, it
+    /// prunes only what one of them says that it keeps. It dials them as it does `peers`. A change
+    /// takes no restart.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub keepers: Vec<PeerAddress>,
-    /// The address that a validator announces, if others cannot reach it where it listens.
+    /// The address that a validator announces to the others. Set it behind NAT. [default: where it
+    /// listens]
     pub advertise: Option<PeerAddress>,
-    /// Whether a validator announces its address, and dials those that others announce.
+    /// Whether a validator announces its address, and dials those that others announce. With `false` it
+    /// dials only `peers`, which must then list all the others.
     #[serde(skip_serializing_if = "Clone::clone")]
     pub discover: bool,
-    /// The threads that verify and hash transfers, and headers while it syncs.
+    /// The threads that verify and hash transfers, and headers during a catch-up. As many execute
+    /// blocks, and as many serve HTTP. [default: the cores, up to 4]
     pub workers: NonZeroUsize,
-    /// The most that it sends to peers that are catching up, all together.
+    /// The most that the node sends to all peers that are catching up, in Mbit/s. A third of
+    /// `uplink_mbit_s` applies if that is less.
     pub sync_mbit_s: NonZeroU32,
-    /// The most that its API sends, but for receipts. See [`Self::api_rate`].
+    /// The most that the API sends, apart from receipts, in Mbit/s. Raise it on a node that does not
+    /// vote. [default: 400, or a third of `uplink_mbit_s` if that is less]
     pub api_mbit_s: Option<NonZeroU32>,
-    /// Paces all that it sends to peers to this rate, so that a thin link does not drop the end of
-    /// each broadcast. It is off because the node cannot know its link's rate, and too low a rate
-    /// delays votes. Set it where the link drops bursts (journal/thin-links.md).
+    /// The rate of the machine's link, in Mbit/s. The node paces what it sends to peers to this rate,
+    /// so that a thin link does not drop the end of each broadcast. It is off because the node cannot
+    /// know its link's rate, and too low a rate delays votes. Set it where the link drops bursts
+    /// (journal/thin-links.md).
     pub uplink_mbit_s: Option<NonZeroU32>,
-    /// Where it keeps its history: a directory, or `s3://BUCKET/PREFIX`. It prunes only what it has
-    /// read back from there, and serves that from there. A relative directory is inside the home.
+    /// A directory or a bucket, such as `s3://BUCKET/PREFIX`, to which the node uploads its history. It
+    /// prunes only what it has read back from there, and serves old blocks from there. A relative
+    /// directory is inside the home (docs/history.md#nodes-with-an-archive).
     pub archive: Option<Location>,
-    /// Other archives and nodes, from which it takes the bodies that its archive has lost.
+    /// Other archives, or the APIs of other nodes, from which the node takes what its archive has lost
+    /// (docs/history.md#mending).
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub mend_from: Vec<Mirror>,
+    /// What the node prunes.
     pub retention: Retention,
 }
 
@@ -64,11 +78,11 @@ pub struct Config {
 pub struct Retention {
     /// Keep every block's own certificate, not only those of the last two epochs.
     pub keep_certificates: bool,
-    /// Keep only this many of the newest bodies. Without it, all are kept.
+    /// Keep only this many of the newest block bodies. [default: all]
     pub body_blocks: Option<u64>,
     /// Keep the transfers' signatures of only this many of the newest bodies. That saves 95% of the
-    /// disk where lattice accounts sign singly. It is off because an audit at depth `transfers`
-    /// needs them: set it where another node keeps them (journal/bulks.md).
+    /// disk where lattice accounts sign singly. It is off because an audit at depth `transfers` needs
+    /// them: set it where another node keeps them (journal/bulks.md). [default: all]
     pub signature_blocks: Option<u64>,
     /// With no archive, prune also what no keeper says that it keeps for good. It is off because that
     /// history is then lost to everyone: set it on test networks (journal/bugs/last-copy-pruned.md).

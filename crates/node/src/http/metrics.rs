@@ -142,16 +142,24 @@ impl Scrape {
 
     fn events(&mut self, seen: &Metrics) {
         self.add("blocks", "Blocks committed since the start", &seen.blocks);
-        self.add("transfers", "Transfers in those blocks", &seen.transfers);
+        self.add("transfers", "Transfers committed since the start", &seen.transfers);
         self.add(
             "commit_delay_seconds",
-            "From a block's due time to its commit",
+            "The time from when a block is due to its commit",
             &seen.commit_delay,
         );
         self.add("rounds_skipped", "Rounds that this node gave up on", &seen.skips);
-        self.add("batches_pulled", "Batches that had to be asked for", &seen.pulled_batches);
-        self.add("equivocations", "Pairs of conflicting statements", &seen.equivocations);
-        self.add("peer_misbehaviours", "Messages that no honest node sends", &seen.misbehaviours);
+        self.add("batches_pulled", "Batches that the node had to ask for", &seen.pulled_batches);
+        self.add(
+            "equivocations",
+            "Pairs of conflicting votes by one validator",
+            &seen.equivocations,
+        );
+        self.add(
+            "peer_misbehaviours",
+            "Peers' messages that no honest node sends",
+            &seen.misbehaviours,
+        );
         self.add("http_responses", "HTTP answers by status", &seen.answers);
         let busiest = Labelled::<String, Gauge>::default();
         for (account, payments) in seen.senders.lock().busiest() {
@@ -181,14 +189,18 @@ impl Scrape {
         self.gauge("height", "The last committed height", status.height.0);
         self.gauge("round", "The round of the open height", status.round.0);
         self.state("suite", "The suite of the last committed block", status.suite);
-        self.state("standing", "Whether this node votes, and if not, why", standing);
+        self.state("standing", "Its label says whether this node votes, and if not, why", standing);
         self.gauge("voting", "1 if this node votes", status.voting);
         self.gauge("caught_up", "1 if this node serves clients", status.caught_up);
         self.gauge("record_lost", "1 if its signing record is marked as lost", status.record_lost);
         self.gauge("signer_failing", "1 if its signer gives it no signatures", app.lacks_signer());
         let stands_by = app.handle.stands_by.load(Relaxed);
         self.gauge("standby", "1 if its signer serves another node", stands_by);
-        self.seconds("last_commit_age_seconds", "Since the last commit", app.quiet().as_secs_f64());
+        self.seconds(
+            "last_commit_age_seconds",
+            "The time since the last commit",
+            app.quiet().as_secs_f64(),
+        );
         let is_disk_slow = app.disk_trouble().is_some();
         self.gauge(
             "disk_slow",
@@ -197,9 +209,9 @@ impl Scrape {
         );
         let help = "1 if it cannot write its anchor, and so reports ready for no change";
         self.gauge("home_unwritable", help, app.handle.store.is_home_unwritable());
-        let help = "The kinds of history that it should keep, and that have a gap";
+        let help = "How many kinds of history that the node should keep have a gap";
         self.gauge("history_gaps", help, status.history_gaps.len() as u64);
-        let help = "Epochs that it would prune if a peer said that it keeps them for good";
+        let help = "Epochs that the node would prune if a keeper said that it keeps them";
         self.gauge("epochs_without_keeper", help, app.handle.store.epochs_without_keeper());
         let (log, unindexed) =
             (app.handle.store.references(), app.handle.store.unindexed_references());
@@ -209,14 +221,14 @@ impl Scrape {
             "The lasting references that the chain has used",
             used.unwrap_or(0),
         );
-        self.gauge("references_stored", "Those that its log holds", log.size());
-        self.gauge("references_indexed", "Those that its index holds", log.size() - unindexed);
+        self.gauge("references_stored", "Lasting references in this node's log", log.size());
+        self.gauge("references_indexed", "Lasting references in its index", log.size() - unindexed);
         let room = app.handle.store.disk_room();
         if let Some(room) = room {
             self.gauge("disk_free_bytes", "The free room where its data is", room.free_bytes);
         }
         let days_left = room.and_then(|room| room.days_left).unwrap_or(f64::INFINITY);
-        let help = "Until that is used up, at the rate of the last day";
+        let help = "The time until the disk is full, at the rate of the last day";
         self.seconds("disk_left_seconds", help, days_left * 86_400.0);
     }
 
@@ -231,23 +243,31 @@ impl Scrape {
             health.archived.0,
         );
         let behind = height.since(health.archived) / epochs.0;
-        self.gauge("archive_epochs_behind", "The ended epochs above that", behind);
+        self.gauge("archive_epochs_behind", "Ended epochs that are not yet in the archive", behind);
         self.gauge(
             "archive_failing",
             "1 while the archive cannot be read or written",
             health.is_failing,
         );
-        self.gauge("archive_gaps", "Epochs that it lacks and this node cannot supply", health.gaps);
-        self.gauge("archive_forked", "1 if it holds two histories", health.is_forked);
+        self.gauge(
+            "archive_gaps",
+            "Epochs that the archive lacks and this node cannot supply",
+            health.gaps,
+        );
+        self.gauge("archive_forked", "1 if the archive holds two histories", health.is_forked);
         self.gauge("archive_cold_epochs", "Epochs found in cold storage", health.cold_epochs);
-        let help = "Those of them that the node would prune, and cannot read back";
+        let help = "Epochs in cold storage that the node would prune, and cannot read back";
         self.gauge("archive_unpruned_cold_epochs", help, health.unpruned_cold_epochs);
-        let help = "Times that it was found damaged, mended or not";
+        let help = "Times that the archive was found damaged, mended or not";
         self.counter("archive_damage", help, &health.damage_found.into());
         let traffic = archive.map(|archive| archive.traffic.clone()).unwrap_or_default();
         self.counter("archive_requests", "Requests to the archive", &traffic.requests);
-        self.counter("archive_read_bytes", "Bytes read from it", &traffic.read_bytes);
-        self.counter("archive_written_bytes", "Bytes written to it", &traffic.written_bytes);
+        self.counter("archive_read_bytes", "Bytes read from the archive", &traffic.read_bytes);
+        self.counter(
+            "archive_written_bytes",
+            "Bytes written to the archive",
+            &traffic.written_bytes,
+        );
     }
 
     fn network(&mut self, app: &App) {
@@ -261,9 +281,17 @@ impl Scrape {
         );
         self.gauge("stranded", "1 if it follows, and links to no voter", network.stranded);
         self.gauge("total_weight", "The committee's weight", network.total_weight.0);
-        self.gauge("needed_weight", "The least with which blocks commit", network.needed_weight.0);
+        self.gauge(
+            "needed_weight",
+            "The least weight with which blocks commit",
+            network.needed_weight.0,
+        );
         self.gauge("voting_weight", "The weight that is seen to vote", network.voting_weight.0);
-        self.gauge("unknown_weight", "The weight that it cannot see", network.unknown_weight.0);
+        self.gauge(
+            "unknown_weight",
+            "The weight whose votes this node cannot see",
+            network.unknown_weight.0,
+        );
         let [weights, missing] = [(); 2].map(|()| Family::<Vec<(&str, String)>, Gauge>::default());
         for member in &app.committee().members {
             let mut labels =
@@ -285,11 +313,7 @@ impl Scrape {
         let rules = governance.account_rules();
         self.gauge("protocol_version", "The protocol version in force", committee.version.0);
         self.state("classical_accounts", "What classical accounts may do", rules.classical);
-        self.gauge(
-            "max_accounts",
-            "The limit on accounts, from protocol version 3",
-            rules.max_accounts,
-        );
+        self.gauge("max_accounts", "The limit on accounts", rules.max_accounts);
         let common_until = governance.quotas_view().map(|quotas| quotas.common_until);
         self.gauge(
             "common_accounts",
@@ -343,11 +367,31 @@ impl Scrape {
             "1 if it cannot sign with a key that it will need",
             lacks_half,
         );
-        self.gauge("pending_activation_height", "When the approved proposal is due", activation);
-        self.gauge("pending_ready_weight", "The weight that is ready for it", ready);
-        self.gauge("pending_needed_weight", "The ready weight that locks it in", needed);
-        self.gauge("pending_postponed", "1 if it has been postponed", is_postponed);
-        self.gauge("pending_unregistered", "1 if this validator lacks a key for it", lacks_key);
+        self.gauge(
+            "pending_activation_height",
+            "The height at which the approved proposal is due",
+            activation,
+        );
+        self.gauge(
+            "pending_ready_weight",
+            "The weight that is ready for the approved proposal",
+            ready,
+        );
+        self.gauge(
+            "pending_needed_weight",
+            "The ready weight that the approved proposal needs",
+            needed,
+        );
+        self.gauge(
+            "pending_postponed",
+            "1 if the approved proposal has been postponed",
+            is_postponed,
+        );
+        self.gauge(
+            "pending_unregistered",
+            "1 if this validator lacks a key for the approved proposal",
+            lacks_key,
+        );
     }
 
     fn mesh(&mut self, counters: &Counters) {
@@ -366,21 +410,33 @@ impl Scrape {
         self.gauge("p2p_guests", "Linked guests", mesh.linked_guests.load(Relaxed));
         self.counter("log_syncs", "Syncs of the signing record", &counters.log_syncs);
         let seconds = ConstCounter::new(counters.log_sync_micros.load(Relaxed) as f64 / 1e6);
-        self.0.register("log_sync_seconds", "The time that those syncs took", seconds);
+        self.0.register(
+            "log_sync_seconds",
+            "The time that syncs of the signing record took",
+            seconds,
+        );
     }
 
     fn api(&mut self, app: &App) {
         let (connections, (outstanding, window)) =
             (&app.connections, app.admission.look(Admission::occupancy));
         self.gauge("outstanding_transfers", "Transfers that clients wait for", outstanding as u64);
-        self.gauge("admission_window", "How many may be outstanding", window as u64);
+        self.gauge(
+            "admission_window",
+            "How many transfers may wait before the node is busy",
+            window as u64,
+        );
         self.gauge(
             "followed_accounts",
             "Accounts that clients follow",
             app.followed.count() as u64,
         );
         self.gauge("http_connections", "Open HTTP connections", connections.count() as u64);
-        self.gauge("http_held_bytes", "Bytes held for them", connections.held_bytes() as u64);
+        self.gauge(
+            "http_held_bytes",
+            "Bytes held for HTTP requests and unread answers",
+            connections.held_bytes() as u64,
+        );
         self.add("http_evictions", "Connections closed to make room", &connections.evicted);
     }
 }
