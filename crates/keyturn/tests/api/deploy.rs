@@ -36,6 +36,25 @@ async fn every_alert_fires_in_its_story_and_no_other_does() {
     }
 }
 
+#[test]
+fn every_alert_names_its_entry_in_the_runbook_which_has_no_other() {
+    let [rules, runbook] =
+        ["alerts.yml", "../docs/runbook.md"].map(|it| fs::read_to_string(deployed(it)).unwrap());
+    let [alerts, entries] = [(&rules, "- alert: "), (&runbook, "\n### ")].map(|(text, mark)| {
+        Vec::from_iter(text.split(mark).skip(1).map(|rest| rest.split_once('\n').unwrap()))
+    });
+    let names = |list: &[(&str, _)]| Vec::from_iter(list.iter().map(|(name, _)| name.to_string()));
+    assert!(!alerts.is_empty());
+    assert_eq!(names(&alerts), names(&entries));
+    for ((name, rule), (_, entry)) in alerts.iter().zip(&entries) {
+        let link = format!("runbook: docs/runbook.md#{}\n", name.to_lowercase());
+        assert!(rule.contains(&link), "{name} lacks the annotation {link}");
+        for part in ["Symptom", "Check", "Action", "Risk"] {
+            assert!(entry.contains(&format!("- **{part}.** ")), "{name} has no {part}");
+        }
+    }
+}
+
 #[tokio::test]
 #[ignore = "needs promtool"]
 async fn prometheus_reads_the_metrics_whatever_an_operator_is_called() {
