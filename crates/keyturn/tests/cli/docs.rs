@@ -59,8 +59,27 @@ fn four_operators_get_from_the_ceremony_to_erased_classical_keys() {
         "elm is the home of validator 4",
         "is validator 5, and votes",
         "remove validator 3; give validator 4 weight 12",
+        "is validator 4, and votes",
+        "Weight 32 of 52 votes, and it takes 35: 3 short",
     ] {
         assert!(output.contains(words), "{words:?} is not in:\n{output}");
+    }
+}
+
+#[test]
+fn an_auditor_gets_from_the_genesis_to_a_joined_report() {
+    let (_sandbox, output) = run_page("auditing.md");
+    for (words, count) in [
+        ("Audit passed at depth all.", 1),
+        ("missing data: the body of block 1", 1),
+        ("exit status 1", 1),
+        // The repaired archive, and its two parts joined.
+        ("Audit passed at depth transfers.", 2),
+        ("\nAnchored: ", 3),
+        ("verified by hashes alone", 1),
+        ("credits 250 - debits 0 = closing 1000000250", 1),
+    ] {
+        assert_eq!(output.matches(words).count(), count, "{words} in:\n{output}");
     }
 }
 
