@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::test_accounts::TestAccounts;
-use keyturn_api::{Progress, Receipts, paths};
+use keyturn_api::{ApiError, Progress, Receipts, paths};
 use keyturn_chain::control::{Author, Control};
 use keyturn_chain::{
     Action, Amount, Genesis, Height, Order, Receipt, Reference, Schedule, Transfer, ValidatorId,
@@ -70,18 +70,34 @@ pub async fn until<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> T
 }
 
 /// Reads a binary answer to its end, and returns the receipts in the order of `sent`.
-pub async fn receipts(mut frames: Frames<Progress>, sent: &[Transfer]) -> Vec<Receipt> {
-    let mut receipts = vec![None; sent.len()];
+pub async fn receipts(frames: Frames<Progress>, sent: &[Transfer]) -> Vec<Receipt> {
+    results(frames, sent).await.into_iter().map(|result| result.expect("refused")).collect()
+}
+
+/// The same for an answer in which some transfers may fail.
+pub async fn results(
+    mut frames: Frames<Progress>,
+    sent: &[Transfer],
+) -> Vec<Result<Receipt, ApiError>> {
+    let mut results = vec![None; sent.len()];
+    let mut note = |at: u32, result| {
+        assert!(results[at as usize].replace(result).is_none(), "two results for {at}");
+    };
     while let Some(progress) = frames.next().await.unwrap() {
-        let Progress::Committed(block) = progress else { panic!("refused: {progress:?}") };
-        let Receipts { header, contents, inclusions } = *block;
-        for (at, inclusion) in inclusions {
-            let receipt = inclusion.receipt(&sent[at as usize], &header, &contents);
-            receipt.check_inclusion().unwrap();
-            assert_eq!(receipts[at as usize].replace(receipt), None, "two results for {at}");
+        match progress {
+            Progress::Failed(errors) => errors.into_iter().for_each(|(at, why)| note(at, Err(why))),
+            Progress::Committed(block) => {
+                let Receipts { header, contents, inclusions } = *block;
+                for (at, inclusion) in inclusions {
+                    let receipt = inclusion.receipt(&sent[at as usize], &header, &contents);
+                    receipt.check_inclusion().unwrap();
+                    note(at, Ok(receipt));
+                }
+            }
+            Progress::Logged(_) => panic!("the node has no receipt: {progress:?}"),
         }
     }
-    receipts.into_iter().map(|receipt| receipt.expect("a result for each")).collect()
+    results.into_iter().map(|result| result.expect("a result for each")).collect()
 }
 
 impl Net {
