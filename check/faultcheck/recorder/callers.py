@@ -10,13 +10,15 @@ from .accounts import FUNDS
 from .desk import Bank, Desk
 from .iso20022 import CURRENCY
 from .payments import MAX_BACKOFF_S
-from .tap import Tap
+from .tap import REQUEST_TIMEOUT_S, Tap
 
 Fields = dict[str, Any]
 
 FINAL = (200, 404, 409, 410)
 UNKNOWN_AGENT = "NOBODYXXXXX"
 BURST = 12
+# A gateway may take 50 s for a read. A caller that always hung up sooner might never get it.
+MOST_PATIENCE_S = 55.0
 READ_EVERY_S = 0.5
 STATEMENT_BLOCKS = 50
 
@@ -167,7 +169,8 @@ class Callers:
     async def _next_payments(self, copy: int | None, wait_s: int) -> bool:
         """Whether there may be more."""
         query = {"cursor": self._cursor, "wait": wait_s, "holds": "true"}
-        if (page := await self._call("incoming", {"query": query}, copy)).ok:
+        patience_s = MOST_PATIENCE_S if self._is_over else REQUEST_TIMEOUT_S
+        if (page := await self._call("incoming", {"query": query}, copy, None, patience_s)).ok:
             self._cursor = page.answer["cursor"]
         return not page.ok or bool(page.answer["more"])
 
@@ -175,10 +178,12 @@ class Callers:
         self, route: str, args: Fields, copy: int | None = None, bank: Bank | None = None
     ) -> Exchange:
         """Sends the same request to one copy or the other, until an answer is final."""
-        backoff_s, args = 0.1, args | {"insists": True}
-        while (call := await self._call(route, args, copy, bank)).status not in FINAL:
+        backoff_s, patience_s, args = 0.1, REQUEST_TIMEOUT_S, args | {"insists": True}
+        while (call := await self._call(route, args, copy, bank, patience_s)).status not in FINAL:
             await asyncio.sleep(backoff_s)
             backoff_s, copy = min(2 * backoff_s, MAX_BACKOFF_S), None
+            if call.failure == "timeout":
+                patience_s = MOST_PATIENCE_S
         return call
 
     async def _call(
@@ -187,11 +192,11 @@ class Callers:
         args: Fields,
         copy: int | None = None,
         bank: Bank | None = None,
-        **limit: float,
+        patience_s: float = REQUEST_TIMEOUT_S,
     ) -> Exchange:
         bank = bank or self._bank
         copy = self._random.choice([*bank.gateways]) if copy is None else copy
-        return await self._desk.call(bank, copy, route, args, **limit)
+        return await self._desk.call(bank, copy, route, args, patience_s)
 
     def _payment(self, **fields: object) -> Fields:
         name = self._random.choice([self._uuid(), f"INV/{self._random.randbytes(8).hex()}"])

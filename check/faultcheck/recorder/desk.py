@@ -8,7 +8,7 @@ import aiohttp
 
 from ..record import Exchange, now, write_line
 from . import iso20022
-from .tap import REQUEST_TIMEOUT_S, parse, within
+from .tap import parse, within
 
 TOKEN = "the-fault-checks-own-token"
 XML = "application/xml"
@@ -46,7 +46,7 @@ class Desk:
         copy: int,
         route: str,
         args: dict[str, Any],
-        patience_s: float = REQUEST_TIMEOUT_S,
+        patience_s: float,
     ) -> Exchange:
         """`args` may have the `name` for the path, a `query` and a `body`."""
         sent, request = now(), self._request(bank.gateways[copy], route, args)
