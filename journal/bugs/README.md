@@ -347,3 +347,4 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Wallets used up a shared token's tries](wrong-pins-lock-the-token.md)
 - [Four wrong answers about drafts](wrong-words-about-drafts.md)
 - [Two simulated stalls, and a judge that was too strict](two-simulated-stalls.md)
+- [A whole body was archived as unsigned](whole-body-archived-as-unsigned.md)

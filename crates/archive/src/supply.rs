@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use keyturn_chain::{Checkpoint, Height, encode};
+use keyturn_chain::{Body, Checkpoint, Height, encode};
 use keyturn_storage::ChainReader;
 
 use crate::{Kind, if_intact};
@@ -41,7 +41,11 @@ pub fn any_of<'a>(supplies: impl IntoIterator<Item = Supply<'a>>) -> Supply<'a> 
 /// What the node's own disk has. The store forgets what is damaged there, and asks peers for it.
 pub(crate) fn from_disk(disk: &impl ChainReader, kind: Kind, block: Checkpoint) -> Supply<'_> {
     let read = move |key| match kind {
-        Kind::Bodies | Kind::Unsigned => disk.body_bytes(Height(key)),
+        Kind::Bodies => disk.body_bytes(Height(key)),
+        // A whole body that has just arrived waits for the next pass, or its signatures would count as lost.
+        Kind::Unsigned => {
+            Ok(disk.body_bytes(Height(key))?.filter(|bytes| Body::is_pruned_encoding(bytes)))
+        }
         Kind::Certificates => Ok(disk.certificate(Height(key))?.as_ref().map(encode)),
         Kind::Snapshots => Ok(disk.snapshot_part(block.height, key as u32)?.as_ref().map(encode)),
         Kind::Headers | Kind::Handovers | Kind::Table => unreachable!("they are no series"),

@@ -50,6 +50,22 @@ impl World {
 }
 
 #[test]
+fn a_body_that_arrives_during_an_upload_is_never_archived_as_unsigned() {
+    for steps in 0..24 {
+        let mut world = World::with_skipped_epochs();
+        (0..steps).for_each(|_| world.step());
+        for height in (1..120).map(Height) {
+            world.nodes[0].disk.put_body(height, &NETWORK.block(0, height).body).unwrap();
+        }
+        world.run_for(EPOCHS);
+        assert_eq!(world.health(0).gaps, 0, "after {steps} steps");
+        let shelves = world.store.0.lock();
+        let unsigned = shelves.archive.keys().find(|name| name.ends_with("unsigned"));
+        assert_eq!(unsigned, None, "after {steps} steps");
+    }
+}
+
+#[test]
 fn cold_epochs_are_no_damage_and_are_neither_written_again_nor_pruned() {
     let mut world = World::new(1, &[(0, EPOCHS)]);
     world.run_for(EPOCHS + 2);
