@@ -234,7 +234,8 @@ fn a_pruning_node_archives_skipped_bodies_that_its_peer_has_without_signatures()
     await_status(&new, "it has every body", |now| {
         now.archived >= Some(tip) && now.earliest.bodies == Height(1)
     });
-    assert!(has(&sandbox, "history", "unsigned", height_of(&paid).0 / 10));
+    // Bodies that it has only just fetched are still a gap in the archive.
+    until("they are archived", || has(&sandbox, "history", "unsigned", height_of(&paid).0 / 10));
     assert_served(&new, &paid);
 }
 
