@@ -45,6 +45,15 @@ fn with_free_ports(script: &str) -> String {
 }
 
 #[test]
+fn the_readme_makes_a_payment_whose_receipt_outlasts_a_migration() {
+    let (_sandbox, output) = run_page("../README.md");
+    let (before, after) = output.split_once("ed25519+ml-dsa-65 is in force").unwrap();
+    for part in [before, after] {
+        assert!(part.contains("verified by a certificate under ed25519\n"), "{output}");
+    }
+}
+
+#[test]
 fn four_operators_get_from_the_ceremony_to_erased_classical_keys() {
     let (sandbox, output) = run_page("operating.md");
     for (home, expected) in [("alder", 1), ("birch", 1), ("cedar", 1), ("dune", 0), ("elm", 1)] {
