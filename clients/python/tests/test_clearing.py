@@ -125,6 +125,8 @@ def test_a_hold_ends_once_and_only_its_acceptance_verifies_as_paid(network, clie
     with network.client(transport=Gone(receipts=True)) as pruned:
         assert pruned.accept_hold(shop, taken.order.id).state == "accepted"
     accepted = client.accept_hold(shop, taken.order.id)
+    again = client.hold(bank, shop.account, 100, "A", seconds=600)
+    assert (again, again.settled, again.hold, again.earlier) == (accepted.end, True, None, True)
     declined = client.decline_hold(shop, refused.order.id)
     assert client.decline_hold(shop, taken.order.id) == accepted
     assert client.accept_hold(shop, refused.order.id) == declined

@@ -106,6 +106,15 @@ def test_the_chain_and_the_client_agree_on_which_holders_fit(
         assert client.receipt(order.id, allow_rejected=True).reason is Reason.BAD_KEYS
 
 
+def test_holders_that_fit_only_under_version_5_are_refused_before_signing(client, bank, tmp_path):
+    joint = Joint.of(6, (Wallet.create(tmp_path / str(it), "ml-dsa-87").keys for it in range(6)))
+    with pytest.raises(Invalid, match="do not fit"):
+        client.open(bank, joint, 1, "OPEN")
+    with pytest.raises(Invalid, match="do not fit"):
+        client.draft_rekey(bank, joint)
+    assert client.look_up(bank.account, "OPEN") == []
+
+
 def test_notices_and_bulks_with_details_are_signed_as_version_5_says(tmp_path):
     network = LocalNetwork(tmp_path, "--validators=1", version=5)
     with network.running(), network.client() as client:

@@ -1,6 +1,6 @@
 //! What became of one payment, for someone who knows only its name.
 
-use keyturn_chain::{AccountId, Action, Details, Height, Subject};
+use keyturn_chain::{AccountId, Action, Details, Height, Receipt, Subject};
 use keyturn_client::{
     Error, Light, Lookup, Paid, Payment, Payments, Record, ReferenceText, Result, Search,
 };
@@ -9,12 +9,14 @@ use keyturn_client::{
 pub enum Found {
     /// With what a receipt file would prove, unless nodes have pruned that.
     Outcome(Record, Option<Subject>),
+    /// No `created` was given, and a payment with one has the reference. It may not be the one meant.
+    Dated(Box<Receipt>),
     /// The statement proves that it has had no outcome up to this height.
     Unpaid { through: Height },
 }
 
 /// Looks up `sender`'s payment with the reference `text`. A dated account can use a reference again, so
-/// with no `created` this is its lasting order, or else the newest that has settled, or else the newest.
+/// only an order with the same `created`, or the same lack of one, is that payment.
 pub async fn find(
     light: &Light,
     sender: AccountId,
@@ -27,6 +29,7 @@ pub async fn find(
         return find_dated(light, sender, probe).await;
     }
     Ok(match light.lookup_as(sender, text, search).await? {
+        Lookup::Found(it) if it.transfer.order.details.created.is_some() => Found::Dated(it),
         Lookup::Found(it) => Found::Outcome(Record::of(&it), Some(Subject::Transfer(it))),
         Lookup::Logged(it) => {
             Found::Outcome(Record::logged(&it.proof.entry), Some(Subject::Logged(it)))

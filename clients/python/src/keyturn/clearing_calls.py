@@ -79,7 +79,8 @@ class ClearingCalls(ABC):
         """Reserves the money. The receipt's `hold` is then `HELD`, and its `order.id` names the hold.
 
         With `terms`, which must name this hold, only their atomic bulk can settle it.
-        A repeat raises `Rejected` if the hold has since been declined or has expired.
+        Once the hold has been accepted, a repeat returns the `settled` receipt of that acceptance.
+        Once it has been declined or has expired, a repeat raises `Rejected`.
         """
         require(type(seconds) is int and seconds > 0, "a hold lasts a whole number of seconds")
         details = Details.of(memo, created)
@@ -94,6 +95,8 @@ class ClearingCalls(ABC):
             now = self.hold_state(held.order.id)
             if now.end and not now.end.settled:
                 raise Rejected(f"the hold was made before, and is {now.state}", now.end)
+            if now.end:
+                return now.end.as_earlier()
         return held
 
     def hold_state(self, hold: bytes) -> HoldState:

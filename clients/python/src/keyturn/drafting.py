@@ -99,9 +99,9 @@ def draft_cancel(queries: Queries, draft: Draft) -> Draft:
 def draft_rekey(
     queries: Queries, sender: bytes, keys: Owner, hours: float | None, grants: str | Path | None
 ) -> Draft:
-    check_can_receive(keys)
     account = queries.account(sender)
     version = queries.trust.committee.version
+    check_can_receive(keys, version)
     require(version >= 4 or not isinstance(keys, Joint), _needs_version_4("a joint account"))
     problem = "an account is as strong as its weakest holder, and may not get weaker"
     retired = queries.trust.committee.retired

@@ -12,6 +12,7 @@ from .errors import require
 from .hashing import digest
 from .keys import Keys, Suite
 
+NEWEST_VERSION = 5
 MAX_HOLDERS = 8
 MAX_JOINT_BYTES = 16_384
 MAX_TRANSFER_BYTES = 196_608
@@ -46,7 +47,7 @@ class Joint:
         sole = [holder for holder in given if isinstance(holder, Keys)]
         require(sole == given, "each holder is the keys of one wallet, and no joint account")
         joint = cls(threshold, tuple(sorted(sole, key=_rank)))
-        joint.check_size()
+        joint.check_size(NEWEST_VERSION)
         return joint
 
     def to_json(self) -> dict[str, Any]:
@@ -66,7 +67,7 @@ class Joint:
         """The id of the account that is opened for these holders."""
         return digest("account", encode(self))
 
-    def check_size(self, version: int = 5) -> None:
+    def check_size(self, version: int) -> None:
         """Raises `Invalid` if the keys are too long, or if the holders could not replace them."""
         size, parts = len(encode(self)), sorted(1 + it.signature_bytes for it in self.holders)
         rekey = _REKEY_BYTES + size + 2 * sum(parts[-self.threshold :])

@@ -32,7 +32,7 @@ class Sending:
     def __init__(self, queries: Queries, sender: Account, transfers: Sequence[Transfer]) -> None:
         for transfer in transfers:
             if isinstance(transfer.order.action, Open | Rekey | Claim):
-                check_can_receive(transfer.order.action.keys)
+                check_can_receive(transfer.order.action.keys, queries.trust.committee.version)
         self._queries, self._judge = queries, Judge(queries, sender)
         self._transfers = [(it.order.members(), encode(it).hex()) for it in transfers]
         self.results: dict[bytes, Result] = {}

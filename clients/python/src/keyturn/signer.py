@@ -94,12 +94,12 @@ def unsaved(owner: Owner) -> list[SigningKey]:
     return [private for key in keys if (private := UNSAVED.get(key)) is not None]
 
 
-def check_can_receive(owner: Owner) -> None:
-    """Refuses keys under which an account would be lost, or open to anyone."""
+def check_can_receive(owner: Owner, version: int) -> None:
+    """Refuses keys under which an account would be lost or open to anyone, or that `version` rejects."""
     keys = [key for holder in owner.holders for key in holder.keys]
     require(bool(keys), "an account needs a key")
     if isinstance(owner, Joint):
-        owner.check_size()
+        owner.check_size(version)
     for key in keys:
         name = find_scheme(key.scheme).name
         require(key.is_sound(), f"the {name} key is malformed, or anyone can sign for it")

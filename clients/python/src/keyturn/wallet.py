@@ -12,7 +12,7 @@ from .errors import Invalid, KeyFileError, TooFewSignatures, require
 from .files import make_directory, read_json, write_file
 from .hashing import digest
 from .keys import Keys, Suite
-from .owners import Identity, Joint, Owner, owner_from_json
+from .owners import NEWEST_VERSION, Identity, Joint, Owner, owner_from_json
 from .schemes import ED25519, find_scheme
 from .signer import JointSigner, Signer, SigningKey, check_can_receive, public_key, unsaved
 from .tokens import Token, TokenKey
@@ -76,7 +76,7 @@ class Wallet:
     ) -> Self:
         """A wallet with no keys, for an account of any `threshold` of the holders."""
         _require_no_keys(directory)
-        check_can_receive(joint := Joint.of(threshold, holders))
+        check_can_receive(joint := Joint.of(threshold, holders), NEWEST_VERSION)
         _write_wallet(Path(directory), Identity(joint, dated, asset))
         return cls.load(directory)
 

@@ -20,7 +20,7 @@ use crate::{App, paths};
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Which {
-    /// When a dated account's payment was created. Without it, the whole statement is read.
+    /// When a dated account's payment was created. Without it, only an order that has none is shown.
     #[param(value_type = Option<String>)]
     created: Option<Time>,
     /// A height from before the payment was first sent. "Unpaid" then speaks only of blocks from there on.
@@ -32,6 +32,7 @@ pub struct Which {
 #[utoipa::path(get, path = paths::PAYMENT, tag = "payments", params(("reference" = String, Path), Which), responses(
     (status = OK, body = PaymentAnswer),
     (status = NOT_FOUND, body = ErrorBody, description = "It is unpaid up to `unpaid_through`."),
+    (status = CONFLICT, body = ErrorBody, description = "It gives no `created`, and `first` has the reference with one."),
 ))]
 pub async fn payment(
     State(app): State<Arc<App>>,
@@ -72,6 +73,14 @@ async fn outcome(app: &App, Name(text): &Name, which: Which) -> Answer<(Record, 
     let search = Search { since, ..app.gateway.search.clone() };
     match find(app.light(), app.teller().account(), (text, created), &search).await? {
         Found::Outcome(record, subject) => Ok((record, subject)),
+        Found::Dated(receipt) => {
+            let order = &receipt.transfer.order;
+            let first = PaymentAnswer::of(&Record::of(&receipt), order.reference)
+                .ordering(&order.action, &order.details);
+            let cause = "a payment with a `created` has this reference. Give `created` to look up \
+                         such a payment, or send an ISO 20022 message again to learn its status";
+            Err(Refusal::new(409, "created_needed", cause).with(|body| body.first = Some(first)))
+        }
         Found::Unpaid { through } => {
             let proved = format!(
                 "the statement proves that it had no outcome from height {since} through {through}. An \

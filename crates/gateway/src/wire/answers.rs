@@ -197,7 +197,7 @@ pub struct StatementAnswer {
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 pub struct ErrorBody {
     pub error: Cause,
-    /// With `conflict`, the order that has the reference.
+    /// With `conflict` or `created_needed`, the order that has the reference.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub first: Option<PaymentAnswer>,
     /// With `unpaid`, the height up to which that is proved.

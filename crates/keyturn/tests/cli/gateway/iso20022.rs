@@ -147,6 +147,22 @@ fn a_transaction_gets_no_status_from_a_dated_payment_that_holds_its_reference() 
 }
 
 #[test]
+fn a_look_up_with_no_time_never_shows_a_dated_payment_as_the_transaction() {
+    let (sandbox, net, gateway, _) = with_dated_bank();
+    let (name, time) = ("3f2b8c1e-7a45-4d09-9b6e-000000000001", keyturn::period::now_ms());
+    let dated = ok(gateway.pay(&with(&orders(&sandbox)(name, 5), "created", time)));
+    let path = format!("/v1/payments/{name}");
+    for path in [path.clone(), format!("{path}/receipt")] {
+        let first = refused(409, "created_needed", gateway.get(&path))["first"].take();
+        assert_eq!((&first["id"], &first["created"]), (&dated["id"], &dated["created"]));
+    }
+    wait_blocks(&net, 0, 45);
+    assert_eq!(statuses(&gateway, &message(&[(1, "99")])), "RJCT AM04");
+    assert_eq!(gateway.read(&path)["outcome"], "rejected");
+    assert_eq!(gateway.read(&format!("{path}?created={time}"))["id"], dated["id"]);
+}
+
+#[test]
 fn a_transaction_that_no_order_can_name_gets_no_status_and_stops_its_message() {
     let (sandbox, _net, gateway, _) = with_dated_bank();
     let both = message(&[(1, "1"), (2, "1")]);

@@ -188,3 +188,14 @@ fn one_node_cannot_hide_a_former_spelling_though_it_answers_first() {
     let far = Relay::new(api(&net, 0), "/v1/accounts", Fault::Thin);
     assert_eq!(sandbox.ok(&format!("{RENT} 1 --node {},{}", liar.url, far.url))["id"], first["id"]);
 }
+
+#[test]
+fn a_network_that_began_at_version_5_asks_for_no_former_spelling() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let quoted = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"rent\"");
+    let relay = Relay::new(api(&net, 0), "no route", Fault::Hang);
+    let bare = sandbox.ok(&format!("{RENT} 1 --node {}", relay.url));
+    assert_eq!(bare["earlier"], false);
+    assert_ne!(bare["id"], quoted["id"]);
+    assert_eq!(relay.requests(crate::relay::LOG), Vec::<String>::new());
+}
