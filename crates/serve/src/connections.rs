@@ -64,6 +64,8 @@ pub struct Connections {
     /// The id from which the next search for the quietest goes on.
     compared_to: AtomicU64,
     count: AtomicUsize,
+    /// The connections that are [owed](Connection::owe) an answer.
+    owed: AtomicUsize,
     charged_since_look: AtomicUsize,
     shared: Mutex<SharedBlocks>,
     open: Mutex<Open>,
@@ -99,6 +101,7 @@ pub struct Connection {
     /// How many requests are open, and the most that have been.
     requests: AtomicUsize,
     most_requests: AtomicUsize,
+    owed_answers: AtomicUsize,
     active_at: Mutex<Instant>,
     evict: Notify,
     starts: Starts,
@@ -113,6 +116,9 @@ pub struct Charge {
 
 /// A request that counts against a connection until this is dropped.
 pub struct OpenRequest(Charge);
+
+/// An answer that a connection waits for until this is dropped.
+pub struct Owed(Arc<Connection>);
 
 struct Charged {
     bytes: Bytes,
@@ -135,7 +141,7 @@ impl Connections {
     }
 
     fn with(most: usize, most_bytes: usize, Sharing { classify, mbit_s }: Sharing) -> Arc<Self> {
-        let (count, compared_to, charged_since_look) = Default::default();
+        let (count, owed, compared_to, charged_since_look) = Default::default();
         let (shared, open, held, accepted, evicted) = Default::default();
         // The one more is for the newcomer that takes another's place.
         let sockets = Arc::new(Semaphore::new(most + 1));
@@ -149,6 +155,7 @@ impl Connections {
             pace,
             compared_to,
             count,
+            owed,
             charged_since_look,
             shared,
             open,
@@ -177,6 +184,7 @@ impl Connections {
             held: AtomicUsize::new(0),
             requests: AtomicUsize::new(0),
             most_requests: AtomicUsize::new(0),
+            owed_answers: AtomicUsize::new(0),
             active_at: Mutex::new(Instant::now()),
             evict: Notify::new(),
             starts: Starts::new(|_| STARTS_A_ROUND),
@@ -195,7 +203,7 @@ impl Connections {
         self.held.load(Relaxed).saturating_sub(self.shared.lock().repeated_bytes)
     }
 
-    /// Closes the connection that has been quiet for longest.
+    /// Closes the connection that has been quiet for longest, and if possible one that is owed nothing.
     pub fn evict_quietest(&self) {
         self.evict_quietest_of(&mut self.open.lock());
     }
@@ -204,7 +212,8 @@ impl Connections {
         let first = self.compared_to.load(Relaxed);
         let compared = open.range(first..).chain(open.range(..first)).take(COMPARED_CONNECTIONS);
         let compared = compared.inspect(|(id, _)| self.compared_to.store(**id, Relaxed));
-        let quietest = compared.min_by_key(|(_, it)| *it.active_at.lock()).map(|(id, _)| *id);
+        let worth = |it: &Connection| (it.owed_answers.load(Relaxed) > 0, *it.active_at.lock());
+        let quietest = compared.min_by_key(|(_, it)| worth(it)).map(|(id, _)| *id);
         quietest.into_iter().for_each(|id| self.evict(open, id));
     }
 
@@ -275,6 +284,15 @@ impl Connection {
         let charge = self.charge(bytes);
         self.all.make_room();
         self.is_open().then_some(charge)
+    }
+
+    /// Has newcomers take the places of other connections. `None` if so many are owed an answer that
+    /// too few others would be left, so the caller should refuse the request.
+    pub fn owe(self: &Arc<Self>) -> Option<Owed> {
+        let (all, owed) = (&self.all, Owed(self.clone()));
+        let is_first = self.owed_answers.fetch_add(1, Relaxed) == 0;
+        let is_full = is_first && all.owed.fetch_add(1, Relaxed) >= all.most - all.most / 8;
+        (!is_full).then_some(owed)
     }
 
     fn is_open(&self) -> bool {
@@ -391,6 +409,14 @@ impl Drop for Connection {
 impl Drop for OpenRequest {
     fn drop(&mut self) {
         self.0.connection.requests.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Drop for Owed {
+    fn drop(&mut self) {
+        if self.0.owed_answers.fetch_sub(1, Relaxed) == 1 {
+            self.0.all.owed.fetch_sub(1, Relaxed);
+        }
     }
 }
 

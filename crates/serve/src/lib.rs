@@ -9,5 +9,5 @@ pub mod routes;
 pub mod server;
 mod sharing;
 
-pub use connections::{Charge, Connection, Connections};
+pub use connections::{Charge, Connection, Connections, Owed};
 pub use sharing::{Class, Sharing};

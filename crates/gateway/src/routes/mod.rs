@@ -18,6 +18,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Router, middleware};
 use keyturn_api::paths::{HEALTH, METRICS, OPENAPI, READY};
+use keyturn_serve::extract::connection;
 use keyturn_serve::routes as common;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -80,8 +81,15 @@ fn with_token(mut description: utoipa::openapi::OpenApi) -> utoipa::openapi::Ope
 async fn admit(State(app): State<Arc<App>>, request: Request, next: Next) -> Response {
     let shown = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let is_admitted = shown.is_some_and(|it| app.gateway.token.is_in(it));
-    let response = if is_admitted || PUBLIC.contains(&request.uri().path()) {
+    let response = if PUBLIC.contains(&request.uri().path()) {
         next.run(request).await
+    } else if is_admitted {
+        // The caller that has waited longest has the quietest connection, and must not lose it.
+        let (parts, body) = request.into_parts();
+        match connection(&parts).owe() {
+            Some(_owed) => next.run(Request::from_parts(parts, body)).await,
+            None => Refusal::busy("requests on connections of their own").into_response(),
+        }
     } else {
         let remedy = "send the header Authorization: Bearer TOKEN, with the token of --token-file";
         Refusal::new(401, "unauthorized", remedy).into_response()

@@ -1,9 +1,11 @@
 //! A gateway as its operator sees it: listening, overload, a halt, and stopping.
 
 use std::process::Stdio;
+use std::thread;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use keyturn::localnet::free_ports;
 use reqwest::Method;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -87,6 +89,33 @@ fn reads_past_their_limit_hear_busy_and_hold_up_no_payment() {
     });
     assert_eq!(statuses.unwrap(), [429, 200]);
     until("callers that have left make room", || gateway.get("/v1/account").0 == 200);
+}
+
+#[test]
+fn callers_past_its_open_files_hear_busy_and_no_waiting_payment_loses_its_connection() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let mut limited = sandbox.command("bash");
+    limited.args(["-c", r#"ulimit -n 80 && exec keyturn gateway --from bank "$@""#, "bash"]);
+    limited.env("KEYTURN_NETWORK", "net/network.json");
+    let (gateway, order) = (Gateway::run(&sandbox, limited, free_ports(1).unwrap()), orders(&sandbox));
+    net.pause(&[0]).unwrap();
+    let statuses = thread::scope(|scope| {
+        let call = |number: u64| {
+            let (gateway, order) = (&gateway, order(&format!("P{number}"), 1));
+            let before = gateway.metric("waiting_payments");
+            let call = scope.spawn(move || gateway.pay(&order).0);
+            until("it is taken or refused", || {
+                call.is_finished() || gateway.metric("waiting_payments") > before
+            });
+            call
+        };
+        let calls = Vec::from_iter((0..45).map(call));
+        net.resume(&[0]).unwrap();
+        Vec::from_iter(calls.into_iter().map(|it| it.join().unwrap()))
+    });
+    // A slow machine may take longer than the gateway waits for an outcome.
+    assert!(statuses.iter().all(|it| [200, 429, 504].contains(it)), "{statuses:?}");
+    assert!(statuses.contains(&429), "{statuses:?}");
 }
 
 #[test]
