@@ -105,7 +105,8 @@ fn a_dated_repeat_below_the_floor_gets_its_first_outcome_and_is_never_too_old_wi
     refused(410, "too_old", pay("late", 1, then));
     gateway.save_receipt(&sandbox, &format!("/v1/payments/rent/receipt?created={then}"));
     sandbox.ok("receipt verify proof --reference rent --to test:1 --amount 100");
-    assert_eq!(gateway.read("/v1/payments/rent"), rent);
+    let unnamed = refused(409, "created_needed", gateway.get("/v1/payments/rent"));
+    assert_eq!(with(&unnamed["first"], "time", rent["time"].clone()), rent);
 
     prune(&sandbox, &net);
     refused(503, "pruned", pay("rent", 100, then));

@@ -149,7 +149,7 @@ fn a_transaction_gets_no_status_from_a_dated_payment_that_holds_its_reference() 
 #[test]
 fn a_look_up_with_no_time_never_shows_a_dated_payment_as_the_transaction() {
     let (sandbox, net, gateway, _) = with_dated_bank();
-    let (name, time) = ("3f2b8c1e-7a45-4d09-9b6e-000000000001", keyturn::period::now_ms());
+    let (name, time) = ("3f2b8c1e-7a45-4d09-9b6e-000000000001", keyturn_payments::period::now_ms());
     let dated = ok(gateway.pay(&with(&orders(&sandbox)(name, 5), "created", time)));
     let path = format!("/v1/payments/{name}");
     for path in [path.clone(), format!("{path}/receipt")] {
