@@ -31,7 +31,10 @@ impl Default for Metrics {
     fn default() -> Self {
         let (payments, answers) = (Counters::default(), Counters::default());
         // A series that starts at its first event hides that event from `rate`.
-        for result in ["settled", "rejected", "earlier", "conflict", "refused", "busy", "unknown"] {
+        for result in [
+            "settled", "held", "declined", "rejected", "earlier", "conflict", "refused", "busy",
+            "unknown",
+        ] {
             drop(payments.get_or_create(&[("result", result)]));
         }
         for status in [200, 400, 401, 429, 503, 504] {
@@ -48,7 +51,12 @@ impl Metrics {
         let result = match paid {
             Some(Paid::Now(record)) => {
                 self.waits.observe(wait.as_secs_f64());
-                if record.outcome == Outcome::Settled { "settled" } else { "rejected" }
+                match record.outcome {
+                    Outcome::Settled => "settled",
+                    Outcome::Held => "held",
+                    Outcome::Declined | Outcome::Expired => "declined",
+                    Outcome::Rejected(_) => "rejected",
+                }
             }
             Some(Paid::Before(_)) => "earlier",
             Some(Paid::Conflict(_) | Paid::Refused(Reused { .. })) => "conflict",

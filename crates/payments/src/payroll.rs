@@ -95,8 +95,7 @@ impl Payroll {
 
     /// The one order of an atomic list. `None` if it has no rows.
     pub(crate) fn atomic_order(&self, sender: AccountId, last_valid: Height) -> Option<Order> {
-        let step = |it: &Payment| it.order(sender, last_valid).step().expect("each row is a leg");
-        Order::atomic(sender, last_valid, &Vec::from_iter(self.payments.iter().map(step)))
+        Payment::atomic_order(&self.payments, sender, last_valid)
     }
 
     pub fn push(&mut self, row: Row) {

@@ -235,7 +235,10 @@ impl Client {
                 let places: Vec<_> = open.take(light.bulk_size()).collect();
                 let open = places.iter().map(|&at| &payments.list[at]);
                 let last_valid = slot.last_valid(light.last_valid(unused.through()));
-                let orders = Payment::orders(open, payer.account, last_valid, light.bulk_size());
+                let orders = match tally.is_joined && places.len() > 1 {
+                    true => Vec::from_iter(Payment::atomic_order(open, payer.account, last_valid)),
+                    false => Payment::orders(open, payer.account, last_valid, light.bulk_size()),
+                };
                 let signed = payer.sign(light.network(), orders).await?;
                 let mut pending = Vec::new();
                 for transfer in signed {
@@ -354,6 +357,19 @@ impl Payment {
             Order::bulk(sender, last_valid, &members).unwrap_or_else(|| orders[0].clone())
         };
         alike.flat_map(|orders| orders.chunks(bulk_size)).map(join).collect()
+    }
+
+    /// The atomic bulk whose members are `payments`. `None` if there are none.
+    ///
+    /// # Panics
+    /// Unless each is a `Pay` or an `Accept`.
+    pub fn atomic_order<'a>(
+        payments: impl IntoIterator<Item = &'a Self>,
+        sender: AccountId,
+        last_valid: Height,
+    ) -> Option<Order> {
+        let step = |it: &Self| it.order(sender, last_valid).step().expect("each is a leg");
+        Order::atomic(sender, last_valid, &Vec::from_iter(payments.into_iter().map(step)))
     }
 
     /// The order that makes this payment alone.

@@ -38,6 +38,8 @@ pub(super) struct Tally<'a> {
     pub is_looked_up: bool,
     /// Whether the caller has checked the payments against the sender's kind.
     pub is_fit: bool,
+    /// Whether payments that are signed together make one atomic bulk. Each must fit in one.
+    pub is_joined: bool,
     was_sent: Vec<bool>,
     /// The places with an outcome under a former reference, which does not hold their own.
     pub under_former: HashSet<usize>,
@@ -89,6 +91,7 @@ impl<'a> Tally<'a> {
             results: vec![None; count],
             is_looked_up: false,
             is_fit: false,
+            is_joined: false,
             was_sent: vec![false; count],
             under_former: HashSet::new(),
             sent_until: HashSet::new(),

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use keyturn_chain::{AccountKind, Action, Hold, Outcome, Pledge, TransferId};
-use keyturn_client::{Drawn, HoldState, Paid, Payment, Record};
+use keyturn_chain::{Hold, Outcome, TransferId};
+use keyturn_client::{HoldState, Paid, Record};
 use keyturn_serve::extract::Path;
 
 use crate::refusal::{Answer, Refusal};
@@ -31,7 +31,7 @@ pub async fn accept(
     State(app): State<Arc<App>>,
     Path(id): Path<TransferId>,
 ) -> Answer<Json<HoldAnswer>> {
-    app.end_hold(id, Action::Accept, "accepted").await.map(Json)
+    app.end_hold(id, End::Accept).await.map(Json)
 }
 
 /// Gives that money back to its sender. It is safe to repeat.
@@ -43,7 +43,13 @@ pub async fn decline(
     State(app): State<Arc<App>>,
     Path(id): Path<TransferId>,
 ) -> Answer<Json<HoldAnswer>> {
-    app.end_hold(id, Action::Decline, "declined").await.map(Json)
+    app.end_hold(id, End::Decline).await.map(Json)
+}
+
+#[derive(Clone, Copy)]
+enum End {
+    Accept,
+    Decline,
 }
 
 impl App {
@@ -65,21 +71,20 @@ impl App {
         Ok(Record { outcome: end.map_or(record.outcome, |end| end.outcome), ..record })
     }
 
-    /// Succeeds only if the hold's state is then `wanted`.
-    async fn end_hold(
-        &self,
-        id: TransferId,
-        end: fn(Arc<Pledge>) -> Action,
-        wanted: &str,
-    ) -> Answer<HoldAnswer> {
+    /// Succeeds only if the hold has then ended that way.
+    async fn end_hold(&self, id: TransferId, end: End) -> Answer<HoldAnswer> {
+        let wanted = match end {
+            End::Accept => "accepted",
+            End::Decline => "declined",
+        };
         let (light, own) = (self.light(), self.teller().account());
         let _place = self.ends.try_acquire().map_err(|_| Refusal::busy("ends of holds"))?;
         // Their callers come by the thousand after each block, and so queue.
         let read = async {
             let _turn = self.hold_reads.acquire().await;
-            Ok((Box::pin(light.hold_to_end(id)).await?, Box::pin(self.teller().kind()).await?))
+            Ok(Box::pin(light.hold_to_end(id)).await?)
         };
-        let ((hold, mut state), kind) = in_time(read).await?;
+        let (hold, mut state) = in_time(read).await?;
         if hold.pledge.receiver != own {
             return Err(Refusal::malformed(format_args!(
                 "the hold is for {}",
@@ -87,12 +92,11 @@ impl App {
             )));
         }
         if let HoldState::Open { .. } = state {
-            // A hold ends only once, so each attempt may have a name of its own.
-            let mut payment =
-                Payment::new(Drawn::random().reference(), end(hold.pledge.clone().into()));
-            payment.details.created =
-                light.newest().filter(|_| kind == Some(AccountKind::Dated)).map(|it| it.time_ms);
-            let record = match self.pay(self.teller().pay(payment)).await? {
+            let paid = match end {
+                End::Accept => self.pay(self.teller().accept(&hold)).await?,
+                End::Decline => self.pay(self.teller().decline(&hold)).await?,
+            };
+            let record = match paid {
                 Paid::Now(record) | Paid::Before(record) => record,
                 Paid::Refused(error) => return Err(Refusal::new(503, &error.code(), error)),
                 Paid::Conflict(_) => return Err(Refusal::busy("orders")),

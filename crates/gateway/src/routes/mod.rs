@@ -4,10 +4,12 @@ mod account;
 mod holds;
 mod incoming;
 mod iso20022;
+mod issuer;
 mod lookup;
 mod monitoring;
 mod pay;
 mod statement;
+mod terms;
 
 use std::sync::Arc;
 
@@ -52,6 +54,13 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(holds::hold))
         .routes(routes!(holds::accept))
         .routes(routes!(holds::decline))
+        .routes(routes!(issuer::issue))
+        .routes(routes!(issuer::redeem))
+        .routes(routes!(issuer::suspend))
+        .routes(routes!(issuer::reinstate))
+        .routes(routes!(terms::check))
+        .routes(routes!(terms::hold))
+        .routes(routes!(terms::settle))
         .routes(routes!(account::account))
         .routes(routes!(incoming::incoming))
         .routes(routes!(iso20022::transfer))

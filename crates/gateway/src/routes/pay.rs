@@ -6,14 +6,14 @@ use std::time::Instant;
 use axum::Json;
 use axum::extract::State;
 use keyturn_api::limits::COMMIT_TIMEOUT;
-use keyturn_chain::{Action, Floor};
-use keyturn_client::{Light, Paid};
+use keyturn_chain::{Action, Floor, Reference};
+use keyturn_client::{Light, Paid, Payment, Record};
 use keyturn_payments::period::now_ms;
 use keyturn_serve::extract::Payload;
 use tokio::time::timeout;
 
 use crate::refusal::{Answer, Refusal};
-use crate::wire::{ErrorBody, MAX_PAYMENT_BYTES, PaymentAnswer, PaymentRequest};
+use crate::wire::{ErrorBody, MAX_PAYMENT_BYTES, PaymentAnswer, PaymentRequest, Time};
 use crate::{App, paths};
 
 /// Pays once, however often and through whichever copy it is sent, and waits for the outcome.
@@ -27,35 +27,13 @@ pub async fn pay(
     body: Payload<MAX_PAYMENT_BYTES>,
 ) -> Answer<Json<PaymentAnswer>> {
     let request = PaymentRequest::parse(&body.bytes).map_err(Refusal::malformed)?;
-    if request.created.is_some_and(|created| created.0 > latest_created(app.light())) {
-        let cause =
-            "created lies too far ahead, so this request has sent nothing; check your clock";
-        return Err(Refusal::new(400, "created_ahead", cause));
-    }
+    app.require_not_ahead(request.created)?;
     let mut payment = request.payment();
     if let Some(time) = request.hold {
         let (receiver, amount, blocks) = (request.to, request.amount, app.hold_blocks(time).await?);
         payment.action = Action::Hold { receiver, amount, blocks, terms: None };
     }
-    let paying = app.teller().pay_as(payment.clone(), &request.reference.0);
-    let (record, earlier) = match app.pay(paying).await? {
-        Paid::Now(record) => (record, false),
-        Paid::Before(record) => (app.up_to_date(record).await?, true),
-        Paid::Conflict(other) => {
-            let first = Some(PaymentAnswer::of(&other, payment.reference));
-            let cause =
-                format!("the order {} has this reference, and differs from this one", other.id);
-            return Err(Refusal::new(409, "conflict", cause).with(|body| body.first = first));
-        }
-        Paid::Refused(error) => return Err(error.into()),
-    };
-    let answer =
-        PaymentAnswer::of(&record, payment.reference).ordering(&payment.action, &payment.details);
-    Ok(Json(PaymentAnswer {
-        earlier,
-        time: app.times.of(app.light(), answer.height).await,
-        ..answer
-    }))
+    app.answer(&payment, app.teller().pay_as(payment.clone(), &request.reference.0)).await
 }
 
 /// Nodes would refuse a later time for now, and the order could still take effect once it has come.
@@ -65,7 +43,41 @@ fn latest_created(light: &Light) -> u64 {
     now + Floor::most_ahead_ms(window, block_ms as u32)
 }
 
+/// The answer to a request whose reference the order `other` has.
+pub(super) fn conflict(other: &Record, reference: Reference) -> Refusal {
+    let cause = format!("the order {} has this reference, and differs from this one", other.id);
+    let first = Some(PaymentAnswer::of(other, reference));
+    Refusal::new(409, "conflict", cause).with(|body| body.first = first)
+}
+
 impl App {
+    pub(super) fn require_not_ahead(&self, created: Option<Time>) -> Answer<()> {
+        if created.is_some_and(|created| created.0 > latest_created(self.light())) {
+            let cause =
+                "created lies too far ahead, so this request has sent nothing; check your clock";
+            return Err(Refusal::new(400, "created_ahead", cause));
+        }
+        Ok(())
+    }
+
+    /// Answers with what `paying` makes of `payment`.
+    pub(super) async fn answer(
+        &self,
+        payment: &Payment,
+        paying: impl Future<Output = keyturn_client::Result<Paid>>,
+    ) -> Answer<Json<PaymentAnswer>> {
+        let (record, earlier) = match self.pay(paying).await? {
+            Paid::Now(record) => (record, false),
+            Paid::Before(record) => (self.up_to_date(record).await?, true),
+            Paid::Conflict(other) => return Err(conflict(&other, payment.reference)),
+            Paid::Refused(error) => return Err(error.into()),
+        };
+        let answer = PaymentAnswer::of(&record, payment.reference)
+            .ordering(&payment.action, &payment.details);
+        let time = self.times.of(self.light(), answer.height).await;
+        Ok(Json(PaymentAnswer { earlier, time, ..answer }))
+    }
+
     /// Waits for a teller's call within the time limit, and counts its result.
     pub(super) async fn pay(
         &self,

@@ -3,7 +3,7 @@
 use keyturn_api::{DetailsRecord, EntryRecord, OutcomeKind};
 use keyturn_chain::{
     AccountId, AccountKind, Action, Amount, AssetCode, Details, Entry, Height, Hold, Pledge,
-    Reason, Reference, TransferId,
+    Reason, Reference, Suspension, TransferId,
 };
 use keyturn_client::{HoldState, Record};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,13 @@ pub struct PaymentAnswer {
     #[schema(value_type = Option<String>)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub amount: Option<Amount>,
+    /// `issue`, `redeem`, `suspend` or `reinstate` for an issuer's order, which pays nobody.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub action: Option<String>,
+    /// The account that it suspends or reinstates.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub account: Option<AccountId>,
     #[serde(flatten)]
     pub details: DetailsRecord,
 }
@@ -43,7 +50,7 @@ impl PaymentAnswer {
     pub(crate) fn of(record: &Record, reference: Reference) -> Self {
         let ((outcome, reason), height) =
             (OutcomeKind::split(record.outcome), record.proved_height());
-        let (time, to, amount, details) = Default::default();
+        let (time, to, amount, action, account, details) = Default::default();
         Self {
             outcome,
             reason,
@@ -54,19 +61,45 @@ impl PaymentAnswer {
             reference,
             to,
             amount,
+            action,
+            account,
             details,
         }
     }
 
     pub(crate) fn ordering(self, action: &Action, details: &Details) -> Self {
-        let (to, amount) = match *action {
+        let (this, named) = (Self { details: details.into(), ..self }, |it: &str| Some(it.into()));
+        match *action {
             Action::Pay { receiver, amount } | Action::Hold { receiver, amount, .. } => {
-                (Some(receiver), Some(amount))
+                Self { to: Some(receiver), amount: Some(amount), ..this }
             }
-            _ => (None, None),
-        };
-        Self { to, amount, details: details.into(), ..self }
+            Action::Issue { amount } => {
+                Self { action: named("issue"), amount: Some(amount), ..this }
+            }
+            Action::Redeem { amount } => {
+                Self { action: named("redeem"), amount: Some(amount), ..this }
+            }
+            Action::Suspend { account, suspension } => {
+                let verb = if suspension == Suspension::None { "reinstate" } else { "suspend" };
+                Self { action: named(verb), account: Some(account), ..this }
+            }
+            _ => this,
+        }
     }
+}
+
+/// What has become of an attempt to settle terms.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct SettlementAnswer {
+    /// `settled` if the terms have settled, by this attempt or another. `rejected` if this attempt moved
+    /// nothing, and their holds show no other that did.
+    pub outcome: OutcomeKind,
+    /// Why this attempt was rejected.
+    pub reason: Option<Reason>,
+    /// The first leg, counted from 1, that has that reason.
+    pub leg: Option<u64>,
+    /// The block of this attempt. Null if another has settled the terms.
+    pub height: Option<Height>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]

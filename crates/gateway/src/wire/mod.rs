@@ -4,4 +4,7 @@ mod answers;
 mod request;
 
 pub use answers::*;
-pub use request::{MAX_PAYMENT_BYTES, Name, PaymentRequest, Time};
+pub(crate) use request::object;
+pub use request::{
+    Direction, MAX_PAYMENT_BYTES, Name, PaymentRequest, SupplyRequest, SuspensionRequest, Time,
+};

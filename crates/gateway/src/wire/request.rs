@@ -1,4 +1,4 @@
-//! A request to pay. Whatever could be read in two ways is refused.
+//! Requests for an order. Whatever could be read in two ways is refused.
 
 use std::str::FromStr;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyturn_chain::{AccountId, Action, Amount, Details, Memo};
 use keyturn_client::{Payment, ReferenceText};
 use keyturn_payments::Created;
-use serde::de::Error;
+use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -44,6 +44,46 @@ pub struct PaymentRequest {
     pub hold: Option<Duration>,
 }
 
+/// An issuer's order to create or destroy money in its own account.
+#[derive(Debug, Clone, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SupplyRequest {
+    /// As that of a payment.
+    #[schema(value_type = String)]
+    pub reference: Name,
+    #[schema(value_type = String)]
+    #[serde(deserialize_with = "amount")]
+    pub amount: Amount,
+    #[schema(value_type = Option<String>)]
+    #[serde(default, deserialize_with = "memo")]
+    pub memo: Memo,
+}
+
+/// An issuer's order to suspend or reinstate an account of its asset.
+#[derive(Debug, Clone, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SuspensionRequest {
+    /// As that of a payment. A repeat changes nothing, even if a later order has undone the first.
+    #[schema(value_type = String)]
+    pub reference: Name,
+    #[schema(value_type = String)]
+    #[serde(deserialize_with = "account")]
+    pub account: AccountId,
+    /// Has a suspension stop just one direction.
+    #[schema(inline)]
+    pub only: Option<Direction>,
+    #[schema(value_type = Option<String>)]
+    #[serde(default, deserialize_with = "memo")]
+    pub memo: Memo,
+}
+
+#[derive(Debug, Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    Debits,
+    Credits,
+}
+
 /// A reference, in a body or a path.
 #[derive(Debug, Clone)]
 pub struct Name(pub ReferenceText);
@@ -54,11 +94,7 @@ pub struct Time(pub u64);
 
 impl PaymentRequest {
     pub fn parse(body: &[u8]) -> Result<Self, String> {
-        // `serde` would take a list for the fields in their order.
-        if !body.trim_ascii_start().starts_with(b"{") {
-            return Err("the body must be a JSON object with reference, to and amount".to_owned());
-        }
-        serde_json::from_slice(body).map_err(|error| error.to_string())
+        object(body, "reference, to and amount")
     }
 
     /// The payment, were it not to be held.
@@ -87,6 +123,19 @@ impl<'de> Deserialize<'de> for Time {
             None => parsed(value.as_str().unwrap_or_default()).map(|Created(ms)| Self(ms)),
         })
     }
+}
+
+/// Reads a JSON object, which must have these `fields`.
+pub(crate) fn object<T: DeserializeOwned>(body: &[u8], fields: &str) -> Result<T, String> {
+    // `serde` would take a list for the fields in their order.
+    if !body.trim_ascii_start().starts_with(b"{") {
+        return Err(format!("the body must be a JSON object with {fields}"));
+    }
+    serde_json::from_slice(body).map_err(|error| error.to_string())
+}
+
+fn account<'de, D: Deserializer<'de>>(from: D) -> Result<AccountId, D::Error> {
+    field(from, "account", |value| parsed(text(value)?))
 }
 
 fn receiver<'de, D: Deserializer<'de>>(from: D) -> Result<AccountId, D::Error> {

@@ -31,6 +31,14 @@ pub(super) struct Job {
     pub former: Vec<Reference>,
     /// Whether its caller means it to have no `created`, even in a dated account.
     pub is_lasting: bool,
+    /// Whether it may share an atomic bulk, which another member can make fail.
+    pub may_join: bool,
+}
+
+impl Job {
+    pub fn new(payment: Payment) -> Self {
+        Self { payment, former: Vec::new(), is_lasting: false, may_join: false }
+    }
 }
 
 #[derive(Debug)]
@@ -149,7 +157,7 @@ mod tests {
     fn job(reference: u128, amount: u64) -> Job {
         let action = Action::Pay { receiver: AccountId::default(), amount: Amount(amount) };
         let payment = Payment::new(Reference(reference.to_le_bytes()), action);
-        Job { payment, former: Vec::new(), is_lasting: false }
+        Job::new(payment)
     }
 
     #[test]

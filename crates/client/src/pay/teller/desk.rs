@@ -1,11 +1,12 @@
 //! A teller's work: cutting the queue into bulks, and seeing each through.
 
+use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, AccountKind, Height, Order};
+use keyturn_chain::{AccountId, AccountKind, Action, Height, Order};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as Turn, Notify, oneshot};
 use tokio::task::JoinSet;
@@ -18,7 +19,7 @@ use crate::past::Sieve;
 use crate::pay::logged::require_fit;
 use crate::pay::tally::Tally;
 use crate::pay::turn::Slot;
-use crate::{Client, Error, Light, Paid, Payer, Payments, Result, Search, Wallet};
+use crate::{Client, Error, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet};
 
 /// How often a bulk with no answer checks that someone still waits for it.
 const WANTED_PERIOD: Duration = Duration::from_secs(1);
@@ -52,6 +53,8 @@ struct Bulk<'a> {
     payments: Payments<'a>,
     /// Which of them have had no answer.
     is_open: Mutex<Vec<bool>>,
+    /// As [`Tally::is_joined`].
+    is_joined: bool,
     left: Duration,
 }
 
@@ -205,10 +208,20 @@ impl Desk {
         let span = light.block_time().mul_f64(light.genesis().window_blocks as f64 / 8.0);
         let usual = now.saturating_sub(span)..=now + span;
         let unusual = Vec::from_iter(jobs.extract_if(.., |job| self.is_unusual(job, &usual)));
-        tokio::join!(self.see_through(jobs, sender), self.see_through(unusual, None));
+        // The chain drops an atomic bulk that accepts one hold twice.
+        let mut holds = HashSet::new();
+        let joined = Vec::from_iter(jobs.extract_if(.., |job| match &job.payment.action {
+            Action::Accept(pledge) => job.may_join && holds.insert(pledge.name()),
+            _ => false,
+        }));
+        tokio::join!(
+            self.see_through(joined, sender.clone(), true),
+            self.see_through(jobs, sender, false),
+            self.see_through(unusual, None, false),
+        );
     }
 
-    async fn see_through(&self, jobs: Vec<Job>, sender: Option<Sender>) {
+    async fn see_through(&self, jobs: Vec<Job>, sender: Option<Sender>, is_joined: bool) {
         if jobs.is_empty() {
             return;
         }
@@ -221,6 +234,7 @@ impl Desk {
             desk: self,
             payments: Payments { list: &list, former: &former, search: Some(&self.search) },
             is_open: Mutex::new(vec![true; list.len()]),
+            is_joined,
             left: self.start.elapsed(),
         };
         tokio::select! {
@@ -228,6 +242,26 @@ impl Desk {
             paid = bulk.pay(sender) => if let Err(error) = paid {
                 (0..list.len()).for_each(|place| bulk.answer(place, Err(error.clone())));
             },
+        }
+    }
+
+    pub async fn pay_atomically(&self, list: &[Payment]) -> Result<Vec<Paid>> {
+        let light = self.light();
+        require_fit(self.sender().await?.map(|it| it.account.standing.kind()), list)?;
+        let payments = Payments { list, former: &[], search: Some(&self.search) };
+        loop {
+            let payer = self.payer.lock().await.clone();
+            let last_valid = self.slot.last_valid(light.last_valid(light.tip().await?.height));
+            let order = Vec::from_iter(Payment::atomic_order(list, self.account, last_valid));
+            let paid = match payer.sign(light.network(), order).await {
+                Ok(signed) => self.client.pay_signed(signed, payments, |_, _| ()).await,
+                Err(error) => Err(error),
+            };
+            let doubts_keys =
+                matches!(paid, Err(Error::Unsigned(_))) || paid.iter().flatten().any(is_forged);
+            if !doubts_keys || !self.renew_keys(&payer).await? {
+                return paid;
+            }
         }
     }
 
@@ -241,13 +275,13 @@ impl Desk {
     }
 }
 
+fn is_forged(paid: &Paid) -> bool {
+    matches!(paid, Paid::Refused(error) if error.api_code() == Some(ErrorCode::Forged))
+}
+
 impl Bulk<'_> {
     async fn pay(&self, sender: Option<Sender>) -> Result<()> {
         let Desk { client, account, slot, .. } = self.desk;
-        let is_forged = |paid: &Paid| match paid {
-            Paid::Refused(error) => error.api_code() == Some(ErrorCode::Forged),
-            _ => false,
-        };
         let mut on_result = |place, paid: &Paid| {
             if !is_forged(paid) {
                 self.answer(place, Ok(paid.clone()));
@@ -256,6 +290,7 @@ impl Bulk<'_> {
         let mut tally = Tally::new(client.light(), *account, self.payments);
         let height = sender.is_some().then(|| client.light().height());
         (tally.state, tally.is_fit) = (sender, self.desk.sender.get().is_some());
+        tally.is_joined = self.is_joined;
         let unused = match self.desk.sieve.get().and_then(|sieve| tally.sift(sieve)) {
             Some(unused) => unused,
             None => tally.search_all(height, &mut on_result).await?,

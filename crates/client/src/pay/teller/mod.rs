@@ -9,7 +9,9 @@ mod pace;
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use keyturn_chain::{AccountId, AccountKind, Action, Details, Memo, Reference};
+use keyturn_chain::{
+    AccountId, AccountKind, Action, Details, Hold, Memo, Outcome, Reason, Reference,
+};
 use keyturn_crypto::Keys;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -17,7 +19,7 @@ use tokio::task::JoinSet;
 pub use self::calls::Counts;
 use self::calls::Job;
 use self::desk::Desk;
-use crate::{Client, Light, Paid, Payer, Payment, ReferenceText, Result, Wallet};
+use crate::{Client, Drawn, Light, Paid, Payer, Payment, ReferenceText, Result, Wallet};
 
 /// Pays from one account for as long as it lives. Payments that come at about the same time share a
 /// signature and a certificate. Its clones are one teller, and any number of others may serve the
@@ -67,7 +69,7 @@ impl Teller {
     /// [`Error::Busy`](crate::Error::Busy) if 32,768 calls are waiting. After any error, or if the
     /// future is dropped, the payment is in doubt, and the same call finishes it.
     pub async fn pay(&self, payment: Payment) -> Result<Paid> {
-        self.call(Job { payment, former: Vec::new(), is_lasting: false }).await
+        self.call(Job::new(payment)).await
     }
 
     /// As [`Self::pay`], for a payment that its reference alone names, in a dated account too. The
@@ -79,14 +81,48 @@ impl Teller {
         memo: Memo,
     ) -> Result<Paid> {
         let payment = Payment { reference, action, details: Details { created: None, memo } };
-        self.call(Job { payment, former: Vec::new(), is_lasting: true }).await
+        self.call(Job { is_lasting: true, ..Job::new(payment) }).await
     }
 
     /// As [`Self::pay`], for a payment whose reference is that of `text`. It also finds a payment from
     /// before protocol version 5 under a [former spelling](Light::former).
     pub async fn pay_as(&self, payment: Payment, text: &ReferenceText) -> Result<Paid> {
         let former = self.0.desk.may_have_earlier_orders().then(|| self.light().former(text));
-        self.call(Job { payment, former: former.unwrap_or_default(), is_lasting: false }).await
+        self.call(Job { former: former.unwrap_or_default(), ..Job::new(payment) }).await
+    }
+
+    /// Sends `payments` as one atomic bulk of their own, unless they have had their outcome. They must
+    /// be up to 256 of `Pay` and `Accept`. After any error, the same call finishes it.
+    pub async fn pay_atomically(&self, payments: &[Payment]) -> Result<Vec<Paid>> {
+        self.0.desk.pay_atomically(payments).await
+    }
+
+    /// Tries to accept `hold`, which is for this account. Acceptances that come at about the same time
+    /// share one atomic bulk. If another makes that fail, this one is sent again alone.
+    pub async fn accept(&self, hold: &Hold) -> Result<Paid> {
+        let accept = Action::Accept(hold.pledge.clone().into());
+        match self.end(accept.clone(), hold.terms.is_none()).await? {
+            Paid::Now(record) | Paid::Before(record)
+                if record.outcome == Outcome::Rejected(Reason::BulkFailed) =>
+            {
+                self.end(accept, false).await
+            }
+            paid => Ok(paid),
+        }
+    }
+
+    /// Tries to give `hold`, which is for this account, back to its sender.
+    pub async fn decline(&self, hold: &Hold) -> Result<Paid> {
+        self.end(Action::Decline(hold.pledge.clone().into()), false).await
+    }
+
+    /// A hold ends only once, so each attempt may have a name of its own.
+    async fn end(&self, action: Action, may_join: bool) -> Result<Paid> {
+        let mut payment = Payment::new(Drawn::random().reference(), action);
+        if Box::pin(self.kind()).await? == Some(AccountKind::Dated) {
+            payment.details.created = self.light().newest().map(|it| it.time_ms);
+        }
+        self.call(Job { may_join, ..Job::new(payment) }).await
     }
 
     async fn call(&self, job: Job) -> Result<Paid> {

@@ -5,7 +5,7 @@ mod check;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use keyturn_chain::{Action, Height};
+use keyturn_chain::Height;
 use keyturn_payments::terms::Terms;
 use keyturn_payments::{Created, Purpose, Run, Sending};
 
@@ -125,23 +125,11 @@ impl Hold {
     fn run(mut self) -> Result<Report> {
         let (terms, source) = (self.named.read()?, &self.named.source);
         let from = self.from.id(&source.roots)?;
-        let own =
-            terms.holds().filter(|(at, it)| it.from == from && self.leg.is_none_or(|it| it == *at));
-        let (number, part) = match Vec::from_iter(own)[..] {
-            [only] => only,
-            [] => return Err(failure(BAD_INPUT, "the terms ask this account for no such hold")),
-            _ => {
-                return Err(failure(
-                    BAD_INPUT,
-                    "this account pays several legs, so give --leg for each",
-                ));
-            }
-        };
+        let (number, part) = terms.hold_of(from, self.leg)?;
         let blocks =
             source.run("the nodes", async |light| hold_blocks(&light, self.seconds).await)?;
         self.acting.sending.reference = Some(terms.hold_reference(number));
-        let (receiver, amount, terms) = (part.to, part.amount, Some(terms.digest().into()));
-        self.acting.run(source, &self.from, Action::Hold { receiver, amount, blocks, terms })
+        self.acting.run(source, &self.from, terms.hold(part, blocks))
     }
 }
 
@@ -163,8 +151,7 @@ impl Settle {
         if report.is_ok() {
             return Ok(report);
         }
-        let settled =
-            source.run("the holds", async |light| check::have_settled(&light, &terms).await);
+        let settled = source.run("the holds", async |light| Ok(terms.have_settled(&light).await?));
         Ok(match settled {
             Ok(true) => report
                 .with_field("state", "settled")

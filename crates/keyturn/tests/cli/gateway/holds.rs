@@ -2,11 +2,13 @@
 
 use std::thread;
 
+use futures_util::future::try_join_all;
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use super::clearing::{member, with_issuer};
 use super::{Gateway, earlier, ok, refused, send, with};
-use crate::support::{quick, until};
+use crate::support::{Sandbox, ask, quick, until};
 use crate::wallets::with_bank;
 
 #[test]
@@ -30,6 +32,7 @@ fn a_hold_ends_once_and_only_that_end_is_ever_answered_with_200() {
     }
     let [taken, returned, raced] = ["A", "B", "C"].map(|name| ok(bank.pay(&order(name))));
     assert_eq!(json!([taken["outcome"], taken["amount"]]), json!(["held", "100"]));
+    assert_eq!(bank.metric(r#"payments_total{result="rejected"}"#), 0);
     assert_eq!(ok(bank.pay(&order("A"))), earlier(&taken));
     assert_eq!(bank.read("/v1/account")["held"], "300");
     assert_eq!(bank.read(&path(&taken))["state"], "held");
@@ -66,4 +69,33 @@ fn a_hold_ends_once_and_only_that_end_is_ever_answered_with_200() {
         json!([account["balance"], account["held"]]),
         json!([(1000 - 100 * paid).to_string(), "0"])
     );
+}
+
+#[test]
+fn acceptances_share_a_bulk_and_one_that_fails_it_costs_the_others_only_a_second_try() {
+    let sandbox = Sandbox::new();
+    let _net = with_issuer(&sandbox);
+    let [(bank, _), (banned, _), (shop, to)] =
+        ["bank", "banned", "shop"].map(|name| member(&sandbox, name, ""));
+    let mut number = 0;
+    let mut hold = |by: &Gateway| {
+        number += 1;
+        let order = json!({"reference": format!("H{number}"), "to": to, "amount": 1, "hold": 600});
+        format!("/v1/holds/{}/accept", ok(by.pay(&order))["id"].as_str().unwrap())
+    };
+    let stopped = hold(&banned);
+    sandbox.ok("account suspend banned --from test:0");
+    let mut accepted = 0;
+    until("an acceptance has shared a bulk with one that fails", || {
+        let good = [(); 4].map(|()| hold(&bank));
+        // Each hold is named twice.
+        let paths = good.iter().flat_map(|it| [it, &stopped, it]);
+        let calls = paths.map(|it| shop.request(Method::POST, it).send());
+        let answers = ask(async { Ok(try_join_all(calls).await?) }).unwrap();
+        let statuses = Vec::from_iter(answers.iter().map(|it| it.status().as_u16()));
+        assert_eq!(statuses, [200, 409, 200].repeat(good.len()));
+        accepted += good.len();
+        assert_eq!(shop.read("/v1/account")["balance"], (1000 + accepted).to_string());
+        shop.read("/v1/statement?from=0").to_string().contains("bulk_failed")
+    });
 }

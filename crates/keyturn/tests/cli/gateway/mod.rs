@@ -1,5 +1,6 @@
 //! The gateway, as a bank's systems call it.
 
+mod clearing;
 mod copies;
 mod holds;
 mod iso20022;

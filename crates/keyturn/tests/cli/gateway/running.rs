@@ -97,7 +97,8 @@ fn callers_past_its_open_files_hear_busy_and_no_waiting_payment_loses_its_connec
     let mut limited = sandbox.command("bash");
     limited.args(["-c", r#"ulimit -n 80 && exec keyturn gateway --from bank "$@""#, "bash"]);
     limited.env("KEYTURN_NETWORK", "net/network.json");
-    let (gateway, order) = (Gateway::run(&sandbox, limited, free_ports(1).unwrap()), orders(&sandbox));
+    let (gateway, order) =
+        (Gateway::run(&sandbox, limited, free_ports(1).unwrap()), orders(&sandbox));
     net.pause(&[0]).unwrap();
     let statuses = thread::scope(|scope| {
         let call = |number: u64| {

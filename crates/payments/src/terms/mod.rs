@@ -1,6 +1,8 @@
 //! Terms: payments among several accounts that settle together or not at all. One account, the
 //! settler, sends them as an atomic bulk. Each other payer first holds its part, bound to their digest.
 
+mod review;
+
 use std::path::Path;
 
 use keyturn_chain::{AccountId, Action, Amount, Details, Leg, Order, Pledge};
@@ -9,6 +11,7 @@ use keyturn_crypto::Hash;
 use keyturn_files::files;
 use serde::{Deserialize, Serialize};
 
+pub use self::review::{LegReview, Review};
 use crate::csv::table::{self, Columns};
 use crate::{Error, Payroll, Result, Row};
 
@@ -37,7 +40,9 @@ impl Terms {
     pub fn draw(network: Hash, name: &str, settler: AccountId, csv: &Path) -> Result<Self> {
         let columns = Columns { required: &COLUMNS, quantity: Some("amount") };
         let mut legs = table::read(csv, columns, |row| {
-            if let Some((name, _)) = row.cells().find(|(name, _)| !COLUMNS.contains(name)) {
+            // A spreadsheet can end each line with a separator.
+            let is_unknown = |cell: &(&str, &str)| *cell != ("", "") && !COLUMNS.contains(&cell.0);
+            if let Some((name, _)) = row.cells().find(is_unknown) {
                 return Err(Error::bad_input(format_args!(
                     "the column \"{name:.80}\" is not known"
                 )));
@@ -51,6 +56,13 @@ impl Terms {
 
     pub fn read(path: &Path, network: Hash) -> Result<Self> {
         files::read_json::<Self>(path, "a file from `terms draw`")?.checked(network)
+    }
+
+    /// As [`Self::read`], from that file's bytes.
+    pub fn parse(bytes: &[u8], network: Hash) -> Result<Self> {
+        let terms = serde_json::from_slice::<Self>(bytes);
+        let other = |it| Error::BadInput(format!("it is not a file from `terms draw`: {it}"));
+        terms.map_err(other)?.checked(network)
     }
 
     fn checked(self, network: Hash) -> Result<Self> {
@@ -90,8 +102,27 @@ impl Terms {
         self.legs().filter(|(_, part)| part.from != self.settler)
     }
 
+    /// The one leg that `payer` must hold, or the one with the number `leg`.
+    pub fn hold_of(&self, payer: AccountId, leg: Option<u64>) -> Result<(u64, Part)> {
+        let own =
+            self.holds().filter(|(at, it)| it.from == payer && leg.is_none_or(|it| it == *at));
+        match Vec::from_iter(own)[..] {
+            [only] => Ok(only),
+            [] => Err(Error::bad_input("the terms ask this account for no such hold")),
+            _ => Err(Error::bad_input(
+                "this account pays several legs, so name the leg of each hold",
+            )),
+        }
+    }
+
+    /// The order that reserves `part` for these terms alone.
+    pub fn hold(&self, part: Part, blocks: u32) -> Action {
+        let terms = Some(self.digest().into());
+        Action::Hold { receiver: part.to, amount: part.amount, blocks, terms }
+    }
+
     /// The place of the leg at which a settler that starts with `funds` runs short.
-    pub fn first_unfunded(&self, funds: Amount) -> Option<usize> {
+    fn first_unfunded(&self, funds: Amount) -> Option<usize> {
         let mut left = i128::from(funds.0);
         self.legs.iter().position(|Part { from, to, amount }| {
             let [paid, got] =

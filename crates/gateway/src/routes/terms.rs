@@ -1,0 +1,126 @@
+//! Terms: payments among several accounts that settle together or not at all.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use keyturn_api::OutcomeKind;
+use keyturn_chain::{Details, Outcome, Reason};
+use keyturn_client::{Paid, Record};
+use keyturn_payments::terms::{Review, Terms};
+use keyturn_serve::extract::{Payload, Query};
+use serde::Deserialize;
+use serde_json::Value;
+use utoipa::IntoParams;
+
+use super::pay::conflict;
+use crate::refusal::{Answer, Refusal};
+use crate::wire::{ErrorBody, PaymentAnswer, SettlementAnswer, Time};
+use crate::{App, paths};
+
+/// Twice what `terms draw` writes for 256 legs.
+const MAX_TERMS_BYTES: usize = 128 << 10;
+
+type Body = Payload<MAX_TERMS_BYTES>;
+
+#[derive(Debug, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Holding {
+    /// The money comes back unless the terms settle within this time.
+    seconds: u64,
+    /// The leg's number, if the account pays several.
+    leg: Option<u64>,
+}
+
+#[derive(Debug, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Settling {
+    /// A rejected attempt stays rejected, so give the next number to try again. The default is 1.
+    attempt: Option<u32>,
+    /// When a dated account's attempt was created.
+    #[param(value_type = Option<String>)]
+    created: Option<Time>,
+}
+
+/// Proves which holds of a file from `keyturn terms draw` are in place. It sends nothing.
+#[utoipa::path(post, path = paths::CHECK_TERMS, tag = "terms", request_body = Object, responses(
+    (status = OK, body = Object, description = "The fields of `keyturn terms check`."),
+))]
+pub async fn check(State(app): State<Arc<App>>, body: Body) -> Answer<Json<Value>> {
+    let terms = app.terms(&body)?;
+    let review = app.read(async { Ok(Review::ask(app.light(), &terms, || ()).await?) }).await?;
+    Ok(Json(review.fields(&terms)))
+}
+
+/// Reserves the account's part of those terms, so that it moves only with all the others.
+#[utoipa::path(post, path = paths::HOLD_TERMS, tag = "terms", params(Holding), request_body = Object, responses(
+    (status = OK, body = PaymentAnswer),
+    (status = CONFLICT, body = ErrorBody, description = "Another order has the hold's reference."),
+))]
+pub async fn hold(
+    State(app): State<Arc<App>>,
+    Query(Holding { seconds, leg }): Query<Holding>,
+    body: Body,
+) -> Answer<Json<PaymentAnswer>> {
+    let (terms, teller) = (app.terms(&body)?, app.teller());
+    let (number, part) = terms.hold_of(teller.account(), leg)?;
+    let action = terms.hold(part, app.hold_blocks(Duration::from_secs(seconds)).await?);
+    let reference = terms.hold_reference(number).reference();
+    let payment = keyturn_client::Payment { reference, action, details: Details::NONE };
+    app.answer(&payment, teller.pay(payment.clone())).await
+}
+
+/// Settles all legs of those terms in one order, or none. The account must be their settler.
+#[utoipa::path(post, path = paths::SETTLE_TERMS, tag = "terms", params(Settling), request_body = Object, responses(
+    (status = OK, body = SettlementAnswer),
+    (status = CONFLICT, body = ErrorBody, description = "Another order has one of this attempt's references."),
+))]
+pub async fn settle(
+    State(app): State<Arc<App>>,
+    Query(Settling { attempt, created }): Query<Settling>,
+    body: Body,
+) -> Answer<Json<SettlementAnswer>> {
+    let terms = app.terms(&body)?;
+    if terms.settler() != app.teller().account() {
+        return Err(Refusal::malformed(format_args!("only {} can settle them", terms.settler())));
+    }
+    app.require_not_ahead(created)?;
+    app.readiness.require_running()?;
+    let legs = terms.settlement(attempt.unwrap_or(1), created.map(|it| it.0))?.payments;
+    let paid = app.read(async { Ok(app.teller().pay_atomically(&legs).await?) }).await?;
+    // A conflict of one leg leaves the others with no outcome.
+    let rival = paid.iter().zip(&legs).find_map(|(paid, leg)| match paid {
+        Paid::Conflict(other) => Some(conflict(other, leg.reference)),
+        _ => None,
+    });
+    let record = |paid| match paid {
+        Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => Ok(record),
+        Paid::Refused(error) => Err(Refusal::from(error)),
+    };
+    let records = rival.map_or_else(|| paid.into_iter().map(record).collect(), Err);
+    let records: Vec<Record> = records?;
+    let (outcome, height) = (OutcomeKind::Settled, records[0].proved_height());
+    let mut answer = SettlementAnswer { outcome, reason: None, leg: None, height };
+    let reasons = (1..).zip(&records).filter_map(|(leg, it)| match it.outcome {
+        Outcome::Rejected(reason) => Some((leg, reason)),
+        _ => None,
+    });
+    if let Some((leg, reason)) = reasons.min_by_key(|&(_, it)| it == Reason::BulkFailed) {
+        if app.read(async { Ok(terms.have_settled(app.light()).await?) }).await? {
+            answer.height = None;
+        } else {
+            (answer.outcome, answer.reason) = (OutcomeKind::Rejected, Some(reason));
+            answer.leg = (reason != Reason::BulkUnfunded).then_some(leg);
+        }
+    }
+    Ok(Json(answer))
+}
+
+impl App {
+    fn terms(&self, body: &Body) -> Answer<Terms> {
+        Ok(Terms::parse(&body.bytes, self.light().network())?)
+    }
+}

@@ -1,0 +1,106 @@
+//! An issuer's orders and terms, through gateways.
+
+use keyturn::localnet::Localnet;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::{Gateway, earlier, ok, refused, send, with};
+use crate::operators::{activation, pass};
+use crate::support::{Sandbox, quick};
+
+/// A network whose asset `test:0` issues.
+pub fn with_issuer(sandbox: &Sandbox) -> Localnet {
+    let net = sandbox.network(&quick(1));
+    activation(sandbox, &net, &pass(sandbox, 0..1, "--asset EUR --decimals 2 --issuer test:0"));
+    net
+}
+
+/// Opens the account `name` with `options` and 1,000, and gives its gateway and its id.
+pub fn member(sandbox: &Sandbox, name: &str, options: &str) -> (Gateway, Value) {
+    sandbox.ok(&format!("account new {name} --suite classical {options}"));
+    let id =
+        sandbox.ok(&format!("account open {name} --from test:0 --amount 1000"))["receiver"].take();
+    (Gateway::start(sandbox, &format!("--from {name}")), id)
+}
+
+fn post(gateway: &Gateway, path: &str, body: &Value) -> (u16, Value) {
+    send(gateway.request(Method::POST, path).json(body))
+}
+
+fn balance(gateway: &Gateway) -> u64 {
+    gateway.read("/v1/account")["balance"].as_str().unwrap().parse().unwrap()
+}
+
+#[test]
+fn each_order_of_an_issuer_takes_effect_once() {
+    let sandbox = Sandbox::new();
+    let _net = with_issuer(&sandbox);
+    let ((bank, id), issuer) =
+        (member(&sandbox, "bank", ""), Gateway::start(&sandbox, "--from test:0"));
+    let (before, issue) = (balance(&issuer), json!({"reference": "IN", "amount": "500"}));
+    let issued = ok(post(&issuer, "/v1/issue", &issue));
+    assert_eq!(json!([issued["outcome"], issued["action"]]), json!(["settled", "issue"]));
+    assert_eq!(ok(post(&issuer, "/v1/issue", &issue)), earlier(&issued));
+    assert_eq!(issuer.read("/v1/payments/IN"), earlier(&issued));
+    refused(409, "conflict", post(&issuer, "/v1/redeem", &issue));
+    ok(post(&issuer, "/v1/redeem", &json!({"reference": "OUT", "amount": 200})));
+    assert_eq!(balance(&issuer), before + 300);
+    assert_eq!(ok(post(&bank, "/v1/issue", &issue))["reason"], "not_the_issuer");
+
+    let stop = json!({"reference": "STOP", "account": id, "only": "credits"});
+    for (path, body) in [
+        ("/v1/issue", with(&issue, "to", id.clone())),
+        ("/v1/redeem", with(&issue, "amount", 0)),
+        ("/v1/suspend", with(&stop, "only", "both")),
+        ("/v1/reinstate", stop.clone()),
+    ] {
+        refused(400, "malformed", post(&issuer, path, &body));
+    }
+    let pay = |by: &Gateway, name| ok(by.pay(&json!({"reference": name, "to": id, "amount": 1})));
+    assert_eq!(ok(post(&issuer, "/v1/suspend", &stop))["account"], id);
+    assert_eq!(pay(&issuer, "A")["reason"], "receiver_suspended");
+    ok(post(&issuer, "/v1/reinstate", &json!({"reference": "GO", "account": id})));
+    assert_eq!(ok(post(&issuer, "/v1/suspend", &stop))["earlier"], true);
+    assert_eq!(pay(&issuer, "B")["outcome"], "settled");
+}
+
+#[test]
+fn terms_settle_whole_and_once_and_no_later_attempt_calls_them_rejected() {
+    let sandbox = Sandbox::new();
+    let _net = with_issuer(&sandbox);
+    let [(alder, a), (birch, b), (house, h)] =
+        [("alder", ""), ("birch", "--dated"), ("house", "")].map(|it| member(&sandbox, it.0, it.1));
+    let csv = format!("from,to,amount,\n{a},{h},300,\n{b},{h},500,\n{h},{a},700,\n");
+    std::fs::write(sandbox.path("cycle.csv"), csv).unwrap();
+    sandbox.ok("terms draw cycle.csv --name CYCLE --settler house --out cycle.json");
+    let terms: Value =
+        serde_json::from_slice(&std::fs::read(sandbox.path("cycle.json")).unwrap()).unwrap();
+    let call = |by: &Gateway, path: &str| post(by, &format!("/v1/terms/{path}"), &terms);
+
+    for (by, path) in [(&house, "hold?seconds=600"), (&alder, "hold"), (&alder, "settle")] {
+        refused(400, "malformed", call(by, path));
+    }
+    let foreign = with(&terms, "network", "00".repeat(32));
+    refused(400, "malformed", post(&alder, "/v1/terms/hold?seconds=600", &foreign));
+    let held = ok(call(&alder, "hold?seconds=600"));
+    assert_eq!(ok(call(&alder, "hold?seconds=600")), earlier(&held));
+    assert_eq!(ok(call(&birch, "check"))["state"], "waiting");
+    let failed = ok(call(&house, "settle"));
+    let cause = json!([failed["outcome"], failed["reason"], failed["leg"]]);
+    assert_eq!(cause, json!(["rejected", "no_such_hold", 2]));
+    assert_eq!([&alder, &birch, &house].map(balance), [700, 1000, 1000]);
+
+    assert_eq!(ok(call(&birch, "hold?seconds=600"))["outcome"], "held");
+    assert_eq!(ok(call(&house, "check"))["state"], "ready");
+    assert_eq!(ok(call(&house, "settle")), failed);
+    ok(house.pay(&json!({"reference": "CYCLE/2/2", "to": h, "amount": 1})));
+    refused(409, "conflict", call(&house, "settle?attempt=2"));
+    let settled = ok(call(&house, "settle?attempt=3"));
+    assert_eq!(settled["outcome"], "settled");
+    assert_eq!(ok(call(&house, "settle?attempt=3")), settled);
+    for other in ["settle", "settle?attempt=4"] {
+        assert_eq!(ok(call(&house, other)), with(&settled, "height", Value::Null));
+    }
+    assert_eq!(ok(call(&alder, "hold?seconds=600"))["outcome"], "settled");
+    assert_eq!([&alder, &birch, &house].map(balance), [1400, 500, 1100]);
+}
