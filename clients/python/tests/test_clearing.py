@@ -239,3 +239,34 @@ def test_it_shares_a_file_of_terms_with_the_command_line(network, client, bank, 
     again = client.settle(house, file.terms, file.references())
     assert [(it.settled, it.earlier) for it in again] == [(True, True)] * 2
     assert money(client, payer, house, bank) == [(0, 0), (0, 0), (2000, 0)]
+
+
+def to_command_line(network, wallet, draft):
+    """Python drafts, and the command line signs and submits."""
+    draft.save(file := wallet.directory / "draft")
+    network.run("payment", "sign", file, "--from", wallet.directory, "--out", file)
+    network.run("payment", "submit", file)
+    return draft.orders[0].members()[0].id
+
+
+def test_the_command_line_signs_each_order_that_it_drafts(network, client, issuer, tmp_path):
+    member = Wallet.create(tmp_path / "member", "classical", asset="USD")
+    order, to = partial(to_command_line, network), member.account
+    order(issuer, client.draft_issue(issuer.account, 20, "PYTHON-IN"))
+    with pytest.raises(Invalid, match="had an outcome"):
+        client.draft_issue(issuer, 20, "PYTHON-IN")
+    order(issuer, client.draft_open(issuer, member.directory, 5, "PYTHON-OPEN"))
+    for name, end in (("A", client.draft_accept_hold), ("B", client.draft_decline_hold)):
+        held = order(issuer, client.draft_hold(issuer, to, 2, f"PYTHON-{name}", name, seconds=600))
+        order(member, end(member, held))
+        with pytest.raises(Invalid, match="already"):
+            end(member, held)
+    terms = SettlementTerms(issuer.account, (pledge(member, "NET", issuer, 3), Pay(to, 10)))
+    order(member, client.draft_hold(member, issuer.account, 3, "NET", seconds=600, terms=terms))
+    order(issuer, client.draft_settle(issuer, terms, ["PYTHON-1", "PYTHON-2"]))
+    order(issuer, client.draft_redeem(issuer, 6, "PYTHON-OUT"))
+    order(issuer, client.draft_suspend(issuer, to, "PYTHON-STOP", Suspension.CREDITS))
+    assert client.account(to).suspension is Suspension.CREDITS
+    order(issuer, client.draft_reinstate(issuer, to, "PYTHON-GO"))
+    assert client.account(to).suspension is Suspension.NONE
+    assert money(client, member, issuer) == [(14, 0), (0, 0)]

@@ -7,7 +7,7 @@ from .details import Details
 from .encoding import decode, encode, from_hex
 from .errors import Invalid
 from .owners import owner_from_json
-from .transfers import Action, Open, OpenIn
+from .transfers import Action, Open, OpenIn, Pay
 
 
 def act_from_json(act: Any, to: bytes, amount: int) -> Action:
@@ -51,6 +51,22 @@ def act_to_json(act: Action) -> dict[str, object]:
             names = {"sender": of.sender.hex(), "reference": of.reference.hex()}
             return {"action": name, **names, "details": encode(of.details).hex()}
     raise Invalid(f"no draft has the act {name}")
+
+
+def party_and_amount(act: Action, sender: bytes) -> tuple[bytes, int]:
+    """The `to` and the `amount` of its line."""
+    match act:
+        case Pay(to, amount) | Hold(to, amount):
+            return to, amount
+        case Open():
+            return act.account, act.amount
+        case Issue(amount) | Redeem(amount):
+            return sender, amount
+        case Suspend(account):
+            return account, 0
+        case Accept(of) | Decline(of):
+            return of.receiver, of.amount
+    raise Invalid(f"no draft has the act {type(act).__name__.lower()}")
 
 
 def describe_act(act: Action) -> str:

@@ -82,14 +82,8 @@ class ClearingCalls(ABC):
         Once the hold has been accepted, a repeat returns the `settled` receipt of that acceptance.
         Once it has been declined or has expired, a repeat raises `Rejected`.
         """
-        require(type(seconds) is int and seconds > 0, "a hold lasts a whole number of seconds")
         details = Details.of(memo, created)
-        if terms is not None:
-            own = Pledge(wallet.account, make_reference(reference), receiver, amount, details)
-            require(Accept(own) in terms.legs, "the terms do not name this hold")
-        self._queries.account(wallet.account)
-        blocks = ceil(seconds * 1000 / round(self._queries.trust.block_s * 1000))
-        action = Hold(receiver, amount, blocks, terms.digest if terms else None)
+        action = self._hold(wallet.account, receiver, amount, reference, details, seconds, terms)
         held = self._once(wallet, action, reference, 0, details)
         if held.earlier and held.hold:
             now = self.hold_state(held.order.id)
@@ -140,14 +134,38 @@ class ClearingCalls(ABC):
 
         After a rejection, try the same terms again under new references.
         """
-        require(terms.sender == wallet.account, "the terms name another sender")
-        is_list = not isinstance(references, str | bytes)
-        require(is_list and len(references) == len(terms.legs), "each leg needs one reference")
-        details = Details.of(created=created)
-        intents = [Intent.of(*it, details) for it in zip(terms.legs, references, strict=True)]
+        legs = self._named_legs(wallet.account, terms, references)
+        intents = [Intent.of(*it, Details.of(created=created)) for it in legs]
         return [
             *map(receipt_in, pay_together(self._queries, self._search(wallet), wallet, intents))
         ]
+
+    def _hold(
+        self,
+        sender: bytes,
+        receiver: bytes,
+        amount: int,
+        reference: Name,
+        details: Details,
+        seconds: int,
+        terms: SettlementTerms | None,
+    ) -> Hold:
+        require(type(seconds) is int and seconds > 0, "a hold lasts a whole number of seconds")
+        if terms is not None:
+            own = Pledge(sender, make_reference(reference), receiver, amount, details)
+            require(Accept(own) in terms.legs, "the terms do not name this hold")
+        self._queries.account(sender)
+        blocks = ceil(seconds * 1000 / round(self._queries.trust.block_s * 1000))
+        return Hold(receiver, amount, blocks, terms.digest if terms else None)
+
+    @staticmethod
+    def _named_legs(
+        sender: bytes, terms: SettlementTerms, references: Sequence[Name]
+    ) -> list[tuple[Action, Name]]:
+        require(terms.sender == sender, "the terms name another sender")
+        is_list = not isinstance(references, str | bytes)
+        require(is_list and len(references) == len(terms.legs), "each leg needs one reference")
+        return [*zip(terms.legs, references, strict=True)]
 
     def _reserved(self, hold: bytes) -> tuple[VerifiedReceipt, HoldState]:
         held = self._queries.receipt(hold)
@@ -175,10 +193,10 @@ class ClearingCalls(ABC):
         raise Rejected(f"the hold is still open: {end.reason.name.lower()}", end)
 
     @abstractmethod
-    def new_reference(self, sender: Wallet) -> NewReference: ...
+    def new_reference(self, sender: Wallet | bytes) -> NewReference: ...
 
     @abstractmethod
-    def _search(self, sender: Wallet) -> Search: ...
+    def _search(self, sender: Wallet | bytes) -> Search: ...
 
     @abstractmethod
     def _once(

@@ -12,8 +12,7 @@ import httpx
 from .accounts import Statement
 from .anchors import AnchorFile, default_directory
 from .blocks import Header
-from .clearing import AssetCode
-from .clearing_calls import ClearingCalls
+from .clearing_drafts import ClearingDrafts
 from .connections import Connections
 from .details import NO_DETAILS, Details
 from .drafting import (
@@ -35,24 +34,24 @@ from .grants import claim, read_grants
 from .intents import Intent, NewReference
 from .lines import Line
 from .nodes import Nodes
-from .owners import Identity, Owner
+from .owners import Owner
 from .past import Uses
 from .paying import pay, pay_many
 from .proofs import Checkpoint
 from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, VerifiedReceipt
 from .references import Name, make_reference
-from .replaced import check_can_open, check_not_overtaken, check_unreplaced
+from .replaced import check_not_overtaken, check_unreplaced
 from .results import Result, receipt_in
 from .searching import Search
 from .signer import Signer
 from .statements import statement
 from .submitting import Submission, submit_signed
 from .times import block_times
-from .transfers import Action, Bulk, Cancel, Open, OpenIn, Pay, Rekey, Transfer
+from .transfers import Action, Bulk, Cancel, Pay, Rekey, Transfer
 from .trust import Trust
 from .verifier import Verifier
-from .wallet import Wallet, read_account_file
+from .wallet import Wallet, account_of
 
 
 class Payment(NamedTuple):
@@ -63,7 +62,7 @@ class Payment(NamedTuple):
     created: datetime | None = None
 
 
-class Client(ClearingCalls):
+class Client(ClearingDrafts):
     """Trusts the genesis and the checkpoint, and nothing that a node says.
 
     Threads may share one, and it goes on working in the child of a `fork`.
@@ -156,7 +155,7 @@ class Client(ClearingCalls):
         Those before the height `since` may be left out.
         """
         name, search = Intent.of(Cancel(), reference), self._search(sender, since)
-        return search.every_outcome(self._queries.account(_id(sender)), name, since)
+        return search.every_outcome(self._queries.account(account_of(sender)), name, since)
 
     def statement(
         self,
@@ -255,14 +254,8 @@ class Client(ClearingCalls):
         `keys` may be the path of a wallet or an `account.json`, and must be for a dated account
         or one of a further asset.
         """
-        keys, dated, asset = (
-            read_account_file(keys) if isinstance(keys, str | Path) else Identity(keys)
-        )
-        check_can_open(self._queries, keys)
-        wallet.keep_opened(keys)
-        action = Open(keys, amount, dated=dated)
-        if asset is not None:
-            action = OpenIn(keys, amount, dated=dated, asset=AssetCode(asset))
+        action = self._opening(keys, amount)
+        wallet.keep_opened(action.keys)
         return self._once(wallet, action, reference, since, Details.of(memo, created))
 
     def rekey(
@@ -297,7 +290,7 @@ class Client(ClearingCalls):
         With it a wallet whose orders no node has any more can still move its money to a new
         account. A call is safe to repeat with the same object, which can be pickled.
         """
-        account = self._queries.account(_id(sender))
+        account = self._queries.account(account_of(sender))
         return NewReference(secrets.token_bytes(16), self.genesis.hash, account)
 
     def draft(
@@ -313,9 +306,18 @@ class Client(ClearingCalls):
         A joint account's draft lasts 24 hours, and another's under one window. `valid_hours` gives
         it up to 511 windows. Under version 4, any other order of the account then voids it.
         """
-        lines = [_line(Payment(*row), number) for number, row in enumerate(payments, 1)]
+        lines = [
+            Line.of(
+                account_of(sender),
+                Pay(*it[:2]),
+                it.reference,
+                number,
+                Details.of(it.memo, it.created),
+            )
+            for number, it in enumerate((Payment(*row) for row in payments), 1)
+        ]
         search = self._search(sender, since)
-        return draft_payments(self._queries, search, _id(sender), lines, valid_hours)
+        return draft_payments(self._queries, search, account_of(sender), lines, valid_hours)
 
     def draft_move(
         self,
@@ -326,7 +328,7 @@ class Client(ClearingCalls):
         valid_hours: float | None = None,
     ) -> Draft:
         """One payment under a new reference, for an account whose orders no node has any more."""
-        return draft_move(self._queries, _id(sender), Pay(receiver, amount), valid_hours)
+        return draft_move(self._queries, account_of(sender), Pay(receiver, amount), valid_hours)
 
     def draft_cancel(self, draft: Draft) -> Draft:
         """Withdraws that draft, once it is signed and submitted. Each result is as that of `cancel`."""
@@ -345,7 +347,7 @@ class Client(ClearingCalls):
         With the file `grants`, a frozen account claims them, and only the new ones sign.
         """
         check_unreplaced(self._queries, keys)
-        return draft_rekey(self._queries, _id(sender), keys, valid_hours, grants)
+        return draft_rekey(self._queries, account_of(sender), keys, valid_hours, grants)
 
     def check_draft(self, draft: Draft, wallet: Wallet | None = None, *, since: int = 0) -> float:
         """Proves what a holder would otherwise take on the drafter's word: that no payment
@@ -392,7 +394,7 @@ class Client(ClearingCalls):
     def _search(
         self, sender: Wallet | bytes, since: int = 0, new: NewReference | None = None
     ) -> Search:
-        self._check_since(_id(sender), since)
+        self._check_since(account_of(sender), since)
         directory = sender.directory if isinstance(sender, Wallet) else None
         return Search(self._queries, self._earlier_lists, directory, new)
 
@@ -423,20 +425,10 @@ class Client(ClearingCalls):
         return receipt_in(pay(self._queries, search, wallet, intent))
 
 
-def _line(payment: Payment, number: int) -> Line:
-    to, amount, name, memo, created = payment
-    text = name if isinstance(name, str) else make_reference(name).hex()
-    return Line(to, amount, text, number, Details.of(memo, created))
-
-
 def _name(reference: Name | NewReference) -> Name:
     return reference.reference if isinstance(reference, NewReference) else reference
 
 
 def _sender(account: bytes, wallet: Wallet | None) -> Wallet | bytes:
-    require(_id(wallet or account) == account, "the wallet is not the sender's")
+    require(account_of(wallet or account) == account, "the wallet is not the sender's")
     return wallet or account
-
-
-def _id(sender: Wallet | bytes) -> bytes:
-    return encode(sender.account if isinstance(sender, Wallet) else sender, Hash)

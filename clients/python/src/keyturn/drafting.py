@@ -23,7 +23,7 @@ from .replaced import check_unreplaced
 from .searching import Search, require_awake
 from .sent_history import fetch_history, fetch_proved_state, fresh_reference
 from .signer import check_can_receive
-from .transfers import LONG_WINDOWS, MAX_BULK_PAYMENTS, Pay
+from .transfers import LONG_WINDOWS, MAX_BULK_PAYMENTS, Open, Pay
 from .wallet import Wallet
 
 # How long the holders of a joint account have to sign, unless the draft says otherwise.
@@ -54,6 +54,24 @@ def draft_payments(
             raise result
     _require_no_rejection(queries, account, unpaid)
     return _with_evidence(queries, account, replace(draft, payments=tuple(unpaid)))
+
+
+def draft_order(
+    queries: Queries, search: Search, sender: bytes, lines: Sequence[Line], atomic: bool = False
+) -> Draft:
+    """One order of protocol version 5: a line that has an act, or an atomic bulk."""
+    check_intents(sender, [line.intent for line in lines])
+    account = queries.account(sender)
+    require(account.log_since is not None, "this order needs protocol version 5")
+    for line in lines:
+        if isinstance(line.act, Open):
+            check_can_receive(line.act.keys, queries.trust.committee.version)
+    _require_not_frozen(queries, account)
+    draft = _empty_draft(queries, account, None, isinstance(account.keys, Joint))
+    draft = replace(draft, payments=tuple(lines), atomic=atomic)
+    encode(draft.orders[0])
+    _require_unpaid(search, draft, account)
+    return _with_evidence(queries, account, draft)
 
 
 def _with_evidence(queries: Queries, account: Account, draft: Draft) -> Draft:

@@ -3,11 +3,12 @@
 from contextlib import suppress
 from typing import Any, NamedTuple, Self
 
-from .acts import act_from_json, act_to_json, describe_act
+from .acts import act_from_json, act_to_json, describe_act, party_and_amount
 from .details import MILLISECOND, NO_DETAILS, START_OF_1970, Details
 from .encoding import U64, encode, from_hex
 from .errors import Invalid, require
 from .intents import Intent
+from .references import Name, make_reference
 from .transfers import Action, Open, Pay
 
 
@@ -41,6 +42,12 @@ class Line(NamedTuple):
             return self.details.memo.decode()
         except UnicodeError:
             raise Invalid(f"{self.name} has a memo that its signers cannot read as text") from None
+
+    @classmethod
+    def of(cls, sender: bytes, action: Action, name: Name, line: int, details: Details) -> Self:
+        text = name if isinstance(name, str) else make_reference(name).hex()
+        to, amount = party_and_amount(action, sender)
+        return cls(to, amount, text, line, details, None if isinstance(action, Pay) else action)
 
     @classmethod
     def from_json(cls, fields: Any) -> Self:

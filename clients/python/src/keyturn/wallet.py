@@ -329,3 +329,7 @@ def _read(file: Path, kind: str, take: Callable[[Any], T], remedy: str = "") -> 
         return read_json(file, f"a {kind} file", convert)
     except Invalid as error:
         raise KeyFileError(f"{error}{remedy}") from error
+
+
+def account_of(sender: Wallet | bytes) -> bytes:
+    return encode(sender.account if isinstance(sender, Wallet) else sender, Hash)
