@@ -13,8 +13,9 @@ pub fn run_page(page: &str) -> (Sandbox, String) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs").join(page);
     let text = std::fs::read_to_string(path).unwrap();
     let blocks = text.split("\n```sh\n").skip(1).map(|rest| rest.split_once("\n```").unwrap().0);
-    let (script, sandbox) =
-        (with_free_ports(&blocks.collect::<Vec<_>>().join("\n")), Sandbox::new());
+    let lines =
+        Vec::from_iter(["trap 'jobs -p | xargs -r kill || true' EXIT"].into_iter().chain(blocks));
+    let (script, sandbox) = (with_free_ports(&lines.join("\n")), Sandbox::new());
     // Files, not pipes: a node that the script starts would hold a pipe open.
     let [out, log] = ["script.out", "script.err"].map(|name| sandbox.path(name));
     let [stdout, stderr] = [&out, &log].map(|path| std::fs::File::create(path).unwrap());
@@ -113,6 +114,8 @@ fn a_clearing_house_gets_from_a_new_asset_to_its_redemption() {
         r#""outcome":"held""#,
         "2000: missing",
         "\n0 of 40 payments are settled",
+        "\nnot settled\n",
+        "\nnot paid\n",
         "40 of 40 payments are settled",
         "11000 (110.00 USD): accepted",
         "= closing 0 (0.00 EUR)",
@@ -126,7 +129,7 @@ fn a_clearing_house_gets_from_a_new_asset_to_its_redemption() {
 #[test]
 #[ignore = "needs curl"]
 fn a_bank_pays_once_through_two_gateways_and_hears_of_a_payment_with_curl() {
-    let (_sandbox, output) = run_page("gateway.md");
+    let (_sandbox, output) = run_page("banks.md");
     for (words, count) in [
         (r#""earlier":false"#, 1),
         (r#""earlier":true"#, 2),
@@ -134,7 +137,7 @@ fn a_bank_pays_once_through_two_gateways_and_hears_of_a_payment_with_curl() {
         ("verified by a certificate", 1),
         (r#"{"payments":[{"#, 1),
         (r#""balance":"998200","held":"0""#, 1),
-        (r#""closing_balance":"998200""#, 2),
+        (r#""closing_balance":"998200""#, 1),
     ] {
         assert_eq!(output.matches(words).count(), count, "{words} in:\n{output}");
     }
