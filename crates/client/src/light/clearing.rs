@@ -78,7 +78,9 @@ impl Light {
         let (mut from, through) = (receipt.header.height, tip.max(receipt.header.height));
         let mut has_begun = false;
         while from <= through {
-            let page = self.statement_page(hold.pledge.sender, from, through).await?;
+            // Nearly every hold has ended by its last height, so the later entries are seldom needed.
+            let to = if from <= hold.until { through.min(hold.until) } else { through };
+            let page = self.statement_page(hold.pledge.sender, from, to).await?;
             from = page.through.next();
             for entry in page.entries.into_iter().filter(|it| it.reference == hold.pledge.reference)
             {
