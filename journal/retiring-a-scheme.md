@@ -21,7 +21,7 @@ Setting a scheme's strength to 0 is a small change. The work was to find every o
 | The published checkpoint | Another history from the hybrid era on | Nodes write a later checkpoint, and an anchored node takes a file that names a later committee |
 
 The joint account was the wrong guess. The plan was to keep asking about an account's one suite, that of its weakest holder. But a retirement changes which holder is weakest, and the suite is in the leaf, so it cannot follow.
-An account's keys now carry one local flag that says whether the holders' suites differ. Only then are the keys read, at the gate only once a retired scheme is closed or frozen. The counts by suite still list such an account under SLH-DSA.
+An account's keys now carry their holders' suites in memory, if those differ. A snapshot has only a flag, so a start reads such keys. The first version kept only the flag in memory too. Its counts listed the account under SLH-DSA, so `schedule show` told operators that a freeze of ML-DSA would not stop it. The supply now has a count for each set of suites.
 
 ## Choices
 

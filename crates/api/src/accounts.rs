@@ -187,7 +187,11 @@ pub struct Supply {
     /// The part that rests on keys with no post-quantum strength.
     #[schema(value_type = String)]
     pub classical: Amount,
+    /// A joint account counts under its holder of the lowest NIST category.
     pub suites: Vec<Holding>,
+    /// The same accounts by the suites of all their holders, which decide what a freeze stops.
+    #[serde(default)]
+    pub holders: Vec<HoldersGroup>,
     #[serde(default)]
     pub assets: Vec<AssetRecord>,
     /// From protocol version 5: the proof of each asset's terms and supply, and the header that it leads to.
@@ -229,6 +233,17 @@ impl AssetRecord {
         };
         (0..).map(AssetId).zip(assets).map(record).collect()
     }
+}
+
+/// The accounts of one asset whose holders have exactly these suites, and their money.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HoldersGroup {
+    pub asset: AssetId,
+    #[schema(value_type = Vec<String>)]
+    pub suites: Vec<Suite>,
+    pub accounts: u64,
+    #[schema(value_type = String)]
+    pub balance: Amount,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

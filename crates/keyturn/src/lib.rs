@@ -2,6 +2,7 @@
 
 pub mod commands;
 mod destination;
+mod exposure;
 pub mod failure;
 pub mod files;
 pub mod load;

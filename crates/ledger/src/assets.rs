@@ -1,6 +1,6 @@
 //! The assets: governance has their terms, and the ledger their supplies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::{Amount, Asset, AssetId, AssetsProof, BooksSummary, Tree};
 use keyturn_crypto::Suite;
@@ -34,6 +34,11 @@ impl State {
     /// The accounts and money of `asset`, on each suite that has any of its accounts.
     pub fn holdings_of(&self, asset: AssetId) -> BTreeMap<Suite, Holding> {
         self.accounts.holdings.by_suite(asset)
+    }
+
+    /// The accounts and money of each asset, by the suites that an account's holders have.
+    pub fn holdings_by_holders(&self) -> BTreeMap<(AssetId, BTreeSet<Suite>), Holding> {
+        self.accounts.holdings.by_holders()
     }
 
     /// The accounts of all assets on each suite that has any, and their money of the first asset.

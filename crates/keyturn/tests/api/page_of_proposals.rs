@@ -175,8 +175,11 @@ async fn the_page_shows_retired_schemes_a_freeze_in_force_and_what_a_proposal_re
         let suites = [Suite::HYBRID, Suite::LATTICE, Suite::LATTICE_AND_HASH, Suite::HASH_BASED];
         answers[paths::SCHEDULE]["eras"] =
             json!(suites.map(|it| json!({"from_height": 0, "suite": it})));
-        answers[paths::SUPPLY]["suites"] =
-            json!(suites.map(|it| json!({"suite": it, "accounts": 3, "balance": "70"})));
+        let group = |asset, suites: &[Suite]| json!({"asset": asset, "suites": suites, "accounts": 3, "balance": "70"});
+        let mut groups = Vec::from(suites.map(|it| group(0, &[it])));
+        groups.push(group(1, &[Suite::LATTICE, Suite::HASH_BASED]));
+        answers[paths::SUPPLY]["holders"] = json!(groups);
+        answers[paths::SUPPLY]["assets"] = json!([{"id": 1, "code": "USD", "supply": "900"}]);
     });
     let page = render(&url.await).await;
     assert_has(part(&page, "timeline"), &[">Lattice and hash<", ">Hash-based<"]);
@@ -184,14 +187,15 @@ async fn the_page_shows_retired_schemes_a_freeze_in_force_and_what_a_proposal_re
         part(&page, "schemes"),
         &[
             "Retired: ml-dsa-65",
-            "guard 6 accounts",
+            "guard 9 accounts",
             "Frozen: ml-dsa-65",
-            "stops 3 accounts, which hold 70 ",
+            "stops 6 accounts, which hold 70 ",
+            "and 70 of USD's supply of 900.",
         ],
     );
     assert_has(
         part(&page, "pending"),
-        &["At present: ml-dsa-65 accounts are frozen", "unfreeze 3 accounts"],
+        &["At present: ml-dsa-65 accounts are frozen", "unfreeze 6 accounts"],
     );
 
     let started_in_a_halt = stand_in(&net, |_, answers| {

@@ -146,7 +146,7 @@ fn a_bank_pays_once_through_two_gateways_and_hears_of_a_payment_with_curl() {
 #[test]
 fn operators_and_owners_leave_a_weakened_scheme() {
     let (sandbox, output) = run_page("weakened-scheme.md");
-    for line in ["ml-dsa-65, open: 1 accounts, which hold 1000 ", "ml-dsa-65, frozen: 0 accounts"] {
+    for line in ["ml-dsa-65, open: 1 account, which holds 1000 ", "ml-dsa-65, frozen: 0 accounts"] {
         assert!(output.contains(line), "{line:?} is not in:\n{output}");
     }
     let file = std::fs::read(sandbox.path("net/node0/genesis.checkpoint")).unwrap();

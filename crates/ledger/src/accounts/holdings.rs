@@ -1,10 +1,11 @@
 //! How many accounts and how much money each asset has on each suite.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::{Amount, AssetId};
 use keyturn_crypto::Suite;
 
+use super::long_keys::Mix;
 use super::{AccountKeys, View};
 
 /// Some accounts, and their money.
@@ -20,7 +21,7 @@ pub struct Holding {
 pub struct Holdings {
     /// Of the first asset's accounts with an inline key, which are too many to look up.
     inline: Holding,
-    others: BTreeMap<(AssetId, Suite), Holding>,
+    others: BTreeMap<(AssetId, Suite, Mix), Holding>,
     /// Of the keys that are not inline.
     pub long_key_bytes: u64,
 }
@@ -60,6 +61,16 @@ impl Holdings {
         all
     }
 
+    /// By asset and by the suites of an account's holders, wherever that counts any accounts.
+    pub fn by_holders(&self) -> BTreeMap<(AssetId, BTreeSet<Suite>), Holding> {
+        let mut all = BTreeMap::<_, Holding>::new();
+        for ((asset, suite, mix), holding) in self.groups().filter(|(_, it)| it.accounts > 0) {
+            let suites = mix.as_deref().cloned().unwrap_or([*suite].into());
+            all.entry((*asset, suites)).or_default().add(*holding);
+        }
+        all
+    }
+
     /// The money of each asset.
     pub fn supplies(&self) -> Vec<Amount> {
         let mut all = Vec::new();
@@ -70,16 +81,22 @@ impl Holdings {
         all.into_iter().map(|holding| holding.money).collect()
     }
 
+    /// An asset and a suite can come more than once. A joint account has its weakest holder's suite.
     pub fn each(&self) -> impl Iterator<Item = ((AssetId, Suite), Holding)> {
-        let others = self.others.iter().map(|(of, holding)| (*of, *holding));
-        others.chain([((AssetId::FIRST, Suite::CLASSICAL), self.inline)])
+        self.groups().map(|((asset, suite, _), holding)| ((*asset, *suite), *holding))
+    }
+
+    fn groups(&self) -> impl Iterator<Item = (&(AssetId, Suite, Mix), &Holding)> {
+        self.others.iter().chain([(&(AssetId::FIRST, Suite::CLASSICAL, None), &self.inline)])
     }
 
     #[inline]
     fn sum_for(&mut self, record: View<'_>) -> &mut Holding {
         match (record.standing.asset(), &record.keys) {
             (AssetId::FIRST, AccountKeys::Ed25519(_)) => &mut self.inline,
-            (asset, keys) => self.others.entry((asset, keys.suite())).or_default(),
+            (asset, keys) => {
+                self.others.entry((asset, keys.suite(), keys.mix().clone())).or_default()
+            }
         }
     }
 }

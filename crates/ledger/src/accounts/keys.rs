@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Hash, Owner, PublicKey, Scheme, Signatures, Suite};
 
+use super::long_keys::Mix;
 use super::{KeyStore, LongKeys};
 
 /// They are never empty, and encode as an [`Owner`] does.
@@ -42,13 +43,18 @@ impl AccountKeys {
         }
     }
 
-    /// The suites that its holders have. This reads the disk only if they differ.
-    pub fn suites(&self) -> impl Iterator<Item = Suite> + use<> {
-        let others = match self {
-            Self::Long(_, long) if long.is_mixed => long.load().suites().collect(),
-            _ => Vec::new(),
-        };
-        others.into_iter().chain([self.suite()])
+    /// The suites that its holders have.
+    pub fn suites(&self) -> impl Iterator<Item = Suite> {
+        let others = self.mix().iter().flat_map(|suites| suites.iter().copied());
+        others.chain([self.suite()])
+    }
+
+    #[inline]
+    pub(super) fn mix(&self) -> &Mix {
+        match self {
+            Self::Ed25519(_) => &None,
+            Self::Long(_, long) => &long.mix,
+        }
     }
 
     pub fn fingerprint(&self) -> Hash {

@@ -1,11 +1,12 @@
 //! Keys that take kilobytes. Only a signature check needs more than their fingerprint.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{decode, encode};
-use keyturn_crypto::{Hash, Owner};
+use keyturn_crypto::{Hash, Owner, Suite};
 
 use super::key_store::{KeyStore, Place, lock};
 
@@ -30,9 +31,15 @@ pub struct LongKeys {
     pub fingerprint: Hash,
     /// The bytes of all its keys together.
     pub width: u32,
-    /// Whether its holders have different suites.
-    pub is_mixed: bool,
+    pub mix: Mix,
     stored: Stored,
+}
+
+/// The suites of an account's holders, if they differ.
+pub type Mix = Option<Arc<BTreeSet<Suite>>>;
+
+fn mix_of(keys: &Owner) -> Mix {
+    (keys.suites().min() != keys.suites().max()).then(|| Arc::new(keys.suites().collect()))
 }
 
 #[derive(Debug)]
@@ -67,24 +74,25 @@ impl Stored {
 impl LongKeys {
     pub(super) fn new(keys: &Owner) -> Self {
         let width = keys.iter().map(|key| key.bytes.len() as u32).sum();
-        let is_mixed = keys.suites().min() != keys.suites().max();
         Self {
             fingerprint: keys.fingerprint(),
             width,
-            is_mixed,
+            mix: mix_of(keys),
             stored: Stored::Passing(keys.clone()),
         }
     }
 
-    /// Those that a snapshot names. Unless it `reads` them now, they are checked when they are used.
+    /// Those that a snapshot names. Unless it `reads` them now, or needs their holders' suites, they
+    /// are checked when they are used.
     pub(crate) fn named(
         (store, reads): (&KeyStore, bool),
         KeyName { file, offset, len, width, is_mixed }: KeyName,
         fingerprint: Hash,
     ) -> io::Result<Self> {
         let place = store.place(file, offset, len)?;
-        let keys = reads.then(|| read(&place, &fingerprint)).transpose()?;
-        Ok(Self { fingerprint, width, is_mixed, stored: Stored::filed(place, keys.as_ref()) })
+        let keys = (reads || is_mixed).then(|| read(&place, &fingerprint)).transpose()?;
+        let mix = keys.as_ref().and_then(mix_of);
+        Ok(Self { fingerprint, width, mix, stored: Stored::filed(place, keys.as_ref()) })
     }
 
     /// The same keys in a file of `store`, unless they are there already.
@@ -95,7 +103,7 @@ impl LongKeys {
     pub(super) fn filed_in(&self, store: &KeyStore) -> Option<Self> {
         let Stored::Passing(keys) = &self.stored else { return None };
         let place = store.append(&encode(keys)).unwrap_or_else(|error| stop("take", error));
-        Some(Self { stored: Stored::filed(place, Some(keys)), ..*self })
+        Some(Self { stored: Stored::filed(place, Some(keys)), mix: self.mix.clone(), ..*self })
     }
 
     /// Their name in a new snapshot. This moves them if their file is to go, and mends that if the
@@ -113,7 +121,7 @@ impl LongKeys {
             offset: place.offset,
             len: place.len,
             width: self.width,
-            is_mixed: self.is_mixed,
+            is_mixed: self.mix.is_some(),
         })
     }
 

@@ -23,6 +23,7 @@ use serde_json::json;
 use super::joint;
 use super::payment::Acting;
 use super::signer::Token;
+use crate::exposure::Exposure;
 use crate::failure::{BAD_INPUT, Result, WithCode};
 use crate::output::{Report, progress};
 use crate::party::Party;
@@ -234,8 +235,9 @@ fn show(account: &Party, source: &Source) -> Result<Report> {
 }
 
 fn supply(source: &Source) -> Result<Report> {
-    let (mut supply, proved) = source
-        .run("the supply", async |light| Ok((light.supply().await?, light.assets().await?)))?;
+    let (mut supply, proved, retired) = source.run("the supply", async |light| {
+        Ok((light.supply().await?, light.assets().await?, light.retired()))
+    })?;
     let said = std::mem::take(&mut supply.assets);
     let suites = |id: AssetId| said.get(id.index()).into_iter().flat_map(|asset| &asset.suites);
     supply.assets = AssetRecord::all(proved.clone(), |id| {
@@ -252,6 +254,10 @@ fn supply(source: &Source) -> Result<Report> {
         text,
         "{classical} of {total} ({percent:.1}%) rests on classical keys at height {height}"
     )?;
+    if !retired.is_empty() {
+        let weak = Exposure::with_a_holder(&supply, |suite| suite.strength_without(&retired) == 0);
+        writeln!(text, "A holder has only classical or retired keys in {weak}")?;
+    }
     text += "This is one node's word, with no proof.";
     for Asset { terms, supply } in proved {
         let said = |it: AssetTerms| {

@@ -2,7 +2,6 @@
 
 mod action;
 mod check;
-mod exposure;
 mod show;
 
 use std::path::PathBuf;

@@ -13,7 +13,7 @@ use keyturn_chain::{Epochs, Era, Height, LastingLimits, ValidatorId, Weight};
 use keyturn_client::Node;
 use serde_json::Value;
 
-use super::exposure::{self, Exposure};
+use crate::exposure::{self, Exposure};
 use crate::failure::{Result, failure};
 use crate::operator::obstacles;
 use crate::operator::proposals;
@@ -27,9 +27,9 @@ pub async fn report(node: &Node) -> Result<Report> {
     proposals::correct(&mut report.governance);
     let view = &report.governance;
     let blocks = view.parameters.as_ref().map_or(genesis.first_block_settings(), |set| set.blocks);
-    let classical = Exposure::of(&supply, |suite| suite.strength() == 0);
+    let classical = Exposure::with_a_holder(&supply, |suite| suite.strength() == 0);
     let mut text = String::new();
-    Shown { view, block_ms: blocks.block_ms, classical, supply: &supply }
+    Shown { view, block_ms: blocks.block_ms, classical: &classical, supply: &supply }
         .write(&mut text, &report.eras)?;
     let mut fields = serde_json::to_value(&report)?;
     if has_line_break(&fields) {
@@ -82,7 +82,7 @@ pub fn subject(view: &GovernanceView, id: ProposalId) -> (String, String) {
 struct Shown<'a> {
     view: &'a GovernanceView,
     block_ms: u32,
-    classical: Exposure,
+    classical: &'a Exposure,
     supply: &'a Supply,
 }
 
@@ -188,7 +188,7 @@ impl Shown<'_> {
         writeln!(out, "  classical   {classical}: {}", self.classical)?;
         for &scheme in &self.view.retired {
             let status = self.view.statuses().map_or(*classical, |all| all.of_scheme(scheme));
-            let exposed = Exposure::of(self.supply, |suite| {
+            let exposed = Exposure::with_a_holder(self.supply, |suite| {
                 suite.contains(scheme) && suite.strength_without(&self.view.retired) == 0
             });
             writeln!(out, "  retired     {scheme}, {status}: {exposed}")?;

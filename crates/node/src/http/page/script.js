@@ -277,20 +277,28 @@ const statusesOf = ({ parameters }, proposal) => ({
   ...parameters?.retired_accounts,
   ...proposal?.retired_accounts,
 });
-const isFrozen = (statuses, suite) => suite.split("+").every((scheme) => statuses[scheme] === "frozen");
+// Whether any of an account's holders has only such schemes.
+const restsOn = (holders, isSuch) => holders.some((suite) => suite.split("+").every(isSuch));
+const isFrozen = (statuses, holders) => restsOn(holders, (scheme) => statuses[scheme] === "frozen");
 const restricts = (statuses) => Object.values(statuses).some((status) => status !== "open");
 
 function holdings(supply, counts) {
-  const suites = supply.suites.filter((one) => counts(one.suite));
-  const sum = (field) => number(suites.reduce((sum, one) => sum + BigInt(one[field]), 0n));
-  return `${sum("accounts")} accounts, which hold ${sum("balance")} of the supply of ${number(BigInt(supply.total))}.`;
+  const groups = supply.holders.filter((one) => counts(one.suites));
+  const sum = (ones, field) => ones.reduce((sum, one) => sum + BigInt(one[field]), 0n);
+  const balance = (asset) => sum(groups.filter((one) => one.asset === asset), "balance");
+  const others = supply.assets
+    .filter(({ id }) => id > 0 && balance(id) > 0)
+    .map(({ id, code, supply }) => `, and ${number(balance(id))} of ${code}'s supply of ${number(BigInt(supply))}`);
+  const accounts = sum(groups, "accounts");
+  const subject = accounts === 1n ? "1 account, which holds" : `${number(accounts)} accounts, which hold`;
+  return `${subject} ${number(balance(0))} of the supply of ${number(BigInt(supply.total))}${others.join("")}.`;
 }
 
 function freezeCatch(proposal, schedule, supply) {
   const [before, after] = [statusesOf(schedule), statusesOf(schedule, proposal)];
   const onlyUnder = (these, those) => {
-    const counts = (suite) => isFrozen(these, suite) && !isFrozen(those, suite);
-    return supply && Object.keys(these).some(counts) && holdings(supply, counts);
+    const counts = (holders) => isFrozen(these, holders) && !isFrozen(those, holders);
+    return supply && Object.keys(these).some((scheme) => counts([scheme])) && holdings(supply, counts);
   };
   const [caught, freed] = [onlyUnder(after, before), onlyUnder(before, after)];
   const keys = proposal.prospect.classical === "unfreezes" ? "Ed25519" : "retired";
@@ -303,7 +311,7 @@ function freezeCatch(proposal, schedule, supply) {
 function showSchemes(schedule, supply) {
   const { retired } = schedule;
   const statuses = statusesOf(schedule);
-  const isWeak = (suite) => suite.split("+").every((scheme) => scheme === "ed25519" || retired.includes(scheme));
+  const isWeak = (holders) => restsOn(holders, (scheme) => scheme === "ed25519" || retired.includes(scheme));
   const having = (status) => Object.keys(statuses).filter((scheme) => statuses[scheme] === status);
   const line = (className, label, schemes, words) =>
     schemes.length > 0 ? element("p", `names ${className}`, element("strong", "", `${label}: ${schemes.join(", ")}. `), words) : "";
@@ -312,7 +320,7 @@ function showSchemes(schedule, supply) {
     "schemes",
     line("", "Retired", retired, count("Classical or retired keys alone guard", isWeak)),
     line("", "Closed", having("closed"), "No account is opened with only such keys."),
-    line("warn", "Frozen", having("frozen"), count("The freeze stops", (suite) => isFrozen(statuses, suite))),
+    line("warn", "Frozen", having("frozen"), count("The freeze stops", (holders) => isFrozen(statuses, holders))),
   );
 }
 

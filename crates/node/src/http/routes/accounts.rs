@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use keyturn_api::{
-    AccountRecord, ApiError, AssetRecord, Encoded, ErrorCode, HoldRecord, Holding, Standings,
-    StandingsQuery, StateQuery, Supply, paths,
+    AccountRecord, ApiError, AssetRecord, Encoded, ErrorCode, HoldRecord, HoldersGroup, Holding,
+    Standings, StandingsQuery, StateQuery, Supply, paths,
 };
 use keyturn_chain::control::{AccountStatus, Statuses};
 use keyturn_chain::{AccountId, AccountProof, Amount, Header, TransferId};
@@ -106,12 +106,21 @@ pub async fn supply(
 ) -> Answer<Json<Supply>> {
     let reader = blocks.accepting(query.stale).await?;
     app.require_current(query.stale).await?;
-    let (height, holdings, assets, proved) = reader.ledger(|at| {
+    let (height, holdings, holders, assets, proved) = reader.ledger(|at| {
         let suites =
             |id| at.state.holdings_of(id).into_iter().map(|(on, it)| (on, it.accounts, it.money));
         let proved = at.state.prove_assets().map(Encoded).zip(at.header.clone().map(Encoded));
-        (at.height, at.state.holdings(), AssetRecord::all(at.state.assets(), suites), proved)
+        let assets = AssetRecord::all(at.state.assets(), suites);
+        (at.height, at.state.holdings(), at.state.holdings_by_holders(), assets, proved)
     })?;
+    let holders = (holders.into_iter())
+        .map(|((asset, suites), held)| HoldersGroup {
+            asset,
+            suites: Vec::from_iter(suites),
+            accounts: held.accounts,
+            balance: held.money,
+        })
+        .collect();
     let (proof, header) = proved.unzip();
     let suites: Vec<_> = (holdings.into_iter())
         .map(|(suite, held)| Holding { suite, accounts: held.accounts, balance: held.money })
@@ -120,7 +129,7 @@ pub async fn supply(
         Amount(suites.iter().filter(counts).map(|holding| holding.balance.0).sum())
     };
     let (total, classical) = (sum(|_| true), sum(|holding| holding.suite.strength() == 0));
-    Ok(Json(Supply { height, total, classical, suites, assets, proof, header }))
+    Ok(Json(Supply { height, total, classical, suites, holders, assets, proof, header }))
 }
 
 /// An open hold, with its proof. Its sender's statement shows how any other has ended.
