@@ -1,8 +1,8 @@
 //! The life of a validator's keys: registration, rotation and replacement.
 
-use keyturn_chain::control::Replacement;
 use keyturn_chain::control::view::{GovernanceView, KeyState, KeyView};
-use keyturn_crypto::{Keyring, PublicKey, Scheme, Signer};
+use keyturn_chain::control::{Refusal, Replacement};
+use keyturn_crypto::{Keyring, PublicKey, Scheme, Signer, Suite};
 use keyturn_node::home::KeyFile;
 use keyturn_store::KnownKeys;
 
@@ -65,6 +65,7 @@ impl OperatorClient {
     /// Registers a new key of `scheme`. It replaces the present one once the node reports ready.
     pub async fn rotate(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
         let view = self.fit_to_register(self.view().await?)?;
+        require_use_for(&view, scheme)?;
         // A node reports ready for no new key while a present one is only in its signer's memory.
         let stored = self.keys.list().code(BAD_INPUT)?.into_iter().map(|file| file.secret);
         self.author_from(&view, &Keyring(stored.collect()))?;
@@ -198,4 +199,18 @@ impl OperatorClient {
     pub(super) fn registration(&self, view: &GovernanceView, key: &PublicKey) -> Option<KeyState> {
         view.validator(self.validator)?.state_of(key).filter(|state| *state != KeyState::Proposed)
     }
+}
+
+/// The chain takes a key of a scheme that cannot vote, and its operator would count on that key.
+fn require_use_for(view: &GovernanceView, scheme: Scheme) -> Result<()> {
+    if view.retired.contains(&scheme) {
+        return Err(failure(REFUSED, Refusal::RetiredScheme.to_string()));
+    }
+    if scheme.entry().is_some() && !Suite::single(scheme).can_vote() {
+        let voting = Scheme::known().filter(|it| Suite::single(it.scheme).can_vote());
+        let names = Vec::from_iter(voting.map(|it| it.name)).join(", ");
+        let cause = format!("{scheme} signs too slowly for votes. A validator can use {names}");
+        return Err(failure(REFUSED, cause));
+    }
+    Ok(())
 }

@@ -5,7 +5,7 @@ use std::fs;
 use keyturn_api::{ErrorCode, ScheduleReport};
 use keyturn_chain::control::view::KeyState;
 
-use crate::operators::api;
+use crate::operators::{activation, api, pass};
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick};
 
@@ -115,4 +115,16 @@ fn no_copy_of_a_key_outlasts_its_encryption_or_its_retirement() {
     let clear = sandbox.command("grep").args(["-rl", "BEGIN PRIVATE KEY", "bank"]).output();
     assert_eq!(String::from_utf8(clear.unwrap().stdout).unwrap(), "");
     assert!(linked.is_symlink());
+}
+
+#[test]
+fn no_key_is_made_of_a_scheme_that_can_never_vote() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--retire ml-dsa-65"));
+    for (scheme, cause) in [("slh-dsa-sha2-128s", "too slowly"), ("ml-dsa-65", "is retired")] {
+        let register = format!("key register --home net/node0 --scheme {scheme}");
+        assert!(sandbox.fails("refused", &register).contains(cause));
+    }
+    assert_eq!(key_files(&sandbox), ["ed25519.0.key"]);
 }
