@@ -122,7 +122,10 @@ impl Audit<'_> {
             if has_each { height.0 } else { genesis.epochs().of(height) + 1 }
         };
         let is_left_out = |other: &Depth| !depth.includes(*other) && source.has_data_for(*other);
-        let eras = self.schedule.map(|schedule| schedule.eras(blocks)).unwrap_or_default();
+        let schedule = self.schedule.as_ref();
+        let eras = schedule.map(|schedule| schedule.eras(blocks)).unwrap_or_default();
+        let least_checkpoint =
+            schedule.and_then(|it| Era::least_checkpoint(&eras, it.committee_at(blocks).retired()));
         // A range has no times for the eras before it, and its own first block dates the one it is in.
         let shown = &eras[eras.partition_point(|era| era.from_height <= from).saturating_sub(1)..];
         let start_time = |era: &Era| {
@@ -148,6 +151,7 @@ impl Audit<'_> {
             head_time: head.time,
             may_be_behind: source.may_be_behind(),
             anchored: checkpoint.is_some_and(|it| (from..=blocks).contains(&it.height.max(FIRST))),
+            least_checkpoint,
             certificates_checked: certificates_up_to(blocks)
                 .saturating_sub(certificates_up_to(from.back(1))),
             transfers_checked: replay.map_or(0, |replay| replay.transfers),

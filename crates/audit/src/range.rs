@@ -141,6 +141,7 @@ impl Report {
         (self.eras, self.holdings, self.assets) = (later.eras, later.holdings, later.assets);
         self.may_be_behind = later.may_be_behind;
         self.anchored |= later.anchored;
+        self.least_checkpoint = later.least_checkpoint;
         self.certificates_checked += later.certificates_checked;
         self.transfers_checked += later.transfers_checked;
         self.changes.iter_mut().zip(later.changes).for_each(|(all, more)| all.extend(more));

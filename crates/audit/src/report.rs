@@ -92,6 +92,9 @@ pub struct Report {
     pub checkpoint: Option<Checkpoint>,
     /// Whether the proved blocks include the checkpoint.
     pub anchored: bool,
+    /// The lowest height of a checkpoint after which no era rests on classical or retired schemes alone.
+    #[serde(default)]
+    pub least_checkpoint: Option<Height>,
     pub certificates_checked: u64,
     pub transfers_checked: u64,
     /// The depths that were left out, though the source holds data for them.
@@ -134,6 +137,7 @@ impl Report {
             may_be_behind: false,
             checkpoint,
             anchored: false,
+            least_checkpoint: None,
             certificates_checked: 0,
             transfers_checked: 0,
             unchecked: Vec::new(),
@@ -220,7 +224,14 @@ impl fmt::Display for Report {
         }
         match self.checkpoint {
             Some(block) if self.anchored => {
-                write!(f, "Anchored: the history includes the checkpoint {block}.")
+                write!(f, "Anchored: the history includes the checkpoint {block}.")?;
+                self.least_checkpoint.iter().filter(|least| block.height < **least).try_for_each(|least| {
+                    write!(
+                        f,
+                        "\nThat checkpoint is too old: whoever breaks classical or retired keys can \
+                         forge what follows it. Give one of height {least} or later."
+                    )
+                })
             }
             Some(block) => write!(f, "Not anchored: the proved blocks do not include {block}."),
             None => f.write_str(

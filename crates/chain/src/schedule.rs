@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{Checks, Hash, Signatures, Suite};
+use keyturn_crypto::{Checks, Hash, Retired, Signatures, Suite};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -56,6 +56,15 @@ pub struct Era {
     pub from_height: Height,
     #[schema(value_type = String)]
     pub suite: Suite,
+}
+
+impl Era {
+    /// The last block of the last of `eras` that has only classical or `retired` schemes, if another
+    /// era follows it. No earlier checkpoint keeps a forger of those schemes out.
+    pub fn least_checkpoint(eras: &[Self], retired: &Retired) -> Option<Height> {
+        let last_weak = eras.iter().rposition(|era| era.suite.strength_without(retired) == 0)?;
+        Some(eras.get(last_weak + 1)?.from_height.back(1))
+    }
 }
 
 /// The committees from some first one on, with no gap. That is genesis's, or one that an anchor

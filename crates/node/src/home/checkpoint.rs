@@ -2,7 +2,7 @@
 //! classical or retired keys alone, which names the first committee that their forger cannot sign for.
 
 use anyhow::Result;
-use keyturn_chain::{Checkpoint, Genesis, TrustAnchor};
+use keyturn_chain::{Checkpoint, Era, Genesis, TrustAnchor};
 use keyturn_crypto::{Hash, Retired};
 use keyturn_files::CheckpointFile;
 use keyturn_storage::{ChainReader, ChainWriter};
@@ -58,10 +58,9 @@ impl CheckpointWriter {
         if file.exists() && self.retired.is_empty() {
             return Ok(());
         }
-        let eras = store.eras();
-        let last_weak = eras.iter().rposition(|era| era.suite.strength_without(&self.retired) == 0);
-        let Some(first_strong) = last_weak.and_then(|at| eras.get(at + 1)) else { return Ok(()) };
-        let height = first_strong.from_height.back(1);
+        let Some(height) = Era::least_checkpoint(&store.eras(), &self.retired) else {
+            return Ok(());
+        };
         if file.read()?.is_none_or(|present| present.height < height)
             && let Some(header) = store.header(height)?
         {

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use super::release_0_2::{Running, ok};
 use super::{digest, scratch_copy};
+use crate::signer::succeed;
 
 const FOLDER: &str = "version-5";
 const HEAD: &str = "89eb11644d4c03b6aefaf73537863bc4492945a81dfaf792176f608be3ab94e3";
@@ -30,6 +31,20 @@ fn the_archive_is_executed_from_version_4_to_hash_based_votes() {
     assert_eq!((&report["head_hash"], &report["transfers_checked"]), (&json!(HEAD), &json!(21)));
     assert_eq!(report["assets"][1]["supply"], "5000");
     assert_eq!(report["eras"][2], json!({"from_height": 120, "suite": "slh-dsa-sha2-128f"}));
+}
+
+#[test]
+fn an_audit_says_that_a_checkpoint_from_before_the_hash_based_keys_is_too_old() {
+    let sandbox = scratch_copy(FOLDER);
+    let audit = "audit --genesis genesis.json --archive archive";
+    assert_eq!(ok(&sandbox, audit)["least_checkpoint"], 79);
+    let early = "69:3af222d5345875864dcb1a784756089bc540c2f6861ce35c7d2ffe153e2b07e6";
+    for (checkpoint, is_too_old) in [(early, true), ("home/genesis.checkpoint", false)] {
+        let mut command = sandbox.command("keyturn");
+        command.args(audit.split(' ')).args(["--checkpoint", checkpoint]);
+        let said = succeed(command);
+        assert_eq!(said.contains("is too old"), is_too_old, "{said}");
+    }
 }
 
 #[test]
