@@ -85,7 +85,11 @@ async fn the_page_shows_who_has_yet_to_approve_who_would_cancel_and_only_real_la
         open,
         &["South", "has not approved", "height 100,000, in about 3 h", "asks to cancel it: West"],
     );
-    assert!(!open.contains("North"), "{open}");
+    let (terms, awaited) = open.split_once("has not approved").unwrap();
+    assert!(
+        terms.contains("Proposed by <bdi class=\"\">North") && !awaited.contains("North"),
+        "{open}"
+    );
 
     operator(&net, 1).approve(proposal).await.unwrap();
     net.reach(0, net.height(1).await).await;
@@ -170,4 +174,31 @@ async fn on_a_phone_the_page_fits_and_can_be_read() {
     assert_eq!(measured["overflow"], 0);
     assert!((1..=3).contains(&measured["hash_lines"].as_u64().unwrap()), "{measured}");
     assert!(measured["contrast"].as_f64().unwrap() >= 4.5, "{measured}");
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn a_node_that_has_no_schedule_in_a_halt_hides_no_validator_and_leaves_no_panel_blank() {
+    let net = Net::up(&settings(1)).await;
+    let without_schedule = async |halted| {
+        stand_in(&net, move |_, answers| {
+            let dead = |id| json!({"validator": id, "operator": format!("Bank {id}"), "weight": 1, "reason": "no_link"});
+            answers[paths::NETWORK]["missing"] = (1..20).map(dead).collect();
+            answers[paths::NETWORK]["halted"] = json!(halted);
+            answers[paths::NETWORK]["quiet_ms"] = json!(60_000);
+            answers[paths::STATUS]["caught_up"] = json!(false);
+            answers[paths::SCHEDULE] = json!({"error": {"code": "catching_up", "message": ""}});
+        })
+        .await
+    };
+    let wiped_validator = without_schedule(true).await;
+    let page = render(&wiped_validator).await;
+    assert_has(part(&page, "alarm"), &["Halted", "Bank 19"]);
+    for panel in ["timeline", "pending", "voters"] {
+        assert_has(part(&page, panel), &["once it has caught up"]);
+    }
+    assert_eq!(measure_on_a_phone(&wiped_validator).await["hidden_of_alarm"], 0);
+
+    let follower = render(&without_schedule(false).await).await;
+    assert_has(part(&follower, "alarm"), &["No block after height"]);
 }

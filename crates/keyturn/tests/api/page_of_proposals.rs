@@ -204,6 +204,6 @@ async fn the_page_shows_retired_schemes_a_freeze_in_force_and_what_a_proposal_re
     });
     assert_has(
         &render(&started_in_a_halt.await).await,
-        &["Height 0 to now", "Validator 0, weight"],
+        &["Height 0 to now", "Validator 0, weight", "The freeze stops 0", "would unfreeze 0"],
     );
 }

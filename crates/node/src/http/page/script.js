@@ -73,7 +73,7 @@ function span(ms) {
 // In a halt nobody can say when a height comes.
 function when(target, height) {
   const blocks = Math.max(target - height, 1);
-  const wait = isHalted ? `${number(blocks)} blocks after the halt` : `in about ${span(Math.max(blocks * blockMs, 1000))}`;
+  const wait = isHalted ? `which is ${number(blocks)} blocks after the halt` : `in about ${span(Math.max(blocks * blockMs, 1000))}`;
   return `height ${number(target)}, ${wait}`;
 }
 
@@ -178,7 +178,9 @@ function showNetwork(network, status) {
     return showHealth("bad", "No validator", true);
   }
   if (!status.caught_up) {
-    showAlarm("", "");
+    const isStill = rates.at(-1) === 0 && network.quiet_ms > RATE_OVER_MS + 4 * blockMs;
+    const doubt = element("p", "", "This node cannot tell whether the chain has halted. A validator's page can.");
+    showAlarm(isStill ? "warn" : "", isStill ? `No block after height ${number(network.height)}` : "", doubt);
     return showHealth("warn", "Catching up", true);
   }
   const isAtRisk = margin !== "good" && missing.length > 0;
@@ -324,7 +326,11 @@ function showSchemes(schedule, supply) {
   );
 }
 
-const presently = ({ present }) => element("p", "faint", present.length > 0 ? `At present: ${present.join("; ")}.` : "");
+function background({ proposer, present }, validators) {
+  const operator = validators.find((one) => one.validator === proposer)?.operator ?? `validator ${proposer}`;
+  const values = present.length > 0 ? ` At present: ${present.join("; ")}.` : "";
+  return element("p", "faint", "Proposed by ", element("bdi", "", operator), `.${values}`);
+}
 
 function cancelRequests({ cancellations, cancelled_weight: weight }, { validators, total_weight: total }) {
   if (cancellations.length === 0) return "";
@@ -379,7 +385,7 @@ function showPending(schedule, missing, supply) {
   show(
     "pending",
     element("div", "title", element("strong", "", pending.action), pill),
-    presently(pending),
+    background(pending, validators),
     pending.obstacle ? hindered(pending) : element("p", "", plan),
     element("p", "bad", pending.prospect.lacks_approvals ? "It has lost approvals, and is postponed until it has them again." : ""),
     element("p", "warn", state === "postponed" ? delay : ""),
@@ -428,7 +434,7 @@ function showProposals(schedule, supply) {
     return entry(
       one,
       `${percent(one.approved_weight, total)} approve`,
-      presently(one),
+      background(one, validators),
       plan(one),
       lapse(one, height),
       element("p", "bad", one.dead_end ? `Do not approve: ${one.dead_end}.` : ""),
@@ -446,6 +452,12 @@ function showProposals(schedule, supply) {
   document.getElementById("history").hidden = past.length === 0;
   show("open", ...open.map(collecting));
   show("proposals", ...past.toReversed().map(closed));
+}
+
+function showNoSchedule() {
+  const excuse = () => element("p", "faint", "This node shows this once it has caught up.");
+  for (const id of ["schemes", "pending"]) show(id, excuse());
+  show("voters", element("tr", "", element("td", "", excuse())));
 }
 
 class NoAnswer extends Error {}
@@ -470,19 +482,20 @@ async function refresh() {
     schedule = undefined;
     for (const id of ["timeline", "late", "schemes", "pending", "candidate", "voters", "open", "proposals"]) show(id);
   }
+  const unlessCaughtUp = (error) => (status.caught_up ? Promise.reject(error) : undefined);
   // A node that has started in a halt cannot catch up, and its own last schedule is the best there is.
   if (status.caught_up) schedule = await get("v1/schedule");
   else if (network.halted) schedule = await get("v1/schedule?stale=true").catch(() => schedule);
-  const wantsSupply = status.caught_up &&
+  const wantsSupply = (status.caught_up || network.halted) && schedule &&
     (schedule.retired.length > 0 || [null, schedule.pending, ...schedule.open].some((one) => restricts(statusesOf(schedule, one))));
-  const supply = wantsSupply ? await get("v1/supply?stale=true") : undefined;
+  const supply = wantsSupply ? await get("v1/supply?stale=true").catch(unlessCaughtUp) : undefined;
   blockMs = schedule?.parameters?.blocks.block_ms ?? blockMs;
   isHalted = network.halted;
   shownAt = performance.now();
   showStatus(status);
   showRate(status.height);
   showNetwork(network, status);
-  if (!schedule) return;
+  if (!schedule) return showNoSchedule();
   const missing = new Map(network.missing.map((one) => [one.validator, one.reason]));
   showTimeline(schedule);
   showLateKeys(schedule);
