@@ -29,9 +29,9 @@ impl Cost {
 /// A sleeping thread is woken and scheduled.
 pub const WAKE: Duration = micros(6);
 /// One write to a link, with its encryption.
-pub const WRITE: Cost = Cost(micros(16), 2_200);
+pub const WRITE: Cost = Cost(micros(16), 800);
 /// One read from a link, with its decryption and decoding.
-pub const READ: Cost = Cost(micros(9), 3_000);
+pub const READ: Cost = Cost(micros(9), 2_400);
 /// What the machine spends outside the node's process on each write and read. The measured machines
 /// reached each other through tunnels that used their one core. A lone message cost about twice
 /// this, and one in a burst less.
@@ -44,17 +44,18 @@ pub const REPLICA_INPUT: Duration = micros(2);
 pub const REPLICA_TURN: Duration = micros(5);
 /// What each validator of the committee adds to that.
 pub const REPLICA_TURN_A_MEMBER: Duration = Duration::from_nanos(40);
-pub const PAYMENT: Duration = Duration::from_nanos(5_000);
+/// A payment is executed and indexed.
+pub const PAYMENT: Duration = Duration::from_nanos(3_000);
 /// A block is executed, apart from its payments. The bytes are those of its body.
 pub const BLOCK: Cost = Cost(micros(150), 1_500);
 /// The processor's part in a write to disk.
-pub const DISK_WRITE: Cost = Cost(micros(60), 1_300);
+pub const DISK_WRITE: Cost = Cost(micros(60), 300);
 /// The wait for the disk to make a write durable.
-pub const DISK_SYNC: Cost = Cost(micros(3_000), 4_000);
+pub const DISK_SYNC: Cost = Cost(micros(3_000), 2_000);
 /// A stored body is read and decoded, and perhaps redone.
 pub const BODY_READ: Cost = Cost(Duration::ZERO, 6_000);
 /// A committed body is indexed.
-pub const INDEX: Cost = Cost(micros(200), 4_000);
+pub const INDEX: Cost = Cost(micros(200), 100);
 pub const SNAPSHOT_READ: Cost = Cost(Duration::ZERO, 14_000);
 pub const SNAPSHOT_WRITE: Cost = Cost(Duration::ZERO, 4_000);
 /// A client's request is parsed and answered.

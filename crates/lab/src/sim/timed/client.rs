@@ -148,8 +148,8 @@ impl<'a> Client<'a> {
         while let Some((row, transfer, entry)) = self.load.next(self.now, self.height) {
             let size = Size { bytes: length(&transfer), payments: transfer.order.member_count() };
             self.open += size.payments;
-            let ticket =
-                self.failover.submit(self.now, Rc::new((row, transfer)), size, Some(entry));
+            let entry = (!self.stage.scenario.has_near_clients).then_some(entry);
+            let ticket = self.failover.submit(self.now, Rc::new((row, transfer)), size, entry);
             if self.stage.scenario.overload_ends.is_some() {
                 self.impatient.push_back((self.now + BUSY_PATIENCE, ticket, row));
             }

@@ -47,6 +47,13 @@ pub struct Args {
     #[arg(long, value_name = "MBIT", default_value_t = 1000)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     mbit_s: u32,
+    /// The cores of each validator
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=64))]
+    cores: u32,
+    /// Let the clients choose near entry nodes
+    #[arg(long)]
+    near: bool,
     /// The mean time that a host withholds a machine's core, in percent of the time that it is used
     #[arg(long, value_name = "PERCENT", default_value_t = 20)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=400))]
@@ -87,6 +94,8 @@ impl Args {
             account_suite: self.accounts.unwrap_or(usual.account_suite),
             block_ms: self.block_ms,
             mbit_s: self.mbit_s,
+            cores: self.cores,
+            has_near_clients: self.near,
             steal_percent: self.steal,
             tuning: Tuning {
                 columns: self

@@ -1,4 +1,4 @@
-//! One core, which a node's threads share.
+//! The cores that a node's threads share.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -7,6 +7,7 @@ pub use crate::sim::queues::Thread;
 
 /// How long a thread keeps the core while others wait for it.
 const SLICE: Duration = Duration::from_millis(2);
+const INSTANT: Duration = Duration::from_nanos(1);
 
 impl Thread {
     /// Such a thread runs only while no other wants to.
@@ -38,8 +39,9 @@ struct State<E> {
 }
 
 pub struct Core<E> {
+    count: u32,
     threads: [State<E>; Thread::ALL.len()],
-    /// The threads that want the core, of normal and of low priority. The first one has it.
+    /// The threads that want a core, of normal and of low priority. The first ones have them.
     queues: [VecDeque<Thread>; 2],
     slice_left: Duration,
     /// No timer or wait for the disk ends before this.
@@ -47,7 +49,7 @@ pub struct Core<E> {
 }
 
 impl<E> Core<E> {
-    pub fn new() -> Self {
+    pub fn new(count: u32) -> Self {
         let idle = |_| State {
             steps: VecDeque::new(),
             is_woken: false,
@@ -56,7 +58,7 @@ impl<E> Core<E> {
             blocked_until: None,
         };
         let (threads, queues) = (Thread::ALL.map(idle), Default::default());
-        Self { threads, queues, slice_left: SLICE, next_alarm: Duration::MAX }
+        Self { count, threads, queues, slice_left: SLICE, next_alarm: Duration::MAX }
     }
 
     /// Gives `thread` another turn, once it has done what it is doing.
@@ -111,43 +113,57 @@ impl<E> Core<E> {
             if self.next_alarm <= *now {
                 self.ring_alarms(*now);
             }
-            let horizon = limit.min(self.next_alarm);
-            let Some(queue) = self.queues.iter_mut().find(|queue| !queue.is_empty()) else {
-                *now = horizon;
+            let Some(thread) = self.running().find(|it| self.work_left(*it).is_zero()) else {
+                *now += self.run(limit.min(self.next_alarm) - *now);
                 continue;
             };
-            let thread = queue[0];
             let state = &mut self.threads[thread as usize];
-            match state.steps.front_mut() {
-                Some(Step::Work(left, effect)) => {
-                    let spent = (*left).min(horizon - *now).min(self.slice_left);
-                    (*now, *left) = (*now + spent, *left - spent);
-                    self.slice_left -= spent;
-                    if self.slice_left.is_zero() {
-                        queue.rotate_left(1);
-                        self.slice_left = SLICE;
-                    }
-                    if left.is_zero() {
-                        let effect = effect.take();
-                        state.steps.pop_front();
-                        if let Some(effect) = effect {
-                            return Some(Next::Effect(effect));
-                        }
-                    }
-                    continue;
-                }
-                Some(&mut Step::Block(span)) => {
-                    state.steps.pop_front();
+            match state.steps.pop_front() {
+                Some(Step::Work(_, Some(effect))) => return Some(Next::Effect(effect)),
+                Some(Step::Work(_, None)) => continue,
+                Some(Step::Block(span)) => {
                     state.blocked_until = Some(*now + span);
                     self.next_alarm = self.next_alarm.min(*now + span);
                 }
                 None if std::mem::take(&mut state.is_woken) => return Some(Next::Turn(thread)),
                 None => {}
             }
-            queue.pop_front();
             (state.is_queued, self.slice_left) = (false, SLICE);
+            self.queues[usize::from(thread.is_low_priority())].retain(|it| *it != thread);
         }
         None
+    }
+
+    fn running(&self) -> impl Iterator<Item = Thread> {
+        self.queues[0].iter().chain(&self.queues[1]).copied().take(self.count as usize)
+    }
+
+    fn work_left(&self, thread: Thread) -> Duration {
+        match self.threads[thread as usize].steps.front() {
+            Some(Step::Work(left, _)) => *left,
+            Some(Step::Block(_)) | None => Duration::ZERO,
+        }
+    }
+
+    /// Lets the running threads work until one is done, for `most` at most. Returns for how long.
+    fn run(&mut self, most: Duration) -> Duration {
+        let Some(first) = self.running().next() else { return most };
+        // The verifier is a pool, and takes the cores that are left over.
+        let spare = self.count - self.running().count() as u32;
+        let speed = |thread| if thread == Thread::Verifier { 1 + spare } else { 1 };
+        let ends = self.running().map(|it| (self.work_left(it) / speed(it)).max(INSTANT));
+        let spent = ends.fold(most.min(self.slice_left), Duration::min);
+        for &thread in self.queues[0].iter().chain(&self.queues[1]).take(self.count as usize) {
+            if let Some(Step::Work(left, _)) = self.threads[thread as usize].steps.front_mut() {
+                *left = left.saturating_sub(spent * speed(thread));
+            }
+        }
+        self.slice_left -= spent;
+        if self.slice_left.is_zero() {
+            self.queues[usize::from(first.is_low_priority())].rotate_left(1);
+            self.slice_left = SLICE;
+        }
+        spent
     }
 }
 
@@ -157,7 +173,7 @@ mod tests {
 
     #[test]
     fn threads_share_the_core_and_a_wait_for_the_disk_frees_it() {
-        let (mut core, mut now) = (Core::new(), Duration::ZERO);
+        let (mut core, mut now) = (Core::new(1), Duration::ZERO);
         let millis = Duration::from_millis;
         core.work(Thread::Upkeep, millis(1), Some("upkeep"));
         core.block(Thread::Log, millis(30));
@@ -170,5 +186,15 @@ mod tests {
         });
         let ends: Vec<_> = ends.collect();
         assert_eq!(ends, [("net", 7), ("executor", 13), ("upkeep", 14), ("log", 31)]);
+    }
+
+    #[test]
+    fn the_verifier_takes_the_cores_that_other_threads_leave() {
+        let (mut core, mut now) = (Core::new(4), Duration::ZERO);
+        let millis = Duration::from_millis;
+        core.work(Thread::Executor, millis(10), Some(()));
+        core.work(Thread::Verifier, millis(70), Some(()));
+        let ends = std::iter::from_fn(|| core.advance(&mut now, millis(100)).map(|_| now));
+        assert_eq!(Vec::from_iter(ends), [millis(10), millis(20)]);
     }
 }

@@ -48,6 +48,8 @@ pub struct Scenario {
     pub topology: Topology,
     /// Each validator's part of the clients' traffic.
     pub entry_weights: Vec<f64>,
+    /// Whether clients choose near nodes by themselves, and so ignore those parts.
+    pub has_near_clients: bool,
     /// Clients know only this many validators, the first ones, and so turn to no other.
     pub known_to_clients: usize,
     /// For how long clients send. All other times count from when they begin.
@@ -72,6 +74,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     pub block_ms: u32,
     pub mbit_s: u32,
+    /// Of each validator.
+    pub cores: u32,
     /// The time that a host withholds the core, in percent of the time that it is used.
     pub steal_percent: u64,
     pub tuning: Tuning,
@@ -164,6 +168,7 @@ impl Scenario {
             seed,
             topology,
             entry_weights,
+            has_near_clients: false,
             known_to_clients: validators,
             length,
             max_drain: Duration::from_secs(30),
@@ -191,6 +196,7 @@ impl Scenario {
             begins_with_power_cut: name == Name::PowerCut,
             faults,
             mbit_s: 1000,
+            cores: 1,
             steal_percent: 20,
             tuning: Tuning::default(),
             traced: None,

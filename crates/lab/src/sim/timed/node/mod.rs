@@ -85,7 +85,7 @@ impl<'a> Node<'a> {
             host: Host::draw(stage.scenario.steal_percent, &mut rng),
             rng,
             wire,
-            core: Core::new(),
+            core: Core::new(stage.scenario.cores),
             chain: stage.new_disk(),
             log: MemoryLog::unused(),
             has_power: true,
@@ -193,7 +193,7 @@ impl<'a> Node<'a> {
     /// Ends the process at once. If the machine has power, its connections close.
     fn exit(&mut self) {
         let Some(process) = self.process.take() else { return };
-        self.core = Core::new();
+        self.core = Core::new(self.stage.scenario.cores);
         self.chain.crash(0);
         let client = self.stage.client();
         for (peer, link) in process.links.iter().enumerate() {
