@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyturn_crypto::Suite;
 use keyturn_ledger::Execution;
 use keyturn_ledger::simulation::{ExecutionKey, Hooks, hook_this_thread};
 use parking_lot::Mutex;
@@ -14,9 +15,16 @@ use crate::sim::costs;
 /// Machines are seldom further apart than this many executions, and then they execute anew.
 const KEPT: usize = 16;
 
-/// The newest executions, each with what it cost.
+/// The newest executions, each with what it cost, and how many are kept.
 #[derive(Default)]
-pub struct Executions(Mutex<VecDeque<(ExecutionKey, Arc<Execution>, Duration)>>);
+pub struct Executions(Mutex<VecDeque<(ExecutionKey, Arc<Execution>, Duration)>>, usize);
+
+impl Executions {
+    /// Long keys point into one machine's files, so executions that hold them are not shared.
+    pub fn of_accounts_with(suite: Suite) -> Self {
+        Self(Mutex::default(), if suite == Suite::CLASSICAL { KEPT } else { 0 })
+    }
+}
 
 thread_local! {
     static SHARED: RefCell<Arc<Executions>> = RefCell::default();
@@ -38,8 +46,8 @@ fn share(key: ExecutionKey, execute: &dyn Fn() -> Execution) -> Execution {
         let entry = (key, Arc::new(execution), costs::take_charges() + costs::BLOCK.of(bytes));
         costs::charge(earlier);
         let mut kept = executions.0.lock();
-        kept.truncate(KEPT - 1);
         kept.push_front(entry.clone());
+        kept.truncate(executions.1);
         entry
     });
     costs::charge(cost);

@@ -76,7 +76,7 @@ impl<'a> Stage<'a> {
             Suite::CLASSICAL => (CHARGED_ACCOUNTS - ACCOUNTS) * (ACCOUNT_BYTES + key_bytes),
             _ => CHARGED_ACCOUNTS * (ACCOUNT_BYTES + 32),
         };
-        let executions = Arc::default();
+        let executions = Executions::of_accounts_with(scenario.account_suite).into();
         Self {
             scenario,
             genesis,
