@@ -28,7 +28,7 @@ const PAUSE: Duration = Duration::from_millis(20);
 const MAX_DELAY: Duration = Duration::from_secs(45);
 /// See [`Pace`].
 const LONG_BYTES: usize = 1 << 20;
-const BLOCKS_A_LONG_BODY: u32 = 4;
+const BYTES_A_BLOCK: usize = 512 << 10;
 /// With no block for this long, it waits for none.
 const QUIET: Duration = Duration::from_secs(3);
 /// Pending requests for old bodies.
@@ -51,11 +51,13 @@ pub(super) struct Backfill {
 }
 
 /// When a voter stores the signatures of a long body: just after a block, when consensus needs the
-/// executor least, and at a fraction of the rate at which new ones come (journal/lean-bodies.md).
+/// executor least, and at a rate that does not grow with the load. A whole wave of validators does this at
+/// once, while the next wave is down (journal/lean-bodies.md).
 #[derive(Default)]
 struct Pace {
     height: Height,
-    blocks_to_wait: u32,
+    /// What later blocks have yet to make up for, of the last body.
+    owed_bytes: usize,
     quiet_at: Duration,
 }
 
@@ -64,16 +66,18 @@ impl Pace {
     fn note(&mut self, height: Height, is_busy: bool, now: Duration) -> bool {
         let is_new = std::mem::replace(&mut self.height, height) < height;
         if is_new {
-            self.blocks_to_wait = if is_busy { self.blocks_to_wait.saturating_sub(1) } else { 0 };
+            // An overloaded chain has an empty block now and then.
+            let left = self.owed_bytes.saturating_sub(BYTES_A_BLOCK);
+            self.owed_bytes = if is_busy { left } else { left / 2 };
             self.quiet_at = now + QUIET;
         }
         is_new
     }
 
-    fn take_turn(&mut self, is_after_a_block: bool, now: Duration) -> bool {
-        let is_due = (is_after_a_block && self.blocks_to_wait == 0) || now >= self.quiet_at;
+    fn take_turn(&mut self, bytes: usize, is_after_a_block: bool, is_idle: bool) -> bool {
+        let is_due = (is_after_a_block && self.owed_bytes == 0) || is_idle;
         if is_due {
-            self.blocks_to_wait = BLOCKS_A_LONG_BODY;
+            self.owed_bytes = bytes;
         }
         is_due
     }
@@ -143,11 +147,14 @@ impl Backfill {
             peers.wake_by(self.next_slice_at);
             return Ok(());
         }
+        let bytes = bodies.length_of(self.missing.end.back(1)).unwrap_or_default();
+        // A chain that has stopped with a backlog may have done so for want of bandwidth.
+        let idle_at = if purpose == Purpose::Hurrying { Duration::MAX } else { self.pace.quiet_at };
         if self.is_paced(purpose)
-            && bodies.length_of(self.missing.end.back(1)) > Some(LONG_BYTES)
-            && !self.pace.take_turn(is_after_a_block, peers.now())
+            && bytes > LONG_BYTES
+            && !self.pace.take_turn(bytes, is_after_a_block, peers.now() >= idle_at)
         {
-            peers.wake_by(self.pace.quiet_at);
+            peers.wake_by(idle_at);
             return Ok(());
         }
         if self.store_bodies(chain, peers, bodies)? {
@@ -298,4 +305,23 @@ fn newest_offered(
 
 fn store(chain: &mut Chain, height: Height, fetched: Fetched) -> Result<(), Failure> {
     chain.add_body(height, &decode(&fetched.bytes)?, fetched.certificate).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn signatures_come_no_faster_when_blocks_are_larger_and_faster_once_those_are_empty() {
+        let mib_in_400_blocks = |mib: usize, is_busy| {
+            let mut pace = Pace::default();
+            let stores = |height: &u64| {
+                let is_new = pace.note(Height(*height), is_busy, Duration::ZERO);
+                pace.take_turn(mib << 20, is_new, false)
+            };
+            (1..=400).filter(stores).count() * mib
+        };
+        assert_eq!([2, 5, 20].map(|mib| mib_in_400_blocks(mib, true)), [200; 3]);
+        assert_eq!(mib_in_400_blocks(20, false), 1340);
+    }
 }
