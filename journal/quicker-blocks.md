@@ -9,3 +9,30 @@
 - **One block makes the worst waits of a power cut.** In `predict power-cut --block-ms 250 --blocks`, its first leader died, the next proposed 454 ms after the due time, and waits reached 1,432 ms.
   Dead leaders of later blocks cost about 30 ms each.
 - With 29% down, blocks come every 280 ms, and their longest waits are near 700 ms. So the aim needs a shorter block itself, and not only shorter timeouts.
+
+## What was tried
+
+None of this is in the product. Each figure is one run of `predict` with 150 validators and `--block-ms 250`. Its costs were fitted again first: it had charged 16 ns for each byte of a lattice payment,
+where a profile of real nodes shows 6. The new costs were not checked against a whole run on machines, and each gain below includes theirs.
+
+| `calm` | p99, ms | A block is stored after, ms |
+|---|---|---|
+| Before, with the old costs | 664 | 202 |
+| No hop after a stored block. Blocks then come every 250 ms | 618 | 190 |
+| Also one tick a block | 602 | 182 |
+| Also cuts sent straight to the leader, and 11 ms later | 702 | 190 |
+
+| `power-cut --seconds 9`, with no hop and one tick | p99, ms | The median block, ms |
+|---|---|---|
+| Nothing else | 756 | 208 |
+| Slacks halved, lanes' silence counted over two blocks, relays that count live members, and one vouch a cut | 1,189 | 206 |
+| Those four, and a leader that waits eight times as long for a late lane | 1,224 | 209 |
+| Those four, and relays that gather for half as long | 813 | 202 |
+
+The power cut met different leaders in each run, so the second table ranks nothing. In its slow runs, a prepared block had to be proposed again. With 29% down, a few early skips cost the round, so the shorter timeouts are the suspects.
+
+- **The hop is not needless.** Word of who holds a distrusted lane's batches leaves only at the commit. With no hop, 174 of 1,800 honest payments missed their block beside lying lanes, where 36 may.
+  Dropping it only where five leads and a block's cost exceed the interval, and no such word is due, mends that story.
+- **Late validators' payments then still lost two blocks** in one story. The suspect is the single vouch.
+- The leader reads 149 vouches just as its block is due, which takes about 19 ms of its core (calculated). That is about its whole delay in the calm.
+- From due to receipt, a far client's worst calm case is 43 + 62 + 250 + 183 + 40 = 578 ms, and 25 more with a wave down. So 600 ms through waves needs a shorter block too.
