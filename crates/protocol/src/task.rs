@@ -57,6 +57,17 @@ pub enum Task {
     FetchFor(Purpose),
 }
 
+impl Task {
+    /// The height of the draft or proposal whose batches it brings to be executed.
+    pub fn gathered(&self) -> Option<Height> {
+        match self {
+            Self::Speculate { height, .. } => Some(*height),
+            Self::Execute { block, .. } => Some(block.header.height),
+            _ => None,
+        }
+    }
+}
+
 /// What a node fetches blocks for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {

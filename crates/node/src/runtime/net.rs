@@ -163,6 +163,9 @@ impl Net {
             log(event);
             self.timeline.event(now, event);
         }
+        if let Mail::Executor(executor::Input::Task(task)) = &mail {
+            self.timeline.task(now, task);
+        }
         match mail {
             Mail::Replica(input) => {
                 self.timeline.input(now, &input, false);
@@ -176,7 +179,7 @@ impl Net {
 
     fn send(&mut self, now: Duration, outbox: &[Outgoing]) {
         for alike in outbox.chunk_by(|a, b| is_same_cargo(&a.message, &b.message)) {
-            self.timeline.sent(now, &alike[0].message);
+            self.timeline.sent(now, alike);
             let encoded = Encoded::new(&alike[0].message);
             alike.iter().for_each(|outgoing| self.mesh.send(outgoing.to, &encoded));
         }

@@ -2,24 +2,46 @@
 //!
 //! With `--log info,timeline=debug` there is a line for each block, in milliseconds after it was due.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::time::Duration;
 
-use keyturn_chain::Ballot;
-use keyturn_protocol::{Consensus, Done, Event, Feed, Input, Item, Message, Peer, Want};
+use keyturn_chain::{Ballot, ValidatorId, Vote};
+use keyturn_protocol::{
+    Consensus, Done, Event, Feed, Input, Item, Message, Outgoing, Peer, Task, To, Want,
+};
 use tracing::Level;
 
 #[derive(Default)]
 pub struct Timeline {
     steps: Vec<(&'static str, Duration)>,
     due: Option<Duration>,
+    /// The peer that has brought the newest batch, and the one that brought the last before all were here.
+    newest_link: Option<ValidatorId>,
+    last_link: Option<ValidatorId>,
+    /// The signer of the last prepare vote that came before this node's commit vote.
+    last_voter: Option<ValidatorId>,
+    /// The peers that have relayed batches to this node, and those to which it has.
+    relays: BTreeSet<u32>,
+    subscribers: BTreeSet<u32>,
+}
+
+fn is_on() -> bool {
+    tracing::enabled!(target: "timeline", Level::DEBUG)
+}
+
+fn holds_batches(items: &[Item]) -> bool {
+    matches!(items.first(), Some(Item::Batch(_)))
 }
 
 impl Timeline {
     /// Notes an input from a peer, or from one of this node's threads if it is `own`.
     pub fn input(&mut self, now: Duration, input: &Input, own: bool) {
-        if !tracing::enabled!(target: "timeline", Level::DEBUG) {
+        if !is_on() {
             return;
+        }
+        if let (Input::Message(Peer::Validator(from), message), false) = (input, own) {
+            self.note_sender(*from, message);
         }
         let step = match input {
             Input::Message(Peer::Validator(_), Consensus::Vote(vote)) => {
@@ -49,8 +71,47 @@ impl Timeline {
         self.note(step, now);
     }
 
-    pub fn sent(&mut self, now: Duration, message: &Message) {
-        let step = match message {
+    fn note_sender(&mut self, from: ValidatorId, message: &Consensus) {
+        match message {
+            Consensus::Batch(_) => self.newest_link = Some(from),
+            Consensus::Relayed(items) if holds_batches(items) => {
+                self.newest_link = Some(from);
+                self.relays.insert(from.0);
+            }
+            Consensus::Relayed(items) => {
+                if let Some(Item::Vote(vote)) = items.last() {
+                    self.note_voter(vote);
+                }
+            }
+            Consensus::Vote(vote) => self.note_voter(vote),
+            _ => {}
+        }
+    }
+
+    fn note_voter(&mut self, vote: &Vote) {
+        if matches!(vote.statement.ballot, Ballot::Prepare(_)) && !self.has("sent_commit") {
+            self.last_voter = Some(vote.signer);
+        }
+    }
+
+    /// Notes a task for the executor.
+    pub fn task(&mut self, now: Duration, task: &Task) {
+        if task.gathered().is_some() && is_on() && !self.has("gathered") {
+            self.last_link = self.newest_link;
+            self.note("gathered", now);
+        }
+    }
+
+    /// Notes messages that are `alike`, but for where they go.
+    pub fn sent(&mut self, now: Duration, alike: &[Outgoing]) {
+        let Some(first) = alike.first().filter(|_| is_on()) else { return };
+        let step = match &first.message {
+            Message::Consensus(Consensus::Relayed(items)) if holds_batches(items) => {
+                return self.subscribers.extend(alike.iter().filter_map(|it| match it.to {
+                    To::One(Peer::Validator(id)) => Some(id.0),
+                    _ => None,
+                }));
+            }
             Message::Consensus(Consensus::Batch(_)) => "sent_batch",
             Message::Consensus(Consensus::Feed(Feed::Column { .. })) => "new_relay",
             Message::Consensus(Consensus::Feed(Feed::Own)) => "no_relay",
@@ -73,6 +134,10 @@ impl Timeline {
         }
     }
 
+    fn has(&self, step: &str) -> bool {
+        self.steps.iter().any(|(noted, _)| *noted == step)
+    }
+
     /// The last time counts.
     fn note(&mut self, step: &'static str, now: Duration) {
         self.steps.retain(|(earlier, _)| *earlier != step);
@@ -81,11 +146,17 @@ impl Timeline {
 
     fn log(&mut self, now: Duration, height: u64) {
         self.note("stored", now);
-        let Self { steps, due: Some(due) } = std::mem::take(self) else { return };
+        let block = std::mem::take(self);
+        let Some(due) = block.due else { return };
         let mut line = String::new();
-        for (step, at) in steps {
+        for (step, at) in block.steps {
             let _ = write!(line, " {step}={:.1}", 1e3 * (at.as_secs_f64() - due.as_secs_f64()));
         }
+        for (name, id) in [("last_link", block.last_link), ("last_voter", block.last_voter)] {
+            line.extend(id.map(|id| format!(" {name}={}", id.0)));
+        }
+        let (relays, subscribers) = (block.relays.len(), block.subscribers.len());
+        let _ = write!(line, " relays={relays} subscribers={subscribers}");
         tracing::debug!(target: "timeline", "height={height}{line}");
     }
 }

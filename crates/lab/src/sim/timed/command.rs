@@ -58,6 +58,10 @@ pub struct Args {
     #[arg(long, value_name = "PERCENT", default_value_t = 20)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=400))]
     steal: u64,
+    /// The part of the hosts that withhold a core for about as long as it is used
+    #[arg(long, value_name = "PERCENT", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u8).range(0..=100))]
+    crowded: u8,
     /// Use no relays in a committee that is smaller than this
     #[arg(long, value_name = "N")]
     relays_from: Option<usize>,
@@ -97,6 +101,7 @@ impl Args {
             cores: self.cores,
             has_near_clients: self.near,
             steal_percent: self.steal,
+            crowded_percent: self.crowded.into(),
             tuning: Tuning {
                 columns: self
                     .relays_from

@@ -23,8 +23,10 @@ pub fn about(mean: Duration, rng: &mut SimRng) -> Duration {
 }
 
 impl Host {
-    /// Hosts withhold the core for about `steal_percent` of the time that it is used.
-    pub fn draw(steal_percent: u64, rng: &mut SimRng) -> Self {
+    /// Hosts withhold the core for about `steal_percent` of the time that it is used, and one that
+    /// `is_crowded` for about as long as it is used.
+    pub fn draw(steal_percent: u64, is_crowded: bool, rng: &mut SimRng) -> Self {
+        let steal_percent = if is_crowded { 100 } else { steal_percent };
         let withheld = steal_percent.div_ceil(2)..=steal_percent * 3 / 2;
         let [pace_percent, withheld_percent] =
             [PACE_PERCENT, withheld].map(|range| rng.number(range) as u32);

@@ -98,6 +98,8 @@ pub struct BlockFigures {
     pub due_at: f64,
     pub moments: BTreeMap<Moment, f64>,
     pub longest_wait: f64,
+    /// The validator whose prepare vote made a quorum, and its own moments.
+    pub last_voter: Option<(usize, BTreeMap<Moment, f64>)>,
 }
 
 fn millis(span: Duration) -> f64 {
@@ -123,7 +125,7 @@ impl Prediction {
         let length = stage.scenario.length;
         let warm_up = stage.scenario.warm_up();
         let moment = |time: Duration| time.as_secs_f64() - warm_up.as_secs_f64();
-        let mut blocks = blocks(diaries, moment);
+        let mut blocks = blocks(stage, diaries, moment);
         for row in &rows {
             if let Some(block) = row.done.and_then(|(_, height)| blocks.get_mut(&height)) {
                 block.longest_wait = block.longest_wait.max(wait(row));
@@ -188,7 +190,11 @@ impl Prediction {
 }
 
 /// Every committed block. Its moments are the medians of the validators that saw it decided.
-fn blocks(diaries: &[Diary], moment: impl Fn(Duration) -> f64) -> BTreeMap<Height, BlockFigures> {
+fn blocks(
+    stage: &Stage,
+    diaries: &[Diary],
+    moment: impl Fn(Duration) -> f64,
+) -> BTreeMap<Height, BlockFigures> {
     let mut times = BTreeMap::<Height, BTreeMap<Moment, Vec<f64>>>::new();
     let mut chain = BTreeMap::new();
     for diary in diaries {
@@ -209,13 +215,38 @@ fn blocks(diaries: &[Diary], moment: impl Fn(Duration) -> f64) -> BTreeMap<Heigh
         let due_at = moments.remove(&Moment::Due)?;
         moments.values_mut().for_each(|time| *time = (*time - due_at) * 1000.0);
         let (round, suite, transfers) = (block.round.0, block.suite, block.transfers);
+        let after_due = |(&(_, at), &time)| (at, (moment(time) - due_at) * 1000.0);
+        let last_voter = last_voter(stage, diaries, height).map(|diary| {
+            let own = diary.moments.range((height, Moment::Due)..=(height, Moment::PrepareSigned));
+            (diary.validator, own.map(after_due).collect())
+        });
         let longest_wait = 0.0;
         Some((
             height,
-            BlockFigures { height, round, suite, transfers, due_at, moments, longest_wait },
+            BlockFigures {
+                height,
+                round,
+                suite,
+                transfers,
+                due_at,
+                moments,
+                longest_wait,
+                last_voter,
+            },
         ))
     };
     times.into_iter().filter_map(figures).collect()
+}
+
+fn last_voter<'a>(stage: &Stage, diaries: &'a [Diary], height: Height) -> Option<&'a Diary> {
+    let signed = |it: &'a Diary| Some((*it.moments.get(&(height, Moment::PrepareSigned))?, it));
+    let mut voters = Vec::from_iter(diaries.iter().filter_map(signed));
+    voters.sort_by_key(|(time, _)| *time);
+    let mut share = 0.0;
+    voters.into_iter().map(|(_, diary)| diary).find(|diary| {
+        share += stage.scenario.topology.share(&[diary.validator]);
+        3.0 * share > 2.0
+    })
 }
 
 fn stages(rows: &[Row]) -> Vec<(&'static str, f64, f64)> {
@@ -311,9 +342,13 @@ impl fmt::Display for Prediction {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for block in &self.blocks {
             let BlockFigures { height, round, transfers, due_at, longest_wait, .. } = block;
-            let moments = listed(&block.moments, |(at, time)| format!("{at:?} {time:.0}"));
+            let moments =
+                |of| listed(of, |(at, time): (&Moment, &f64)| format!("{at:?} {time:.0}"));
             write!(f, "{due_at:7.2} s  {height}/{round}: {transfers} transfers, ")?;
-            writeln!(f, "longest wait {longest_wait:.0}; {moments}")?;
+            writeln!(f, "longest wait {longest_wait:.0}; {}", moments(&block.moments))?;
+            if let Some((validator, own)) = &block.last_voter {
+                writeln!(f, "           the quorum waited for {validator}: {}", moments(own))?;
+            }
         }
         let Self { transfers, unanswered, resent, wait, worst_window, longest_gap, .. } = self;
         writeln!(

@@ -78,6 +78,8 @@ pub struct Scenario {
     pub cores: u32,
     /// The time that a host withholds the core, in percent of the time that it is used.
     pub steal_percent: u64,
+    /// How many of each hundred hosts withhold about half of the time.
+    pub crowded_percent: usize,
     pub tuning: Tuning,
     pub traced: Option<usize>,
 }
@@ -198,6 +200,7 @@ impl Scenario {
             mbit_s: 1000,
             cores: 1,
             steal_percent: 20,
+            crowded_percent: 0,
             tuning: Tuning::default(),
             traced: None,
         })
@@ -227,6 +230,11 @@ impl Scenario {
         let spans = self.faults.iter().map(|fault| fault.span.clone());
         let mut spans = spans.chain(self.overload_ends.map(|end| Duration::ZERO..end));
         spans.find(|span| span.end < self.length)
+    }
+
+    /// The crowded hosts are spread evenly over the validators.
+    pub fn is_crowded(&self, validator: usize) -> bool {
+        validator * self.crowded_percent % 100 < self.crowded_percent
     }
 
     pub fn validators(&self) -> usize {

@@ -15,6 +15,9 @@ use crate::sim::{Counts, Kind};
 pub enum Moment {
     Due,
     ProposalSigned,
+    /// It had all the batches.
+    Gathered,
+    Executed,
     PrepareSigned,
     CommitSigned,
     Decided,

@@ -82,7 +82,7 @@ impl<'a> Node<'a> {
             stage,
             me,
             now: Duration::ZERO,
-            host: Host::draw(stage.scenario.steal_percent, &mut rng),
+            host: Host::draw(stage.scenario.steal_percent, stage.scenario.is_crowded(me), &mut rng),
             rng,
             wire,
             core: Core::new(stage.scenario.cores),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use keyturn_chain::{Ballot, Height, SeatId};
 use keyturn_protocol::executor::{self, Committed, Now};
 use keyturn_protocol::wiring::{self, Mail};
-use keyturn_protocol::{Event, Input, Log, Record, Standing, Task};
+use keyturn_protocol::{Done, Event, Input, Log, Record, Standing, Task};
 use keyturn_storage::Traffic;
 
 use super::diary::Block;
@@ -137,7 +137,17 @@ impl Node<'_> {
 
     pub(super) fn post(&mut self, mail: Mail) {
         match &mail {
-            Mail::Replica(Input::Done(done)) => self.trace(format_args!("executor: {done:?}")),
+            Mail::Replica(Input::Done(done)) => {
+                self.trace(format_args!("executor: {done:?}"));
+                if let Done::Executed { height, .. } = done {
+                    self.diary.note(*height, Moment::Executed, self.now);
+                }
+            }
+            Mail::Executor(executor::Input::Task(task)) => {
+                if let Some(height) = task.gathered() {
+                    self.diary.moments.entry((height, Moment::Gathered)).or_insert(self.now);
+                }
+            }
             Mail::Admission(block) => self.note_commit(block),
             _ => {}
         }
