@@ -227,6 +227,9 @@ impl Governance {
             };
             motion.proposal.change.suite().is_some() && suite.schemes().iter().any(lacks)
         };
+        // After the last block before the activation, the committee is already the new one.
+        let is_final = self.candidacy.is_none()
+            && self.agenda.slot.as_ref().is_some_and(|it| it.locked && it.motion.id == motion.id);
         let forecast = &forecasts[&motion.id];
         ProposalView {
             proposal: motion.id,
@@ -242,7 +245,7 @@ impl Governance {
             approvals: motion.approvals.iter().copied().collect(),
             approved_weight: self.approved_weight(motion),
             grants_root: motion.proposal.change.grants_root(),
-            has_quorum: self.has_quorum(motion),
+            has_quorum: is_final || self.has_quorum(motion),
             classical_accounts: motion.proposal.change.classical_accounts(),
             retired_accounts: motion.proposal.change.retired_accounts(),
             voided_by: voider.map(|voider| voider.proposal.change.summary().to_string()),

@@ -289,3 +289,17 @@ fn proposals_set_the_limits_on_lasting_references_from_version_5() {
         LastingLimits { per_account: 5, ..LastingLimits::FIRST }
     );
 }
+
+#[test]
+fn a_bare_quorum_that_adds_weight_is_never_shown_to_lack_approvals() {
+    let mut chain = chain(10);
+    let add = vec![chain.applicant(10)];
+    let proposal = chain.terms(Change::Members(Membership { add, ..Membership::default() }));
+    let id = chain.propose(0, proposal).unwrap();
+    chain.all(1..7, Request::Approve(id));
+    while chain.ending(id).is_none() {
+        assert!(!chain.pending().terms.prospect.lacks_approvals, "at {}", chain.height());
+        chain.run_for(1);
+    }
+    assert_eq!(chain.ending(id), Some(Ending::Activated));
+}
