@@ -175,6 +175,43 @@ fn power_cuts_of_all_need_no_operator_wherever_the_claims_have_got() {
     network.audit();
 }
 
+/// The chain has just given a wiped validator its seat, and its record is still marked as lost.
+fn seated_with_a_mark() -> Simulation {
+    let mut network = seated(1);
+    network.wipe(3);
+    network.start(3);
+    network.wait_for(|network| network.holds_seat(3));
+    assert!(network.status(3).record_lost);
+    network
+}
+
+#[test]
+fn a_power_cut_needs_no_operator_though_a_record_is_still_marked_from_a_wipe() {
+    let mut network = seated_with_a_mark();
+    network.cut_power(0..4);
+    network.start(1..4);
+    network.run_until(network.height() + 3);
+}
+
+#[test]
+fn a_snapshot_of_a_marked_record_is_held_back_once_a_peer_shows_a_vote_that_it_lacks() {
+    let mut network = seated_with_a_mark();
+    network.back_up(3);
+    network.run_until(network.height() + 2);
+    network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Commit]));
+    network.run_for(seconds(1));
+    network.kill(0);
+    network.restore(3);
+    network.start(3);
+    let is_held = |network: &Simulation| is(network, 3, Standing::HeldBack);
+    network.wait_for(is_held);
+    // The finding outlasts the process, although the record now has the votes that were shown.
+    network.kill(3);
+    network.start(3);
+    network.wait_for(is_held);
+    network.run_while(seconds(10), is_held);
+}
+
 #[test]
 fn no_number_of_starts_in_a_halt_costs_a_validator_its_seat() {
     let mut network = seated(3);

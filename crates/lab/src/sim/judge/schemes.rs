@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keyturn_chain::Committee;
 use keyturn_chain::control::AccountStatus::{self, Frozen, Open};
+use keyturn_chain::{Committee, encode};
 use keyturn_crypto::{Keys, Owner, Scheme};
 use keyturn_governance::Governance;
 
@@ -30,8 +30,11 @@ fn category(schemes: impl IntoIterator<Item = Scheme>, retired: &BTreeSet<Scheme
 impl Worth {
     /// The check of handovers sees that these change only by a proposal.
     pub fn of(governance: &Governance) -> Self {
-        let status = |scheme| (scheme, governance.statuses().of_scheme(scheme));
-        let statuses = Scheme::known().map(|entry| status(entry.scheme));
+        // These are the stored parameters, and not the product's reading of them.
+        let classical = (Scheme::ED25519, governance.account_rules().classical);
+        let retired: BTreeMap<Scheme, AccountStatus> =
+            borsh::from_slice(&encode(governance.statuses().retired)).expect("it is such a map");
+        let statuses = retired.into_iter().chain([classical]);
         Self {
             retired: governance.committee().retired().clone(),
             statuses: statuses.filter(|(_, status)| *status != Open).collect(),
