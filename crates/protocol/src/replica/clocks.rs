@@ -113,6 +113,12 @@ impl Clocks {
         self.common.map(|common| common.wall_ms(now))
     }
 
+    /// Whether some validator's clock is too far behind the common time to agree with it.
+    pub fn has_slow_one(&self) -> bool {
+        let slowest = self.peers.values().fold(self.own, |slowest, clock| slowest.min(*clock));
+        self.common.is_some_and(|it| slowest < it && !slowest.is_within(CLOCK_SPREAD, it))
+    }
+
     /// Whether a quorum's clocks are heard and too few agree, which takes a third of wrong ones.
     pub fn are_in_disarray(&self) -> bool {
         self.are_scattered && !self.hears_few

@@ -24,11 +24,16 @@ pub struct Calendar<'a> {
 impl Calendar<'_> {
     /// Every voter takes the earliest time after the fast rounds, and at once if the clocks are in
     /// disarray, so no clock can halt the chain. That time is old after a halt, so leaders that know a
-    /// common time still try it in every other turn.
-    pub fn dating(&self, round: Round) -> Dating {
+    /// common time still try it in every other turn. A turn of a large committee is long, so they stop
+    /// once a slow round's proposal `has_failed` and some clock is slow enough to have refused it.
+    pub fn dating(&self, round: Round, has_failed: bool) -> Dating {
         let members = self.committee.members.len() as u32;
         let turn = round.0.checked_sub(Leaders::FAST_ROUNDS.0).map(|slow| slow / members);
-        let is_in_doubt = |turn| turn % 2 == 1 || self.clocks.common_ms(self.now).is_none();
+        let is_in_doubt = |turn| {
+            turn % 2 == 1
+                || self.clocks.common_ms(self.now).is_none()
+                || (has_failed && self.clocks.has_slow_one())
+        };
         if self.is_proposers() && (turn.is_some_and(is_in_doubt) || self.clocks.are_in_disarray()) {
             Dating::Earliest
         } else {

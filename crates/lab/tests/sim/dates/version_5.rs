@@ -89,6 +89,22 @@ fn clocks_that_all_differ_stop_neither_blocks_nor_payments() {
 }
 
 #[test]
+fn a_needed_voter_with_a_slow_clock_that_hears_no_other_costs_one_slow_round() {
+    let mut network = started(16, &[]);
+    network.kill(0);
+    network.set_wall_clocks(0, -DAY_MS);
+    network.impose(Rule::lose(ALL, 0).of_kinds([Kind::Clock]));
+    network.start(0);
+    network.wait_for(|network| network.holds_seat(0));
+    network.kill(11..16);
+    for _ in 0..16 {
+        let before = network.height();
+        let gap = network.wait_for(|network| network.height() > before);
+        assert!(gap < seconds(30), "block {} took {gap:?}", network.height());
+    }
+}
+
+#[test]
 fn one_heavy_right_clock_takes_no_old_time_in_a_fast_round() {
     let setup = Setup { weights: vec![4, 3, 3], version: ProtocolVersion::V5, ..Setup::new(3) };
     let mut network = Simulation::found(Seed(1), setup);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use keyturn_chain::Round;
 use keyturn_consensus::{Input as CoreInput, Proposal};
+use keyturn_governance::Leaders;
 use keyturn_mempool::short;
 
 use super::Rounds;
@@ -38,7 +39,10 @@ impl Rounds {
                 |lane| cx.health.is_distrusted(lane),
             );
             let calendar = self.calendar(cx);
-            let (dating, holds_payments) = (calendar.dating(round), calendar.holds_payments());
+            let slow_rounds = Leaders::FAST_ROUNDS..round;
+            let has_failed = self.proposals.keys().any(|earlier| slow_rounds.contains(earlier));
+            let (dating, holds_payments) =
+                (calendar.dating(round, has_failed), calendar.holds_payments());
             candidates.retain(|batch| !holds_payments || batch.transfers.is_empty());
             self.building = Some(round);
             cx.fx.task(Task::Build { height, round, dating, candidates });
