@@ -32,9 +32,25 @@ pub struct Args {
     /// What to tell on standard error. Seeds then run one at a time
     #[arg(long, value_enum, default_value = "nothing")]
     trace: Trace,
+    /// No liar fills blocks with payments in the trial of P7. Seeds then take a fifth of the time
+    #[arg(long)]
+    no_full_blocks: bool,
     /// How many seeds run at once [default: the number of cores]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
+}
+
+/// How seeds are run.
+#[derive(Debug, Clone, Copy)]
+pub struct Manner {
+    trace: Trace,
+    has_full_blocks: bool,
+}
+
+impl From<Trace> for Manner {
+    fn from(trace: Trace) -> Self {
+        Self { trace, has_full_blocks: true }
+    }
 }
 
 /// What one seed came to. The same seed always comes to the same.
@@ -142,15 +158,18 @@ impl Args {
     pub fn run(self) -> Result<Report> {
         let threads = if self.trace == Trace::Nothing { self.threads.unwrap_or(0) } else { 1 };
         let started = Instant::now();
-        let summary = Summary::of(self.seeds, self.trace, threads.into())?;
+        let manner = Manner { trace: self.trace, has_full_blocks: !self.no_full_blocks };
+        let summary = Summary::of(self.seeds, manner, threads.into())?;
         let text = format!("{summary}It took {:.1} s.", started.elapsed().as_secs_f64());
         Ok(Report::new(&summary, text).ok_if(summary.violations == 0))
     }
 }
 
 impl Run {
-    pub fn of(seed: Seed, trace: Trace) -> Self {
+    pub fn of(seed: Seed, manner: impl Into<Manner>) -> Self {
+        let Manner { trace, has_full_blocks } = manner.into();
         let mut world = Simulation::draw(seed, trace);
+        world.has_full_blocks = has_full_blocks;
         let verdict = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
             let words = panic.downcast_ref::<String>().map(String::as_str);
             let words = words.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
@@ -183,11 +202,11 @@ impl Run {
 }
 
 /// The count of events cannot end an event that never returns. Its thread is left running.
-fn run_or_abandon(seed: Seed, trace: Trace) -> Run {
+fn run_or_abandon(seed: Seed, manner: Manner) -> Run {
     let (sender, receiver) = mpsc::channel();
-    thread::spawn(move || sender.send(Run::of(seed, trace)).is_ok());
+    thread::spawn(move || sender.send(Run::of(seed, manner)).is_ok());
     // A trace waits for its reader.
-    let patience = if trace == Trace::Nothing { SEED_PATIENCE } else { Duration::MAX };
+    let patience = if manner.trace == Trace::Nothing { SEED_PATIENCE } else { Duration::MAX };
     receiver.recv_timeout(patience).unwrap_or_else(|error| {
         let finding = Finding::Violation(Promise::Soundness, format!("no verdict came: {error}"));
         Run { finding: Some(finding), ..Run::default() }
@@ -195,11 +214,11 @@ fn run_or_abandon(seed: Seed, trace: Trace) -> Run {
 }
 
 /// On plain threads: one of a pool could take up another seed, and its schemes, while it waits.
-fn run_all(seeds: Range<u64>, trace: Trace, threads: usize) -> BTreeMap<u64, Run> {
+fn run_all(seeds: Range<u64>, manner: Manner, threads: usize) -> BTreeMap<u64, Run> {
     let (seeds, runs) = (Mutex::new(seeds), Mutex::new(BTreeMap::new()));
     let work = || {
         for seed in iter::from_fn(|| seeds.lock().next()) {
-            let run = run_or_abandon(Seed(seed), trace);
+            let run = run_or_abandon(Seed(seed), manner);
             runs.lock().insert(seed, run);
         }
     };
@@ -209,14 +228,15 @@ fn run_all(seeds: Range<u64>, trace: Trace, threads: usize) -> BTreeMap<u64, Run
 
 impl Summary {
     /// Runs `seeds` on this many threads, or with 0 on one for each core.
-    pub fn of(seeds: Range<u64>, trace: Trace, threads: usize) -> Result<Self> {
+    pub fn of(seeds: Range<u64>, manner: impl Into<Manner>, threads: usize) -> Result<Self> {
+        let manner = manner.into();
         let threads = if threads == 0 { thread::available_parallelism()?.get() } else { threads };
         let (mut summary, mut fingerprint) = (Self::default(), 0_u64);
         for first in seeds.clone().step_by(PROGRESS_EVERY as usize) {
             let part = first..seeds.end.min(first.saturating_add(PROGRESS_EVERY));
-            for (seed, run) in run_all(part.clone(), trace, threads) {
+            for (seed, run) in run_all(part.clone(), manner, threads) {
                 fingerprint = fingerprint.rotate_left(1) ^ run.fingerprint;
-                summary.add(seed, run);
+                summary.add(seed, run, manner);
             }
             if part.end < seeds.end {
                 progress(format_args!("{} runs, {} violations", summary.runs, summary.violations));
@@ -225,7 +245,7 @@ impl Summary {
         Ok(Self { fingerprint: format!("{fingerprint:016x}"), ..summary })
     }
 
-    fn add(&mut self, seed: u64, run: Run) {
+    fn add(&mut self, seed: u64, run: Run, manner: Manner) {
         self.runs += 1;
         self.with_real_schemes += u64::from(run.has_real_schemes);
         self.through_five_eras += u64::from(run.ends_hash_based);
@@ -246,7 +266,9 @@ impl Summary {
             Some(Finding::NoHonestQuorum(_)) => self.without_honest_quorum += 1,
             Some(violation) => {
                 self.violations += 1;
-                let replay = format!("keyturn-lab sim --seeds {seed}..{} --trace story", seed + 1);
+                let option = if manner.has_full_blocks { "" } else { " --no-full-blocks" };
+                let replay =
+                    format!("keyturn-lab sim --seeds {seed}..{}{option} --trace story", seed + 1);
                 let failure = Failure { seed, violation: violation.to_string(), replay };
                 self.failures.extend((self.failures.len() < MAX_LISTED).then_some(failure));
             }

@@ -30,7 +30,7 @@ mod versions;
 mod world;
 
 pub use self::versions::Orders5;
-pub use command::{Args, Run, Summary};
+pub use command::{Args, Manner, Run, Summary};
 pub(crate) use disk::MemoryLog;
 pub use group::Group;
 pub use judge::{Counts, Finding, Inclusion, Promise};

@@ -33,6 +33,7 @@ impl Simulation {
             let held = self.machines[liar].liar.iter().flat_map(|it| &it.tactics);
             let mut tactics: Vec<_> = held.copied().collect();
             tactics.extend(Tactic::SHUTTING_OUT.into_iter().filter(|_| self.rng.percent(70)));
+            tactics.retain(|it| *it != Tactic::FillBlocks || self.has_full_blocks);
             self.corrupt(liar, tactics);
         }
         let is_long = self.rng.index(LONG_TRIAL_EVERY) == 0;

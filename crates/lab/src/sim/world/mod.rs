@@ -62,6 +62,8 @@ pub struct Simulation {
     pub(super) clients: Clients,
     pub(super) agenda: Agenda,
     pub(super) forger: Option<Forger>,
+    /// Whether a seed's liars may fill blocks in its trial of P7.
+    pub(super) has_full_blocks: bool,
     /// The first finding ends the run.
     pub(super) finding: Option<Finding>,
     /// The actions that wait for their time.
@@ -133,6 +135,7 @@ impl Simulation {
             rules: Rules::default(),
             agenda: Agenda::default(),
             forger: None,
+            has_full_blocks: true,
             finding: None,
             pending_calls: 0,
             dates: dates::Dates::new(seed),
