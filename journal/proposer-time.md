@@ -14,7 +14,7 @@ All of these were decided on paper, and the winners then tested.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| What a leader proposes from round 6 | Its clock in every other turn of the committee, if it knows a common time. Else the parent's time | Always the parent's time, which was the first plan. The first height after a halt is the likeliest to lose six rounds, since leaders are still down, and its payments would be dated a week early. Always the clock: liars can show a leader a common time that a needed voter lacks, for good |
+| What a leader proposes from round 6 | Its clock in every other turn of the committee, if it knows a common time. Else the parent's time | Always the parent's time, which was the first plan. The first height after a halt is the likeliest to lose six rounds, since leaders are still down, and its payments would be dated a week early. Always the clock: liars can show a leader a common time that a needed voter lacks, for good. [A whole turn proved too long](bugs/slow-clock-refused-a-whole-turn.md), so a failed round and a slow clock now end it early |
 | Which clock a voter goes by | The one that it would propose | Taking a block that is near either its own or the common clock, as version 4 does. A voter that knows its clock to be wrong would then vote for a liar who matches it |
 | How far a set-back may go | To the time that the proposal names | No floor at that height. A later round would then have no time that all voters take but the parent's, so one slow height or one liar would void the proposal |
 | Where a statement puts blocks that ran ahead | At the time of the block that set it back | The span of all blocks dated in the period: days overlap, and a bank books payments twice. The proposal's own time: a day that ended between the proposal and its activation would gain payments after it was read as closed |

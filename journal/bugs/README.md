@@ -346,5 +346,6 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Blocks' times ran ahead or behind](wrong-dates.md)
 - [Wallets used up a shared token's tries](wrong-pins-lock-the-token.md)
 - [Four wrong answers about drafts](wrong-words-about-drafts.md)
-- [Two simulated stalls, and a judge that was too strict](two-simulated-stalls.md)
 - [A whole body was archived as unsigned](whole-body-archived-as-unsigned.md)
+- [Two false alarms of the simulator](two-false-alarms-of-the-simulator.md)
+- [A needed voter's slow clock halted the chain for a whole turn of the committee](slow-clock-refused-a-whole-turn.md)

@@ -69,6 +69,18 @@ fn a_standby_votes_within_five_seconds_where_every_quorum_needs_it() {
 }
 
 #[test]
+fn a_fault_that_waits_for_the_active_nodes_next_vote_is_over_once_a_stall_has_displaced_it() {
+    let mut network = with_standby(1);
+    network.kill([0, 1]);
+    network.run_for(seconds(5));
+    network.cut_from_signer(3, true);
+    network.run_while(seconds(2), |network| network.is_yet_to_lose_reply(3));
+    network.wait_for(|network| !matches!(network.status(4).standing, Standing::MissingKey(_)));
+    network.run_for(seconds(1));
+    assert!(!network.is_yet_to_lose_reply(3));
+}
+
+#[test]
 fn a_vote_whose_signature_was_lost_on_its_way_from_the_signer_is_asked_for_again() {
     let mut network = with_standby(3);
     network.kill([0, 4]);

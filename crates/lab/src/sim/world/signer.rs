@@ -192,10 +192,12 @@ impl Simulation {
         })
     }
 
-    /// Whether `machine` still reaches its signer, and will be cut off during its next vote.
-    pub(in crate::sim) fn is_yet_to_lose_reply(&self, machine: usize) -> bool {
+    /// Whether `machine` is still served, and will be cut off during its next vote. In a stall the signer
+    /// may turn to the standby first, and then that vote never comes.
+    pub fn is_yet_to_lose_reply(&self, machine: usize) -> bool {
+        let is_served = !self.is_displaced(machine);
         let signer = self.machines[machine].signer.as_ref().map(|signer| signer.lock());
-        signer.is_some_and(|it| (it.loses_reply - it.cut_off).contains(machine))
+        is_served && signer.is_some_and(|it| (it.loses_reply - it.cut_off).contains(machine))
     }
 
     /// Whether the signer has signed a new vote for a process that now runs in `group`.
