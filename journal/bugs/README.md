@@ -26,6 +26,8 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`pay` repeated a row that release 0.1 paid from a column during the run](columns-searched-once-a-run.md)
 - [Operators' commands went by an old schedule](commands-go-by-an-old-schedule.md)
 - [Operators' commands reported failure though they had worked](commands-report-false-failure.md)
+- [A gateway at its limit on open files cut the caller who had waited longest](gateway-cut-its-oldest-caller.md)
+- [A gateway's look-up showed a dated payment in place of an ISO 20022 transaction](look-up-showed-a-dated-payment.md)
 - [Ordinary platforms kept a validator down](platform-conventions.md)
 - [A node in a crash loop kept the signer from its standby](crash-loop-kept-the-signer.md)
 - [One cut listing ended an audit](cut-listing-ended-an-audit.md)
@@ -180,6 +182,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A node pruned into a place that was not its archive](pruned-into-another-place.md)
 - [A list with a pruned receipt hid its unpaid rows](pruned-list-hid-unpaid-rows.md)
 - [Signed bodies that were put back still counted as unsigned](put-back-bodies-stayed-unsigned.md)
+- [Python called an accepted hold held, and signed for holders that did not fit](python-called-an-accepted-hold-held.md)
 - [Python printed a node's control codes, and one rejection was false in an `if`](python-control-codes-and-false-reason.md)
 - [Python's statement of a day covered the wrong hours with a zone of `pytz`](python-day-with-pytz.md)
 - [Python's drafts lacked two guards of the command line](python-drafts-lacked-two-guards.md)

@@ -76,7 +76,7 @@ fn acceptances_share_a_bulk_and_one_that_fails_it_costs_the_others_only_a_second
     let sandbox = Sandbox::new();
     let _net = with_issuer(&sandbox);
     let [(bank, _), (banned, _), (shop, to)] =
-        ["bank", "banned", "shop"].map(|name| member(&sandbox, name, ""));
+        [("bank", ""), ("banned", ""), ("shop", "--dated")].map(|it| member(&sandbox, it.0, it.1));
     let mut number = 0;
     let mut hold = |by: &Gateway| {
         number += 1;
