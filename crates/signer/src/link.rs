@@ -1,12 +1,12 @@
 //! The link to a signer: TLS with a post-quantum key exchange, on which each end proves a shared
 //! secret by a MAC of the session's exporter. Requests and replies then alternate.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::ops::DerefMut;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -208,7 +208,15 @@ impl Link {
     }
 
     fn read_proof(&mut self) -> Result<[u8; 32]> {
-        Ok(BorshDeserialize::deserialize_reader(&mut self.stream)?)
+        let mut proof = [0; 32];
+        self.fill(&mut proof).map(|()| proof)
+    }
+
+    fn fill(&mut self, bytes: &mut [u8]) -> Result<()> {
+        self.stream.read_exact(bytes).map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => anyhow!("the connection has closed"),
+            _ => error.into(),
+        })
     }
 
     pub fn send(&mut self, value: &impl BorshSerialize) -> Result<()> {
@@ -218,10 +226,12 @@ impl Link {
     }
 
     pub fn receive<T: BorshDeserialize>(&mut self) -> Result<T> {
-        let length = u32::deserialize_reader(&mut self.stream)? as usize;
+        let mut length = [0; 4];
+        self.fill(&mut length)?;
+        let length = u32::from_le_bytes(length) as usize;
         ensure!(length <= MAX_FRAME_BYTES, "a message of {length} bytes is too long");
         let mut bytes = Zeroizing::new(vec![0; length]);
-        self.stream.read_exact(&mut bytes)?;
+        self.fill(&mut bytes)?;
         Ok(decode(&bytes)?)
     }
 }

@@ -15,6 +15,7 @@ use tempfile::TempDir;
 
 use crate::client::Client;
 use crate::guard::Guard;
+use crate::link::{self, Link};
 use crate::{Claim, Coverage, Credential, Guarded, KeyStore, Lease, Renewal, Role, Server};
 
 pub const NETWORK: Hash = Hash([1; 32]);
@@ -253,6 +254,21 @@ fn a_wrong_secret_or_role_gets_nothing_and_idle_strangers_keep_nobody_out() {
         Vec::from_iter((0..100).map(|_| TcpStream::connect(&genuine.address).unwrap()));
     strangers[99].write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
     assert_eq!(signer.client(Role::Node).list().unwrap().len(), 2);
+}
+
+#[test]
+fn a_signer_that_dies_is_said_to_have_closed_the_connection() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let credential = Credential { address, ..Running::with_no_keys().credential(Role::Node) };
+    let known = [credential.clone()];
+    thread::spawn(move || {
+        let socket = listener.accept().unwrap().0;
+        drop(Link::accept(&link::tls().unwrap(), socket, &known).unwrap());
+    });
+    let mut link = Link::dial(&credential, Duration::from_secs(120)).unwrap();
+    let error = link.receive::<u8>().unwrap_err();
+    assert_eq!(error.root_cause().to_string(), "the connection has closed");
 }
 
 #[test]
