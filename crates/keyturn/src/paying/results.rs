@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use keyturn_chain::Checkpoint;
+use keyturn_chain::{Checkpoint, Reason};
 use keyturn_client::Light;
 use keyturn_payments::csv::write_results;
 use keyturn_payments::{Run, Sending, format_time};
@@ -63,6 +63,31 @@ impl Results {
         to.blame(write_results(&self.run, to.start()?, replaced))?.finish()
     }
 
+    /// A line for each of the first rows that failed for a cause of their own, and counts of the rest.
+    fn reasons(&self) -> String {
+        let (mut text, mut own, mut with_others) = (String::new(), 0, 0);
+        let bulk_failed = Reason::BulkFailed.to_string();
+        for row in self.items() {
+            let Some(reason) = row["reason"].as_str() else { continue };
+            if reason == bulk_failed {
+                with_others += 1;
+                continue;
+            }
+            own += 1;
+            if own <= LISTED_ROWS {
+                let outcome = row["outcome"].as_str().unwrap_or("");
+                text += &format!("\nline {}: {outcome}: {reason}", row["line"]);
+            }
+        }
+        if own > LISTED_ROWS {
+            text += &format!("\nand {} more, which --json lists", own - LISTED_ROWS);
+        }
+        if with_others > 0 {
+            text += &format!("\n{with_others} other lines are rejected, since all settle or none");
+        }
+        text
+    }
+
     fn report(self, ended: Result<Option<Checkpoint>>) -> Result<Report> {
         let (run, rows) = (&self.run, self.run.payroll().rows.len());
         let (settled, earlier) = (rows - run.unpaid().count(), run.earlier().count());
@@ -95,11 +120,7 @@ impl Results {
         }
         let stopped = run.stopped().map(ToString::to_string);
         text.extend(stopped.iter().map(|cause| format!("\nnothing was sent: {cause}")));
-        for row in self.items().filter(|row| !row["reason"].is_null()).take(LISTED_ROWS) {
-            let [outcome, reason] =
-                ["outcome", "reason"].map(|key| row[key].as_str().unwrap_or(""));
-            text += &format!("\nline {}: {outcome}: {reason}", row["line"]);
-        }
+        text += &self.reasons();
         if let Some(height) = run.unpaid_through().filter(|_| run.unanswered() > 0) {
             text += &format!(
                 "\nthe rows with no outcome are unpaid up to height {height}. Another run may have \

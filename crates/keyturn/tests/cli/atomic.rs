@@ -109,3 +109,19 @@ fn terms_are_not_ready_while_a_party_is_suspended_or_their_settler_lacks_money()
     sandbox.ok("account suspend test:3 --from test:0 --only credits");
     blocked(["suspended", "held", "suspended"]);
 }
+
+#[test]
+fn a_failed_settlement_names_its_cause_however_late_that_leg_comes() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let id = |name: &str| sandbox.ok(&format!("account show {name}"))["id"].take();
+    let bank = id("bank");
+    let legs = (1..=22).map(|debtor| format!("{},{bank},7\n", id(&format!("test:{debtor}"))));
+    fs::write(sandbox.path("legs.csv"), format!("from,to,amount\n{}", String::from_iter(legs)))
+        .unwrap();
+    sandbox.ok("terms draw legs.csv --name CYCLE --settler bank --out terms");
+    for debtor in 1..22 {
+        sandbox.ok(&format!("terms hold terms --from test:{debtor} --seconds 3600"));
+    }
+    let said = shell(&sandbox, "keyturn terms settle terms --from bank || true");
+    assert!(said.contains("line 22: rejected: no such hold is open\n21 other lines"), "{said}");
+}
