@@ -61,7 +61,7 @@ impl Gateway {
         send(self.request(Method::POST, "/v1/payments").json(body))
     }
 
-    fn metric(&self, series: &str) -> u64 {
+    pub fn metric(&self, series: &str) -> u64 {
         let (text, name) = (self.read("/metrics"), format!("keyturn_gateway_{series} "));
         text.as_str()
             .unwrap()

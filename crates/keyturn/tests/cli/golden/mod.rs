@@ -8,6 +8,8 @@ mod release_0_2;
 #[cfg(feature = "protocol-2")]
 mod release_0_3;
 #[cfg(feature = "protocol-2")]
+mod release_0_4;
+#[cfg(feature = "protocol-2")]
 mod version_4;
 #[cfg(feature = "protocol-2")]
 mod version_5;
