@@ -40,3 +40,21 @@ Of 200 seeds, 18 go through all five eras. Those with no other forger get one of
 The judge has its own table of strengths. One story caught each of five planted bugs. Python wrote the handovers of `golden/chains/written-retirement`, and both verifiers judge them alike.
 
 Numbering the new refusals for the specification showed that those of assets had been put before `TooLittleWeight`, which moved a tag of version 4. No golden file held that ruling. A test now pins the tags.
+
+## A trial by someone who had not written it
+
+Five validators went through all five eras by the runbook, at four blocks a second, in a development build on a busy machine. One had a signer and a standby, and all pruned into MinIO.
+Every 11 to 15 s one node, the signer, the standby or a gateway was killed. Two gateways paid from one account while it took four new sets of keys and the freeze came.
+All 4,675 of their payments settled, the slowest in 2.6 s, and Python's verifier found each once in the receiver's statement. A wiped node caught up and voted, and an audit of the bucket passed at depth `transfers`.
+
+A second network approved the retirement of each of its two schemes at once, and the first voided the second. It also lost a validator's keys to the retirement and granted new ones,
+had all nodes killed at the switch to SLH-DSA alone, and then added a validator that was restored from the archive. All 3,750 transfers settled.
+
+No rule broke. What was wrong was what people were told:
+
+| Found | Cause | Now |
+|---|---|---|
+| A freeze's count left out a joint account, and all money but the first asset's | The supply had one suite for each account, and one balance | It counts by asset and by the holders' suites |
+| `key register` took `slh-dsa-sha2-128s` for a validator | The chain takes a key of any scheme that its version has | The command refuses a scheme that cannot vote, or is retired, before it makes a key |
+| An audit with the hybrid era's checkpoint said only "Anchored" after the retirement | Only nodes knew which checkpoint is late enough | Audits use the same function, and say that it is too old. A client still cannot tell, since it skips the committees before its anchor |
+| A gateway's median payment took 1.0 s after its rekey to `slh-dsa-sha2-128s`, and 0.29 s before | Each bulk waits for that scheme's slow signature | The runbook tells gateways to take `slh-dsa-sha2-128f` |
