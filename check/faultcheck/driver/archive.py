@@ -1,9 +1,9 @@
 """Episodes for the nodes that keep their history in an object store, which fails."""
 
 import asyncio
+import math
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from functools import partial
 
 from ..program import attempt, until
 from ..record import GENESIS, REJOIN_LIMIT_S, now
@@ -91,19 +91,29 @@ async def inspect_the_store(f: Faults) -> None:
 async def _await_archived(f: Faults) -> int:
     """Waits until every node has the last finished epoch in the store, and returns its end.
 
-    A wiped node goes through every epoch again, on a thread that yields to all others. So the limit
-    is on each step here, and only a timed run holds the whole wait to it.
+    A wiped node goes through every epoch again, on a thread that yields to all others, and from the
+    newest down if it has skipped them. So the limit is on each step here, and only a timed run holds
+    the whole wait to it.
     """
     began, height = now(), max(0, f.tap.height // EPOCH_BLOCKS * EPOCH_BLOCKS - 1)
 
-    def archived() -> int:
-        return min(f.tap.statuses[node].get("archived") or 0 for node in f.net.archivers)
+    def work_left() -> float:
+        """The blocks that the nodes have yet to fetch and to archive, and one for each alert."""
+        statuses = [f.tap.statuses[node] for node in f.net.archivers]
+        if not all(statuses):
+            return math.inf
+        unfetched = sum(max(0, (it["earliest"]["bodies"] or 1) - 1) for it in statuses)
+        unarchived = sum(max(0, height - (it["archived"] or 0)) for it in statuses)
+        troubled = sum(bool(it.get("archive_trouble")) for it in statuses)
+        return unarchived + troubled + (unfetched if unarchived else 0)
 
-    def has_reached(goal: int) -> bool:
-        is_troubled = any(f.tap.statuses[node].get("archive_trouble") for node in f.net.archivers)
-        return archived() >= goal and not (is_troubled and goal == height)
+    least = math.inf
 
-    for goal in [*range(EPOCH_BLOCKS - 1, height, EPOCH_BLOCKS), height]:
-        await until(partial(has_reached, goal), REJOIN_LIMIT_S, f"block {goal} to be archived")
+    def has_advanced() -> bool:
+        return work_left() < least
+
+    while least:
+        await until(has_advanced, REJOIN_LIMIT_S, f"progress in archiving up to block {height}")
+        least = work_left()
     f.tap.report(0, "archived", {"height": height}, began, {})
     return height
