@@ -94,6 +94,11 @@ def a_rejection_is_called_settled(copy):
     copy.answer(call, outcome="settled", reason=None)
 
 
+@breaks(payments.true_outcomes, "the chain has")
+def a_payment_of_version_5_has_no_height(copy):
+    copy.answer(copy.last("pay", lambda it: "memo" in it.args["body"]), height=None)
+
+
 @breaks(payments.true_outcomes, "it got 200")
 def an_altered_repeat_gets_the_first_outcome(copy):
     call = copy.last("pay", status=409)

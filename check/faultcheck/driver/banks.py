@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from itertools import count
 from pathlib import Path
 from random import Random
@@ -54,7 +54,12 @@ async def serving(net: Network, tap: Tap, random: Random, rate: float) -> AsyncI
             harm.append(asyncio.create_task(_harm(net, copies, Random(random.random()), over)))
         stack.push_async_callback(_cancel, [*work, *harm])
         try:
-            yield
+            try:
+                yield
+            except Stuck:
+                with suppress(Stuck):
+                    await _wind_down(callers, work, harm, over)
+                raise
             await _wind_down(callers, work, harm, over)
         except Stuck:
             # The judge needs the books also of a run that got stuck.

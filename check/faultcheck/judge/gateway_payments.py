@@ -1,5 +1,6 @@
 """Rules about the payments that gateways make."""
 
+import math
 from collections import defaultdict
 from typing import Any
 from xml.etree import ElementTree
@@ -100,6 +101,9 @@ def _check_outcome(facts: Facts, name: Name, answer: Fields) -> None:
     if (entry := facts.books.outcome(name)) is None:
         raise Invalid("the final chain has no outcome for it")
     right: Fields = {"id": entry.transfer.hex(), "height": entry.height, "reference": name[1].hex()}
+    if answer["height"] is None and entry.height < (facts.first_of_version(5) or math.inf):
+        # The sent record proves such an outcome, and only the block proves its height.
+        del right["height"]
     if answer["time"] is not None:
         right["time"] = facts.headers[entry.height].time_ms
     if "to" in answer:
