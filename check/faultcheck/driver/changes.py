@@ -31,9 +31,9 @@ async def upgrade(f: Faults) -> None:
             await f.blocks(3)
             await until(f.tap.all_records_are_whole, REJOIN_LIMIT_S, "whole records")
         wave = f.net.nodes[first : first + f.spare]
-        async with f.down(f.random.choice(["stop", f.outage]), wave):
+        async with f.down(f.random.choice(["stop", "kill"]), wave):
             for node in wave:
-                del f.net.outdated[node]
+                await f.net.upgrade(node)
             await f.blocks(2)
         await await_rejoin(f.tap)
 

@@ -60,13 +60,13 @@ def archivers(nodes: Sequence[int]) -> list[int]:
     return [node for node in nodes if node % 4 == 2]
 
 
-def history(validator: int, prune: bool, keeper_p2p: str, keeper_api: str) -> str:
+def history(validator: int, prune: bool, keeper_p2p: str | None, keeper_api: str) -> str:
     """The end of its `config.toml`. Of each four nodes, the third has an archive."""
     lines = ["[retention]"]
     if archivers([validator]):
         copies = [f'mend_from = ["http://{keeper_api}"]'] if prune else []
         lines = [f'archive = "{store.ARCHIVE}"', *copies, *lines]
-    if prune and validator % 4 == 3:
+    if prune and validator % 4 == 3 and keeper_p2p:
         lines.insert(0, f'keepers = ["{keeper_p2p}"]')
     if prune and validator % 4 >= 2:
         lines.append(f"body_blocks = {EPOCH_BLOCKS}")
@@ -197,6 +197,12 @@ class Network:
         await asyncio.to_thread(shutil.rmtree, self.home(node) / "data")
         await self.hosts.flush(node)
 
+    async def upgrade(self, node: int) -> None:
+        """The node must be down, and starts on this release."""
+        del self.outdated[node]
+        self._configure(node, node)
+        await self.hosts.flush(node)
+
     def introduce(self, nodes: list[int], strangers: list[str]) -> None:
         for node in nodes:
             self._configure(node, node, strangers)
@@ -239,7 +245,9 @@ class Network:
         # Announced addresses would lead around the relays.
         discover = self.hosts.peer(0, 1) == self.hosts.p2p(1)
         text = config(validator, *own, [*peers, *strangers], discover)
-        text += history(validator, self._prune, self.hosts.peer(node, 0), self.hosts.api(0))
+        # Release 0.3 knows no keepers.
+        keeper = None if node in self.outdated else self.hosts.peer(node, 0)
+        text += history(validator, self._prune, keeper, self.hosts.api(0))
         (self.home(node) / "config.toml").write_text(text)
 
 
