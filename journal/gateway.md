@@ -39,6 +39,30 @@ The builds differ in their nodes too, and the ranges overlap, so this change's o
 
 An end of a hold asked every node for its height and for the account, and the 257th caller heard "busy". It now takes one proof from a near node, and callers queue. A wait for incoming payments takes pushed pages, and a statement's times come as runs of headers. None of these was timed by itself.
 
+## Holds
+
+A hold and its acceptance had a p99 of 2.6 s at 3,000 a second, against a target of 1.7 s. No bulk can carry holds, so each hold and each acceptance had a lattice signature of its own.
+A validator of one core then spent about 300 µs on each pair, which is 0.9 of its core. Acceptances come in one burst after each block, and so missed the next.
+
+| Option | Result |
+|---|---|
+| Acceptances that arrive together share an atomic bulk (857d584b) | **Chosen.** On a busy machine, a validator's time for a pair fell from 300 to 235 µs, and the accepting gateway's from 450 to 280 µs |
+| A bulk of holds | It needs a new protocol version |
+| Learn of holds from the account's pushed statement, and not by one read for each | Not built. An entry lacks the hold's `until` and `terms` |
+
+One acceptance that fails rejects its whole bulk. An acceptance has a random reference, so the others go again singly, one block later. A hold that is bound to terms always goes alone.
+
+In three alternate runs the p99 was 3,288, 2,990 and 2,964 ms before, and 1,518, 2,759 and 2,334 ms after. The host withheld no processor time from the first pair of runs, and 16 to 139 s from each of the others.
+So the target is met on undisturbed cores, in one run, with little to spare. The holds' own signatures are the largest cost that is left.
+
+## 20,000 a second over HTTP/1.1
+
+One run had a p99 of 13 s. The first guess was the limit on open files, and that did hide [a bug](bugs/gateway-cut-its-oldest-caller.md): the gateway cut waiting callers, and never said "busy".
+Fixing it did not cure the run. In three alternate runs the p99 was 911, 6,969 and 1,387 ms before the fix, and 1,295, 11,780 and 6,115 ms after, with the same disturbances as above. A cost of the fix is not ruled out.
+
+The cause is the processor. A request over HTTP/1.1 takes 85 µs, so 20,000 a second fill 85% of two cores. After any stall, callers open connections up to the limit, and a request then takes 103 to 143 µs, which two cores cannot keep up with.
+The profile of that state is flat, with 6% in the search for a connection to close. The queue is bounded: in a watched run, at most 17,043 payments waited, 529 requests heard "busy", and memory peaked at 656 MB. The rest of the wait is in the callers' retries.
+
 ## What failed
 
 - **A block's time seemed free**, since the light client had just verified that header. But it asks a node for a hash path to any header but its newest. A gateway that fell one block behind made one such request for each answer, and fell further behind.
@@ -49,13 +73,12 @@ An end of a hold asked every node for its height and for the account, and the 25
 
 ## Not done
 
-- Holds miss their target at 3,000 a second, and that run was not profiled. Each hold and each acceptance takes a lattice signature, and each acceptance a JSON read from a validator of one core.
-- One run at 20,000 a second over HTTP/1.1, right after one at 10,000, answered only 11,688 a second. The limit on open files is a suspect. The earlier build kept up in a shorter run, at a p99 of 1.5 s, so a regression is not ruled out.
-- "No slower after many earlier orders" is measured after one million, and not after a day's 43 million. No run had 40 gateways or 150 validators.
+- "No slower after many earlier orders" is measured after one million, and for the command line after 9.5 million. A day has 43 million.
 - Two copies that get one payment at once can sign the same bytes, and both say that it is not `earlier`. Nothing on the chain can tell them apart, short of a nonce in each order. Nor would that let a caller count answers, since the one `false` can be lost on its way. The field is documented as one-sided.
 - A hold is given in seconds and signed in blocks. After a change of the block time, its repeat is a `conflict` that names the hold itself.
 - Two seconds after all nodes of a pruned network had restarted, one gateway answered 13 new dated payments with 503 `pruned`. That is safe, and its cause was not found.
 - There is one token, so no caller can be limited to reading. A new token or certificate takes a restart.
 
 **Tests.** `gateway::`, the guide's commands, and `the_chain_has_every_answer_of_two_dated_gateways_through_both_migrations`. The fuzz target `requests` ran 846,000 inputs in 150 s, and found nothing.
+Its check of terms has run only on its seeds. 46,650 randomly damaged terms and issuer's orders, sent to a running gateway, each got an answer.
 The 429 for payments and the parts of a long statement were seen only in a run by hand.

@@ -15,7 +15,7 @@ pub struct PaymentAnswer {
     pub outcome: OutcomeKind,
     /// Why it was rejected, such as `insufficient_funds`.
     pub reason: Option<Reason>,
-    /// Its block. Null only for a payment from before protocol version 5 that nodes have pruned.
+    /// Its block. Null only for a payment from before protocol version 5, if no node proves its block just then.
     pub height: Option<Height>,
     #[schema(value_type = String)]
     pub id: TransferId,
