@@ -68,3 +68,26 @@ keeps only its disks that lose power, and so gains links with a delay, which the
 **Wrong guess.** The last episode first passed on release 0.1. A wiped validator waits for a quorum, so one stale peer cannot
 mislead it. It takes that peer's word only if it is no voter in any committee that the two know, so the episode now rotates and
 retires one of its keys first.
+
+## Gateways, and the upgrade
+
+The check recorded only clients that sign for themselves, while banks pay through gateways. A gateway signs its own orders, so the judge cannot replay them as it does the recorder's.
+
+| Option | Why, or why not |
+|---|---|
+| Let gateways pay the recorder's accounts | The replay of rule 9 would meet orders that the record lacks |
+| Two banks that pay only each other (chosen) | Their statements, read from nodes and proved, are all that the rules need. Each bank's payments and holds are the other's incoming ones |
+| Put gateways on the emulated machines | It would need root. Relays cut their links on both kinds of host, and a disk image gives them power cuts |
+
+The first runs found no wrong payment or answer. They found two smaller things in the product: a repeat of a payment from before version 5 can lack its height though no node has pruned it, where the description
+said otherwise, and reading a hold that had ended grew slower with its age.
+
+**Wrong guesses,** all in the check:
+
+| Guess | What happened |
+|---|---|
+| A caller may hang up after 5 s, as the recorder does with nodes | On a machine that was short of cores, reading an ended hold took longer. 1,091 requests to end a hold timed out where 56 were answered, and the repeats added to the load. A caller that has timed out once now waits as long as the gateway may take |
+| A wiped node archives from the first epoch up | One that starts from a snapshot goes from the newest down, and shows nothing as archived until it is done. The driver called it stuck after 60 of its 76 s |
+| A node that votes again can be audited at once | It fetches the signatures of the blocks that it missed later, as documented. Rule 38 failed on one such block |
+
+The check cannot share its cores. With a load average of 100 to 200 on 32 cores, nodes took 0.6 to 9 s to give their status, and all three networks of a whole check failed on time limits.

@@ -129,6 +129,11 @@ def a_look_up_misses_a_payment(copy):
     copy.change(call, status=404, answer={"unpaid_through": call.answer["height"]})
 
 
+@breaks(payments.true_lookups, "it got")
+def a_look_up_with_its_time_is_asked_for_one(copy):
+    copy.change(copy.last("lookup"), status=409, answer={"error": {"code": "created_needed"}})
+
+
 @breaks(payments.true_lookups, "the chain has")
 def a_look_up_gives_another_order(copy):
     copy.answer(copy.last("lookup"), id="ab" * 32)

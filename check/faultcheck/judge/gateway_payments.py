@@ -120,8 +120,9 @@ def true_lookups(facts: Facts, tally: Tally) -> None:
         if call.ok:
             with tally.case(call):
                 _check_outcome(facts, name, call.answer)
-        elif call.status == 404:
+        elif call.status in (404, 409, 410):
             with tally.case(call):
+                require(call.status == 404, f"it got {call.answer}")
                 entry, through = facts.books.outcome(name), call.answer["unpaid_through"]
                 require(through in facts.headers, "the final chain lacks that height")
                 require(not entry or entry.height > through, "it was called unpaid")
