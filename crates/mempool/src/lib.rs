@@ -64,13 +64,3 @@ impl Limits {
         2 * self.batch()
     }
 }
-
-/// The switches of a trial: `KEYTURN_TRY` lists sets of bits, which take turns of 20 s by the wall clock.
-pub fn tries(bit: u32) -> bool {
-    static SETS: std::sync::LazyLock<Vec<u32>> = std::sync::LazyLock::new(|| {
-        let sets = std::env::var("KEYTURN_TRY").unwrap_or_default();
-        sets.split(',').map(|it| it.parse().unwrap_or(0)).collect()
-    });
-    let turn = || std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as usize / 20;
-    SETS[if SETS.len() > 1 { turn() % SETS.len() } else { 0 }] & bit != 0
-}

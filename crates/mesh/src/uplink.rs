@@ -36,9 +36,6 @@ impl Uplink {
     }
 
     pub fn spend(&mut self, bytes: usize, now: Instant) {
-        if keyturn_protocol::tries(2048) {
-            return;
-        }
         let time = Duration::from_secs_f64(bytes as f64 / self.bytes_a_second);
         self.free_at = self.free_at.max(now) + time;
     }

@@ -24,5 +24,3 @@ pub use message::{Cargo, Consensus, Feed, Message, Outgoing, Proposal, To, Want}
 pub use ready::Ready;
 pub use replica::*;
 pub use task::{Dating, Done, Purpose, Task, Tip, Verdict};
-
-pub use keyturn_mempool::tries;

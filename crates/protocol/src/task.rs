@@ -51,7 +51,6 @@ pub enum Task {
     /// The peer claims to have committed this height: fetch from it if that is past the tip.
     PeerAt(Peer, Height),
     PeerGone(Peer),
-    Attested(Hash),
     /// Fetch no body above this height, since the replica gets the batches of those blocks. `None`
     /// lifts the limit.
     FetchUpTo(Option<Height>),

@@ -64,11 +64,6 @@ impl Window {
             Load::Over { .. } => self.over,
             Load::Calm => self.calm,
         };
-        let limit = if crate::tries(8192) && !self.blocks.is_empty() {
-            Places { transfers: limit.transfers * 2, bytes: limit.bytes * 2, ..limit }
-        } else {
-            limit
-        };
         limit.zip(self.block_share.most, usize::min)
     }
 
@@ -114,7 +109,6 @@ impl Window {
     /// Notes a new block of a committee with so many `lanes`.
     pub fn note_block(&mut self, block: Block, block_time: Duration, lanes: usize) {
         let count = QUEUED_BLOCKS.max(QUEUED_TIME.div_duration_f64(block_time) as u32);
-        let count = count * if crate::tries(16384) { 2 } else { 1 };
         self.blocks.push_back((block, self.taken));
         self.blocks.drain(..self.blocks.len().saturating_sub(count as usize + 1));
         let (first, taken_then) = self.blocks[0];
@@ -123,7 +117,7 @@ impl Window {
             self.blocks.iter().skip(1).fold(Places::default(), |sum, (it, _)| sum + of(it))
         };
         let (answered, carried) = (sum(|it| it.answered), sum(|it| it.carried));
-        let in_time = (if crate::tries(128) { 2.0 } else { 1.0 } * STRETCH * wait.div_duration_f64(took)).min(1.0);
+        let in_time = (STRETCH * wait.div_duration_f64(took)).min(1.0);
         // A node with few clients may hold as much as the mean one.
         let earned = answered.zip(carried, |own, all| own.max(all / lanes));
         let limit = |part: f64| {

@@ -61,9 +61,7 @@ impl Columns {
     /// How many neighbours take one relay. Any others take its column directly, and the relay keeps its
     /// further places for when it stands in. While blocks are `heavy`, twice the mean would fill its link.
     pub fn places_of_a_relay(self, heavy: bool) -> usize {
-        if heavy && crate::tries(2) { return 0; }
-        if heavy && crate::tries(32) { return self.count as usize / 2 + 1; }
-        self.count as usize * if heavy || crate::tries(4096) { 1 } else { 2 }
+        self.count as usize * if heavy { 1 } else { 2 }
     }
 
     /// A relay has as many subscribers as there are columns on average. Many more would make it late.

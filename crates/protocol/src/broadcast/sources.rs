@@ -227,7 +227,7 @@ impl Sources {
         let choice = |(column, mut fit): (u32, Vec<ValidatorId>)| {
             let (turn, count) = (turn(column), fit.len());
             let has_room = turn / count < places;
-            let is_dealt = self.open.0.is_multiple_of(if crate::tries(256) && places <= self.columns.count as usize { 3 } else { TERM_BLOCKS / 4 });
+            let is_dealt = self.open.0.is_multiple_of(TERM_BLOCKS / 4);
             let last = self.relays.get(&column).filter(|it| !is_dealt && !it.has_failed);
             let kept = last.and_then(|last| fit.iter().position(|id| *id == last.id));
             let id = fit.remove(kept.unwrap_or(turn % count));
@@ -238,7 +238,7 @@ impl Sources {
             let (brought, cut, heard) =
                 same.map(|it| (it.brought, it.cut, it.heard)).unwrap_or_default();
             let relay = Relay { id, brought, cut, heard, stand_ins: fit, has_failed: false };
-            (has_room || (kept.is_some() && places > 0 && !crate::tries(4))).then_some((column, relay))
+            (has_room || kept.is_some()).then_some((column, relay))
         };
         fit.into_iter().filter_map(choice).collect()
     }

@@ -55,7 +55,6 @@ pub(super) struct Executions {
     pub pre_verifier: PreVerifier,
     /// The height that `work` is for.
     height: Height,
-    pub attested: Option<Hash>,
     /// The newest is last, and is done first.
     work: Vec<Work>,
     /// Of the open height, newest first.
@@ -71,7 +70,6 @@ impl Executions {
             pre_verifier,
             height: Height::GENESIS,
             work: Vec::new(),
-            attested: None,
             executions: VecDeque::new(),
             valid_body: None,
         }
@@ -107,13 +105,6 @@ impl Executions {
         let deadline = self.deadline();
         let Some(work) = self.work.pop() else { return };
         let (state, height) = (open.0, self.height);
-        if let Work::Execute { block, batches, .. } = &work && self.attested.take_if(|it| *it == block.header.hash()).is_some()
-            && let Ok(execution) = self.take_certified(open, block, batches) {
-            self.valid_body = Some((height, execution.body.clone()));
-            self.keep(execution);
-            self.work.retain(|it| !matches!(it, Work::Speculate { .. }));
-            return out(executed(block, Verdict::Valid));
-        }
         let pre_verifier = &mut self.pre_verifier;
         let readiness = match &work {
             Work::Build { candidates, .. } => {

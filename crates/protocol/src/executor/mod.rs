@@ -245,7 +245,6 @@ impl Executor {
                 self.announce(&block.batches, out)?;
             }
             Task::PeerAt(peer, height) => self.fetcher.peer_at(peer, height),
-            Task::Attested(hash) => self.executions.attested = Some(hash),
             Task::PeerGone(peer) => self.fetcher.peer_gone(peer),
             Task::FetchUpTo(last) => self.fetcher.last_to_fetch = last,
             Task::FetchFor(purpose) => self.fetcher.purpose = purpose,

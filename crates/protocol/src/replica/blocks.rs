@@ -29,7 +29,6 @@ struct KnownBlock {
     asked: BTreeSet<ValidatorId>,
     recorded: bool,
     executing: bool,
-    attested: bool,
     verdict: Option<Verdict>,
 }
 
@@ -224,13 +223,6 @@ impl Blocks {
             || vote_set.partly_prepared().iter().any(|others| others.block() == hash);
         if is_prepared && known.verdict.take_if(|it| *it == Verdict::Declined).is_some() {
             known.executing = false;
-        }
-        if crate::tries(8) && known.executing && known.verdict.is_none() && !known.attested {
-            let weight = vote_set.committee.weight_of(vote_set.preparers(hash));
-            if 2 * weight.0 > vote_set.committee.total_weight().0 {
-                known.attested = true;
-                cx.fx.task(Task::Attested(hash));
-            }
         }
         let is_valid = known.verdict.map(|verdict| verdict == Verdict::Valid);
         if known.executing && (known.recorded || !votes || is_valid == Some(false)) {

@@ -167,9 +167,6 @@ impl Outflow {
     /// The same for a tick that covers this `part` of a block time. A narrow window is spread over a
     /// batch's life. In one batch it would miss its block as a whole, and leave the links idle after it.
     pub fn room_of_tick(&self, part: f64) -> usize {
-        if crate::tries(64) && !self.is_narrowed() && (self.slowness > 1.2 || crate::tries(1024)) {
-            return self.room().min((FIRST_WINDOW_BYTES.max(self.window * 3 / 10) as f64 * part) as usize);
-        }
         let part = if self.is_narrowed() { part / BATCH_LIFE as f64 } else { 1.0 };
         self.room().min((self.window as f64 * part) as usize)
     }
@@ -181,7 +178,7 @@ impl Outflow {
     /// The bytes that a lane may pass to `peer` now, so that at `most` wait for its link. They take no
     /// room in the window, so they go only while the links have plenty.
     pub fn room_to_pass(&self, peer: ValidatorId, most: usize) -> usize {
-        let is_tight = self.is_clogged || self.is_narrowed() || (self.slowness > TOO_SLOW_TO_PASS && !crate::tries(16));
+        let is_tight = self.is_clogged || self.is_narrowed() || self.slowness > TOO_SLOW_TO_PASS;
         if is_tight { 0 } else { most.saturating_sub(self.unsent(peer)) }
     }
 

@@ -173,7 +173,7 @@ impl Scenario {
             has_near_clients: false,
             known_to_clients: validators,
             length,
-            max_drain: Duration::from_secs(if keyturn_protocol::tries(4096) { 1 } else { 30 }),
+            max_drain: Duration::from_secs(30),
             rate: match name {
                 Name::Capacity => 40_000,
                 Name::Overload => 60_000,
@@ -215,7 +215,7 @@ impl Scenario {
 
     /// The time that the validators get to link up and vote before clients send.
     pub fn warm_up(&self) -> Duration {
-        Duration::from_secs(if keyturn_protocol::tries(4096) { 6 } else { 8 })
+        Duration::from_secs(8)
             + Duration::from_millis(15) * self.validators().saturating_sub(50) as u32
     }
 

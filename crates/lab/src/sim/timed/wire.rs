@@ -139,7 +139,6 @@ pub struct Wire<'a> {
     /// What has queued at this machine's link, in order.
     passing: VecDeque<Packet>,
     uplink_free_at: Duration,
-    votes_free_at: Duration,
     downlink_free_at: Duration,
     posted: u64,
 }
@@ -156,7 +155,6 @@ impl<'a> Wire<'a> {
             arriving: BinaryHeap::new(),
             passing: VecDeque::new(),
             uplink_free_at: Duration::ZERO,
-            votes_free_at: Duration::ZERO,
             downlink_free_at: Duration::ZERO,
             posted: 0,
         }
@@ -195,14 +193,6 @@ impl<'a> Wire<'a> {
 
     pub fn send(&mut self, now: Duration, to: usize, payload: Payload, bytes: usize) {
         let is_bulk = matches!(&payload, Payload::Peer(_, Frame::Message(it)) if it.is_bulk());
-        if keyturn_protocol::tries(512) && matches!(&payload, Payload::Peer(_, Frame::Message(it)) if is_vote(it)) {
-            let (sending, _) = self.link(bytes + HEADER_BYTES, true, now);
-            let wait = self.uplink_free_at.saturating_sub(now).min(Duration::from_millis(4));
-            self.votes_free_at = self.votes_free_at.max(now + wait) + sending;
-            self.uplink_free_at = self.uplink_free_at.max(now) + sending;
-            let arrival = self.votes_free_at + self.stage.delay(self.me, to, now);
-            return self.post(to, arrival, payload, bytes, bytes + HEADER_BYTES);
-        }
         let unsent = Unsent { payload, bytes, left: bytes };
         self.connections[to].queues[usize::from(is_bulk)].push_back(unsent);
         self.busy.insert(to);
@@ -304,8 +294,7 @@ impl<'a> Wire<'a> {
         round_trip: Duration,
     ) -> Duration {
         let (sending, loss_percent) = self.link(bytes + HEADER_BYTES, true, now);
-        let sending = if keyturn_protocol::tries(512) && self.me != self.stage.client() { sending.mul_f64(1.0 / 0.85) } else { sending };
-        let overflows = self.uplink_free_at > now + QUEUE && !keyturn_protocol::tries(512);
+        let overflows = self.uplink_free_at > now + QUEUE;
         self.uplink_free_at = self.uplink_free_at.max(now) + sending;
         let (connection, mut leaves) = (&mut self.connections[to], self.uplink_free_at);
         // Only packets that follow show the receiver a gap. Otherwise the sender's timer finds it.
@@ -375,14 +364,5 @@ impl Connection {
         };
         self.window_bytes = grown.min(MAX_WINDOW_BYTES);
         (self.flight_bytes, self.flight_ends) = (0, now + round_trip);
-    }
-}
-
-fn is_vote(message: &Message) -> bool {
-    use keyturn_protocol::{Consensus, Item};
-    match message {
-        Message::Consensus(Consensus::Vote(_)) => true,
-        Message::Consensus(Consensus::Relayed(items)) => matches!(items.first(), Some(Item::Vote(_))),
-        _ => false,
     }
 }

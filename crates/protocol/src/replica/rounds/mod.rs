@@ -287,10 +287,6 @@ impl Rounds {
         let was_few = is_few(&self.vote_batcher);
         let lacked = self.lacks_votes(&statement);
         self.vote_batcher.add(vote, &self.vote_set, cx.fx.now);
-        if crate::tries(1) && matches!(statement.ballot, Ballot::Prepare(_)) && 2 * self.vote_batcher.weight_on(&statement).0 > total.0 {
-            let slack = lateness(cx.pacemaker.block, cx.pacemaker.to_prepared.typical());
-            cx.health.saw_quorum(statement.height, cx.fx.now + slack + cx.subscribers.longest_wait());
-        }
         if lacked && !self.lacks_votes(&statement) {
             cx.subscribers.hurry(cx.fx.now);
         }

@@ -88,7 +88,8 @@ impl Node<'_> {
     }
 
     fn write(&mut self, to: usize, link: u64, frame: Frame, bytes: usize, cost: Duration) {
-        let write = Effect::Tunnel(to, Payload::Peer(link, frame), bytes, costs::TUNNEL.of(bytes));
+        self.work_outside(Thread::Net, costs::TUNNEL.of(bytes), None);
+        let write = Effect::Write(to, Payload::Peer(link, frame), bytes);
         self.work(Thread::Net, cost + costs::WRITE.of(bytes), Some(write));
     }
 
@@ -288,7 +289,7 @@ impl Node<'_> {
         for (far, number, message, bytes) in writes {
             let frame = Frame::Message(message);
             if last.replace(far) == Some(far) {
-                let write = Effect::Tunnel(far, Payload::Peer(number, frame), bytes, costs::TUNNEL.per_byte(bytes));
+                let write = Effect::Write(far, Payload::Peer(number, frame), bytes);
                 self.work(Thread::Net, costs::WRITE.per_byte(bytes), Some(write));
             } else {
                 self.write(far, number, frame, bytes, Duration::ZERO);

@@ -29,7 +29,6 @@ pub enum Effect {
     /// The replica acts on its inputs.
     Think,
     Write(usize, Payload, usize),
-    Tunnel(usize, Payload, usize, Duration),
     Post(Vec<Mail>),
     EndOfExecution,
 }
@@ -126,7 +125,6 @@ impl Node<'_> {
             Effect::Hear(frames) => self.run_replica(frames),
             Effect::Think => self.think(),
             Effect::Write(to, payload, bytes) => self.wire.send(self.now, to, payload, bytes),
-            Effect::Tunnel(to, payload, bytes, cost) => self.work_outside(Thread::Serve, cost, Some(Effect::Write(to, payload, bytes))),
             Effect::Post(all) => all.into_iter().for_each(|mail| self.post(mail)),
             Effect::EndOfExecution => {
                 self.trace(format_args!("executor ends"));
@@ -168,7 +166,7 @@ impl Node<'_> {
         let reads = frames.chunk_by(|a, b| a.0 == b.0).count() as u32;
         let bytes = frames.iter().map(|(.., bytes)| bytes).sum();
         let cost = |cost: costs::Cost| cost.0 * reads + cost.per_byte(bytes);
-        self.work_outside(Thread::Upkeep, cost(costs::TUNNEL), None);
+        self.work_outside(Thread::Net, cost(costs::TUNNEL), None);
         self.work(Thread::Net, cost(costs::READ), Some(Effect::Hear(frames)));
     }
 
@@ -308,10 +306,6 @@ impl Node<'_> {
         let usage = take(&mut self.diary.usage);
         self.diary.blocks.insert(height, Block { hash, round, suite, transfers, usage });
         self.diary.note(height, Moment::Durable, self.now);
-        if keyturn_protocol::tries(4096) {
-            let u = &self.diary.blocks[&height].usage;
-            eprintln!("U {} {} {} {}", height.0, self.me, u.sent.values().map(|it| it.1).sum::<u64>() / 1000, u.cpu[Thread::Net as usize].as_millis());
-        }
         self.spam(&applied.state);
         let scenario = self.stage.scenario;
         if height.0 % operators::PAUSE_BLOCKS == 0
