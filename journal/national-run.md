@@ -82,3 +82,14 @@ No acknowledged payment was lost, every balance was right, and the audit passed.
 - **A wave voted again after 9.0, 9.9 and 11.2 s** at the median, and its slowest after 24, 64 and 28 s. So both later waves began before the one before was wholly back.
 
 The run through 40 gateways, blocks of 250 ms, bulks and the eras of SLH-DSA have not been on separate machines.
+
+## The question for 150 machines of one core
+
+The migration run itself has not run on this release. One machine holds 32 validators at their real speed, and both relays and the wait for the slowest needed vote change with the committee's size.
+
+1. Is the p99 of the whole run, with eight waves and both activations, better or worse than that of release 0.3 on the same machines?
+2. Do blocks of 250 ms hold through the waves?
+3. Under lattice accounts with a wave down, which validator casts the last prepare vote that a quorum needs, and what did it wait for?
+4. Do 35,000 Ed25519 payments a second hold on one core, and 120,000 in bulks?
+
+That takes 150 machines of one core and one client of eight.
