@@ -44,14 +44,14 @@ def play(machine: Machine, at: int) -> None:
 
 def load_options(machine: Machine, at: int) -> list[object]:
     plan, clients = machine.plan, len(machine.plan.clients)
-    options: list[object] = ["--start-at", at, "--seconds", plan.seconds, "--history", "history"]
+    options: list[object] = ["--start-at", at, "--history", "history"]
     options += ["--opened", "--accounts", plan.accounts, *plan.account_options()]
     if plan.gateways:
         for number in plan.gateways_of(machine.index):
             options += ["--gateway", f"http://{plan.gateway_address(number)}"]
             options += ["--token-file", f"token{number}"]
-        return [*options, "--rate", plan.rate / clients, "--seed", plan.seed + machine.index]
+        return [*options, *plan.steps(1 / clients), "--seed", plan.seed + machine.index]
     # All draw the same rows, and each sends those of its own entry nodes.
     entries = ",".join(map(str, range(machine.index, len(plan.validators), clients)))
-    options += ["--rate", plan.rate, "--seed", plan.seed, "--entries", entries]
+    options += [*plan.steps(1), "--seed", plan.seed, "--entries", entries]
     return [*options, "--bulk", plan.bulk, *["--near"] * plan.near]

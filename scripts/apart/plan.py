@@ -31,7 +31,7 @@ class Plan:
     # The validator that never goes down and prunes nothing.
     witness: int
     seed: int
-    rate: float
+    rates: list[float]
     seconds: int
     accounts: int
     suite: str
@@ -63,6 +63,14 @@ class Plan:
 
     def gateways_of(self, client: int) -> range:
         return range(client, self.gateways, len(self.clients))
+
+    def step_s(self) -> int:
+        return self.seconds // len(self.rates)
+
+    def steps(self, share: float) -> list[str]:
+        """The options of a load that sends this share of each rate."""
+        rates = ",".join(str(rate * share) for rate in self.rates)
+        return ["--rate", rates, "--seconds", ",".join([str(self.step_s())] * len(self.rates))]
 
     def account_options(self) -> list[str]:
         return ["--suite", self.suite, *["--dated"] * self.dated]

@@ -25,7 +25,8 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--clients", type=Path, required=True, help="a file of the hosts that share the load")
     add("--programs", type=Path, default="target/release", help="has keyturn and keyturn-lab")
     add("--seed", type=int, help="fixes the weights and the traffic")
-    add("--rate", type=float, default=3000, help="payments a second, of all clients together")
+    rates = "payments a second, of all clients together; several are steps of equal length"
+    add("--rate", dest="rates", type=float, nargs="+", default=[3000], help=rates)
     add("--seconds", type=int, default=600, help="for how long to send")
     add("--accounts", type=int, default=100_000, help="how many accounts pay and are paid")
     add("--suite", default="classical", help="the accounts' suite")
@@ -97,6 +98,7 @@ def check(args: argparse.Namespace, validators: list[str], clients: list[str]) -
         (len(set(hosts)) < len(hosts), "a host is listed twice"),
         (0 < args.gateways < len(clients), "each client needs a gateway"),
         (args.gateways and (args.bulk > 1 or args.near), "gateways choose their bulks and nodes"),
+        (args.seconds % len(args.rates), "--seconds must divide evenly among the rates"),
         (args.block_ms <= 0, "--block-ms must be above 0"),
         (args.down_for >= args.wave_every, "a wave must be back before the next goes down"),
         (args.waves and last_return >= args.seconds, "the last wave would return after the end"),

@@ -1,6 +1,7 @@
 """A validator's machine: it starts its node, and takes it down in its waves."""
 
 import json
+import os
 import shutil
 import signal
 import time
@@ -20,6 +21,8 @@ def start(machine: Machine) -> None:
     home = machine.data / "home"
     shutil.copytree(machine.net / f"node{machine.index}", home)
     shutil.copytree(machine.net / "snapshots", home / "data/snapshots")
+    # A later loss of power would leave the copies empty.
+    os.sync()
     run_until_voting(machine)
 
 
