@@ -37,6 +37,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--block-ms", type=int, default=500, help="the time between blocks; an epoch lasts 20 s")
     add("--max-block-bytes", type=int, default=64 << 20, help="the most bytes of a block")
     add("--workers", type=int, default=1, help="each validator's threads for transfers")
+    add("--uplink-mbit-s", type=int, help="tell the validators the rate of their links")
     add("--prune", action="store_true", help="all but one validator keep 60 s of signatures")
     add("--waves", type=int, default=8, help="how many waves go down")
     add("--first-wave", type=int, default=100, help="the second at which the first one does")
@@ -81,6 +82,9 @@ def write(args: argparse.Namespace, script: Path) -> None:
     plan = Plan(**chosen | {"validators": validators, "clients": clients})
     for gateway in range(plan.gateways):
         call("keyturn", "account", "new", net / f"bank{gateway}", *plan.account_options())
+    if args.uplink_mbit_s:
+        for config in net.glob("node*/config.toml"):
+            config.write_text(f"uplink_mbit_s = {args.uplink_mbit_s}\n{config.read_text()}")
     keep_everything(net / f"node{plan.witness}/config.toml")
     # Every home has the same snapshot of genesis, so the directory carries it once.
     shutil.copytree(net / "node0/data/snapshots", net / "snapshots")
