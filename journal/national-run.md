@@ -93,3 +93,12 @@ The migration run itself has not run on this release. One machine holds 32 valid
 4. Do 35,000 Ed25519 payments a second hold on one core, and 120,000 in bulks?
 
 That takes 150 machines of one core and one client of eight.
+
+## The question for a third run on four cores
+
+1. The simulator blames admission's window, and the burst that each commit releases. With a wave down at 12,000 lattice payments a second, which of the trial's switches keeps the pace on real links?
+2. At what rate does the national run hold?
+3. Do 65,000 payments a second hold through 40 gateways, and 450,000 in bulks?
+4. What do the eras of SLH-DSA cost with 150 signers?
+
+Each needs 150 validators' votes and relays, and about 300 busy cores. They run in turn on 150 machines of four cores, with three clients of eight.
