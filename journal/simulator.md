@@ -148,6 +148,19 @@ vote on both paths. The model check had not found it.
 again, and a third validator had lost its keys. That is two of five faulty, and the first halt that the guarantees leave. The judge had an excuse for standbys, but it
 went by weights alone: it missed this run, and would have hidden any other halt beside a standby. It now names that one halt. Without any excuse, 3,000 seeds had no halt.
 
+## Where a seed's time goes
+
+A seed had come to cost 4 to 8 s of a core. The profile was the ledger's: hashing took 20%, and nearly all the rest executed members of bulks. Split by seed, three of 24 took 155 of 197 s.
+Those had a long trial of P7 with liars that fill each block, which every node then executes: 8,192 outcomes a block for 120 blocks. Up to the trial, the 24 took 39 s together.
+
+The simulator's blocks already have the least size that genesis allows, so no cheaper flood fills them. `--no-full-blocks` leaves out that one tactic, and keeps every draw before the trial.
+A search mixes both kinds of run, and the tests keep the floods.
+
+## Planted bugs that no longer compile
+
+`planted-bugs --check` shows only that a patch applies. `freeze-by-strongest-holder` applied and did not compile, which only its first real run showed.
+Applying as many patches as fit together and running `cargo check` covers all of them in three rounds. No other was stale.
+
 ## What a run holds
 
 | | |
