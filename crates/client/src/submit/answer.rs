@@ -71,6 +71,10 @@ impl Submitted {
         waiting.open == 0
     }
 
+    fn is_withdrawn(&self) -> bool {
+        self.waiting.lock().is_withdrawn
+    }
+
     /// Notes an error for the payments `members`, or for all if there are none.
     pub fn note_error(&self, error: &Error, members: Vec<usize>) {
         let mut waiting = self.waiting.lock();
@@ -132,17 +136,21 @@ impl Pending {
     /// of its payments is then refused with [`Error::Withdrawn`].
     pub fn withdraw_if_busy(&self) -> bool {
         let mut failover = self.driver.failover.lock();
-        if failover.withdraw_if_busy(self.ticket) {
-            self.submitted.waiting.lock().is_withdrawn = true;
-            self.submitted.refuse_with(&Error::Withdrawn);
+        if !failover.withdraw_if_busy(self.ticket) {
+            return self.submitted.is_withdrawn();
         }
-        self.submitted.waiting.lock().is_withdrawn
+        self.submitted.waiting.lock().is_withdrawn = true;
+        // All sending waits for this lock, and to wake the payments takes far longer than the rest.
+        drop(failover);
+        self.submitted.refuse_with(&Error::Withdrawn);
+        true
     }
 }
 
 impl Drop for Pending {
     fn drop(&mut self) {
-        if self.answer.is_some() && self.submitted.finish(self.member, None) {
+        let is_open = self.answer.is_some() && !self.submitted.is_withdrawn();
+        if is_open && self.submitted.finish(self.member, None) {
             self.driver.failover.lock().close(self.ticket);
         }
     }

@@ -165,27 +165,34 @@ impl Run {
                 _ = give_up.changed() => true,
             };
             drop(answers);
-            let deadline = Instant::now() + LAST_SEND;
-            while is_over && Instant::now() < deadline {
-                let open = rows.iter().zip(&is_open).filter(|(_, is_open)| **is_open);
-                if open.filter(|(row, _)| !row.pending.withdraw_if_busy()).count() == 0 {
-                    break;
-                }
-                sleep(LAST_SEND / 25).await;
-            }
             let mut is_open = is_open.into_iter();
-            rows.retain(|row| {
-                if is_open.next() != Some(true) {
-                    return false;
-                }
-                let is_withdrawn = row.pending.withdraw_if_busy();
-                if is_withdrawn || is_over {
-                    let fate = if is_withdrawn { Fate::Busy } else { Fate::Unanswered };
-                    self.record([(row.planned, self.end(row, Err(fate)))]);
-                }
-                !(is_withdrawn || is_over)
-            });
+            rows.retain(|_| is_open.next() == Some(true));
+            let deadline = Instant::now() + LAST_SEND;
+            self.withdraw_busy(&mut rows);
+            while is_over && !rows.is_empty() && Instant::now() < deadline {
+                sleep(LAST_SEND / 25).await;
+                self.withdraw_busy(&mut rows);
+            }
+            if is_over {
+                return self.end_all(&rows, Fate::Unanswered);
+            }
         }
+    }
+
+    /// Ends those of `rows` that have heard only "busy". It asks once for each bulk, since every send
+    /// waits for the lock that the question takes (journal/overload.md).
+    fn withdraw_busy(&self, rows: &mut Vec<Sent>) {
+        let mut last: Option<(u64, bool)> = None;
+        let is_withdrawn = |row: &mut Sent| {
+            let bulk = row.planned.row - row.member as u64;
+            last.take_if(|(earlier, _)| *earlier != bulk);
+            last.get_or_insert_with(|| (bulk, row.pending.withdraw_if_busy())).1
+        };
+        self.end_all(&Vec::from_iter(rows.extract_if(.., is_withdrawn)), Fate::Busy);
+    }
+
+    fn end_all(&self, rows: &[Sent], fate: Fate) {
+        self.record(Vec::from_iter(rows.iter().map(|row| (row.planned, self.end(row, Err(fate))))));
     }
 
     /// Ends a row with its answer, or with the fate of one that got none.

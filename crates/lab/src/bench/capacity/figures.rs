@@ -84,7 +84,12 @@ impl fmt::Display for Stretch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { offered_per_s, receipts_per_s, busy, .. } = self;
         let p99 = self.p99_ms.map_or("endless".to_owned(), |ms| format!("{ms:.0} ms"));
-        write!(f, "{offered_per_s}/s offered, {receipts_per_s}/s answered, {busy} busy, p99 {p99}")
+        write!(
+            f,
+            "{offered_per_s}/s offered, {receipts_per_s}/s answered, {busy} busy, p99 {p99}"
+        )?;
+        let of_answered = self.answered_p99_ms.filter(|_| self.p99_ms.is_none());
+        of_answered.map_or(Ok(()), |ms| write!(f, ", and {ms:.0} ms of those answered"))
     }
 }
 
