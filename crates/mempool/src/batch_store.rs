@@ -8,6 +8,7 @@ use keyturn_chain::{Committee, Height, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
 
+use super::ration::Ration;
 use super::{Limits, REOFFER_BLOCKS};
 use keyturn_ledger::{BatchRef, Block};
 
@@ -74,6 +75,7 @@ pub struct BatchStore {
     /// The batches of the last committed block, and about how long they took to verify.
     pub last_block_bytes: usize,
     pub last_block_cost: Duration,
+    pub ration: Ration,
 }
 
 impl BatchStore {
@@ -170,6 +172,7 @@ impl BatchStore {
             committed.iter().flat_map(|block| &block.batches).map(|named| named.hash).collect();
         if let Some(block) = committed {
             self.last_block_bytes = block.batches.iter().map(|named| named.bytes as usize).sum();
+            self.ration.note_block(self.last_block_bytes);
             self.last_block_cost =
                 done.iter().filter_map(|it| self.get(it)).map(|it| it.cost()).sum();
             self.lanes.values_mut().for_each(|lane| lane.carried = 0);

@@ -14,9 +14,38 @@ pub const MESSAGE_COST_BYTES: usize = 16 << 10;
 const LEAST_BYTES_A_SECOND: usize = 4 << 20;
 /// A relay brings one column, and a lane of a small committee a few times the mean.
 const BLOCKS_A_BLOCK_TIME: f64 = 2.0;
+/// With each block, an earlier one counts for this part less.
+const FADING: usize = 8;
 
-/// The bytes a second, after a block of `last_block_bytes` of batches.
-pub fn ration(last_block_bytes: usize, block_time: Duration) -> usize {
-    let for_load = BLOCKS_A_BLOCK_TIME * last_block_bytes as f64 / block_time.as_secs_f64();
-    LEAST_BYTES_A_SECOND + for_load as usize
+/// It follows the largest recent block, and not the last. Under load a late block is often followed by an
+/// almost empty one, and then by a burst, behind which drafts and votes wait (journal/overload.md).
+#[derive(Debug, Default)]
+pub struct Ration {
+    block_bytes: usize,
+}
+
+impl Ration {
+    /// Takes in a block with so many `bytes` of batches.
+    pub fn note_block(&mut self, bytes: usize) {
+        self.block_bytes = bytes.max(self.block_bytes - self.block_bytes.div_ceil(FADING));
+    }
+
+    pub fn bytes_a_second(&self, block_time: Duration) -> usize {
+        let for_load = BLOCKS_A_BLOCK_TIME * self.block_bytes as f64 / block_time.as_secs_f64();
+        LEAST_BYTES_A_SECOND + for_load as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_block_under_load_leaves_room_for_a_full_one_and_an_idle_chain_does_not() {
+        let (mut ration, block_time, full) = (Ration::default(), Duration::from_secs(1), 30 << 20);
+        [full, 0, 0].into_iter().for_each(|bytes| ration.note_block(bytes));
+        assert!(ration.bytes_a_second(block_time) > full);
+        (0..200).for_each(|_| ration.note_block(0));
+        assert_eq!(ration.bytes_a_second(block_time), LEAST_BYTES_A_SECOND);
+    }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyturn_chain::{Height, ValidatorId};
-use keyturn_mempool::ration;
 
 use super::tuning::{ANSWER_GAP, MAX_CHECKS, MAX_ROUND_TRIP, NEAR_BLOCKS};
 use crate::effects::Effects;
@@ -49,8 +48,8 @@ impl super::Replica {
     /// The bytes a second that the shell should read from a peer of which this node has asked
     /// nothing. One that does not vote may be far behind, and cannot tell what lanes need.
     pub fn ration(&self) -> Option<usize> {
-        let (bytes, block_time) = (self.cx.batch_store.last_block_bytes, self.cx.pacemaker.block);
-        (self.was_voting && !self.is_far_behind()).then(|| ration(bytes, block_time))
+        let ration = self.cx.batch_store.ration.bytes_a_second(self.cx.pacemaker.block);
+        (self.was_voting && !self.is_far_behind()).then_some(ration)
     }
 }
 
