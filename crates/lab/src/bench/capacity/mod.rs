@@ -167,6 +167,12 @@ impl Args {
         for home in localnet.all().into_iter().map(|index| localnet.home(index)) {
             Testbed::configure(&home, |config| config.uplink_mbit_s = self.links.uplink_mbit_s())?;
         }
+        // The audit reads every block from this node, which takes minutes at the usual rate. An earlier
+        // build may not know the setting.
+        if self.builds.other(0).is_none() && self.links.uplink_mbit_s().is_none() {
+            let unlimited = NonZeroU32::new(100_000);
+            Testbed::configure(&localnet.home(0), |config| config.api_mbit_s = unlimited)?;
+        }
         Ok(Owned(localnet))
     }
 
