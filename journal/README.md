@@ -50,6 +50,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 |---|---|
 | [storage](storage.md), [indexes](indexes.md) | Files that are written once, and no key-value store |
 | [fair-queue](fair-queue.md) | One rule for the shares of lanes, clients and guests, and an admission window sized by delay |
+| [overload](overload.md) | Why an overload collapsed, and why batches expired in one |
 | [serving](serving.md) | Guides into bodies, pushed statement pages, and queues in which payments pass reads |
 | [reference-index](reference-index.md) | Lasting references are found by hashed runs with filters, which beat fjall and redb |
 | [seals](seals.md), [growth](growth.md) | One certificate is kept for each epoch, and what still grows |
