@@ -352,3 +352,4 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A whole body was archived as unsigned](whole-body-archived-as-unsigned.md)
 - [Two false alarms of the simulator](two-false-alarms-of-the-simulator.md)
 - [A needed voter's slow clock halted the chain for a whole turn of the committee](slow-clock-refused-a-whole-turn.md)
+- [A few early skips cost a block 400 ms](split-skips.md)

@@ -117,6 +117,37 @@ fn a_leader_that_is_a_little_slower_than_usual_keeps_its_turn_as_many_lanes_fall
     }
 }
 
+/// Two of ten validators do not hear the votes of a third, and so skip its turn early. Gives the time from
+/// the first commit vote in that turn to the next proposal, unless the height needs none.
+fn wait_after_a_few_skips(down: usize) -> Option<Duration> {
+    let mut network = in_one_room(10);
+    network.kill(10 - down..10);
+    let is_live = |node: usize| node < 10 - down;
+    network.impose(Rule::lose(0, 1..3).of_kinds([Kind::Prepare, Kind::Commit]));
+    network.run_until(network.height() + 3);
+    while network.leader(Round(0)) != 0 || !is_live(network.leader(Round(1))) {
+        network.run_until(network.height().next());
+    }
+    let open = network.height().next();
+    let has_signed = |network: &Simulation, kind, round| {
+        let mut signed = (0..10).flat_map(|node| network.signed_by(node, open));
+        signed.any(|it| Kind::of_ballot(it) == kind && it.round == Round(round))
+    };
+    network.wait_for(|it| has_signed(it, Kind::Commit, 0));
+    assert!(has_signed(&network, Kind::Skip, 0));
+    let wait = network.wait_for(|it| has_signed(it, Kind::Proposal, 1) || it.height() >= open);
+    network.run_until(open);
+    assert_eq!(network.header_at(open).round, Round(0));
+    has_signed(&network, Kind::Proposal, 1).then_some(wait)
+}
+
+#[test]
+fn a_prepared_block_is_proposed_again_at_once_if_skips_leave_no_quorum_to_commit_it() {
+    assert_eq!(wait_after_a_few_skips(0), None);
+    let wait = wait_after_a_few_skips(2).unwrap();
+    assert!(wait < ms(80), "{wait:?}");
+}
+
 /// Three heavy validators and 40 light ones, whose turns in the later rounds come in a row.
 fn with_light_validators_down(seed: u64, go_down: fn(&mut Simulation, Group)) -> Simulation {
     let weights = [vec![30; 3], vec![1; 40]].concat();

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::Round;
-use keyturn_consensus::{Input as CoreInput, Proposal};
+use keyturn_chain::{Ballot, Round, Weight};
+use keyturn_consensus::{Input as CoreInput, Proposal, VoteSet};
 use keyturn_governance::Leaders;
 use keyturn_mempool::short;
 
@@ -11,7 +11,7 @@ use super::Rounds;
 use crate::broadcast::{Haste, Item, Phase};
 use crate::effects::to;
 use crate::replica::Context;
-use crate::replica::tuning::{LANE_PATIENCE, lane_patience};
+use crate::replica::tuning::{LANE_PATIENCE, lane_patience, silence};
 use crate::{BatchRef, Block, Consensus, Draft, Record, Task, To};
 
 impl Rounds {
@@ -21,7 +21,7 @@ impl Rounds {
         if Some(leader) != cx.me
             || self.building == Some(round)
             || !cx.core.may_propose()
-            || !cx.fx.reached(self.starts)
+            || !(cx.fx.reached(self.starts) || self.awaits_commit_in_vain(cx))
         {
             return;
         }
@@ -47,6 +47,21 @@ impl Rounds {
             self.building = Some(round);
             cx.fx.task(Task::Build { height, round, dating, candidates });
         }
+    }
+
+    /// Whether the round before has prepared a block, but those who take part and have not skipped it are
+    /// no quorum. With 30% down, a few early skips do that (journal/bugs/split-skips.md).
+    fn awaits_commit_in_vain(&self, cx: &mut Context) -> bool {
+        let Some(before) = self.round.0.checked_sub(1).filter(|_| self.expects_commit) else {
+            return false;
+        };
+        let VoteSet { committee, height, .. } = &self.vote_set;
+        let skips = self.vote_set.weight_on(Round(before), Ballot::Skip);
+        let voters = cx.peers.validators().filter(|(_, link)| link.voted >= *height);
+        let present = committee.weight_of(voters.map(|(id, _)| id).chain(cx.me));
+        skips.0 > 0
+            && !committee.is_quorum(Weight(present.0.saturating_sub(skips.0)))
+            && cx.fx.reached(self.entered + silence(cx.pacemaker.to_prepared.typical()))
     }
 
     /// Tells the peers which batches the block will name, so that they execute it while this node does.
