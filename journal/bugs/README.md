@@ -353,3 +353,4 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Two false alarms of the simulator](two-false-alarms-of-the-simulator.md)
 - [A needed voter's slow clock halted the chain for a whole turn of the committee](slow-clock-refused-a-whole-turn.md)
 - [A few early skips cost a block 400 ms](split-skips.md)
+- [A validator that trailed the chain lost its claims](trailing-claims.md)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyturn_chain::Height;
 use keyturn_chain::control::Change;
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
-use keyturn_lab::sim::{Kind, Rule, Seed, Setup, Simulation};
+use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::{Consensus, Message, Standing};
 
 use crate::{ALL, running_with, seconds};
@@ -262,8 +262,10 @@ fn a_validator_that_the_quorum_needs_moves_into_a_signer_with_no_operator() {
 #[test]
 fn a_validator_whose_claims_are_kept_out_votes_after_twenty_blocks() {
     let mut network = seated(4);
-    network.impose(Rule::lose(3, ALL).only(|message| {
-        matches!(message, Message::Consensus(Consensus::Batch(batch)) if !batch.controls.is_empty())
+    network.impose(Rule::lose(3, ALL).only(|message| match message {
+        Message::Consensus(Consensus::Batch(batch)) => !batch.controls.is_empty(),
+        Message::Consensus(Consensus::Forward(bundle)) => !bundle.controls.is_empty(),
+        _ => false,
     }));
     network.kill(3);
     network.start(3);
@@ -271,6 +273,17 @@ fn a_validator_whose_claims_are_kept_out_votes_after_twenty_blocks() {
     network.wait_until_voting(3);
     assert!(!network.holds_seat(3));
     assert!((20..25).contains(&network.height().since(before)), "{}", network.height());
+}
+
+#[test]
+fn a_validator_that_trails_the_chain_by_three_blocks_gets_its_seat_by_its_claim() {
+    let mut network = seated(4);
+    network.impose(Rule::new(ALL, 3, Effect::Lag(Duration::from_millis(1400))));
+    network.kill(3);
+    let before = network.height();
+    network.start(3);
+    network.wait_for(|network| network.holds_seat(3));
+    assert!(network.height().since(before) < 20, "{}", network.height().since(before));
 }
 
 #[test]

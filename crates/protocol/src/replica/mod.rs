@@ -593,7 +593,10 @@ impl Replica {
         match (done, &mut self.rounds) {
             (Done::Advanced(tip), _) => self.advance(tip),
             (Done::LaterCommittee(first), _) => self.step(CoreInput::LaterCommittee(first)),
-            (Done::Carry(bundle), _) => cx.own_lane.carry(bundle, cx.limits),
+            (Done::Carry(bundle), _) => {
+                Claims::pass_on(&bundle, cx);
+                cx.own_lane.carry(bundle, cx.limits);
+            }
             (Done::Forgeries(peer, _) | Done::ControlFlood(peer), _) if Some(peer) == cx.me => {}
             (Done::Forgeries(peer, senders), _) => self.suspects.add(peer, senders),
             (Done::ControlFlood(peer), _) => cx.convict(peer),
