@@ -173,7 +173,7 @@ mod tests {
     }
 
     #[test]
-    fn in_a_backlog_a_node_holds_less_than_it_answers_in_three_block_times_but_never_nothing() {
+    fn in_a_backlog_a_node_holds_less_than_it_answers_in_three_blocks_but_never_nothing() {
         for (took, capacity, held) in [
             (BLOCK, 1000, 2400),
             (3 * BLOCK / 2, 500, 1200),
