@@ -53,8 +53,7 @@ def _whole_by(facts: Facts, report: Exchange) -> list[float]:
     for time, _, key in report.answer["changes"]:
         name, _, kind = key.rpartition("/")[2].partition(".")
         if kind in ("headers", "bodies"):
-            start, end, *_ = name.split("-")
-            for height in range(int(start), int(end if kind == "bodies" else start) + 1):
+            for height in _heights(name, kind, size):
                 first.setdefault((kind, height), time)
 
     def whole_at(epoch: int) -> float:
@@ -63,6 +62,14 @@ def _whole_by(facts: Facts, report: Exchange) -> list[float]:
         return max(first.get(item, math.inf) for item in needed)
 
     return list(accumulate(map(whole_at, range(len(facts.headers) // size + 1)), max))
+
+
+def _heights(name: str, kind: str, epoch_blocks: int) -> range:
+    """Those that an object stands for. Release 0.3 names each by its epoch."""
+    if name.isdigit():
+        return range(int(name) * epoch_blocks, (int(name) + 1) * epoch_blocks)
+    start, end, *_ = name.split("-")
+    return range(int(start), int(end if kind == "bodies" else start) + 1)
 
 
 def history_outlasts_the_store(facts: Facts, tally: Tally) -> None:
