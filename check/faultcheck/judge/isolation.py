@@ -8,6 +8,9 @@ from ..record import NOTICE_S, RESTARTS, Exchange, Fault
 from .facts import Facts
 from .tally import Tally
 
+# A node is documented to hand a transfer back at a block that comes this long after it.
+HAND_BACK_S = 2.0
+
 
 def says_it_is_cut_off(facts: Facts, tally: Tally) -> None:
     """A node that is cut off does not pass its state off as current"""
@@ -48,7 +51,8 @@ def hands_back_in_time(facts: Facts, tally: Tally) -> None:
             facts, fault, fault.nodes or facts.timeline.cut_off(fault), "submit"
         ):
             # With no quorum elsewhere, a node cannot tell that it is the one that is unheard.
-            is_moving = facts.known.at(exchange.done) > facts.known.at(exchange.sent) + 10
+            due = facts.known.at(exchange.sent) + 10, facts.known.at(exchange.sent + HAND_BACK_S)
+            is_moving = facts.known.at(exchange.done) > max(due)
             if exchange.status or is_moving:
                 with tally.case(exchange):
                     require(exchange.failure != "timeout", f"it kept the transfer in {fault}")
