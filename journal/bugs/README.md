@@ -28,6 +28,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Operators' commands reported failure though they had worked](commands-report-false-failure.md)
 - [A gateway at its limit on open files cut the caller who had waited longest](gateway-cut-its-oldest-caller.md)
 - [A gateway's look-up showed a dated payment in place of an ISO 20022 transaction](look-up-showed-a-dated-payment.md)
+- [A gateway misjudged whether terms had settled](terms-told-by-their-legs.md)
 - [Ordinary platforms kept a validator down](platform-conventions.md)
 - [A node in a crash loop kept the signer from its standby](crash-loop-kept-the-signer.md)
 - [One cut listing ended an audit](cut-listing-ended-an-audit.md)

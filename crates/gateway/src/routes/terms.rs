@@ -8,7 +8,7 @@ use axum::extract::State;
 use keyturn_api::OutcomeKind;
 use keyturn_chain::{Details, Outcome, Reason};
 use keyturn_client::{Paid, Record};
-use keyturn_payments::terms::{Review, Terms};
+use keyturn_payments::terms::{Fate, Review, Terms};
 use keyturn_serve::extract::{Payload, Query};
 use serde::Deserialize;
 use serde_json::Value;
@@ -76,7 +76,7 @@ pub async fn hold(
 /// Settles all legs of those terms in one order, or none. The account must be their settler.
 #[utoipa::path(post, path = paths::SETTLE_TERMS, tag = "terms", params(Settling), request_body = Object, responses(
     (status = OK, body = SettlementAnswer),
-    (status = CONFLICT, body = ErrorBody, description = "Another order has one of this attempt's references."),
+    (status = CONFLICT, body = ErrorBody, description = "Another order has one of this attempt's references, or the holds are not for these terms."),
 ))]
 pub async fn settle(
     State(app): State<Arc<App>>,
@@ -96,12 +96,27 @@ pub async fn settle(
         Paid::Conflict(other) => Some(conflict(other, leg.reference)),
         _ => None,
     });
+    if let Some(rival) = rival {
+        return Err(rival);
+    }
+    // A leg has the same id in any bulk, so an earlier outcome may be from terms with more or fewer
+    // legs. It stands for that leg even if nodes no longer have the hold that would tell.
+    if paid.iter().any(|it| matches!(it, Paid::Before(_))) {
+        let fate = app.read(async {
+            match terms.fate(app.light()).await {
+                Err(error) if error.is_pruned() => Ok(None),
+                fate => Ok(Some(fate?)),
+            }
+        });
+        if fate.await? == Some(Fate::Displaced) {
+            return Err(Refusal::new(409, "conflict", Fate::DISPLACED));
+        }
+    }
     let record = |paid| match paid {
         Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => Ok(record),
         Paid::Refused(error) => Err(Refusal::from(error)),
     };
-    let records = rival.map_or_else(|| paid.into_iter().map(record).collect(), Err);
-    let records: Vec<Record> = records?;
+    let records: Vec<Record> = paid.into_iter().map(record).collect::<Answer<_>>()?;
     let (outcome, height) = (OutcomeKind::Settled, records[0].proved_height());
     let mut answer = SettlementAnswer { outcome, reason: None, leg: None, height };
     let reasons = (1..).zip(&records).filter_map(|(leg, it)| match it.outcome {
@@ -109,11 +124,14 @@ pub async fn settle(
         _ => None,
     });
     if let Some((leg, reason)) = reasons.min_by_key(|&(_, it)| it == Reason::BulkFailed) {
-        if app.read(async { Ok(terms.have_settled(app.light()).await?) }).await? {
-            answer.height = None;
-        } else {
-            (answer.outcome, answer.reason) = (OutcomeKind::Rejected, Some(reason));
-            answer.leg = (reason != Reason::BulkUnfunded).then_some(leg);
+        match app.read(async { Ok(terms.fate(app.light()).await?) }).await? {
+            Fate::Settled => answer.height = None,
+            Fate::Unsettled => {
+                (answer.outcome, answer.reason) = (OutcomeKind::Rejected, Some(reason));
+                answer.leg = (reason != Reason::BulkUnfunded).then_some(leg);
+            }
+            Fate::Displaced => return Err(Refusal::new(409, "conflict", Fate::DISPLACED)),
+            Fate::Untold => return Err(Refusal::new(409, "conflict", Fate::UNTOLD)),
         }
     }
     Ok(Json(answer))

@@ -11,7 +11,7 @@ use keyturn_crypto::Hash;
 use keyturn_files::files;
 use serde::{Deserialize, Serialize};
 
-pub use self::review::{LegReview, Review};
+pub use self::review::{Fate, LegReview, Review};
 use crate::csv::table::{self, Columns};
 use crate::{Error, Payroll, Result, Row};
 

@@ -34,7 +34,7 @@ impl Review {
             let state = match part.from == terms.settler() {
                 _ if asset != to.asset() => Some("wrong_asset"),
                 true => None,
-                false => Some(hold_state(light, terms, number, part).await?),
+                false => Some(leg_hold(light, terms, number, part).await?.state()),
             };
             let is_stopped = from.suspension().stops_debits() || to.suspension().stops_credits();
             let state = match state {
@@ -91,27 +91,76 @@ impl Review {
     }
 }
 
-impl Terms {
-    pub async fn have_settled(&self, light: &Light) -> Result<bool> {
-        let (number, part) = self.holds().next().expect("terms have a hold");
-        Ok(hold_state(light, self, number, part).await? == "accepted")
+/// Whether terms have settled, by any attempt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Settled,
+    Unsettled,
+    /// A hold under their name is for other terms, so they can never settle.
+    Displaced,
+    /// All their holds are accepted, but none was bound, so each may have been accepted alone.
+    Untold,
+}
+
+impl Fate {
+    pub const DISPLACED: &str =
+        "a hold under this name is for other terms, which may have settled; check those";
+    pub const UNTOLD: &str = "all their holds are accepted, but none was bound to them, so only the \
+                              settler's statement shows whether they have settled";
+}
+
+/// What a payer has made of the reference of a leg's hold.
+enum LegHold {
+    /// With its state. A settler can also accept an ordinary hold, which is not bound.
+    Made {
+        state: &'static str,
+        is_bound: bool,
+    },
+    Missing,
+    Rejected,
+    OtherOrder,
+    OtherTerms,
+}
+
+impl LegHold {
+    fn state(&self) -> &'static str {
+        match self {
+            Self::Made { state, is_bound: true } => state,
+            Self::Missing => "missing",
+            Self::Rejected => "rejected",
+            Self::Made { is_bound: false, .. } | Self::OtherOrder | Self::OtherTerms => "conflict",
+        }
     }
 }
 
-async fn hold_state(light: &Light, terms: &Terms, number: u64, part: Part) -> Result<&'static str> {
+impl Terms {
+    pub async fn fate(&self, light: &Light) -> Result<Fate> {
+        for (number, part) in self.holds() {
+            return Ok(match leg_hold(light, self, number, part).await? {
+                LegHold::Made { state: "accepted", is_bound: false } => continue,
+                LegHold::Made { state: "accepted", is_bound: true } => Fate::Settled,
+                LegHold::OtherTerms => Fate::Displaced,
+                _ => Fate::Unsettled,
+            });
+        }
+        Ok(Fate::Untold)
+    }
+}
+
+async fn leg_hold(light: &Light, terms: &Terms, number: u64, part: Part) -> Result<LegHold> {
     let pledge = terms.pledge(number, part);
     let (id, outcome) = match light.lookup(part.from, pledge.reference, Height::GENESIS).await? {
         Lookup::Found(receipt) => (receipt.transfer.order.id(), receipt.outcome),
         Lookup::Logged(it) => (it.proof.entry.transfer, it.proof.entry.outcome),
-        Lookup::Absent { .. } => return Ok("missing"),
+        Lookup::Absent { .. } => return Ok(LegHold::Missing),
     };
     if outcome != Outcome::Held {
-        return Ok(if outcome.is_rejected() { "rejected" } else { "conflict" });
+        return Ok(if outcome.is_rejected() { LegHold::Rejected } else { LegHold::OtherOrder });
     }
     let (hold, state) = light.hold(id).await?;
-    Ok(if (hold.pledge, hold.terms) == (pledge, Some(terms.digest())) {
-        state.name()
-    } else {
-        "conflict"
+    Ok(match hold.terms {
+        Some(digest) if digest != terms.digest() => LegHold::OtherTerms,
+        _ if hold.pledge != pledge => LegHold::OtherOrder,
+        bound => LegHold::Made { state: state.name(), is_bound: bound.is_some() },
     })
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use keyturn_chain::Height;
-use keyturn_payments::terms::Terms;
+use keyturn_payments::terms::{Fate, Terms};
 use keyturn_payments::{Created, Purpose, Run, Sending};
 
 use super::payment::{Acting, write_draft};
@@ -151,14 +151,16 @@ impl Settle {
         if report.is_ok() {
             return Ok(report);
         }
-        let settled = source.run("the holds", async |light| Ok(terms.have_settled(&light).await?));
-        Ok(match settled {
-            Ok(true) => report
+        let fate = source.run("the holds", async |light| Ok(terms.fate(&light).await?));
+        Ok(match fate {
+            Ok(Fate::Settled) => report
                 .with_field("state", "settled")
                 .headed("these terms HAVE settled, so do not try again or draw them up anew"),
-            Ok(false) => report.headed(
+            Ok(Fate::Unsettled) => report.headed(
                 "if this attempt is rejected, the next needs another --attempt, and the same terms",
             ),
+            Ok(Fate::Displaced) => report.headed(Fate::DISPLACED),
+            Ok(Fate::Untold) => report.headed(Fate::UNTOLD),
             Err(_) => report.headed("`terms check` tells whether another attempt has settled them"),
         })
     }

@@ -104,3 +104,60 @@ fn terms_settle_whole_and_once_and_no_later_attempt_calls_them_rejected() {
     assert_eq!(ok(call(&alder, "hold?seconds=600"))["outcome"], "settled");
     assert_eq!([&alder, &birch, &house].map(balance), [1400, 500, 1100]);
 }
+
+/// Terms that `house` settles, whose legs are the lines of `csv`.
+fn draw(sandbox: &Sandbox, name: &str, csv: &str) -> Value {
+    std::fs::write(sandbox.path("legs.csv"), format!("from,to,amount\n{csv}")).unwrap();
+    sandbox.ok(&format!("terms draw legs.csv --name {name} --settler house --out {name}.json"));
+    serde_json::from_slice(&std::fs::read(sandbox.path(&format!("{name}.json"))).unwrap()).unwrap()
+}
+
+#[test]
+fn terms_that_have_lost_or_gained_a_leg_conflict_with_those_that_have_settled() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&quick(1));
+    let [(alder, a), (house, h)] = ["alder", "house"].map(|it| member(&sandbox, it, ""));
+    let terms = draw(&sandbox, "CYCLE", &format!("{a},{h},300\n{h},{a},100\n"));
+    ok(post(&alder, "/v1/terms/hold?seconds=600", &terms));
+    assert_eq!(ok(post(&house, "/v1/terms/settle", &terms))["outcome"], "settled");
+    let [first, second] = [0, 1].map(|it| &terms["legs"][it]);
+    for legs in [json!([first]), json!([first, second, second])] {
+        refused(409, "conflict", post(&house, "/v1/terms/settle", &with(&terms, "legs", legs)));
+    }
+    assert_eq!([&alder, &house].map(balance), [800, 1200]);
+}
+
+#[test]
+fn terms_that_have_settled_with_an_ordinary_hold_are_never_called_rejected() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&quick(1));
+    let [(alder, a), (house, h)] = ["alder", "house"].map(|it| member(&sandbox, it, ""));
+    let settle =
+        |terms, attempt| post(&house, &format!("/v1/terms/settle?attempt={attempt}"), terms);
+    let mixed = draw(&sandbox, "MIXED", &format!("{a},{h},300\n{a},{h},100\n"));
+    let plain = draw(&sandbox, "PLAIN", &format!("{a},{h},300\n"));
+    ok(post(&alder, "/v1/terms/hold?seconds=600&leg=2", &mixed));
+    for (name, terms) in [("MIXED/1", &mixed), ("PLAIN/1", &plain)] {
+        ok(alder.pay(&json!({"reference": name, "to": h, "amount": 300, "hold": 600})));
+        let settled = ok(settle(terms, 1));
+        assert_eq!(settled["outcome"], "settled");
+        assert_eq!(ok(settle(terms, 1)), settled);
+    }
+    assert_eq!(ok(settle(&mixed, 2))["outcome"], "settled");
+    // The house could as well have accepted that hold by itself.
+    refused(409, "conflict", settle(&plain, 2));
+    assert_eq!([&alder, &house].map(balance), [300, 1700]);
+}
+
+#[test]
+#[should_panic(expected = "it says that they can never settle")]
+fn known_limit_terms_that_have_settled_with_only_ordinary_holds_are_not_called_failed() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&quick(1));
+    let [(alder, a), (house, h)] = ["alder", "house"].map(|it| member(&sandbox, it, ""));
+    let terms = draw(&sandbox, "PLAIN", &format!("{a},{h},300\n"));
+    ok(alder.pay(&json!({"reference": "PLAIN/1", "to": h, "amount": 300, "hold": 600})));
+    assert_eq!(ok(post(&house, "/v1/terms/settle", &terms))["outcome"], "settled");
+    let state = ok(post(&house, "/v1/terms/check", &terms))["state"].take();
+    assert_ne!(state, "failed", "it says that they can never settle");
+}
