@@ -22,6 +22,9 @@ const MAX_EXECUTIONS: usize = 3;
 /// the limit. It leaves the rest for the next block, so a backlog drains in blocks of the usual work.
 const BUILD_PATIENCE: Duration = Duration::from_millis(25);
 const MAX_BUILD_PATIENCE: Duration = Duration::from_millis(200);
+/// It goes on for this much longer for a batch on its last try. Those transfers would otherwise be sent
+/// and verified again, and wait twice as long.
+const EXPIRY_PATIENCE: Duration = Duration::from_millis(500);
 
 /// The state before the open height, and the position after it.
 pub(super) type Open<'a> = (&'a State, &'a EpochCursor);
@@ -57,6 +60,8 @@ pub(super) struct Executions {
     height: Height,
     /// The newest is last, and is done first.
     work: Vec<Work>,
+    /// Whether the block that it builds waits for a batch on its last try.
+    awaits_expiring: bool,
     /// Of the open height, newest first.
     executions: VecDeque<Execution>,
     /// The body of a proposal that was just found valid, for the store to write during the votes.
@@ -70,6 +75,7 @@ impl Executions {
             pre_verifier,
             height: Height::GENESIS,
             work: Vec::new(),
+            awaits_expiring: false,
             executions: VecDeque::new(),
             valid_body: None,
         }
@@ -83,7 +89,8 @@ impl Executions {
     /// When a leader stops waiting for the verifier.
     pub fn deadline(&self) -> Duration {
         let Some(Work::Build { since, .. }) = self.work.last() else { return Duration::MAX };
-        *since + MAX_BUILD_PATIENCE.min(BUILD_PATIENCE + self.pre_verifier.last_block_cost())
+        let usual = MAX_BUILD_PATIENCE.min(BUILD_PATIENCE + self.pre_verifier.last_block_cost());
+        *since + usual + EXPIRY_PATIENCE * u32::from(self.awaits_expiring)
     }
 
     /// Queues work for the open `height`, and drops that for earlier rounds.
@@ -102,6 +109,9 @@ impl Executions {
 
     /// Does one slice of the newest work, and finishes it if it needs no more.
     pub fn step(&mut self, open: Open<'_>, now: Now, out: &mut dyn FnMut(Done)) {
+        if let Some(Work::Build { candidates, .. }) = self.work.last() {
+            self.awaits_expiring = self.pre_verifier.has_expiring(open.0, candidates);
+        }
         let deadline = self.deadline();
         let Some(work) = self.work.pop() else { return };
         let (state, height) = (open.0, self.height);

@@ -12,12 +12,13 @@ use std::time::Duration;
 use keyturn_chain::{Genesis, Round, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Answer, Batch, PreVerified, Query, State, Verdicts, Verifying};
-use keyturn_mempool::FairQueue;
+use keyturn_mempool::{BATCH_LIFE, FairQueue};
 use keyturn_storage::ReferenceLog;
 
 use super::inspection::Inspection;
 use super::key_changes::KeyChanges;
 use super::slice::{Need, Slice, VerifiedSlice};
+use super::turns::Turns;
 use super::under_way::UnderWay;
 use crate::{BatchRef, Done};
 
@@ -53,6 +54,7 @@ pub(super) struct PreVerifier {
     held: BTreeMap<Hash, Inspection>,
     /// The held batches that are to be verified further when nothing else is wanted.
     pending: BTreeSet<Hash>,
+    turns: Turns,
     /// The slices that the verifier has yet to take.
     slices: Vec<Slice>,
     under_way: UnderWay,
@@ -85,6 +87,7 @@ impl PreVerifier {
             bytes: 0,
             held: BTreeMap::new(),
             pending: BTreeSet::new(),
+            turns: Turns::default(),
             slices: Vec::new(),
             under_way: UnderWay::new(cores),
             next_slice: 0,
@@ -111,7 +114,7 @@ impl PreVerifier {
     fn hold(&mut self, batch: &Arc<Batch>) -> &mut Inspection {
         self.held.entry(batch.hash()).or_insert_with(|| {
             self.bytes += u64::from(batch.bytes());
-            Inspection::new(batch.clone())
+            Inspection::new(batch.clone(), self.turns.give(batch.lane(), batch.cost()))
         })
     }
 
@@ -193,6 +196,15 @@ impl PreVerifier {
         let wanted = candidates.iter().map(|batch| batch.hash()).collect();
         let left = self.verify_slice(state, self.without_wasteful_lanes(wanted), Need::Now);
         self.without_wasteful_lanes(left).is_empty()
+    }
+
+    /// Whether any of `candidates` has waited through a block, is still unverified, and would be dropped
+    /// after this one.
+    pub fn has_expiring(&self, state: &State, candidates: &[Arc<Batch>]) -> bool {
+        let is_behind = |held: &Inspection| held.is_left_over && !held.is_finished(state);
+        let last = candidates.iter().filter(|it| it.height() + BATCH_LIFE <= state.height().next());
+        let behind = last.map(|it| it.hash()).filter(|it| self.held.get(it).is_some_and(is_behind));
+        !self.without_wasteful_lanes(behind.collect()).is_empty()
     }
 
     /// Those of `candidates` that the leader of `round` names, in the order of their execution. They
@@ -312,7 +324,10 @@ impl PreVerifier {
         while known_left > 0 && self.under_way.has_room(need, self.full_slice()) {
             let mut parts = self.next_parts(state, &wanted);
             for (batch, positions) in parts.iter().flat_map(Verifying::parts) {
-                self.held.entry(batch).and_modify(|held| held.begin(positions));
+                self.held.entry(batch).and_modify(|held| {
+                    held.begin(positions);
+                    self.turns.reach(held.turn);
+                });
             }
             let is_known = !parts.is_empty() && parts.iter().all(Verifying::is_known);
             if is_known {
@@ -395,7 +410,9 @@ impl PreVerifier {
         self.last_block = used.map(|held| held.batch().cost()).sum();
         self.held.retain(|_, held| held.batch().height().0.abs_diff(height.0) < BATCH_LIFE_BLOCKS);
         self.pending.clear();
+        self.turns.keep(self.held.values().map(|held| (held.batch().lane(), held.turn)));
         for (hash, held) in &mut self.held {
+            held.is_left_over = true;
             // Its lane was ahead of this node, and had the new keys.
             let is_explained = held.forged().iter().any(|it| self.key_changes.includes(it));
             // What has proved wasteful stays so. For the rest, the new state may give other verdicts.
@@ -408,14 +425,13 @@ impl PreVerifier {
     }
 }
 
-/// Takes a slice of this `cost` from those positions of `batches`. The shortest go first, so that a lane
-/// which sends too much delays only itself.
+/// Takes a slice of this `cost` from those positions of `batches`, each in its turn.
 fn cut(
     state: &State,
     mut batches: Vec<(&Inspection, Range<usize>)>,
     cost: Duration,
 ) -> Vec<Verifying> {
-    batches.sort_by_cached_key(|(held, positions)| held.cost_of(positions));
+    batches.sort_by_key(|(held, _)| held.turn);
     let batches = batches.into_iter().map(|(held, positions)| (&held.verdicts, positions));
     let (apart, together): (Vec<_>, Vec<_>) =
         batches.partition(|(it, _)| it.badly_signed().len() >= MANY_FORGERIES);

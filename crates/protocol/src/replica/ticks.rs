@@ -130,7 +130,10 @@ impl Ticks {
         }
         self.plan_next(open, cx);
         let keeps = cx.tuning.keeps(cx.columns, cx.batch_store.last_block_bytes, self.part);
-        self.pass(keeps.min(cx.limits.share), cx);
+        // A passed transfer is verified twice, which a backlog cannot spare. With relays a lane's share
+        // is too small for a busy node's clients (journal/overload.md).
+        let keeps_all = cx.is_backlogged() && !cx.columns.has_relays();
+        self.pass(if keeps_all { cx.limits.share } else { keeps.min(cx.limits.share) }, cx);
         while cx.fx.reached(self.next) {
             self.last = cx.fx.now;
             self.tick(lane, rounds, cx);
