@@ -3,7 +3,7 @@
 **Problem.** Offered 580,000 payments a second in bulks, four validators once answered 103,000 with idle cores. At twice the saturation, what nodes accepted waited 4 to 5 s
 at the p99, against a target of 2.5. [Idle cores](idle-cores.md) blamed passed transfers for the first, and [the fair queue](fair-queue.md) blamed the window for the second.
 
-We had each node print, for each block, its bytes, what still waited, what expired, what it passed and offered again, and both windows. Commit 095ae12a has that line, and a switch for each rule below.
+We had each node print, for each block, its bytes, what still waited, what expired, what it passed and offered again, and both windows. A temporary switch turned each rule below on.
 All figures are from one AMD EPYC without IFMA, with pinned cores and blocks of 64 MiB. **They are single runs, and were not audited.** [Performance](../docs/performance.md) has the audited ones.
 
 ## The collapse had two causes
@@ -46,10 +46,13 @@ The shortest batch was verified first, so long ones waited until they expired: a
 
 No rule helped by itself. Not passing was not run alone on real nodes.
 
-We kept **fair queueing, the leader's wait, and no passing**. With the oldest first, one lane that sends too much would delay all others. The window stays as it was, since a smaller one gained little here, and
+We kept **the oldest first, the leader's wait, and no passing**. Only a batch that a block has really left over counts as old, so a lane cannot get ahead by the height that it claims.
+Fair queueing (the commit "Try fair queueing of the verifier in a backlog") was our first choice, since a lane that sends too much then delays only itself. But with it an honest leader named two stuffed batches in the story
+`what_liars_put_in_their_lanes_stretches_no_timeout`, and the block took 1,240 ms where 1,214 are allowed. We did not find out why the old order names only one there, so that may be luck.
+The window stays as it was, since a smaller one gained little here, and
 starved 150 machines before. A committee with relays still passes in a backlog: a lane's share there is smaller than a busy node's clients need, and we could not measure that case.
 
-**The cost.** A leader whose verifier is two blocks behind proposes up to 500 ms later. A faulty lane can bring that about only with valid payments, or with forgeries until the first slice shows them.
+**The cost.** A lane that sends more valid payments than a block's time verifies now delays the other lanes in the next block. And a leader whose verifier is two blocks behind proposes up to 500 ms later. A faulty lane can bring that about only with valid payments, or with forgeries until the first slice shows them.
 
 ## Wrong guesses, and what is left
 

@@ -9,7 +9,6 @@ use keyturn_chain::{AccountId, Height, ValidatorId};
 use keyturn_ledger::{Batch, PreVerified, Query, State, cost};
 
 use super::key_changes::KeyChanges;
-use super::turns::Turn;
 
 pub(super) struct Inspection {
     pub verdicts: PreVerified,
@@ -17,7 +16,6 @@ pub(super) struct Inspection {
     /// a leader can make up one of any lane.
     pub link: Option<ValidatorId>,
     pub is_reported: bool,
-    pub turn: Turn,
     /// Whether a block has committed without it since it came.
     pub is_left_over: bool,
     /// How many of its first transfers have been in a slice. A new state does not reset it.
@@ -32,12 +30,11 @@ pub(super) struct Inspection {
 }
 
 impl Inspection {
-    pub fn new(batch: Arc<Batch>, turn: Turn) -> Self {
+    pub fn new(batch: Arc<Batch>) -> Self {
         Self {
             verdicts: batch.into(),
             link: None,
             is_reported: false,
-            turn,
             is_left_over: false,
             begun: 0,
             forged: Vec::new(),

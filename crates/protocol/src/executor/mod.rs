@@ -18,7 +18,6 @@ mod pre_verifier;
 mod slice;
 mod snapshots;
 mod trusted;
-mod turns;
 mod under_way;
 
 use std::collections::BTreeSet;

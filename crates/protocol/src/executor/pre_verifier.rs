@@ -18,7 +18,6 @@ use keyturn_storage::ReferenceLog;
 use super::inspection::Inspection;
 use super::key_changes::KeyChanges;
 use super::slice::{Need, Slice, VerifiedSlice};
-use super::turns::Turns;
 use super::under_way::UnderWay;
 use crate::{BatchRef, Done};
 
@@ -54,7 +53,6 @@ pub(super) struct PreVerifier {
     held: BTreeMap<Hash, Inspection>,
     /// The held batches that are to be verified further when nothing else is wanted.
     pending: BTreeSet<Hash>,
-    turns: Turns,
     /// The slices that the verifier has yet to take.
     slices: Vec<Slice>,
     under_way: UnderWay,
@@ -87,7 +85,6 @@ impl PreVerifier {
             bytes: 0,
             held: BTreeMap::new(),
             pending: BTreeSet::new(),
-            turns: Turns::default(),
             slices: Vec::new(),
             under_way: UnderWay::new(cores),
             next_slice: 0,
@@ -114,7 +111,7 @@ impl PreVerifier {
     fn hold(&mut self, batch: &Arc<Batch>) -> &mut Inspection {
         self.held.entry(batch.hash()).or_insert_with(|| {
             self.bytes += u64::from(batch.bytes());
-            Inspection::new(batch.clone(), self.turns.give(batch.lane(), batch.cost()))
+            Inspection::new(batch.clone())
         })
     }
 
@@ -324,10 +321,7 @@ impl PreVerifier {
         while known_left > 0 && self.under_way.has_room(need, self.full_slice()) {
             let mut parts = self.next_parts(state, &wanted);
             for (batch, positions) in parts.iter().flat_map(Verifying::parts) {
-                self.held.entry(batch).and_modify(|held| {
-                    held.begin(positions);
-                    self.turns.reach(held.turn);
-                });
+                self.held.entry(batch).and_modify(|held| held.begin(positions));
             }
             let is_known = !parts.is_empty() && parts.iter().all(Verifying::is_known);
             if is_known {
@@ -410,7 +404,6 @@ impl PreVerifier {
         self.last_block = used.map(|held| held.batch().cost()).sum();
         self.held.retain(|_, held| held.batch().height().0.abs_diff(height.0) < BATCH_LIFE_BLOCKS);
         self.pending.clear();
-        self.turns.keep(self.held.values().map(|held| (held.batch().lane(), held.turn)));
         for (hash, held) in &mut self.held {
             held.is_left_over = true;
             // Its lane was ahead of this node, and had the new keys.
@@ -425,13 +418,18 @@ impl PreVerifier {
     }
 }
 
-/// Takes a slice of this `cost` from those positions of `batches`, each in its turn.
+/// Takes a slice of this `cost` from those positions of `batches`. The shortest go first, so that a lane
+/// which sends too much delays mostly itself. But those that a block has left over go before all others,
+/// oldest first, or long ones would expire in a backlog (journal/overload.md).
 fn cut(
     state: &State,
     mut batches: Vec<(&Inspection, Range<usize>)>,
     cost: Duration,
 ) -> Vec<Verifying> {
-    batches.sort_by_key(|(held, _)| held.turn);
+    batches.sort_by_cached_key(|(held, positions)| {
+        let age = held.is_left_over.then(|| held.batch().height());
+        (age.is_none(), age, held.cost_of(positions))
+    });
     let batches = batches.into_iter().map(|(held, positions)| (&held.verdicts, positions));
     let (apart, together): (Vec<_>, Vec<_>) =
         batches.partition(|(it, _)| it.badly_signed().len() >= MANY_FORGERIES);

@@ -105,7 +105,7 @@ fn work_for_a_later_round_displaces_an_unfinished_execution() {
 #[test]
 fn a_leader_that_runs_out_of_time_names_the_small_batches_and_leaves_the_backlog() {
     let mut network = Network::new();
-    let candidates = vec![backlog(&mut network, OPEN, 3000), network.batch(Vec::new(), 5)];
+    let candidates = vec![network.batch(Vec::new(), 3000), network.batch(Vec::new(), 5)];
     let small = BatchRef::list(&candidates[1..]);
     let build = Task::Build {
         height: OPEN,
@@ -124,15 +124,18 @@ fn a_leader_that_runs_out_of_time_names_the_small_batches_and_leaves_the_backlog
 fn a_leader_waits_a_little_longer_for_a_batch_that_has_been_left_over_and_would_expire() {
     for (late_ms, is_named) in [(100, true), (1000, false)] {
         let mut network = Network::new();
-        let (other, old) = (network.batch(Vec::new(), 1), backlog(&mut network, Height(0), 8000));
+        let (other, old) = (network.batch(Vec::new(), 1), network.batch(Vec::new(), 8000));
+        let old = of_lane(LIAR, Height(0), old.transfers.clone());
         let commit = network.decide(other);
         let inputs = [Task::PreVerify(old.clone(), LIAR), commit].map(Input::Task);
         network.node.handle(inputs.into()).unwrap();
+        // It is shorter, and must not go first.
+        let new = network.batch(Vec::new(), 2000);
         let build = Task::Build {
             height: OPEN.next(),
             round: Round(0),
             dating: keyturn_protocol::Dating::Clock(0),
-            candidates: vec![old.clone()],
+            candidates: vec![old.clone(), new],
         };
         assert!(network.node.handle(vec![Input::Task(build)]).unwrap().is_empty());
 
@@ -141,11 +144,6 @@ fn a_leader_waits_a_little_longer_for_a_batch_that_has_been_left_over_and_would_
         let Some(Done::Drafted { batches, .. }) = dones.next() else { panic!("no draft") };
         assert_eq!(batches == BatchRef::list(&[old]), is_named);
     }
-}
-
-/// So many valid transfers, in another lane than [`Network::batch`].
-fn backlog(network: &mut Network, height: Height, count: usize) -> Arc<Batch> {
-    of_lane(LIAR, height, (0..count).map(|_| network.transfer()).collect())
 }
 
 fn of_lane(lane: ValidatorId, height: Height, transfers: Vec<Transfer>) -> Arc<Batch> {
