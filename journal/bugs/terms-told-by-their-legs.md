@@ -14,7 +14,7 @@ It took an ordinary hold for a conflict, though the chain lets a hold's receiver
 
 **Tests.** `terms_that_have_lost_or_gained_a_leg_conflict_with_those_that_have_settled`, `terms_that_have_settled_with_an_ordinary_hold_are_never_called_rejected`.
 
-**What is left.** `terms check` calls an ordinary hold a `conflict`, and the terms `failed`, though an attempt would settle them. If no hold is bound, it still says so after they have settled, because the receiver could
-also have accepted each hold alone. `known_limit_terms_that_have_settled_with_only_ordinary_holds_are_not_called_failed` shows that.
+`terms check` also called an ordinary hold a `conflict`, and advised drawing the terms up again, though they could settle or had. It now says `unbound`: `terms_with_only_ordinary_holds_are_not_called_failed`.
 
-Shortened terms still get `settled` if nodes have pruned the hold, or if no hold is bound. Each leg that they list has then settled. The command line counts such legs as settled before its run. Neither case has a test.
+**What is left.** Shortened terms still get `settled` if nodes have pruned the hold, or if no hold is bound. Each leg that they list has then settled. The command line counts such legs as settled before its run.
+`known_limit_shortened_terms_with_only_ordinary_holds_are_not_called_settled` shows the second case, and the others have no test.

@@ -66,6 +66,11 @@ impl Review {
                 "blocked",
                 "they cannot settle while a party is suspended, or the settler lacks money",
             ),
+            () if are_all(&["held", "missing", "suspended", "unfunded", "unbound"]) => (
+                "unbound",
+                "a hold is not bound to them, so they may settle or have settled. Decline it if it \
+                 is open, or else read the settler's statement before you draw them up again",
+            ),
             () => ("failed", "they cannot settle, so draw them up again under a new name"),
         }
     }
@@ -125,10 +130,11 @@ enum LegHold {
 impl LegHold {
     fn state(&self) -> &'static str {
         match self {
-            Self::Made { state, is_bound: true } => state,
+            Self::Made { state: "held" | "accepted", is_bound: false } => "unbound",
+            Self::Made { state, .. } => state,
             Self::Missing => "missing",
             Self::Rejected => "rejected",
-            Self::Made { is_bound: false, .. } | Self::OtherOrder | Self::OtherTerms => "conflict",
+            Self::OtherOrder | Self::OtherTerms => "conflict",
         }
     }
 }

@@ -150,14 +150,28 @@ fn terms_that_have_settled_with_an_ordinary_hold_are_never_called_rejected() {
 }
 
 #[test]
-#[should_panic(expected = "it says that they can never settle")]
-fn known_limit_terms_that_have_settled_with_only_ordinary_holds_are_not_called_failed() {
+fn terms_with_only_ordinary_holds_are_not_called_failed() {
     let sandbox = Sandbox::new();
     let _net = sandbox.network(&quick(1));
     let [(alder, a), (house, h)] = ["alder", "house"].map(|it| member(&sandbox, it, ""));
     let terms = draw(&sandbox, "PLAIN", &format!("{a},{h},300\n"));
     ok(alder.pay(&json!({"reference": "PLAIN/1", "to": h, "amount": 300, "hold": 600})));
+    let state = || ok(post(&house, "/v1/terms/check", &terms))["state"].take();
+    assert_eq!(state(), "unbound");
     assert_eq!(ok(post(&house, "/v1/terms/settle", &terms))["outcome"], "settled");
-    let state = ok(post(&house, "/v1/terms/check", &terms))["state"].take();
-    assert_ne!(state, "failed", "it says that they can never settle");
+    assert_eq!(state(), "unbound");
+}
+
+#[test]
+#[should_panic(expected = "other terms have settled")]
+fn known_limit_shortened_terms_with_only_ordinary_holds_are_not_called_settled() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&quick(1));
+    let [(alder, a), (house, h)] = ["alder", "house"].map(|it| member(&sandbox, it, ""));
+    let terms = draw(&sandbox, "PLAIN", &format!("{a},{h},300\n{h},{a},100\n"));
+    ok(alder.pay(&json!({"reference": "PLAIN/1", "to": h, "amount": 300, "hold": 600})));
+    assert_eq!(ok(post(&house, "/v1/terms/settle", &terms))["outcome"], "settled");
+    let shortened = with(&terms, "legs", json!([terms["legs"][0]]));
+    let (_, answer) = post(&house, "/v1/terms/settle", &shortened);
+    assert_ne!(answer["outcome"], "settled", "other terms have settled");
 }
