@@ -10,6 +10,8 @@ from .tally import Tally
 
 # A node is documented to hand a transfer back at a block that comes this long after it.
 HAND_BACK_S = 2.0
+# For that block to reach the node, and its answer the recorder.
+REACH_S = 0.5
 
 
 def says_it_is_cut_off(facts: Facts, tally: Tally) -> None:
@@ -52,7 +54,7 @@ def hands_back_in_time(facts: Facts, tally: Tally) -> None:
         ):
             # With no quorum elsewhere, a node cannot tell that it is the one that is unheard.
             due = facts.known.at(exchange.sent) + 10, facts.known.at(exchange.sent + HAND_BACK_S)
-            is_moving = facts.known.at(exchange.done) > max(due)
+            is_moving = facts.known.at(exchange.done - REACH_S) > max(due)
             if exchange.status or is_moving:
                 with tally.case(exchange):
                     require(exchange.failure != "timeout", f"it kept the transfer in {fault}")
