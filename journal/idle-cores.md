@@ -74,5 +74,5 @@ aws-lc-rs 1.20 is still the newest release.
 | Decrypting and decoding off the consensus thread | That thread uses a quarter of a core at the national rate, and moving the work would save none of it |
 | Another allocator | It was not among the 45 dearest functions for Ed25519 singles or bulks |
 
-**Unexplained.** One run offered 580,000 dated payments a second in bulks, before the even ticks. It answered only 103,000, with most cores idle and the executor alone busy for 200 ms at a time.
-Passed transfers are the suspect, since they are still verified on the executor's thread, and a small block makes every lane pass more.
+**Explained later, in [overload](overload.md).** One run offered 580,000 dated payments a second in bulks, before the even ticks. It answered only 103,000, with most cores idle and the executor alone busy for 200 ms at a time.
+We wrongly suspected passed transfers, since they are still verified on the executor's thread, and a small block makes every lane pass more.

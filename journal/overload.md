@@ -60,3 +60,14 @@ starved 150 machines before. A committee with relays still passes in a backlog: 
 - `predict overload --validators 6 --accounts lattice --rate 14000` showed no gain from any order: 4.1 to 4.9 s. It starts at the full rate on an idle network, where each node takes 16 MB on trust.
   With 4 MB on trust and the three rules it gave 2.9 s. **So an overload that hits an idle network still waits over 4 s at first.**
 - Blocks in a backlog still alternate between large and small, because each commit opens every window at once.
+
+## Against release 0.3
+
+Three audited runs of each build, in turn, had all of these changes. [Performance](../docs/performance.md) has each run and its command.
+
+- In the overload the p99 was 2.7, 1.7 and 1.9 s, against 3.9, 4.4 and 3.6. But the median rate was 6% below 0.3's, in a range that overlaps. We did not measure the peak, nor an overload of Ed25519 payments.
+- At 500,000 a second in bulks, the median was 1.25 times 0.3's. A payment costs 6.4 to 7.1 µs against 4.9 to 5.1: release 0.3 leaves half of its cores idle, since its blocks hold fewer payments.
+  Upkeep alone takes 0.8 µs against 0.35. We have no profile that explains the rest, and these runs compare dated accounts of version 5 with version 4.
+- Lattice transfers reached 1.13 times. Of a node's 93 µs, verifying takes 70, the consensus thread 13, and the executor, its workers and the signing record 6. The best verifier that we timed takes 43 µs, on another processor.
+  With all else free, two cores here would carry 28,500 a second, and the target is 25,100. So hashing and writing signatures once would not reach it alone, and neither was built.
+- Each run of this release used to last longer because its audit read at the API's usual 400 Mbit/s. The benchmark now lifts that limit.
