@@ -102,3 +102,7 @@ That takes 150 machines of one core and one client of eight.
 4. What do the eras of SLH-DSA cost with 150 signers?
 
 Each needs 150 validators' votes and relays, and about 300 busy cores. They run in turn on 150 machines of four cores, with three clients of eight.
+
+## The question for a last run on one core
+
+Under lattice accounts this release was slower than 0.3, but only 0.3 had link-time optimisation, and three fixes have landed since. Is the release's own build still slower, on the same 150 machines?
