@@ -3,6 +3,7 @@
 **Problem.** In [the national run](national-run.md) the network fell behind while 29% of the weight was down, on cores that were half idle. Nobody knew whose vote the quorum waited for.
 
 **Decision.** Nothing that this entry tried is in the product. With the fix to the links' ration and the fair order of verifying ([capacity](capacity.md)), 150 machines kept up through a wave, and no switch below bettered that.
+**That was not a cure:** [the whole run](national-run.md#the-third-run) then collapsed on the same machines, and no switch was tried against its backlog.
 What stays is the means to see: the node's timeline names the last link and the last voter, and `predict --blocks` the voter that made each quorum.
 
 ## The roofline

@@ -81,8 +81,6 @@ No acknowledged payment was lost, every balance was right, and the audit passed.
 - **Admission's window stayed as small as before.** A window that shrinks with the delay may be wrong where slow voters cause that delay, and no queue. This is a guess.
 - **A wave voted again after 9.0, 9.9 and 11.2 s** at the median, and its slowest after 24, 64 and 28 s. So both later waves began before the one before was wholly back.
 
-The run through 40 gateways, blocks of 250 ms, bulks and the eras of SLH-DSA have not been on separate machines.
-
 ## The question for 150 machines of one core
 
 The migration run itself has not run on this release. One machine holds 32 validators at their real speed, and both relays and the wait for the slowest needed vote change with the committee's size.
@@ -94,6 +92,26 @@ The migration run itself has not run on this release. One machine holds 32 valid
 
 That takes 150 machines of one core and one client of eight.
 
+## What the one-core machines answered
+
+[The performance page](../docs/performance.md#the-migration-run) has the figures of the first two questions, which are of `93d11683`. The fourth was not run, because the third took its time.
+
+- **The migration run had a p99 of 884 ms,** against the 868 that 0.3 had on other machines. Four blocks took over 600 ms. In one the leader froze as its block was due.
+  In three, some validators skipped early, the others prepared, and the block was proposed again only after 430 to 510 ms. `9c104de2` now does that at once. The whole run was not repeated with it.
+- **The run of 0.3 on the same machines was spoiled, by two faults of ours.** The script had not synced the homes that it copied, so a power loss left 42 nodes with an empty genesis file, and the next wave halted the chain.
+  And 0.3's own `operate` registers keys that its nodes lack, so it stayed classical. Up to then its p99 of two seconds was about 816 ms in the calm and 840 in a wave, against 822 and 840. There was no time for a second try.
+- **Lattice accounts were slower than on 0.3.** The table has three runs at 3,000 a second. The last two had one wave, 20,000 accounts, one seed and one client program.
+
+| Nodes | p99 | Worst ten seconds | Blocks a second with a wave down | Rows resent | Median restart |
+|---|---|---|---|---|---|
+| `fbca709b` with no link-time optimisation, `uplink_mbit_s = 1000`, three waves | 3,754 ms | 6.4 s | 1.5 to 1.8 | 205,398 | 8 to 11 s |
+| The same with no pacing | 2,562 ms | 4.3 s | 1.84 | 46,704 | 6.6 s |
+| Release 0.3 | 1,251 ms | 1.5 s | 2.00 | 1,796 | 29 s |
+
+**No one validator cast the last needed prepare vote.** The most frequent did so in one block of six. Under hybrid votes in the first of those runs, that voter had its batches after 125 ms but had executed them only after 300,
+where the median validator took 134. Its core was full: 0.78 busy and 0.12 withheld, and about half of the busy time was the tunnel's.
+The worst seconds are those of a wave's return. All 44 link and subscribe within 2 s but vote only 4 to 7 s later, so the 106 that are all still needed send 37% more meanwhile. Release 0.3 spreads a return over 30 s.
+
 ## The question for a third run on four cores
 
 1. The simulator blames admission's window, and the burst that each commit releases. With a wave down at 12,000 lattice payments a second, which of the trial's switches keeps the pace on real links?
@@ -102,6 +120,31 @@ That takes 150 machines of one core and one client of eight.
 4. What do the eras of SLH-DSA cost with 150 signers?
 
 Each needs 150 validators' votes and relays, and about 300 busy cores. They run in turn on 150 machines of four cores, with three clients of eight.
+
+## The third run
+
+The build had no link-time optimisation. It had the switches of [heavy-waves](heavy-waves.md), all turned off, and the new ration and fair verifying of [overload](overload.md).
+It lacked `9c104de2` and `f6f4c0d9`. [The performance page](../docs/performance.md#the-national-run) has the figures. Bulks were not run, for want of time.
+
+**The trial misled us.** With one wave down for 100 s, every arm carried 12,000 a second, and we reported that the ration had cured the collapse. The whole run, on the same machines with another seed, collapsed after 35 s.
+
+| At 12,000 a second | Calm | First wave, early | First wave, late | Second wave | Third wave |
+|---|---|---|---|---|---|
+| Blocks a second | 2.00 | 1.57 | 0.81 | 0.96 | 1.07 |
+| The median validator: has its batches; signs prepare, ms | 217; 248 | 73; 106 | 92; 159 | 92; 142 | 119; 170 |
+| The last needed voter: the same | 230; 270 | 95; 296 | 604; 765 | 393; 546 | 450; 519 |
+| Blocks in which that voter pulled batches | 0 of 19 | 2 of 23 | 10 of 13 | 8 of 27 | 13 of 30 |
+| Cores withheld from the three most frequent last voters | 0.5 to 0.9 | 1.8 to 2.1 | 1.8 to 2.0 | 0.1 to 1.6 | 1.4 to 1.9 |
+
+So a few starved validators first sign late although they have the batches. Then they get their batches late too, and pull them. The median validator still has half of its cores idle.
+Whether a quorum needs such a validator depends on the seed's weights, which is our guess for why the trial held.
+
+- **The audit of that run failed with `missing` at block 326 of 372.** The witness was one of the starved validators, and had caught up without signatures. We stopped its peers before it had fetched them.
+  The judge counts every receipt above the last audited block as lost, here 383,219, so those are unchecked. The same early stop left the last of the backlog unanswered. Validators must run until the judge ends.
+- **At 8,000 a second** every payment settled, and the audit passed. The first client also ran the audit of the run before.
+- **Through gateways** every payment settled, and the audit passed. The callers sent up to 2.7 s late, an audit ran beside the first client, and some validators took their waves 20 s late. The longest gap, 4.4 s, came when the second wave
+  went down before the first was wholly back. More machines for the gateways are the next thing to try.
+- **An audit is slow from a far region.** That of 6 GB took five minutes at 80 ms, while 150 machines stood idle.
 
 ## The question for a last run on one core
 
