@@ -149,3 +149,18 @@ Whether a quorum needs such a validator depends on the seed's weights, which is 
 ## The question for a last run on one core
 
 Under lattice accounts this release was slower than 0.3, but only 0.3 had link-time optimisation, and three fixes have landed since. Is the release's own build still slower, on the same 150 machines?
+
+## The last run
+
+**It is still slower.** `c206b2e8` had a p99 of 3,086 ms against 0.3's 2,265, on machines that were slower for both. With the wave down it made 1.22 blocks a second against 1.75. Its slowest restart took 10 s, where the build before had taken 25.
+
+| With the wave down | Release 0.3 | `c206b2e8` |
+|---|---|---|
+| The median validator signs prepare, ms | 158 | 176 |
+| The last needed voter: has the draft; has executed it, ms | 163; 231 | 156; 525 |
+| Busy cores: the machine; the verifier; the executor | 0.64; 0.21; 0.04 | 0.67; 0.22; 0.05 |
+| Time in syncs of the signing record, ms a block | 19 | 36 |
+| Admission's window, transfers | 4,361 | 109 |
+
+The mean cost is nearly equal, so the build was not the cause. The time goes on a few validators, between having a block's batches and having executed it.
+The suspects are the verifier's work on later blocks' batches, which shares the one core, and the bursts that a small window releases at each commit. Neither was tried by itself.
