@@ -13,3 +13,6 @@
 **What failed.** The three of the fourth row were given more time and a wider window. A second reader found each looser than before, so that was undone.
 
 Three tests were changed later. That of kills at an activation is repeated if its kills miss it. One signs anew if its order expired before it was sent. That of a lost proposal loses every answer, since its first request could be refused as too early.
+
+`a_standby_with_one_peer_serves_clients_and_raises_no_alert` once got `undecided`, with "the node is catching up". Five of its blocks take half a second, and a node that is so far behind hands its transfers back.
+That the standby lacked a processor for so long is inferred from the load, since its log is not kept. The test now sends the same bytes again after that one message, and fails on any other.

@@ -100,6 +100,16 @@ impl<'a> Extra<'a> {
         self.net.call(self.net.http.post(self.url(paths::TRANSFERS)).json(&body)).await
     }
 
+    /// A node that gets no processor for five blocks is catching up, and asks for the same bytes again.
+    async fn settle(&self, reference: u128) {
+        let answer = until("it has caught up", async || {
+            let answer = self.pay(reference).await;
+            let message = answer.body["error"]["message"].as_str().unwrap_or_default();
+            (!message.starts_with("the node is catching up")).then_some(answer)
+        });
+        answer.await.ok();
+    }
+
     async fn status_text(&self) -> String {
         let output = keyturn(self.net, &format!("status --node {}", self.url(""))).output().await;
         String::from_utf8(output.unwrap().stdout).unwrap()
@@ -176,7 +186,7 @@ async fn catch_up_over_a_thin_link(validator: Option<ValidatorId>) {
 async fn a_follower_with_no_validator_for_a_peer_names_that_as_the_cause() {
     let net = Net::up(&settings(5)).await;
     let follower = Extra::start(&net, peer(&net, 4), None).await.ready().await;
-    follower.pay(1).await.ok();
+    follower.settle(1).await;
     let second = Extra::start(&net, &follower.config.p2p.to_string(), None).await;
     until("it follows", async || {
         (second.get(paths::STATUS).await.ok()["height"].as_u64()? > 0).then_some(())
@@ -245,7 +255,7 @@ async fn a_standby_with_one_peer_serves_clients_and_raises_no_alert() {
     for index in [1, 0] {
         let standby =
             Extra::start(&net, peer(&net, index), Some(ValidatorId(0))).await.ready().await;
-        standby.pay(index as u128).await.ok();
+        standby.settle(index as u128).await;
         let status = standby.get(paths::STATUS).await.ok();
         assert_eq!((&status["standby"], &status["record_lost"]), (&json!(true), &json!(false)));
         assert_eq!(standby.get(paths::NETWORK).await.ok()["missing"], json!([]));
