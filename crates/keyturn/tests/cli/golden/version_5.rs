@@ -8,9 +8,21 @@ use serde_json::{Value, json};
 use super::release_0_2::{Running, ok};
 use super::{digest, scratch_copy};
 use crate::signer::succeed;
+use crate::support::Sandbox;
 
 const FOLDER: &str = "version-5";
 const HEAD: &str = "89eb11644d4c03b6aefaf73537863bc4492945a81dfaf792176f608be3ab94e3";
+
+fn resumed(sandbox: &Sandbox) -> Running {
+    let node = Running::start(sandbox, "home", None);
+    // Its record is a copy, and no other validator can commit its claim.
+    node.until("it is held back", |it| {
+        it.reason.as_ref().is_some_and(|it| it.starts_with("held back"))
+    });
+    ok(sandbox, "resume --home home");
+    node.until("it commits", |status| status.voting && status.height > Height(123));
+    node
+}
 
 #[test]
 fn the_files_and_the_verifiers_cases_have_not_changed() {
@@ -48,6 +60,19 @@ fn an_audit_says_that_a_checkpoint_from_before_the_hash_based_keys_is_too_old() 
 }
 
 #[test]
+#[should_panic(expected = "it gives no warning")]
+fn known_limit_a_client_says_that_a_checkpoint_from_before_the_hash_based_keys_is_too_old() {
+    let sandbox = scratch_copy(FOLDER);
+    let node = resumed(&sandbox);
+    let early = "69:3af222d5345875864dcb1a784756089bc540c2f6861ce35c7d2ffe153e2b07e6";
+    let mut command = sandbox.command("keyturn");
+    let words = format!("account show bank --checkpoint {early} {}", node.source());
+    command.args(words.split(' '));
+    let said = succeed(command);
+    assert!(said.contains("too old"), "it gives no warning: {said}");
+}
+
+#[test]
 fn each_receipt_still_proves_its_payment() {
     let sandbox = scratch_copy(FOLDER);
     for (file, from, reference, amount) in [
@@ -65,13 +90,7 @@ fn each_receipt_still_proves_its_payment() {
 #[test]
 fn the_home_goes_on_and_repeats_nothing_and_takes_the_draft_that_waited() {
     let sandbox = scratch_copy(FOLDER);
-    let node = Running::start(&sandbox, "home", None);
-    // Its record is a copy, and no other validator can commit its claim.
-    node.until("it is held back", |it| {
-        it.reason.as_ref().is_some_and(|it| it.starts_with("held back"))
-    });
-    ok(&sandbox, "resume --home home");
-    node.until("it commits", |status| status.voting && status.height > Height(123));
+    let node = resumed(&sandbox);
     let online = |words: &str| ok(&sandbox, &format!("{words} {}", node.source()));
 
     let holds = fs::read_to_string(sandbox.path("holds.jsonl")).unwrap();
