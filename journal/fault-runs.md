@@ -91,3 +91,14 @@ said otherwise, and reading a hold that had ended grew slower with its age.
 | A node that votes again can be audited at once | It fetches the signatures of the blocks that it missed later, as documented. Rule 38 failed on one such block |
 
 The check cannot share its cores. With a load average of 100 to 200 on 32 cores, nodes took 0.6 to 9 s to give their status, and all three networks of a whole check failed on time limits.
+
+## Sixteen validators on too few cores
+
+One run had 16 validators and 4,000 background transfers a second, on 32 cores with a load average of 75 to 200. It was ended by hand after both migrations, as were ten nodes' closing audits.
+No block conflicted, and no acknowledged payment was lost. Three other rules failed, which held in runs of seven validators at the same time:
+
+| Rule | Seen | Cause |
+|---|---|---|
+| 28 | In 1 of 42 exits, the log's last line was not the cause | The node had logged the cause. The thread that fetches the log of references then wrote one more line |
+| 34 | One of 10 stops took 1.08 s, where 1 s is allowed | Probably the load |
+| 57 | 6 of 14,985 payments waited 13 to 24 blocks, at least three of them within 6 s of the return from a power cut of all | Unknown. It needs a run with spare cores |
