@@ -54,6 +54,14 @@ impl Light {
         self.version().has(Rule::LastingReferences)
     }
 
+    /// As [`Self::has_log`], but it asks for the newest block before it says no.
+    pub async fn has_log_now(&self) -> Result<bool> {
+        if !self.has_log() {
+            self.tip().await?;
+        }
+        Ok(self.has_log())
+    }
+
     /// Whether a committee that it knows shows the block at `height` to be of protocol version 5.
     pub fn has_log_at(&self, height: Height) -> bool {
         self.version_at(height).is_some_and(|version| version.has(Rule::LastingReferences))

@@ -26,7 +26,7 @@ const RECEIPTS_AT_ONCE: usize = 32;
 ))]
 pub async fn transfer(State(app): State<Arc<App>>, body: Payload<MAX_BYTES>) -> Answer {
     app.gateway.messaging.require_directory()?;
-    if !app.light().has_log() {
+    if !app.light().has_log_now().await? {
         return Err(Refusal::new(501, "not_configured", "ISO 20022 needs protocol version 5"));
     }
     let reader = app.clone();

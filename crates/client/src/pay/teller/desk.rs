@@ -98,6 +98,19 @@ impl Desk {
         Ok(self.sender.get().cloned())
     }
 
+    /// As [`Self::sender`]. If one of `payments` needs version 5, an old view does not make it `None`.
+    async fn sender_for(
+        &self,
+        payments: impl IntoIterator<Item = &Payment>,
+    ) -> Result<Option<Sender>> {
+        if payments.into_iter().any(|it| require_fit(None, std::slice::from_ref(it)).is_err())
+            && !self.light().has_log_now().await?
+        {
+            return Ok(None);
+        }
+        self.sender().await
+    }
+
     pub fn may_have_earlier_orders(&self) -> bool {
         self.sender.get().is_none_or(|sender| sender.account.sent().count > 0)
     }
@@ -193,7 +206,7 @@ impl Desk {
     /// Answers all of `jobs`, so that none fails or holds up the others.
     async fn send(self: Arc<Self>, mut jobs: Vec<Job>) {
         let fail = |job: &Job, error| self.change_calls(|it| it.answer(&job.payment, Err(error)));
-        let sender = match self.sender().await {
+        let sender = match self.sender_for(jobs.iter().map(|job| &job.payment)).await {
             Ok(sender) => sender,
             Err(error) => return jobs.iter().for_each(|job| fail(job, error.clone())),
         };
@@ -247,7 +260,7 @@ impl Desk {
 
     pub async fn pay_atomically(&self, list: &[Payment]) -> Result<Vec<Paid>> {
         let light = self.light();
-        require_fit(self.sender().await?.map(|it| it.account.standing.kind()), list)?;
+        require_fit(self.sender_for(list).await?.map(|it| it.account.standing.kind()), list)?;
         let payments = Payments { list, former: &[], search: Some(&self.search) };
         loop {
             let payer = self.payer.lock().await.clone();

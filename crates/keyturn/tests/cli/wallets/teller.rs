@@ -6,8 +6,9 @@ use futures_util::future::join_all;
 use keyturn::commands::block_on;
 use keyturn::localnet::{Init, Localnet};
 use keyturn_api::{ErrorCode, JointProgress};
-use keyturn_chain::{AccountId, Action, Amount, Outcome, Reason, Reference};
+use keyturn_chain::{AccountId, Action, Amount, Memo, Outcome, Reason, Reference};
 use keyturn_client::{Client, Error, Light, Options, Paid, Payment, ReferenceText, Teller, Wallet};
+use tokio::runtime::Builder;
 
 use super::{balance, with_bank};
 use crate::operators::{activation, pass};
@@ -127,6 +128,31 @@ fn a_teller_goes_on_through_the_raise_both_migrations_a_rekey_and_the_death_of_a
         assert!(matches!(rent, Ok(Paid::Before(_))), "{number}: {rent:?}");
     }
     assert_eq!(balance(&sandbox), 939);
+}
+
+#[test]
+fn a_teller_that_has_not_heard_of_the_raise_still_pays_with_a_memo() {
+    let (sandbox, net) = with_bank(&version_4(quick(1)));
+    let (shop, runtime) = (shop(&sandbox), Builder::new_current_thread().enable_all().build());
+    // This runtime's tasks stand still between its calls, so the tellers hear nothing meanwhile.
+    let runtime = runtime.unwrap();
+    let relay = Relay::new(&net.network.apis()[0], "/v1/commits", Fault::Hang);
+    let [single, atomic] = [(); 2].map(|()| {
+        let wallet = Wallet::open(&sandbox.path("bank")).unwrap();
+        let open = async { Teller::open(&Client::start(light_of(&net, &relay)), wallet).await };
+        runtime.block_on(open).unwrap()
+    });
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 5"));
+    let [first, second, third] = [0, 1, 2].map(|number| {
+        let mut payment = payment(shop, number, 1);
+        payment.details.memo = Memo::new(b"invoice 7").unwrap();
+        payment
+    });
+    let list = [second, third];
+    let (one, both) =
+        runtime.block_on(async { tokio::join!(single.pay(first), atomic.pay_atomically(&list)) });
+    assert!(is_settled_now(&one) && both.is_ok(), "{one:?} {both:?}");
+    assert_eq!(balance(&sandbox), 997);
 }
 
 #[test]
