@@ -1,20 +1,35 @@
-# A gateway misjudged whether terms had settled
+# Changed terms were taken for those that had settled
 
-**Found by** a tester who sent changed terms, and ordinary holds, through two gateways.
+**Found by** a tester who sent changed terms, and ordinary holds, through two gateways. The third case turned up while the second fix was designed.
 
-**How it showed.** No money moved wrongly, but a settler that acted on these answers could have paid a leg twice.
+**How it showed.**
 
 - After terms had settled, the same terms without their last legs got `settled` too. With one more leg they got a 503 for ever.
 - A payer made an ordinary hold under its leg's reference. The terms settled, and a second attempt then got `rejected`.
+- Settled terms lost their *first* leg. Each later hold then had a new number, and so an unused reference. Once the payers had held again, attempt 2 paid those legs a second time.
 
-**Cause.** A member of an atomic bulk has the id that it would have alone, so earlier outcomes do not show which bulk had them. And the gateway read only the first hold to learn whether another attempt had settled.
-It took an ordinary hold for a conflict, though the chain lets a hold's receiver accept one in any bulk.
+**Cause.** A member of an atomic bulk has the id that it would have alone, so its outcome does not show which bulk had it. With the references `NAME/LEG/ATTEMPT`, the members of shortened terms were all members of the longer ones.
+And only the holds tied one attempt to the next.
 
-**Fix.** `Terms::fate` reads on to the first bound hold. A settlement gets a 409 if that hold is for other terms, or if the attempt is rejected and all holds are ordinary and accepted.
+**The first fix fell short.** It read the first bound hold, whose digest names the terms. That told nothing once nodes had pruned the hold, or if no hold was bound, and the command line asked only after a failure.
 
-**Tests.** `terms_that_have_lost_or_gained_a_leg_conflict_with_those_that_have_settled`, `terms_that_have_settled_with_an_ordinary_hold_are_never_called_rejected`.
+| Option | Verdict |
+|---|---|
+| Put the digest in every reference | Exact, but changed terms then share no reference with the first, and the chain would pay both |
+| Put the digest in a memo | An acceptance can have no memo, and some terms have only acceptances |
+| Prove that the reference after the last is unused | The log proves no absence, and the statement may be pruned |
+| Give the last member a reference of its own | Terms that lose a payment in the middle still match |
+| Number the members from the end | Chosen |
 
-`terms check` also called an ordinary hold a `conflict`, and advised drawing the terms up again, though they could settle or had. It now says `unbound`: `terms_with_only_ordinary_holds_are_not_called_failed`.
+**Fix.** The last member has the reference `NAME/-1/ATTEMPT`, the one before it `NAME/-2/ATTEMPT`, and so on. An acceptance contains its hold's reference `NAME/LEG`, which counts from the start, and all terms have an acceptance.
+So terms of another length differ under a shared reference, as other terms of the same length do. The log proves that for ever.
 
-**What is left.** Shortened terms still get `settled` if nodes have pruned the hold, or if no hold is bound. Each leg that they list has then settled. The command line counts such legs as settled before its run.
-`known_limit_shortened_terms_with_only_ordinary_holds_are_not_called_settled` shows the second case, and the others have no test.
+All terms of a name share `NAME/-1/ATTEMPT`, and an attempt is sent only once that reference is proved rejected for each earlier one. So a name settles once, and a node that hides entries can only cause a refusal.
+A settlement no longer has a `created`, since the log keeps no dated order. That costs a dated settler one entry a leg, as each of the holds does.
+Python's `settle` took any references from its caller, and so had the same fault. It now takes a file of terms and an attempt.
+
+**The price.** An attempt cannot be skipped. If an unrelated order has taken one of its references other than the last, the settler cancels `NAME/-1/ATTEMPT` to go on, or takes a new name.
+
+**Tests.** `changed_terms_under_a_settled_name_are_not_called_settled_and_pay_nothing`, in Python too, `a_node_that_hides_a_settlement_cannot_have_changed_terms_paid`,
+`settled_terms_are_told_from_shortened_ones_after_nodes_have_pruned_their_holds`, `shortened_terms_with_only_ordinary_holds_are_not_called_settled`,
+`terms_that_have_lost_or_gained_a_leg_conflict_with_those_that_have_settled`, `terms_that_have_settled_with_an_ordinary_hold_are_never_called_rejected`, `terms_with_only_ordinary_holds_are_not_called_failed`.

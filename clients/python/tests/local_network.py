@@ -38,8 +38,15 @@ class LocalNetwork:
         self.urls = [validator["api"] for validator in validators]
 
     def run(self, *arguments: object, **environment: str | None) -> dict:
+        done = self.attempt(*arguments, **environment)
+        assert done.returncode == 0, done.stdout + done.stderr
+        return json.loads(done.stdout)
+
+    def attempt(
+        self, *arguments: object, **environment: str | None
+    ) -> subprocess.CompletedProcess[str]:
         usual = {"KEYTURN_NETWORK": "net/network.json", "XDG_STATE_HOME": str(self.directory)}
-        done = subprocess.run(
+        return subprocess.run(
             [BINARY, "--json", *map(str, arguments)],
             cwd=self.directory,
             env={name: it for name, it in (usual | environment).items() if it is not None},
@@ -47,8 +54,6 @@ class LocalNetwork:
             text=True,
             check=False,
         )
-        assert done.returncode == 0, done.stdout + done.stderr
-        return json.loads(done.stdout)
 
     def run_offline(self, *arguments: object) -> dict:
         return self.run(*arguments, "--genesis=net/genesis.json", KEYTURN_NETWORK=None)

@@ -4,27 +4,25 @@ import json
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
+from itertools import product
 
 import httpx
 import pytest
 
 from keyturn import (
-    Accept,
     Conflict,
     Draft,
     Invalid,
+    NameTaken,
     NodeError,
-    Pay,
-    Pledge,
+    Payment,
     Reason,
     Rejected,
-    SettlementTerms,
     Suspension,
     TermsFile,
     Unpaid,
     Verifier,
     Wallet,
-    make_reference,
 )
 from keyturn.assets import AssetsProof
 from keyturn.bodies import Body
@@ -59,8 +57,22 @@ def dollars(client, issuer, tmp_path):
     return opened
 
 
-def pledge(sender, reference, receiver, amount):
-    return Accept(Pledge(sender.account, make_reference(reference), receiver.account, amount))
+def draw(network, settler, *legs):
+    """Each leg names its payer and its receiver by their wallets."""
+    rows = [(payer.account, receiver.account, amount) for payer, receiver, amount in legs]
+    return TermsFile.draw(network.genesis, "CYCLE", settler.account, rows)
+
+
+def state(network, client, terms):
+    """That of the whole and then of each leg, once the command line has said the same."""
+    terms.save(file := network.directory / f"{terms.digest.hex()}.json")
+    said, own = (
+        json.loads(network.attempt("terms", "check", file).stdout),
+        client.check_terms(terms),
+    )
+    assert (said["digest"], said["state"]) == (terms.digest.hex(), own.state)
+    assert tuple(it["state"] for it in said["legs"]) == own.legs
+    return [own.state, *own.legs]
 
 
 def money(client, *wallets):
@@ -161,38 +173,144 @@ def test_a_hold_ends_once_and_only_its_acceptance_verifies_as_paid(network, clie
 
 def test_a_netting_cycle_settles_whole_or_not_at_all(network, client, bank, tmp_path):
     late, creditor, house = (network.fund(tmp_path / it) for it in ("late", "creditor", "house"))
-    legs = pledge(bank, "NET", house, 700), pledge(late, "NET", house, 800)
-    terms = SettlementTerms(house.account, (*legs, Pay(creditor.account, 1500)))
-    with pytest.raises(Invalid, match="do not name this hold"):
-        client.hold(bank, house.account, 701, "NET", seconds=600, terms=terms)
-    held = client.hold(bank, house.account, 700, "NET", seconds=600, terms=terms)
+    terms = draw(network, house, (house, creditor, 1500), (bank, house, 700), (late, house, 800))
+    with pytest.raises(Invalid, match="no such hold"):
+        client.hold_terms(bank, terms, seconds=600, leg=2)
+    held = client.hold_terms(bank, terms, seconds=600)
+    assert state(network, client, terms) == ["waiting", "held", "missing", None]
     with pytest.raises(Rejected, match="wrong_terms"):
         client.accept_hold(house, held.order.id)
 
-    failed = client.settle(house, terms, ["A1", "A2", "A3"])
+    failed = client.settle(house, terms)
     reasons = [Reason.BULK_FAILED, Reason.NO_SUCH_HOLD, Reason.BULK_FAILED]
     assert [it.reason for it in failed] == reasons
     assert money(client, bank, creditor, house) == [(300, 700), (1000, 0), (1000, 0)]
 
-    client.hold(late, house.account, 800, "NET", seconds=600, terms=terms)
-    with pytest.raises((Conflict, NodeError), match="reference"):
-        client.settle(house, terms, ["A1", "C2", "C3"])
-    settled, again = (client.settle(house, terms, ["B1", "B2", "B3"]) for _ in range(2))
-    assert ([it.settled for it in settled], again) == ([True] * 3, settled)
+    client.hold_terms(late, terms, seconds=600)
+    assert state(network, client, terms) == ["ready", "held", "held", None]
+    assert client.settle(house, terms) == failed
+    for out_of_turn in (0, 3):
+        with pytest.raises(Invalid, match="attempt 2; send that"):
+            client.settle(house, terms, out_of_turn)
+    settled, *again = (client.settle(house, terms, it) for it in (2, 2, 1, 9))
+    assert state(network, client, terms) == ["settled", "accepted", "accepted", None]
+    assert ([it.settled for it in settled], again) == ([True] * 3, [settled] * 3)
     assert money(client, bank, late, creditor, house) == [(300, 0), (200, 0), (2500, 0), (1000, 0)]
     check_body(network, settled[0])
 
 
 def test_two_assets_change_hands(network, client, bank, dollars, tmp_path):
     seller, buyers, sellers = network.fund(tmp_path / "seller"), dollars("a", 1), dollars("b", 900)
-    legs = pledge(bank, "FX", seller, 500), pledge(sellers, "FX", buyers, 540)
-    terms = SettlementTerms(seller.account, legs)
-    client.hold(bank, seller.account, 500, "FX", seconds=600, terms=terms)
-    client.hold(sellers, buyers.account, 540, "FX", seconds=600, terms=terms)
-    (half,) = client.settle(seller, SettlementTerms(seller.account, legs[:1]), ["HALF"])
+    terms = draw(network, seller, (bank, seller, 500), (sellers, buyers, 540))
+    for payer in (bank, sellers):
+        client.hold_terms(payer, terms, seconds=600)
+    one_sided = replace(terms, legs=terms.legs[:1])
+    (half,) = client.settle(seller, one_sided)
     assert half.reason is Reason.WRONG_TERMS
-    assert all(it.settled for it in client.settle(seller, terms, ["IN", "OUT"]))
+    assert state(network, client, one_sided) == ["failed", "conflict"]
+    with pytest.raises((Conflict, NodeError), match="reference"):
+        client.settle(seller, terms)
+    assert all(it.settled for it in client.settle(seller, terms, 2))
     assert money(client, bank, seller, buyers, sellers) == [(500, 0), (1500, 0), (541, 0), (360, 0)]
+
+
+@pytest.mark.parametrize("is_bound", [True, False])
+def test_changed_terms_under_a_settled_name_are_not_called_settled_and_pay_nothing(
+    network, client, bank, tmp_path, is_bound
+):
+    other, house = (
+        network.fund(tmp_path / "other"),
+        Wallet.create(tmp_path / "house", "classical", dated=True),
+    )
+    client.open(bank, house.directory, 1, "OPEN")
+    legs = (bank, house, 300), (other, house, 20), (house, bank, 10)
+    terms, shifted = draw(network, house, *legs), draw(network, house, *legs[1:])
+    for number, (payer, _, amount) in enumerate(legs[:2], 1):
+        if is_bound:
+            client.hold_terms(payer, terms, seconds=600)
+        else:
+            client.hold(payer, house.account, amount, f"CYCLE/{number}", seconds=600)
+    client.hold_terms(other, shifted, seconds=600)
+    assert state(network, client, terms)[0] == ("ready" if is_bound else "unbound")
+    settled = client.settle(house, terms)
+    with network.client(transport=Gone(receipts=True)) as pruned:
+        assert pruned.settle(house, terms, 2) == settled
+        assert state(network, pruned, terms)[0] == "settled"
+        for changed in (legs[:1], legs[:2], legs[1:], (*legs, legs[2])):
+            changed_terms = draw(network, house, *changed)
+            assert state(network, pruned, changed_terms)[0] == "conflict"
+            for call, attempt in product(
+                (client.settle, pruned.settle, client.draft_settle), (1, 2)
+            ):
+                with pytest.raises(NameTaken):
+                    call(house, changed_terms, attempt)
+    assert money(client, bank, other, house) == [(709, 0), (960, 20), (311, 0)]
+
+
+def test_a_check_of_terms_names_what_blocks_them(network, client, issuer, dollars, bank):
+    payer, house = dollars("payer", 5), dollars("house", 1)
+    terms = draw(network, house, (payer, house, 5), (house, payer, 7), (house, payer, 1))
+    client.hold_terms(payer, terms, seconds=600)
+    client.suspend(issuer, payer.account, "BLOCK", Suspension.DEBITS)
+    assert state(network, client, terms) == ["blocked", "suspended", "unfunded", None]
+    abroad = draw(network, house, (bank, bank, 5000), (bank, house, 1))
+    assert client.hold_terms(bank, abroad, seconds=600, leg=1).reason is Reason.INSUFFICIENT_FUNDS
+    assert state(network, client, abroad) == ["failed", "rejected", "wrong_asset"]
+
+
+def test_terms_that_cannot_settle_are_not_drawn_up(network, bank):
+    a, b = bytes(32), bank.account
+    for name, legs in [
+        (" ", [(a, b, 1)]),
+        ("A", []),
+        ("A", [(b, a, 1)]),
+        ("A", [(a, b, 1)] * 257),
+        ("A", [(a, b.hex(), 1)]),
+        *(("A", [(a, b, it)]) for it in (0, -1, 2.5, 2**64)),
+    ]:
+        with pytest.raises(Invalid):
+            TermsFile.draw(network.genesis, name, b, legs)
+    with pytest.raises(Invalid, match="name another file"):
+        TermsFile.draw(network.genesis, "A", b, [(a, b, 1)]).save(bank.directory / "account.json")
+
+
+def test_an_atomic_list_is_paid_whole_or_not_at_all(network, client, bank, tmp_path):
+    shop = network.fund(tmp_path / "shop")
+
+    def rows(name, *amounts):
+        return [Payment(shop.account, it, f"{name}-{it}", name) for it in amounts]
+
+    failed = client.pay_atomically(bank, rows("A", 1, 1000))
+    assert [it.reason for it in failed] == [Reason.BULK_UNFUNDED] * 2
+    paid, again = (client.pay_atomically(bank, rows("B", 1, 2)) for _ in range(2))
+    assert ([(it.settled, it.memo) for it in paid], again) == ([(True, b"B")] * 2, paid)
+    with pytest.raises((Conflict, NodeError), match="reference"):
+        client.pay_atomically(bank, rows("A", 1, 2))
+    for call, count in product((client.pay_atomically, client.draft_pay_atomically), (0, 257)):
+        with pytest.raises(Invalid):
+            call(bank, rows("C", *range(1, count + 1)))
+    to_command_line(network, bank, client.draft_pay_atomically(bank, rows("D", 10, 20)))
+    assert money(client, bank, shop) == [(967, 0), (1033, 0)]
+
+
+def test_joint_accounts_hold_and_settle_terms_by_drafts(network, client, bank, tmp_path):
+    holders = [Wallet.create(tmp_path / it, "classical") for it in ("ann", "bob", "cy")]
+    keys = [Wallet.read_keys(it.directory) for it in holders]
+    payer, house = (Wallet.create_joint(tmp_path / f"of-{it}", 2, keys[:it]) for it in (2, 3))
+    for joint in (payer, house):
+        client.open(bank, joint.keys, 9, joint.account[:16])
+
+    def approve(draft):
+        for holder in holders[:2]:
+            draft = draft.sign(holder, network.genesis)
+        client.submit_draft(draft)
+
+    terms = draw(network, house, (payer, house, 9), (house, bank, 18))
+    approve(client.draft_hold_terms(payer, terms, seconds=600))
+    approve(client.draft_settle(house, terms))
+    with pytest.raises(Invalid, match="settled already"):
+        client.draft_settle(house, terms, 2)
+    assert money(client, payer, house, bank) == [(0, 0), (0, 0), (1000, 0)]
 
 
 def by_draft(network, client, wallet, *command):
@@ -233,10 +351,15 @@ def test_it_shares_a_file_of_terms_with_the_command_line(network, client, bank, 
     csv.write_text(f"from,to,amount\n{a},{b},500\n{b},{c},1500\n")
     drawn = network.run("terms", "draw", csv, "--name", "DAY", "--settler", b, "--out", out)
     file = TermsFile.load(out, network.genesis)
-    assert file.terms.digest.hex() == drawn["digest"]
-    client.hold(payer, *file.legs[0][1:], seconds=600, terms=file.terms)
+    assert file.digest.hex() == drawn["digest"]
+    assert (file.to_text(), TermsFile.from_text(file.to_text(), network.genesis)) == (
+        out.read_text(),
+        file,
+    )
+    client.hold_terms(payer, file, seconds=600)
+    assert state(network, client, file) == ["ready", "held", None]
     by_draft(network, client, house, "terms", "settle", out)
-    again = client.settle(house, file.terms, file.references())
+    again = client.settle(house, file)
     assert [(it.settled, it.earlier) for it in again] == [(True, True)] * 2
     assert money(client, payer, house, bank) == [(0, 0), (0, 0), (2000, 0)]
 
@@ -261,9 +384,9 @@ def test_the_command_line_signs_each_order_that_it_drafts(network, client, issue
         order(member, end(member, held))
         with pytest.raises(Invalid, match="already"):
             end(member, held)
-    terms = SettlementTerms(issuer.account, (pledge(member, "NET", issuer, 3), Pay(to, 10)))
-    order(member, client.draft_hold(member, issuer.account, 3, "NET", seconds=600, terms=terms))
-    order(issuer, client.draft_settle(issuer, terms, ["PYTHON-1", "PYTHON-2"]))
+    terms = draw(network, issuer, (member, issuer, 3), (issuer, member, 10))
+    order(member, client.draft_hold_terms(member, terms, seconds=600))
+    order(issuer, client.draft_settle(issuer, terms))
     order(issuer, client.draft_redeem(issuer, 6, "PYTHON-OUT"))
     order(issuer, client.draft_suspend(issuer, to, "PYTHON-STOP", Suspension.CREDITS))
     assert client.account(to).suspension is Suspension.CREDITS

@@ -112,7 +112,7 @@ impl Light {
 
     /// As [`Self::log_entries`], where a hidden entry would cost money. It takes the answers of two
     /// nodes if two answer in time, so an entry may come twice.
-    pub(crate) async fn log_entries_from_two(
+    pub async fn log_entries_from_two(
         &self,
         sender: AccountId,
         references: &[Reference],

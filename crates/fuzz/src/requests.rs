@@ -14,7 +14,7 @@ pub fn check(input: &[u8]) {
     let text = String::from_utf8_lossy(input).replace('@', &"ab".repeat(32));
     let _ = cursor::read(&text, Default::default(), Default::default());
     if let Ok(terms) = Terms::parse(text.as_bytes(), Hash([0xab; 32])) {
-        let legs = terms.settlement(1, None).expect("terms fit in one bulk").payments;
+        let legs = terms.bulk(1).payments;
         let steps = legs.iter().filter_map(|it| it.order(terms.settler(), Height(1)).step());
         let order = Order::atomic(terms.settler(), Height(1), &Vec::from_iter(steps));
         let signed = order.and_then(|order| order.terms()).expect("terms have a leg");

@@ -64,6 +64,7 @@ impl From<keyturn_payments::Error> for Refusal {
         match error {
             keyturn_payments::Error::Client(error) => error.into(),
             keyturn_payments::Error::BadInput(cause) => Self::malformed(cause),
+            keyturn_payments::Error::Conflict(cause) => Self::new(409, "conflict", cause),
             _ => Self::new(503, &error.code(), error),
         }
     }

@@ -38,6 +38,8 @@ from .results import Conflict, TooOld
 from .schedule import Schedule
 from .signer import JointSigner, Signer
 from .terms import TermsFile
+from .terms_attempts import NameTaken
+from .terms_calls import TermsState
 from .transfers import (
     Cancel,
     Claim,
@@ -48,7 +50,6 @@ from .transfers import (
     Reason,
     Receipt,
     Rekey,
-    SettlementTerms,
     Transfer,
     Unpaid,
 )
@@ -84,6 +85,7 @@ __all__ = [
     "KeyturnError",
     "LogEntry",
     "LogReceipt",
+    "NameTaken",
     "NewReference",
     "NodeError",
     "Open",
@@ -100,12 +102,12 @@ __all__ = [
     "Rekey",
     "Role",
     "Schedule",
-    "SettlementTerms",
     "Signer",
     "Statement",
     "Suite",
     "Suspension",
     "TermsFile",
+    "TermsState",
     "Timeout",
     "TooFewSignatures",
     "TooOld",

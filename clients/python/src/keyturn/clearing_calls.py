@@ -1,7 +1,6 @@
-"""The calls of a `Client` for assets, holds and atomic bulks. Each is as safe to repeat as `pay`."""
+"""The calls of a `Client` for assets and holds. Each is as safe to repeat as `pay`."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from math import ceil
@@ -13,14 +12,12 @@ from .clearing import Accept, Decline, Hold, Issue, Pledge, Redeem, Suspend, Sus
 from .details import NO_DETAILS, Details
 from .encoding import Hash, encode
 from .errors import Invalid, NodeError, Rejected, require
-from .intents import Intent, NewReference
-from .paying import pay_together
+from .intents import NewReference
 from .queries import Queries
 from .reader import Reader, VerifiedReceipt
-from .references import Name, make_reference
-from .results import receipt_in
+from .references import Name
 from .searching import Search
-from .transfers import Action, Reason, SettlementTerms, Unpaid
+from .transfers import Action, Reason, Unpaid
 from .wallet import Wallet
 
 
@@ -74,24 +71,14 @@ class ClearingCalls(ABC):
         created: datetime | None = None,
         *,
         seconds: int,
-        terms: SettlementTerms | None = None,
     ) -> VerifiedReceipt:
         """Reserves the money. The receipt's `hold` is then `HELD`, and its `order.id` names the hold.
 
-        With `terms`, which must name this hold, only their atomic bulk can settle it.
         Once the hold has been accepted, a repeat returns the `settled` receipt of that acceptance.
         Once it has been declined or has expired, a repeat raises `Rejected`.
         """
-        details = Details.of(memo, created)
-        action = self._hold(wallet.account, receiver, amount, reference, details, seconds, terms)
-        held = self._once(wallet, action, reference, 0, details)
-        if held.earlier and held.hold:
-            now = self.hold_state(held.order.id)
-            if now.end and not now.end.settled:
-                raise Rejected(f"the hold was made before, and is {now.state}", now.end)
-            if now.end:
-                return now.end.as_earlier()
-        return held
+        action = Hold(receiver, amount, self._blocks(wallet.account, seconds), None)
+        return self._reserve(wallet, action, reference, Details.of(memo, created))
 
     def hold_state(self, hold: bytes) -> HoldState:
         """What has become of the hold with that id. Its end needs nodes that have the blocks."""
@@ -123,49 +110,22 @@ class ClearingCalls(ABC):
         """As `accept_hold`."""
         return self._end(receiver, hold, Decline)
 
-    def settle(
-        self,
-        wallet: Wallet,
-        terms: SettlementTerms,
-        references: Sequence[Name],
-        created: datetime | None = None,
-    ) -> list[VerifiedReceipt]:
-        """Sends the legs as one atomic bulk, with a reference for each. All settle, or none does.
+    def _reserve(
+        self, wallet: Wallet, action: Hold, reference: Name, details: Details = NO_DETAILS
+    ) -> VerifiedReceipt:
+        held = self._once(wallet, action, reference, 0, details)
+        if held.earlier and held.hold:
+            now = self.hold_state(held.order.id)
+            if now.end and not now.end.settled:
+                raise Rejected(f"the hold was made before, and is {now.state}", now.end)
+            if now.end:
+                return now.end.as_earlier()
+        return held
 
-        After a rejection, try the same terms again under new references.
-        """
-        legs = self._named_legs(wallet.account, terms, references)
-        intents = [Intent.of(*it, Details.of(created=created)) for it in legs]
-        return [
-            *map(receipt_in, pay_together(self._queries, self._search(wallet), wallet, intents))
-        ]
-
-    def _hold(
-        self,
-        sender: bytes,
-        receiver: bytes,
-        amount: int,
-        reference: Name,
-        details: Details,
-        seconds: int,
-        terms: SettlementTerms | None,
-    ) -> Hold:
+    def _blocks(self, sender: bytes, seconds: int) -> int:
         require(type(seconds) is int and seconds > 0, "a hold lasts a whole number of seconds")
-        if terms is not None:
-            own = Pledge(sender, make_reference(reference), receiver, amount, details)
-            require(Accept(own) in terms.legs, "the terms do not name this hold")
         self._queries.account(sender)
-        blocks = ceil(seconds * 1000 / round(self._queries.trust.block_s * 1000))
-        return Hold(receiver, amount, blocks, terms.digest if terms else None)
-
-    @staticmethod
-    def _named_legs(
-        sender: bytes, terms: SettlementTerms, references: Sequence[Name]
-    ) -> list[tuple[Action, Name]]:
-        require(terms.sender == sender, "the terms name another sender")
-        is_list = not isinstance(references, str | bytes)
-        require(is_list and len(references) == len(terms.legs), "each leg needs one reference")
-        return [*zip(terms.legs, references, strict=True)]
+        return ceil(seconds * 1000 / round(self._queries.trust.block_s * 1000))
 
     def _reserved(self, hold: bytes) -> tuple[VerifiedReceipt, HoldState]:
         held = self._queries.receipt(hold)

@@ -1,10 +1,9 @@
 """The calls of a `Client` that draft a clearing house's orders, for holders who sign apart."""
 
-from collections.abc import Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 
-from .clearing import Accept, AssetCode, Decline, Issue, Redeem, Suspend, Suspension
+from .clearing import Accept, AssetCode, Decline, Hold, Issue, Redeem, Suspend, Suspension
 from .clearing_calls import ClearingCalls
 from .details import NO_DETAILS, Details
 from .drafting import draft_order
@@ -14,7 +13,7 @@ from .lines import Line
 from .owners import Identity, Owner
 from .references import Name
 from .replaced import check_can_open
-from .transfers import Action, Open, OpenIn, SettlementTerms
+from .transfers import Action, Open, OpenIn
 from .wallet import Wallet, account_of, read_account_file
 
 Sender = Wallet | bytes
@@ -64,29 +63,15 @@ class ClearingDrafts(ClearingCalls):
         created: datetime | None = None,
         *,
         seconds: int,
-        terms: SettlementTerms | None = None,
     ) -> Draft:
-        details = Details.of(memo, created)
-        hold = self._hold(account_of(sender), receiver, amount, reference, details, seconds, terms)
-        return self._draft(sender, hold, reference, details)
+        hold = Hold(receiver, amount, self._blocks(account_of(sender), seconds), None)
+        return self._draft(sender, hold, reference, Details.of(memo, created))
 
     def draft_accept_hold(self, receiver: Sender, hold: bytes) -> Draft:
         return self._draft_end(receiver, hold, Accept)
 
     def draft_decline_hold(self, receiver: Sender, hold: bytes) -> Draft:
         return self._draft_end(receiver, hold, Decline)
-
-    def draft_settle(
-        self,
-        settler: Sender,
-        terms: SettlementTerms,
-        references: Sequence[Name],
-        created: datetime | None = None,
-    ) -> Draft:
-        sender, details = account_of(settler), Details.of(created=created)
-        legs = enumerate(self._named_legs(sender, terms, references), 1)
-        lines = [Line.of(sender, leg, name, number, details) for number, (leg, name) in legs]
-        return draft_order(self._queries, self._search(settler), sender, lines, atomic=True)
 
     def _draft_end(self, receiver: Sender, hold: bytes, kind: type[Accept | Decline]) -> Draft:
         state, new = self.hold_state(hold), self.new_reference(receiver)

@@ -12,7 +12,6 @@ import httpx
 from .accounts import Statement
 from .anchors import AnchorFile, default_directory
 from .blocks import Header
-from .clearing_drafts import ClearingDrafts
 from .connections import Connections
 from .details import NO_DETAILS, Details
 from .drafting import (
@@ -20,6 +19,7 @@ from .drafting import (
     check_draft,
     draft_cancel,
     draft_move,
+    draft_order,
     draft_payments,
     draft_rekey,
 )
@@ -36,7 +36,7 @@ from .lines import Line
 from .nodes import Nodes
 from .owners import Owner
 from .past import Uses
-from .paying import pay, pay_many
+from .paying import pay, pay_many, pay_together
 from .proofs import Checkpoint
 from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, VerifiedReceipt
@@ -47,6 +47,7 @@ from .searching import Search
 from .signer import Signer
 from .statements import statement
 from .submitting import Submission, submit_signed
+from .terms_calls import TermsCalls
 from .times import block_times
 from .transfers import Action, Bulk, Cancel, Pay, Rekey, Transfer
 from .trust import Trust
@@ -62,7 +63,7 @@ class Payment(NamedTuple):
     created: datetime | None = None
 
 
-class Client(ClearingDrafts):
+class Client(TermsCalls):
     """Trusts the genesis and the checkpoint, and nothing that a node says.
 
     Threads may share one, and it goes on working in the child of a `fork`.
@@ -232,11 +233,14 @@ class Client(ClearingDrafts):
         or one's receiver has no account, it raises `Invalid` and sends none. After any other error,
         call it again with the same payments.
         """
-        rows = (Payment(*row) for row in payments)
-        intents = [
-            Intent.of(Pay(*it[:2]), it.reference, Details.of(it.memo, it.created)) for it in rows
-        ]
-        return pay_many(self._queries, self._search(wallet, since), wallet, intents)
+        return pay_many(self._queries, self._search(wallet, since), wallet, _intents(payments))
+
+    def pay_atomically(self, wallet: Wallet, payments: Iterable[Payment]) -> list[VerifiedReceipt]:
+        """Sends up to 256 payments so that all settle, or none does. It is safe to repeat.
+
+        After a rejection, another try needs new references for all.
+        """
+        return pay_together(self._queries, self._search(wallet), wallet, _intents(payments))
 
     def open(
         self,
@@ -306,18 +310,13 @@ class Client(ClearingDrafts):
         A joint account's draft lasts 24 hours, and another's under one window. `valid_hours` gives
         it up to 511 windows. Under version 4, any other order of the account then voids it.
         """
-        lines = [
-            Line.of(
-                account_of(sender),
-                Pay(*it[:2]),
-                it.reference,
-                number,
-                Details.of(it.memo, it.created),
-            )
-            for number, it in enumerate((Payment(*row) for row in payments), 1)
-        ]
-        search = self._search(sender, since)
+        search, lines = self._search(sender, since), _lines(account_of(sender), payments)
         return draft_payments(self._queries, search, account_of(sender), lines, valid_hours)
+
+    def draft_pay_atomically(self, sender: Wallet | bytes, payments: Iterable[Payment]) -> Draft:
+        """It raises `Invalid` if one of the references has had an outcome."""
+        search, lines = self._search(sender), _lines(account_of(sender), payments)
+        return draft_order(self._queries, search, account_of(sender), lines, atomic=True)
 
     def draft_move(
         self,
@@ -423,6 +422,18 @@ class Client(ClearingDrafts):
         if new is None and self._gatherer.takes(intent):
             return receipt_in(self._gatherer.pay(search, wallet, intent))
         return receipt_in(pay(self._queries, search, wallet, intent))
+
+
+def _intents(payments: Iterable[Payment]) -> list[Intent]:
+    rows = (Payment(*row) for row in payments)
+    return [Intent.of(Pay(*it[:2]), it.reference, Details.of(it.memo, it.created)) for it in rows]
+
+
+def _lines(sender: bytes, payments: Iterable[Payment]) -> list[Line]:
+    return [
+        Line.of(sender, Pay(*it[:2]), it.reference, number, Details.of(it.memo, it.created))
+        for number, it in enumerate((Payment(*row) for row in payments), 1)
+    ]
 
 
 def _name(reference: Name | NewReference) -> Name:

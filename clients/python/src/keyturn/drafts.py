@@ -16,12 +16,11 @@ from .details import Details
 from .encoding import FORMAT_VERSION, U32, U64, Hash, decode, encode, from_hex
 from .errors import (
     AlteredDraft,
-    Invalid,
     TooFewSignatures,
     WrongHolder,
     require,
 )
-from .files import parse_json, read_json, write_file
+from .files import parse_json, read_json, write_document
 from .genesis import Genesis
 from .holders import Approvals, Signing
 from .intents import Intent
@@ -126,12 +125,7 @@ class Draft:
 
     def save(self, file: str | Path) -> None:
         """It replaces only a draft or an empty file, so that a wrong path destroys no key."""
-        try:
-            old = Path(file).read_bytes() if Path(file).is_file() else b""
-            require(not old or _KIND.encode() in old, f"{file} is no draft; name another file")
-            write_file(Path(file), self.to_text().encode())
-        except OSError as error:
-            raise Invalid(f"cannot write {file}: {error.strerror}") from error
+        write_document(file, self.to_text(), _KIND, "draft")
 
     def to_text(self) -> str:
         fields: dict[str, Any] = {

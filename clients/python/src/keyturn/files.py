@@ -58,6 +58,16 @@ def write_file(file: Path, data: bytes | Iterable[bytes], *, replace: bool = Tru
     sync_directory(file.parent)
 
 
+def write_document(file: str | Path, text: str, kind: str, what: str) -> None:
+    """It replaces only a file of that `kind` or an empty one, so a wrong path destroys no key."""
+    try:
+        old = Path(file).read_bytes() if Path(file).is_file() else b""
+        require(not old or kind.encode() in old, f"{file} is no {what}; name another file")
+        write_file(Path(file), text.encode())
+    except OSError as error:
+        raise Invalid(f"cannot write {file}: {error.strerror}") from error
+
+
 def make_directory(directory: Path) -> None:
     """Makes it and its missing parents, closed to other users, and syncs each new name."""
     if not directory.is_dir():

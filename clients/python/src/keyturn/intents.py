@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Self
 from uuid import UUID
 
-from .clearing import Hold, Issue, Redeem, Suspend
+from .clearing import Accept, Hold, Issue, Redeem, Suspend
 from .details import NO_DETAILS, Details
 from .encoding import encode
 from .errors import Invalid, require
@@ -62,6 +62,10 @@ def check_intents(sender: bytes, intents: Sequence[Intent]) -> None:
 
 def require_fit(account: Account, intents: Sequence[Intent]) -> None:
     """Refuses what the account's kind, or its network's version, does not have."""
+    # The log must keep what became of terms.
+    settles_terms = all(it.details.created_ms is None for it in intents) and any(
+        isinstance(it.action, Accept) for it in intents
+    )
     for intent in intents:
         if account.log_since is None:
             problem = (
@@ -73,7 +77,7 @@ def require_fit(account: Account, intents: Sequence[Intent]) -> None:
         ):
             problem = "a dated account's payment needs `created`, and the same one on every try"
             is_bound = isinstance(intent.action, Hold) and intent.action.terms is not None
-            require(is_bound or intent.details.created_ms is not None, problem)
+            require(is_bound or settles_terms or intent.details.created_ms is not None, problem)
         else:
             require(
                 intent.details.created_ms is None, "only a dated account's payment has `created`"

@@ -9,7 +9,7 @@ from .intents import Intent, check_intents, payments_among
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .receivers import require_covered, require_known, warn_if_frozen
-from .results import Result
+from .results import Result, receipt_in
 from .searching import Search, require_awake
 from .tally import Tally
 from .transfers import MAX_BULK_PAYMENTS, Claim, Order, Pay, Transfer
@@ -56,7 +56,7 @@ def pay_many(
 
 def pay_together(
     queries: Queries, search: Search, wallet: Wallet, intents: Sequence[Intent]
-) -> list[Result]:
+) -> list[VerifiedReceipt]:
     """As one atomic bulk."""
     check_intents(wallet.account, intents)
     encode(Order.atomic([intent.order(wallet.account, 0) for intent in intents]))
@@ -65,7 +65,7 @@ def pay_together(
         account, run.together = run.account(), len(intents)
         require(account.log_since is not None, "an atomic bulk needs protocol version 5")
         run.pay_group(account, run.sort(account, intents))
-    return [tally.results[intent.reference] for intent in intents]
+    return [receipt_in(tally.results[intent.reference]) for intent in intents]
 
 
 @contextmanager

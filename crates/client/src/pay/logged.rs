@@ -24,6 +24,8 @@ impl Light {
 
 /// The sender has no `kind` before protocol version 5.
 pub(super) fn require_fit(kind: Option<AccountKind>, payments: &[Payment]) -> Result<()> {
+    let settles_terms = payments.iter().all(|it| it.details.created.is_none())
+        && payments.iter().any(|it| matches!(it.action, Action::Accept(_)));
     let misfit = |payment @ Payment { action, details, .. }: &Payment| {
         let is_new = || {
             payment
@@ -44,6 +46,8 @@ pub(super) fn require_fit(kind: Option<AccountKind>, payments: &[Payment]) -> Re
             ),
             // Its terms say whether it has one.
             (None, true) if matches!(action, Action::Hold { terms: Some(_), .. }) => None,
+            // The log must keep what became of them.
+            (None, true) if settles_terms => None,
             (None, true) => Some("a dated account's payment needs its creation time, `created`"),
             (Some(_), false) => Some("only a dated account's payment takes `created`"),
             _ => None,

@@ -4,18 +4,31 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use keyturn_chain::{Action, Details, Memo, Suspension};
+use keyturn_chain::{Action, Asset, Details, Memo, Suspension};
 use keyturn_client::Payment;
 use keyturn_serve::extract::Payload;
 
 use crate::refusal::{Answer, Refusal};
 use crate::wire::{
-    Direction, ErrorBody, MAX_PAYMENT_BYTES, Name, PaymentAnswer, SupplyRequest, SuspensionRequest,
-    object,
+    AssetAnswer, Direction, ErrorBody, MAX_PAYMENT_BYTES, Name, PaymentAnswer, SupplyAnswer,
+    SupplyRequest, SuspensionRequest, object,
 };
 use crate::{App, paths};
 
 type Body = Payload<MAX_PAYMENT_BYTES>;
+
+/// Proves the supply of each asset. Any account's gateway serves it.
+#[utoipa::path(get, path = paths::SUPPLY, tag = "issuer", responses((status = OK, body = SupplyAnswer)))]
+pub async fn assets(State(app): State<Arc<App>>) -> Answer<Json<SupplyAnswer>> {
+    let assets = app.read(async { Ok(app.light().assets().await?) }).await?;
+    let answer = |Asset { terms, supply }| AssetAnswer {
+        code: terms.map(|it| it.code),
+        decimals: terms.map(|it| it.decimals),
+        issuer: terms.map(|it| it.issuer),
+        supply,
+    };
+    Ok(Json(SupplyAnswer { assets: assets.into_iter().map(answer).collect() }))
+}
 
 /// Creates money in the issuer's own account.
 #[utoipa::path(post, path = paths::ISSUE, tag = "issuer", request_body = SupplyRequest, responses(

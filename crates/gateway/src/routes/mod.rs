@@ -58,6 +58,8 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(issuer::redeem))
         .routes(routes!(issuer::suspend))
         .routes(routes!(issuer::reinstate))
+        .routes(routes!(issuer::assets))
+        .routes(routes!(terms::draw))
         .routes(routes!(terms::check))
         .routes(routes!(terms::hold))
         .routes(routes!(terms::settle))

@@ -51,7 +51,7 @@ pub(super) fn conflict(other: &Record, reference: Reference) -> Refusal {
 }
 
 impl App {
-    pub(super) fn require_not_ahead(&self, created: Option<Time>) -> Answer<()> {
+    fn require_not_ahead(&self, created: Option<Time>) -> Answer<()> {
         if created.is_some_and(|created| created.0 > latest_created(self.light())) {
             let cause =
                 "created lies too far ahead, so this request has sent nothing; check your clock";

@@ -8,7 +8,7 @@ use axum::extract::State;
 use keyturn_api::OutcomeKind;
 use keyturn_chain::{Details, Outcome, Reason};
 use keyturn_client::{Paid, Record};
-use keyturn_payments::terms::{Fate, Review, Terms};
+use keyturn_payments::terms::{Part, Review, Terms};
 use keyturn_serve::extract::{Payload, Query};
 use serde::Deserialize;
 use serde_json::Value;
@@ -16,7 +16,7 @@ use utoipa::IntoParams;
 
 use super::pay::conflict;
 use crate::refusal::{Answer, Refusal};
-use crate::wire::{ErrorBody, PaymentAnswer, SettlementAnswer, Time};
+use crate::wire::{ErrorBody, LegRequest, PaymentAnswer, SettlementAnswer, TermsRequest, object};
 use crate::{App, paths};
 
 /// Twice what `terms draw` writes for 256 legs.
@@ -40,12 +40,20 @@ pub struct Holding {
 pub struct Settling {
     /// A rejected attempt stays rejected, so give the next number to try again. The default is 1.
     attempt: Option<u32>,
-    /// When a dated account's attempt was created.
-    #[param(value_type = Option<String>)]
-    created: Option<Time>,
 }
 
-/// Proves which holds of a file from `keyturn terms draw` are in place. It sends nothing.
+/// Draws up terms, for all their parties. It asks no node.
+#[utoipa::path(post, path = paths::DRAW_TERMS, tag = "terms", request_body = TermsRequest, responses(
+    (status = OK, body = Object, description = "The file that `keyturn terms draw` writes, which the other routes take."),
+))]
+pub async fn draw(State(app): State<Arc<App>>, body: Body) -> Answer<Json<Terms>> {
+    let TermsRequest { name, settler, legs } =
+        object(&body.bytes, "name, settler and legs").map_err(Refusal::malformed)?;
+    let legs = legs.into_iter().map(|LegRequest { from, to, amount }| Part { from, to, amount });
+    Ok(Json(Terms::draw(app.light().network(), &name, settler, legs.collect())?))
+}
+
+/// Proves which holds of those terms are in place. It sends nothing.
 #[utoipa::path(post, path = paths::CHECK_TERMS, tag = "terms", request_body = Object, responses(
     (status = OK, body = Object, description = "The fields of `keyturn terms check`."),
 ))]
@@ -76,21 +84,23 @@ pub async fn hold(
 /// Settles all legs of those terms in one order, or none. The account must be their settler.
 #[utoipa::path(post, path = paths::SETTLE_TERMS, tag = "terms", params(Settling), request_body = Object, responses(
     (status = OK, body = SettlementAnswer),
-    (status = CONFLICT, body = ErrorBody, description = "Another order has one of this attempt's references, or the holds are not for these terms."),
+    (status = CONFLICT, body = ErrorBody, description = "Other terms have settled under this name, or another order has one of this attempt's references."),
 ))]
 pub async fn settle(
     State(app): State<Arc<App>>,
-    Query(Settling { attempt, created }): Query<Settling>,
+    Query(Settling { attempt }): Query<Settling>,
     body: Body,
 ) -> Answer<Json<SettlementAnswer>> {
     let terms = app.terms(&body)?;
     if terms.settler() != app.teller().account() {
         return Err(Refusal::malformed(format_args!("only {} can settle them", terms.settler())));
     }
-    app.require_not_ahead(created)?;
     app.readiness.require_running()?;
-    let legs = terms.settlement(attempt.unwrap_or(1), created.map(|it| it.0))?.payments;
-    let paid = app.read(async { Ok(app.teller().pay_atomically(&legs).await?) }).await?;
+    let settling = async {
+        let legs = terms.settlement(app.light(), attempt.unwrap_or(1)).await?.payments;
+        Ok((app.teller().pay_atomically(&legs).await?, legs))
+    };
+    let (paid, legs) = app.read(settling).await?;
     // A conflict of one leg leaves the others with no outcome.
     let rival = paid.iter().zip(&legs).find_map(|(paid, leg)| match paid {
         Paid::Conflict(other) => Some(conflict(other, leg.reference)),
@@ -99,40 +109,20 @@ pub async fn settle(
     if let Some(rival) = rival {
         return Err(rival);
     }
-    // A leg has the same id in any bulk, so an earlier outcome may be from terms with more or fewer
-    // legs. It stands for that leg even if nodes no longer have the hold that would tell.
-    if paid.iter().any(|it| matches!(it, Paid::Before(_))) {
-        let fate = app.read(async {
-            match terms.fate(app.light()).await {
-                Err(error) if error.is_pruned() => Ok(None),
-                fate => Ok(Some(fate?)),
-            }
-        });
-        if fate.await? == Some(Fate::Displaced) {
-            return Err(Refusal::new(409, "conflict", Fate::DISPLACED));
-        }
-    }
     let record = |paid| match paid {
         Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record) => Ok(record),
         Paid::Refused(error) => Err(Refusal::from(error)),
     };
     let records: Vec<Record> = paid.into_iter().map(record).collect::<Answer<_>>()?;
-    let (outcome, height) = (OutcomeKind::Settled, records[0].proved_height());
+    let (outcome, height) = (OutcomeKind::Settled, records[0].height);
     let mut answer = SettlementAnswer { outcome, reason: None, leg: None, height };
     let reasons = (1..).zip(&records).filter_map(|(leg, it)| match it.outcome {
         Outcome::Rejected(reason) => Some((leg, reason)),
         _ => None,
     });
     if let Some((leg, reason)) = reasons.min_by_key(|&(_, it)| it == Reason::BulkFailed) {
-        match app.read(async { Ok(terms.fate(app.light()).await?) }).await? {
-            Fate::Settled => answer.height = None,
-            Fate::Unsettled => {
-                (answer.outcome, answer.reason) = (OutcomeKind::Rejected, Some(reason));
-                answer.leg = (reason != Reason::BulkUnfunded).then_some(leg);
-            }
-            Fate::Displaced => return Err(Refusal::new(409, "conflict", Fate::DISPLACED)),
-            Fate::Untold => return Err(Refusal::new(409, "conflict", Fate::UNTOLD)),
-        }
+        (answer.outcome, answer.reason) = (OutcomeKind::Rejected, Some(reason));
+        answer.leg = (reason != Reason::BulkUnfunded).then_some(leg);
     }
     Ok(Json(answer))
 }

@@ -92,14 +92,32 @@ impl PaymentAnswer {
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct SettlementAnswer {
     /// `settled` if the terms have settled, by this attempt or another. `rejected` if this attempt moved
-    /// nothing, and their holds show no other that did.
+    /// nothing, and nodes show no other that did.
     pub outcome: OutcomeKind,
     /// Why this attempt was rejected.
     pub reason: Option<Reason>,
     /// The first leg, counted from 1, that has that reason.
     pub leg: Option<u64>,
-    /// The block of this attempt. Null if another has settled the terms.
-    pub height: Option<Height>,
+    /// The block that settled the terms, or rejected this attempt.
+    pub height: Height,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct SupplyAnswer {
+    pub assets: Vec<AssetAnswer>,
+}
+
+/// Only its supply is known until a proposal has named the network's first asset.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct AssetAnswer {
+    #[schema(value_type = Option<String>)]
+    pub code: Option<AssetCode>,
+    pub decimals: Option<u8>,
+    #[schema(value_type = Option<String>)]
+    pub issuer: Option<AccountId>,
+    /// The sum of all its balances and holds.
+    #[schema(value_type = String)]
+    pub supply: Amount,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]

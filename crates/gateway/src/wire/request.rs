@@ -84,6 +84,35 @@ pub enum Direction {
     Credits,
 }
 
+/// Terms to draw up.
+#[derive(Debug, Clone, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TermsRequest {
+    /// A name that no earlier terms of these parties had. All their references begin with it.
+    pub name: String,
+    /// The account that will settle them.
+    #[schema(value_type = String)]
+    #[serde(deserialize_with = "settler")]
+    pub settler: AccountId,
+    /// Up to 256. The settler's own payments are moved to the end.
+    pub legs: Vec<LegRequest>,
+}
+
+#[derive(Debug, Clone, Copy, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LegRequest {
+    #[schema(value_type = String)]
+    #[serde(deserialize_with = "payer")]
+    pub from: AccountId,
+    #[schema(value_type = String)]
+    #[serde(deserialize_with = "receiver")]
+    pub to: AccountId,
+    /// As that of a payment.
+    #[schema(value_type = String)]
+    #[serde(deserialize_with = "amount")]
+    pub amount: Amount,
+}
+
 /// A reference, in a body or a path.
 #[derive(Debug, Clone)]
 pub struct Name(pub ReferenceText);
@@ -136,6 +165,14 @@ pub(crate) fn object<T: DeserializeOwned>(body: &[u8], fields: &str) -> Result<T
 
 fn account<'de, D: Deserializer<'de>>(from: D) -> Result<AccountId, D::Error> {
     field(from, "account", |value| parsed(text(value)?))
+}
+
+fn settler<'de, D: Deserializer<'de>>(from: D) -> Result<AccountId, D::Error> {
+    field(from, "settler", |value| parsed(text(value)?))
+}
+
+fn payer<'de, D: Deserializer<'de>>(from: D) -> Result<AccountId, D::Error> {
+    field(from, "from", |value| parsed(text(value)?))
 }
 
 fn receiver<'de, D: Deserializer<'de>>(from: D) -> Result<AccountId, D::Error> {

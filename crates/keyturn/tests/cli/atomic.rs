@@ -4,8 +4,9 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::operators::{activation, pass};
+use crate::operators::{activation, api, pass};
 use crate::paying::write_payments;
+use crate::relay::{Fault, LOG, Relay};
 use crate::support::{Sandbox, quick};
 use crate::wallets::{balance, shell, with_bank};
 
@@ -64,12 +65,78 @@ fn holds_settle_once_and_only_under_the_terms_that_their_payers_saw() {
     sandbox.ok("payment sign draft --from bank --offline --out draft");
     sandbox.ok("payment submit draft");
     assert_eq!(sandbox.ok("terms settle terms --from bank --attempt 3")["earlier"], 3);
-    let (_, again) = sandbox.run("terms settle terms --from bank --attempt 4");
-    assert_eq!((&again["settled"], &again["state"]), (&0.into(), &"settled".into()));
+    let again = sandbox.ok("terms settle terms --from bank --attempt 4");
+    assert_eq!((&again["paid_now"], &again["state"]), (&"0".into(), &"settled".into()));
     assert_eq!(
         (sandbox.ok("terms check terms")["state"].take(), balance(&sandbox)),
         ("settled".into(), 1002)
     );
+}
+
+#[test]
+fn changed_terms_under_a_settled_name_are_not_called_settled_and_pay_nothing() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    draw(&sandbox, 100, "terms");
+    for payer in [1, 2] {
+        sandbox.ok(&format!("terms hold terms --from test:{payer} --seconds 600"));
+    }
+    sandbox.ok("terms settle terms --from bank");
+    // Without the first hold, the second has a reference that its payer has not used.
+    for (file, lost_line) in [("shortened", 2), ("shifted", 3)] {
+        shell(&sandbox, &format!("sed {lost_line}d legs.csv > fewer.csv"));
+        sandbox.ok(&format!("terms draw fewer.csv --name CYCLE --settler bank --out {file}"));
+    }
+    sandbox.ok("terms hold shifted --from test:2 --seconds 600");
+    for file in ["shortened", "shifted"] {
+        for options in ["", "--attempt 2", "--attempt 9", "--attempt 2 --draft draft"] {
+            sandbox.fails("conflict", &format!("terms settle {file} --from bank {options}"));
+        }
+        let (status, report) = sandbox.run(&format!("terms check {file}"));
+        assert_eq!((status, &report["state"]), (1, &"conflict".into()));
+    }
+    assert_eq!(balance(&sandbox), 5907);
+}
+
+#[test]
+fn a_node_that_hides_a_settlement_cannot_have_changed_terms_paid() {
+    let (sandbox, net) = with_bank(&quick(1));
+    draw(&sandbox, 100, "terms");
+    shell(&sandbox, "sed 3d legs.csv > fewer.csv");
+    sandbox.ok("terms draw fewer.csv --name CYCLE --settler bank --out shifted");
+    for (file, payer) in [("terms", 1), ("terms", 2), ("shifted", 2)] {
+        sandbox.ok(&format!("terms hold {file} --from test:{payer} --seconds 600"));
+    }
+    sandbox.ok("terms settle terms --from bank");
+    let hider = Relay::new(api(&net, 0), LOG, Fault::empty_log());
+    for attempt in [1, 2, 0] {
+        let options = format!("--attempt {attempt} --node {}", hider.url);
+        let (status, said) = sandbox.run(&format!("terms settle shifted --from bank {options}"));
+        assert_eq!((status, balance(&sandbox)), (1, 5907), "{said}");
+    }
+}
+
+#[test]
+fn joint_accounts_hold_and_settle_terms_by_drafts() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for holder in ["ann", "bob"] {
+        sandbox.ok(&format!("account new {holder} --suite classical"));
+    }
+    let [payer, house] = [("payer", ""), ("house", "--dated")].map(|(name, kind)| {
+        sandbox.ok(&format!("account new {name} {kind} --threshold 2 --holder ann bob"));
+        sandbox.ok(&format!("account open {name} --from test:0 --amount 9"))["receiver"].take()
+    });
+    let bank = sandbox.ok("account show bank")["id"].take();
+    let rows = format!("from,to,amount\n{payer},{house},9\n{house},{bank},18\n");
+    fs::write(sandbox.path("legs.csv"), rows).unwrap();
+    sandbox.ok("terms draw legs.csv --name CYCLE --settler house --out terms");
+    for order in ["hold terms --from payer --seconds 600", "settle terms --from house"] {
+        sandbox.ok(&format!("terms {order} --draft draft"));
+        sandbox.ok("payment sign draft --from ann --out draft");
+        sandbox.ok("payment sign draft --from bob --offline --out draft");
+        sandbox.ok("payment submit draft");
+    }
+    assert_eq!(sandbox.ok("terms check terms")["state"], "settled");
+    assert_eq!(balance(&sandbox), 1018);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Terms: payments among several accounts that settle together or not at all. One account, the
 //! settler, sends them as an atomic bulk. Each other payer first holds its part, bound to their digest.
 
+mod attempts;
 mod review;
 
 use std::path::Path;
@@ -11,9 +12,9 @@ use keyturn_crypto::Hash;
 use keyturn_files::files;
 use serde::{Deserialize, Serialize};
 
-pub use self::review::{Fate, LegReview, Review};
+pub use self::review::{LegReview, Review};
 use crate::csv::table::{self, Columns};
-use crate::{Error, Payroll, Result, Row};
+use crate::{Error, Result};
 
 const COLUMNS: [&str; 3] = ["from", "to", "amount"];
 
@@ -36,10 +37,21 @@ pub struct Part {
 }
 
 impl Terms {
-    /// Reads a CSV file. The settler's own payments come last, so that the holds can fund them.
-    pub fn draw(network: Hash, name: &str, settler: AccountId, csv: &Path) -> Result<Self> {
+    /// The settler's own payments come last, so that the holds can fund them.
+    pub fn draw(
+        network: Hash,
+        name: &str,
+        settler: AccountId,
+        mut legs: Vec<Part>,
+    ) -> Result<Self> {
+        legs.sort_by_key(|part| part.from == settler);
+        Self { network, name: name.to_owned(), settler, legs }.checked(network)
+    }
+
+    /// As [`Self::draw`], with the legs of a CSV file.
+    pub fn from_csv(network: Hash, name: &str, settler: AccountId, csv: &Path) -> Result<Self> {
         let columns = Columns { required: &COLUMNS, quantity: Some("amount") };
-        let mut legs = table::read(csv, columns, |row| {
+        let legs = table::read(csv, columns, |row| {
             // A spreadsheet can end each line with a separator.
             let is_unknown = |cell: &(&str, &str)| *cell != ("", "") && !COLUMNS.contains(&cell.0);
             if let Some((name, _)) = row.cells().find(is_unknown) {
@@ -50,8 +62,7 @@ impl Terms {
             row.require_uncut(|last| last == "amount")?;
             Ok(Part { from: row.get("from")?, to: row.get("to")?, amount: row.get("amount")? })
         })?;
-        legs.sort_by_key(|part| part.from == settler);
-        Self { network, name: name.to_owned(), settler, legs }.checked(network)
+        Self::draw(network, name, settler, legs)
     }
 
     pub fn read(path: &Path, network: Hash) -> Result<Self> {
@@ -76,7 +87,7 @@ impl Terms {
         } else if self.legs.iter().any(|it| it.amount == Amount(0)) {
             "a leg's amount is zero"
         } else if self.holds().next().is_none() {
-            // Only a hold keeps a second attempt from settling them again.
+            // Only an acceptance tells their bulk from a longer one.
             "terms need a payer other than their settler. For its own payments, use `pay --atomic`"
         } else {
             return Ok(self);
@@ -162,21 +173,5 @@ impl Terms {
     pub fn digest(&self) -> Hash {
         let legs = self.legs().map(|it| self.leg(it)).collect();
         keyturn_chain::Terms { sender: self.settler, legs }.digest()
-    }
-
-    /// The settler's bulk. One that is rejected uses up its references, so each `attempt` has its own.
-    pub fn settlement(&self, attempt: u32, created: Option<u64>) -> Result<Payroll> {
-        let mut payroll = Payroll::default();
-        for leg @ (line, Part { to, amount, .. }) in self.legs() {
-            let reference = self.reference(&format!("{line}/{attempt}"));
-            let row = Row { line, reference, to, amount, padded: Vec::new() };
-            payroll.push_action(
-                row,
-                Action::from(self.leg(leg)),
-                Details { created, ..Details::NONE },
-            );
-        }
-        payroll.make_atomic()?;
-        Ok(payroll)
     }
 }

@@ -20,7 +20,7 @@ pub fn check(terms: &Terms, source: &Source) -> Result<Report> {
         let review = Review::ask(&light, terms, || source.note_progress()).await?;
         let ((state, words), text) = (review.state(), describe(terms, &review));
         Ok(verified_report(light.checkpoint(), review.fields(terms), format!("{text}\n{words}"))
-            .ok_if(!["blocked", "unbound", "failed"].contains(&state)))
+            .ok_if(["waiting", "ready", "settled"].contains(&state)))
     })
 }
 

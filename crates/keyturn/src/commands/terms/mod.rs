@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use keyturn_chain::Height;
-use keyturn_payments::terms::{Fate, Terms};
-use keyturn_payments::{Created, Purpose, Run, Sending};
+use keyturn_payments::terms::Terms;
+use keyturn_payments::{Purpose, Run, Sending};
 
 use super::payment::{Acting, write_draft};
 use super::transfer::hold_blocks;
@@ -84,9 +84,6 @@ pub struct Settle {
     /// A rejected attempt stays rejected, so give the next number to try again
     #[arg(long, value_name = "N", default_value_t = 1)]
     attempt: u32,
-    /// When a dated account's attempt was created, such as 2027-01-06T17:00:00Z
-    #[arg(long, value_name = "TIME")]
-    created: Option<Created>,
     /// Send nothing, and write the order to this file for `payment sign`
     #[arg(long, value_name = "FILE")]
     draft: Option<PathBuf>,
@@ -115,7 +112,7 @@ impl Draw {
     fn run(self) -> Result<Report> {
         let out = Destination::new(&self.out)?.apart_from(&self.file)?;
         let (network, settler) = (self.roots.genesis()?.hash(), self.settler.id(&self.roots)?);
-        let terms = Terms::draw(network, &self.name, settler, &self.file)?;
+        let terms = Terms::from_csv(network, &self.name, settler, &self.file)?;
         out.write_json(&terms)?;
         Ok(check::unchecked(&terms))
     }
@@ -136,11 +133,12 @@ impl Hold {
 impl Settle {
     fn run(self) -> Result<Report> {
         let (terms, source) = (self.named.read()?, &self.named.source);
-        let (payroll, settler) =
-            (terms.settlement(self.attempt, self.created.map(|it| it.0))?, terms.settler());
+        let settler = terms.settler();
         if self.from.id(&source.roots)? != settler {
             return Err(failure(BAD_INPUT, format_args!("only {settler} can settle these terms")));
         }
+        let settlement = async |light| Ok(terms.settlement(&light, self.attempt).await?);
+        let payroll = source.run("the earlier attempts", settlement)?;
         if let Some(path) = &self.draft {
             return write_draft(source, &self.from, &payroll, Purpose::Sign, path);
         }
@@ -148,20 +146,11 @@ impl Settle {
         let report = Results::new(run, &self.named.file, None)?.run(source, async |light| {
             Ok(Sending::Sign(self.from.payer(&source.roots, light).await?.into()))
         })?;
-        if report.is_ok() {
-            return Ok(report);
-        }
-        let fate = source.run("the holds", async |light| Ok(terms.fate(&light).await?));
-        Ok(match fate {
-            Ok(Fate::Settled) => report
-                .with_field("state", "settled")
-                .headed("these terms HAVE settled, so do not try again or draw them up anew"),
-            Ok(Fate::Unsettled) => report.headed(
+        Ok(match report.is_ok() {
+            true => report.with_field("state", "settled"),
+            false => report.headed(
                 "if this attempt is rejected, the next needs another --attempt, and the same terms",
             ),
-            Ok(Fate::Displaced) => report.headed(Fate::DISPLACED),
-            Ok(Fate::Untold) => report.headed(Fate::UNTOLD),
-            Err(_) => report.headed("`terms check` tells whether another attempt has settled them"),
         })
     }
 }

@@ -1,12 +1,14 @@
 //! An issuer's orders and terms, through gateways.
 
-use keyturn::localnet::Localnet;
+use keyturn::localnet::{Init, Localnet};
 use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::{Gateway, earlier, ok, refused, send, with};
 use crate::operators::{activation, pass};
-use crate::support::{Sandbox, quick};
+use crate::paying::short_window;
+use crate::support::{Sandbox, quick, wait_blocks};
+use crate::wallets::sent_record::prune;
 
 /// A network whose asset `test:0` issues.
 pub fn with_issuer(sandbox: &Sandbox) -> Localnet {
@@ -45,6 +47,10 @@ fn each_order_of_an_issuer_takes_effect_once() {
     refused(409, "conflict", post(&issuer, "/v1/redeem", &issue));
     ok(post(&issuer, "/v1/redeem", &json!({"reference": "OUT", "amount": 200})));
     assert_eq!(balance(&issuer), before + 300);
+    let supply = sandbox.ok("account supply")["assets"][0]["supply"].take();
+    let issuer_id = issuer.read("/v1/account")["id"].take();
+    let euro = json!({"code": "EUR", "decimals": 2, "issuer": issuer_id, "supply": supply});
+    assert_eq!(bank.read("/v1/supply"), json!({"assets": [euro]}));
     assert_eq!(ok(post(&bank, "/v1/issue", &issue))["reason"], "not_the_issuer");
 
     let stop = json!({"reference": "STOP", "account": id, "only": "credits"});
@@ -93,13 +99,15 @@ fn terms_settle_whole_and_once_and_no_later_attempt_calls_them_rejected() {
     assert_eq!(ok(call(&birch, "hold?seconds=600"))["outcome"], "held");
     assert_eq!(ok(call(&house, "check"))["state"], "ready");
     assert_eq!(ok(call(&house, "settle")), failed);
-    ok(house.pay(&json!({"reference": "CYCLE/2/2", "to": h, "amount": 1})));
+    let stray = json!({"reference": "CYCLE/-1/2", "to": h, "amount": 9999});
+    assert_eq!(ok(house.pay(&stray))["outcome"], "rejected");
+    refused(400, "malformed", call(&house, "settle?attempt=4"));
     refused(409, "conflict", call(&house, "settle?attempt=2"));
     let settled = ok(call(&house, "settle?attempt=3"));
     assert_eq!(settled["outcome"], "settled");
     assert_eq!(ok(call(&house, "settle?attempt=3")), settled);
     for other in ["settle", "settle?attempt=4"] {
-        assert_eq!(ok(call(&house, other)), with(&settled, "height", Value::Null));
+        assert_eq!(ok(call(&house, other)), settled);
     }
     assert_eq!(ok(call(&alder, "hold?seconds=600"))["outcome"], "settled");
     assert_eq!([&alder, &birch, &house].map(balance), [1400, 500, 1100]);
@@ -142,10 +150,8 @@ fn terms_that_have_settled_with_an_ordinary_hold_are_never_called_rejected() {
         let settled = ok(settle(terms, 1));
         assert_eq!(settled["outcome"], "settled");
         assert_eq!(ok(settle(terms, 1)), settled);
+        assert_eq!(ok(settle(terms, 2)), settled);
     }
-    assert_eq!(ok(settle(&mixed, 2))["outcome"], "settled");
-    // The house could as well have accepted that hold by itself.
-    refused(409, "conflict", settle(&plain, 2));
     assert_eq!([&alder, &house].map(balance), [300, 1700]);
 }
 
@@ -159,12 +165,11 @@ fn terms_with_only_ordinary_holds_are_not_called_failed() {
     let state = || ok(post(&house, "/v1/terms/check", &terms))["state"].take();
     assert_eq!(state(), "unbound");
     assert_eq!(ok(post(&house, "/v1/terms/settle", &terms))["outcome"], "settled");
-    assert_eq!(state(), "unbound");
+    assert_eq!(state(), "settled");
 }
 
 #[test]
-#[should_panic(expected = "other terms have settled")]
-fn known_limit_shortened_terms_with_only_ordinary_holds_are_not_called_settled() {
+fn shortened_terms_with_only_ordinary_holds_are_not_called_settled() {
     let sandbox = Sandbox::new();
     let _net = sandbox.network(&quick(1));
     let [(alder, a), (house, h)] = ["alder", "house"].map(|it| member(&sandbox, it, ""));
@@ -172,6 +177,57 @@ fn known_limit_shortened_terms_with_only_ordinary_holds_are_not_called_settled()
     ok(alder.pay(&json!({"reference": "PLAIN/1", "to": h, "amount": 300, "hold": 600})));
     assert_eq!(ok(post(&house, "/v1/terms/settle", &terms))["outcome"], "settled");
     let shortened = with(&terms, "legs", json!([terms["legs"][0]]));
-    let (_, answer) = post(&house, "/v1/terms/settle", &shortened);
-    assert_ne!(answer["outcome"], "settled", "other terms have settled");
+    refused(409, "conflict", post(&house, "/v1/terms/settle", &shortened));
+    assert_eq!(ok(post(&alder, "/v1/terms/check", &shortened))["state"], "conflict");
+}
+
+#[test]
+fn settled_terms_are_told_from_shortened_ones_after_nodes_have_pruned_their_holds() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { body_blocks: Some(1), ..short_window(1) });
+    let (alder, a) = member(&sandbox, "alder", "");
+    let cycles = [("house", ""), ("dated", "--dated")].map(|(name, kind)| {
+        let (house, h) = member(&sandbox, name, kind);
+        let terms =
+            with(&draw(&sandbox, name, &format!("{a},{h},300\n{h},{a},100\n")), "settler", h);
+        let hold = ok(post(&alder, "/v1/terms/hold?seconds=300", &terms))["id"].take();
+        (ok(post(&house, "/v1/terms/settle", &terms)), house, terms, hold)
+    });
+    wait_blocks(&net, 0, 45);
+    prune(&sandbox, &net);
+    for (settled, house, terms, hold) in cycles {
+        refused(503, "pruned", house.get(&format!("/v1/holds/{}", hold.as_str().unwrap())));
+        let shortened = with(&terms, "legs", json!([terms["legs"][0]]));
+        for path in ["/v1/terms/settle", "/v1/terms/settle?attempt=2"] {
+            refused(409, "conflict", post(&house, path, &shortened));
+            assert_eq!(ok(post(&house, path, &terms)), settled);
+        }
+        let state = |it| ok(post(&alder, "/v1/terms/check", it))["state"].take();
+        assert_eq!([&terms, &shortened].map(state), ["settled", "conflict"]);
+        assert_eq!(balance(&house), 1200);
+    }
+}
+
+#[test]
+fn a_gateway_draws_up_the_same_terms_as_the_command_line() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&quick(1));
+    let (house, h) = member(&sandbox, "house", "");
+    let a = sandbox.ok("account show test:1")["id"].take();
+    let (own, held) =
+        (json!({"from": h, "to": a, "amount": "1"}), json!({"from": a, "to": h, "amount": 3}));
+    let request = json!({"name": "CYCLE", "settler": h, "legs": [own, held]});
+    let file = draw(&sandbox, "CYCLE", &format!("{h},{a},1\n{a},{h},3\n"));
+    assert_eq!(ok(post(&house, "/v1/terms/draw", &request)), file);
+    for (field, value) in [
+        ("name", json!(" ")),
+        ("settler", json!("house")),
+        ("legs", json!([])),
+        ("legs", json!([own])),
+        ("legs", json!(vec![&held; 257])),
+        ("legs", json!([with(&held, "amount", 2.5)])),
+        ("legs", json!([with(&held, "memo", "A")])),
+    ] {
+        refused(400, "malformed", post(&house, "/v1/terms/draw", &with(&request, field, value)));
+    }
 }

@@ -1,0 +1,156 @@
+"""The calls of a `Client` that check, hold and settle terms. Each is safe to repeat."""
+
+from abc import abstractmethod
+from dataclasses import dataclass
+from functools import cache
+from typing import Literal, Self
+
+from .clearing import Accept, Hold, Suspension
+from .clearing_drafts import ClearingDrafts, Sender
+from .details import NO_DETAILS
+from .drafting import draft_order
+from .drafts import Draft
+from .errors import Invalid, require
+from .intents import Intent
+from .lines import Line
+from .paying import pay_together
+from .reader import VerifiedReceipt
+from .references import Name
+from .terms import TermsFile
+from .terms_attempts import NameTaken, fate, require_in_turn
+from .transfers import Unpaid
+from .wallet import Wallet, account_of
+
+State = Literal["waiting", "ready", "settled", "blocked", "unbound", "conflict", "failed"]
+
+# The whole has the first of these states that allows those of all its legs.
+_ALLOWED: dict[State, set[str | None]] = {
+    "ready": {None, "held"},
+    "waiting": {None, "held", "missing"},
+    "blocked": {None, "held", "missing", "suspended", "unfunded"},
+    "unbound": {None, "held", "missing", "suspended", "unfunded", "unbound"},
+}
+
+
+@dataclass(frozen=True)
+class TermsState:
+    """In the words of `keyturn terms check`."""
+
+    state: State
+    legs: tuple[str | None, ...]
+    """None for a payment of the settler's that nothing speaks against."""
+
+    @classmethod
+    def of(cls, legs: list[str | None]) -> Self:
+        # Holds are read at different heights, and a bound one is accepted only with all others.
+        if "accepted" in legs:
+            return cls("settled", tuple(legs))
+        for state, allowed in _ALLOWED.items():
+            if allowed.issuperset(legs):
+                return cls(state, tuple(legs))
+        return cls("failed", tuple(legs))
+
+
+class TermsCalls(ClearingDrafts):
+    def check_terms(self, terms: TermsFile) -> TermsState:
+        """Proves which of their holds are in place. It sends nothing."""
+        try:
+            is_open = isinstance(fate(self._queries, terms), int)
+        except NameTaken:
+            return TermsState("conflict", ("conflict",) * len(terms.legs))
+        if is_open:
+            return TermsState.of(self._leg_states(terms))
+        return TermsState.of(
+            [None if it.sender == terms.settler else "accepted" for it in terms.legs]
+        )
+
+    def hold_terms(
+        self, payer: Wallet, terms: TermsFile, *, seconds: int, leg: int | None = None
+    ) -> VerifiedReceipt:
+        """As `hold`, for the payer's part, which then moves only with all the others.
+
+        An account that pays several legs gives the number of each as `leg`.
+        """
+        return self._reserve(payer, *self._bound_hold(payer.account, terms, seconds, leg))
+
+    def settle(self, settler: Wallet, terms: TermsFile, attempt: int = 1) -> list[VerifiedReceipt]:
+        """Settles all legs in one order, or none. After a rejection, give the next `attempt`.
+
+        Once these terms have settled, every attempt returns those receipts. It raises `NameTaken`
+        if other terms have settled under their name.
+        """
+        if receipts := self._settled(settler.account, terms, attempt):
+            return receipts
+        intents = [Intent.of(*it) for it in terms.bulk(attempt)]
+        return pay_together(self._queries, self._search(settler), settler, intents)
+
+    def draft_hold_terms(
+        self, payer: Sender, terms: TermsFile, *, seconds: int, leg: int | None = None
+    ) -> Draft:
+        return self._draft(payer, *self._bound_hold(account_of(payer), terms, seconds, leg))
+
+    def draft_settle(self, settler: Sender, terms: TermsFile, attempt: int = 1) -> Draft:
+        if self._settled(sender := account_of(settler), terms, attempt):
+            raise Invalid("the terms have settled already")
+        members = enumerate(terms.bulk(attempt), 1)
+        lines = [
+            Line.of(sender, action, name, number, NO_DETAILS) for number, (action, name) in members
+        ]
+        return draft_order(self._queries, self._search(settler), sender, lines, atomic=True)
+
+    def _settled(self, sender: bytes, terms: TermsFile, attempt: int) -> list[VerifiedReceipt]:
+        """Their receipts, or none if that attempt may be sent."""
+        require(terms.settler == sender, f"only {terms.settler.hex()} can settle these terms")
+        if not isinstance(known := fate(self._queries, terms), int):
+            return known
+        require_in_turn(attempt, known)
+        return []
+
+    def _bound_hold(
+        self, payer: bytes, terms: TermsFile, seconds: int, number: int | None
+    ) -> tuple[Hold, str]:
+        terms.require_network(self._queries.trust.genesis)
+        reference, leg = terms.hold_of(payer, number)
+        return Hold(leg.receiver, leg.amount, self._blocks(payer, seconds), terms.digest), reference
+
+    def _leg_states(self, terms: TermsFile) -> list[str | None]:
+        account, states = cache(self._queries.account), list[str | None]()
+        left, is_funded = account(terms.settler).balance, True
+        for number, leg in enumerate(terms.legs, 1):
+            sender, receiver = account(leg.sender), account(leg.receiver)
+            paid, got = (leg.amount * (it.id == terms.settler) for it in (sender, receiver))
+            if sender.asset != receiver.asset:
+                state: str | None = "wrong_asset"
+            else:
+                state = None if paid else self._hold_state_of(terms, number)
+            stops_debits = sender.suspension in (Suspension.DEBITS, Suspension.BOTH)
+            stops_credits = receiver.suspension in (Suspension.CREDITS, Suspension.BOTH)
+            if state in (None, "held", "missing") and (stops_debits or stops_credits):
+                state = "suspended"
+            if is_funded and left < paid:
+                state, is_funded = state or "unfunded", False
+            left += got - paid
+            states.append(state)
+        return states
+
+    def _hold_state_of(self, terms: TermsFile, number: int) -> str:
+        """What a payer has made of the reference of a leg's hold."""
+        outcomes = self.look_up(terms.legs[number - 1].sender, terms.hold_reference(number))
+        # An order with a `created` leaves the reference free for one with none.
+        made = next((it for it in outcomes[::-1] if it.order.details.created_ms is None), None)
+        if made is None:
+            return "missing"
+        if made.hold is not Unpaid.HELD:
+            return "conflict" if made.reason is None else "rejected"
+        hold = self.hold_state(made.order.id)
+        if hold.terms not in (None, terms.digest) or Accept(hold.pledge) != terms.action(number):
+            return "conflict"
+        # A settler can also accept an ordinary hold.
+        return (
+            "unbound" if hold.terms is None and hold.state in ("held", "accepted") else hold.state
+        )
+
+    @abstractmethod
+    def look_up(
+        self, sender: bytes, reference: Name, *, since: int = 0
+    ) -> list[VerifiedReceipt]: ...
