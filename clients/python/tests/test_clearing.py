@@ -4,7 +4,7 @@ import json
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
-from itertools import product
+from itertools import islice, product
 
 import httpx
 import pytest
@@ -152,6 +152,12 @@ def test_a_hold_ends_once_and_only_its_acceptance_verifies_as_paid(network, clie
     assert money(client, bank, shop) == [(899, 0), (101, 0)]
     incoming = client.follow(shop.account)
     assert [next(incoming).entry.amount for _ in range(2)] == [1, 100]
+    news = [*islice(client.follow(shop.account, holds=True), 7)]
+    held = [it.entry.transfer for it in news if it.entry.outcome.hold is Unpaid.HELD]
+    assert held == [taken.order.id, refused.order.id, lapsed]
+    assert [it.entry.amount for it in news if it.entry.outcome.settled] == [1, 100]
+    assert [news[at].entry.outcome.hold for at in (4, 6)] == [Unpaid.DECLINED, Unpaid.EXPIRED]
+    assert next(client.follow(shop.account, news[1].cursor, holds=True)) == news[2]
     check_body(network, expired.end)
 
     verify = Verifier(network.genesis).verify

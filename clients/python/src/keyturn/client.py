@@ -186,14 +186,15 @@ class Client(TermsCalls):
         return str(cursor_now(self._queries, account))
 
     def follow(
-        self, account: bytes, cursor: str | None = None, *, since: Start = 0
+        self, account: bytes, cursor: str | None = None, *, since: Start = 0, holds: bool = False
     ) -> Iterator[Incoming]:
         """The payments to the account after `cursor`, or with none from the height `since`.
 
         `since="now"` needs no history. It waits for new payments, also while no node answers.
+        With `holds`, it also gives each hold for the account, and each that is declined or expires.
         """
         encode(account, Hash)
-        return follow(self._queries, account, cursor, since)
+        return follow(self._queries, account, cursor, since, holds)
 
     def pay(
         self,

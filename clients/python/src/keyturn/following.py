@@ -31,7 +31,7 @@ _log = logging.getLogger("keyturn")
 
 @dataclass(frozen=True)
 class Incoming:
-    """A settled payment to the account. `entry.counterparty` is its sender."""
+    """A settled payment to the account, or news of a hold. `entry.counterparty` is its sender."""
 
     entry: Entry
     time_ms: int
@@ -44,7 +44,9 @@ def cursor_now(queries: Queries, account: bytes) -> Cursor:
     return Cursor(_owner(queries, account), state.height + 1, 0, state.entries_hash)
 
 
-def follow(queries: Queries, account: bytes, text: str | None, since: Start) -> Iterator[Incoming]:
+def follow(
+    queries: Queries, account: bytes, text: str | None, since: Start, holds: bool
+) -> Iterator[Incoming]:
     """Checks the cursor at once, and not at the first payment."""
     owner = _owner(queries, account)
     if text is not None:
@@ -58,14 +60,17 @@ def follow(queries: Queries, account: bytes, text: str | None, since: Start) -> 
         encode(since, U64)
         queries.await_height(account, since - 1)
         cursor = Cursor(owner, since, 0, None)
-    return _payments(queries, account, cursor)
+    roles = {Role.RECEIVER, Role.CREDITOR} if holds else {Role.RECEIVER}
+    return _payments(queries, account, cursor, roles)
 
 
 def _owner(queries: Queries, account: bytes) -> bytes:
     return queries.trust.genesis.hash[:4] + account[:8]
 
 
-def _payments(queries: Queries, account: bytes, cursor: Cursor) -> Iterator[Incoming]:
+def _payments(
+    queries: Queries, account: bytes, cursor: Cursor, roles: set[Role]
+) -> Iterator[Incoming]:
     has_caught_up = False
     while True:
         try:
@@ -79,14 +84,14 @@ def _payments(queries: Queries, account: bytes, cursor: Cursor) -> Iterator[Inco
                 ):
                     follows = cursor.entries_hash in (None, page.opening_hash)
                     require(follows, "the cursor is of another history")
-                    yield from _new_payments(queries, page, cursor)
+                    yield from _new_payments(queries, page, cursor, roles)
                     cursor = Cursor(cursor.owner, page.through + 1, 0, page.closing_hash)
             if cursor.height <= state.height:
                 cursor = Cursor(cursor.owner, state.height + 1, 0, state.entries_hash)
             has_caught_up = True
             pushed = partial(_pushed_pages, queries.trust, account, cursor)
             for page, header in queries.nodes.listen(pushed, MAX_UNPROVED_S):
-                yield from _new_payments(queries, page, cursor, header)
+                yield from _new_payments(queries, page, cursor, roles, header)
                 cursor = Cursor(cursor.owner, page.through + 1, 0, page.closing_hash)
                 if time.time() - header.time_ms / 1000 > MAX_UNPROVED_S:
                     break
@@ -116,14 +121,14 @@ def _pushed_pages(
 
 
 def _new_payments(
-    queries: Queries, page: Statement, after: Cursor, proved: Header | None = None
+    queries: Queries, page: Statement, after: Cursor, roles: set[Role], proved: Header | None = None
 ) -> list[Incoming]:
     new, running = [], page.opening_hash
     for height, group in groupby(page.entries, lambda entry: entry.height):
         entries, before_block = list(group), running
         for entry in entries:
             running = entry.hash_after(running)
-        received = [entry for entry in entries if entry.role is Role.RECEIVER]
+        received = [entry for entry in entries if entry.role in roles]
         for entry in received:
             if entry is received[-1]:
                 new.append((entry, Cursor(after.owner, height + 1, 0, running)))
