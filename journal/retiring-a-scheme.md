@@ -56,5 +56,26 @@ No rule broke. What was wrong was what people were told:
 |---|---|---|
 | A freeze's count left out a joint account, and all money but the first asset's | The supply had one suite for each account, and one balance | It counts by asset and by the holders' suites |
 | `key register` took `slh-dsa-sha2-128s` for a validator | The chain takes a key of any scheme that its version has | The command refuses a scheme that cannot vote, or is retired, before it makes a key |
-| An audit with the hybrid era's checkpoint said only "Anchored" after the retirement | Only nodes knew which checkpoint is late enough | Audits use the same function, and say that it is too old. A client still cannot tell, since it skips the committees before its anchor |
+| An audit with the hybrid era's checkpoint said only "Anchored" after the retirement | Only nodes knew which checkpoint is late enough | Audits use the same function, and say that it is too old. Clients [followed later](#checkpoints-that-are-too-old) |
 | A gateway's median payment took 1.0 s after its rekey to `slh-dsa-sha2-128s`, and 0.29 s before | Each bulk waits for that scheme's slow signature | The runbook tells gateways to take `slh-dsa-sha2-128f` |
+
+## Checkpoints that are too old
+
+Clients said `anchored` whenever they had a checkpoint. We had guessed that they could not tell an old one, since they skip the committees before their anchor. That was wrong.
+Only the eras after the checkpoint matter, and a client starts at its anchor only if that descends from the same checkpoint, so the anchor's file has those eras. The fix stores and fetches nothing new.
+
+The same wrong answer had three more forms. A classical checkpoint stayed `anchored` after the first migration. An audit warned in its text while its JSON said `"anchored": true`.
+And an audit of a range that ended before the retirement ignored it, though it had verified every handover. `CheckpointStatus` now decides for all of them, by the function with which nodes choose the checkpoint to publish.
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| Fail, or warn | Warn, and say `unanchored` | A retirement would stop every running gateway at one block, and a client with no checkpoint at all works |
+| Judge the checkpoint's committee, or every era since | Every era | A network can leave the checkpoint's scheme for one that is later retired. A forger then starts there |
+| Does a remembered committee with the new scheme make up for an old checkpoint | No | It does protect a client that followed in time. But nothing shows that the client did, since a forger can write a migration too |
+| A classical checkpoint on a network that is still classical | Anchored | No better one exists, and it guards against stolen keys of earlier committees |
+| Does `receipt verify` read the remembered anchor | Only to judge the checkpoint, and only one that descends from it | A forged receipt never shows the retirement. Any other anchor may be forged, and could make a good checkpoint look old. Python's `Verifier` has no state directory, so only `client.verifier` knows what its client knows |
+
+One part has no fix. A retirement is a fact of the history after the checkpoint, which is just what the forger writes. It can leave the retirement out, and its history then looks like that of a network which never had one.
+A limit on a checkpoint's age would not tell the two apart, and would call good checkpoints old. Only news from outside the chain can, and that news is the new checkpoint.
+
+`test_five_eras.py` takes a real network through all five eras. It gives six verifiers a checkpoint of each era, and those on both sides of the least height.

@@ -120,6 +120,15 @@ def test_a_checkpoint_spares_the_handovers_below_it(file):
     assert nodes.pages() == []
 
 
+def test_a_classical_checkpoint_is_too_old_unless_a_forger_hides_the_migration(caplog) -> None:
+    for host, at, anchored in (("short", 3, True), ("a", 19, True), ("a", 18, False)):
+        client = connect(host, at=at, remember=False)
+        client.tip()
+        assert client.anchored == anchored
+        assert caplog.text.count("Get one of height 19 or later") == (not anchored)
+    assert not client.verifier.anchored
+
+
 @pytest.mark.parametrize("forger", FORGED)
 @pytest.mark.parametrize("at", [None, 3], ids=["no checkpoint", "an old checkpoint"])
 def test_a_forger_neither_misleads_nor_stops_a_client_that_has_run(file, forger, at):

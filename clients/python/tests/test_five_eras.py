@@ -3,11 +3,21 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
+from pathlib import Path
 from threading import Event
 
 import httpx
 
-from keyturn import HeaderRun, Verifier, Wallet, decode_frames, verify_history
+from keyturn import (
+    Checkpoint,
+    HeaderRun,
+    VerifiedReceipt,
+    Verifier,
+    Wallet,
+    decode_frames,
+    verify_history,
+)
+from local_network import LocalNetwork
 
 VERSION = 5
 FAST, SMALL = "slh-dsa-sha2-128f", "slh-dsa-sha2-128s"
@@ -35,8 +45,29 @@ def keep_loading(network, done: Event) -> list[dict]:
     return rows
 
 
+def anchored_by_each(
+    network: LocalNetwork, checkpoint: Checkpoint, paid: VerifiedReceipt, state: Path
+) -> dict[str, bool]:
+    """Whether each kind of verifier calls itself anchored, once it has verified `paid`."""
+    with network.client(checkpoint=checkpoint, state_dir=state) as first:
+        verifier = Verifier(network.genesis, checkpoint)
+        verifier.verify(first.receipt(paid.order.id).proof)
+    with network.client(checkpoint=checkpoint, state_dir=state) as restarted:
+        verifiers = {"first run": first, "restarted": restarted, "offline": verifier}
+    verdicts = {name: it.anchored for name, it in verifiers.items()}
+    for command in (
+        ("receipt", "get", paid.order.id.hex(), f"--out={state}/receipt"),
+        ("receipt", "verify", f"{state}/receipt"),
+        ("audit", "--genesis", "net/genesis.json", "--node", network.urls[0]),
+    ):
+        name = " ".join(command[:2])
+        report = network.run(*command, "--checkpoint", checkpoint, XDG_STATE_HOME=str(state / name))
+        verdicts[name] = report["anchored"]
+    return verdicts
+
+
 def test_five_eras_lose_nothing_and_both_verifiers_follow_them(
-    network, client, bank, shop, tmp_path
+    network, client, bank, shop, tmp_path, caplog
 ):
     receipts, done = [client.pay(bank, shop, 1, "era-0")], Event()
     with ThreadPoolExecutor() as pool:
@@ -83,3 +114,14 @@ def test_five_eras_lose_nothing_and_both_verifiers_follow_them(
     )
     assert audit["ok"]
     assert [era["suite"] for era in audit["eras"]] == ERAS
+
+    # The last block under ML-DSA alone is the oldest checkpoint that still anchors anyone.
+    least = audit["eras"][3]["from_height"] - 1
+    for height in (*(it.height for it in receipts), least - 1, least):
+        state = tmp_path / f"state-{height}"
+        checkpoint = Checkpoint(height, client.header(height).hash)
+        caplog.clear()
+        verdicts = anchored_by_each(network, checkpoint, last, state)
+        assert verdicts == dict.fromkeys(verdicts, height >= least), height
+        warnings = caplog.text.count(f"Get one of height {least} or later")
+        assert warnings == (0 if height >= least else 3)

@@ -124,8 +124,6 @@ impl Audit<'_> {
         let is_left_out = |other: &Depth| !depth.includes(*other) && source.has_data_for(*other);
         let schedule = self.schedule.as_ref();
         let eras = schedule.map(|schedule| schedule.eras(blocks)).unwrap_or_default();
-        let least_checkpoint =
-            schedule.and_then(|it| Era::least_checkpoint(&eras, it.committee_at(blocks).retired()));
         // A range has no times for the eras before it, and its own first block dates the one it is in.
         let shown = &eras[eras.partition_point(|era| era.from_height <= from).saturating_sub(1)..];
         let start_time = |era: &Era| {
@@ -144,14 +142,13 @@ impl Audit<'_> {
             backings: self.replay.as_ref().map(|it| it.backings.clone()).unwrap_or_default(),
         };
         let replay = self.replay.as_ref();
-        Report {
+        let mut report = Report {
             ok: failure.is_none(),
             blocks,
             head_hash: head.hash,
             head_time: head.time,
             may_be_behind: source.may_be_behind(),
             anchored: checkpoint.is_some_and(|it| (from..=blocks).contains(&it.height.max(FIRST))),
-            least_checkpoint,
             certificates_checked: certificates_up_to(blocks)
                 .saturating_sub(certificates_up_to(from.back(1))),
             transfers_checked: replay.map_or(0, |replay| replay.transfers),
@@ -168,7 +165,9 @@ impl Audit<'_> {
             range: range.map(|_| seam),
             failure,
             ..Report::empty(genesis, depth, checkpoint)
-        }
+        };
+        report.judge_checkpoint(schedule.and_then(Schedule::least_checkpoint));
+        report
     }
 
     fn run(&mut self) -> Result<(), Failure> {

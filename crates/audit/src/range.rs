@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use keyturn_chain::merkle::{self, Frontier};
-use keyturn_chain::{Format, Genesis, Height};
-use keyturn_crypto::Hash;
+use keyturn_chain::{Era, Format, Genesis, Height};
+use keyturn_crypto::{Hash, Retired};
 use serde::{Deserialize, Serialize};
 
 use crate::{ApprovedChange, Backing, Failure, Fault, Report};
@@ -141,7 +141,9 @@ impl Report {
         (self.eras, self.holdings, self.assets) = (later.eras, later.holdings, later.assets);
         self.may_be_behind = later.may_be_behind;
         self.anchored |= later.anchored;
-        self.least_checkpoint = later.least_checkpoint;
+        // Release 0.3 wrote no `least_checkpoint`, and knew no retirement.
+        let by_eras = Era::least_checkpoint(&self.eras, &Retired::new());
+        self.judge_checkpoint(later.least_checkpoint.or(by_eras));
         self.certificates_checked += later.certificates_checked;
         self.transfers_checked += later.transfers_checked;
         self.changes.iter_mut().zip(later.changes).for_each(|(all, more)| all.extend(more));

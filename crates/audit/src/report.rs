@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use keyturn_api::{AssetRecord, Holding};
-use keyturn_chain::{Amount, Checkpoint, Era, Genesis, Height};
+use keyturn_chain::{Amount, Checkpoint, CheckpointStatus, Era, Genesis, Height};
 use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
 
@@ -90,7 +90,7 @@ pub struct Report {
     /// The source is a node that cannot tell whether the chain has later blocks.
     pub may_be_behind: bool,
     pub checkpoint: Option<Checkpoint>,
-    /// Whether the proved blocks include the checkpoint.
+    /// Whether the proved blocks include the checkpoint, and it is not too old.
     pub anchored: bool,
     /// The lowest height of a checkpoint after which no era rests on classical or retired schemes alone.
     #[serde(default)]
@@ -151,6 +151,18 @@ impl Report {
             seconds: 0.0,
             failure: None,
         }
+    }
+
+    /// Takes in `least`, and withdraws `anchored` if the checkpoint is too old.
+    pub(crate) fn judge_checkpoint(&mut self, least: Option<Height>) {
+        self.least_checkpoint = self.least_checkpoint.max(least);
+        self.anchored &= self.checkpoint_status().is_anchored();
+    }
+
+    /// Blocks up to the checkpoint rest on hashes alone, so it is never too old for those.
+    fn checkpoint_status(&self) -> CheckpointStatus {
+        let goes_beyond = self.checkpoint.is_some_and(|it| it.height < self.blocks);
+        CheckpointStatus::of(self.checkpoint, self.least_checkpoint.filter(|_| goes_beyond))
     }
 }
 
@@ -222,16 +234,12 @@ impl fmt::Display for Report {
                 "There may be later blocks: the node sees none, and hears too few to know."
             )?;
         }
+        if let Some(warning) = self.checkpoint_status().warning() {
+            return write!(f, "Not anchored: {warning}.");
+        }
         match self.checkpoint {
             Some(block) if self.anchored => {
-                write!(f, "Anchored: the history includes the checkpoint {block}.")?;
-                self.least_checkpoint.iter().filter(|least| block.height < **least).try_for_each(|least| {
-                    write!(
-                        f,
-                        "\nThat checkpoint is too old: whoever breaks classical or retired keys can \
-                         forge what follows it. Give one of height {least} or later."
-                    )
-                })
+                write!(f, "Anchored: the history includes the checkpoint {block}.")
             }
             Some(block) => write!(f, "Not anchored: the proved blocks do not include {block}."),
             None => f.write_str(

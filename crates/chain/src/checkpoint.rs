@@ -42,3 +42,40 @@ impl FromStr for Checkpoint {
 }
 
 keyturn_crypto::serde_as_text!(Checkpoint);
+
+/// Whether a verifier's checkpoint anchors it, as far as the committees that it has verified show.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CheckpointStatus {
+    Missing,
+    Anchored(Checkpoint),
+    /// Blocks after it, up to the height `least`, rest on classical or retired schemes alone.
+    TooOld {
+        checkpoint: Checkpoint,
+        least: Height,
+    },
+}
+
+impl CheckpointStatus {
+    /// `least` comes from [`Schedule::least_checkpoint`](crate::Schedule::least_checkpoint).
+    pub fn of(checkpoint: Option<Checkpoint>, least: Option<Height>) -> Self {
+        let Some(checkpoint) = checkpoint else { return Self::Missing };
+        match least {
+            Some(least) if checkpoint.height < least => Self::TooOld { checkpoint, least },
+            _ => Self::Anchored(checkpoint),
+        }
+    }
+
+    pub fn is_anchored(self) -> bool {
+        matches!(self, Self::Anchored(_))
+    }
+
+    /// What to tell the holder of a checkpoint that is too old.
+    pub fn warning(self) -> Option<String> {
+        let Self::TooOld { checkpoint, least } = self else { return None };
+        Some(format!(
+            "the checkpoint of height {} is too old, so whoever breaks classical or retired keys \
+             can forge what follows it. Get one of height {least} or later from the operators",
+            checkpoint.height
+        ))
+    }
+}

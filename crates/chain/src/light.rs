@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::Hash;
 
 use crate::{
-    Ancestry, Certificate, Checkpoint, Committee, Evidence, Genesis, Header, Height, Rejection,
-    Schedule, TrustAnchor, Verified,
+    Ancestry, Certificate, Checkpoint, CheckpointStatus, Committee, Evidence, Genesis, Header,
+    Height, Rejection, Schedule, TrustAnchor, Verified,
 };
 
 /// How many of the newest trusted blocks are remembered, to notice a node that contradicts them.
@@ -70,14 +70,22 @@ pub struct Trust {
     resumed: Option<(Header, Option<Checkpoint>)>,
     remembered: BTreeMap<Height, Hash>,
     newest: Option<Header>,
+    /// The highest that a schedule other than its own has shown.
+    least_checkpoint: Option<Height>,
 }
 
 impl Trust {
     /// Without a checkpoint, whoever holds the keys of a past committee can deceive it.
     pub fn new(genesis: &Genesis, checkpoint: Option<Checkpoint>) -> Result<Self, Rejection> {
-        let (schedule, remembered) = (Schedule::new(genesis)?, BTreeMap::new());
-        let (checkpoint_header, resumed, newest) = (None, None, None);
-        Ok(Self { schedule, checkpoint, checkpoint_header, resumed, remembered, newest })
+        Ok(Self {
+            schedule: Schedule::new(genesis)?,
+            checkpoint,
+            checkpoint_header: None,
+            resumed: None,
+            remembered: BTreeMap::new(),
+            newest: None,
+            least_checkpoint: None,
+        })
     }
 
     /// Starts at a remembered anchor, or moves up to its own [`Self::anchor`], and says whether it
@@ -143,9 +151,28 @@ impl Trust {
         &self.schedule
     }
 
-    /// The checkpoint that anchors it, if any.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         self.checkpoint
+    }
+
+    pub fn checkpoint_status(&self) -> CheckpointStatus {
+        let least = self.schedule.least_checkpoint().max(self.least_checkpoint);
+        CheckpointStatus::of(self.checkpoint, least)
+    }
+
+    /// Lets `anchor` show that the checkpoint is too old, without starting there. One that is not
+    /// known to descend from the checkpoint may be forged, and counts for nothing.
+    pub fn judge_checkpoint_by_anchor(&mut self, anchor: &TrustAnchor) {
+        if anchor.checkpoint == self.checkpoint
+            && let Ok(schedule) = self.schedule.starting_at_anchor(anchor)
+        {
+            self.judge_checkpoint_by(&schedule);
+        }
+    }
+
+    /// The caller vouches that `schedule` descends from the checkpoint.
+    pub(crate) fn judge_checkpoint_by(&mut self, schedule: &Schedule) {
+        self.least_checkpoint = self.least_checkpoint.max(schedule.least_checkpoint());
     }
 
     pub fn checkpoint_header(&self) -> Option<&Header> {

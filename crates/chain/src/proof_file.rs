@@ -107,12 +107,13 @@ impl ProofFile {
     }
 
     /// The trust for a short file alone: its schedule starts late, so no verifier keeps it.
-    fn trust_from_checkpoint(&self, trust: &Trust, first: u32) -> Result<Trust, Distrust> {
+    fn trust_from_checkpoint(&self, trust: &mut Trust, first: u32) -> Result<Trust, Distrust> {
         let header = trust.checkpoint_header().ok_or(Distrust::StartsLate(first))?;
         let named = self.place_named_by(header).ok_or(Distrust::StartsLate(first))?;
         let mut schedule =
             trust.schedule().starting_at(header, &self.handovers[named].committee)?;
         self.handovers[named + 1..].iter().try_for_each(|next| schedule.hand_over(next))?;
+        trust.judge_checkpoint_by(&schedule);
         Ok(trust.with_schedule(schedule))
     }
 }

@@ -200,6 +200,11 @@ impl Schedule {
         self.eras.iter().take_while(|era| era.from_height <= height).copied().collect()
     }
 
+    /// [`Era::least_checkpoint`] of all the eras and retirements that it knows.
+    pub fn least_checkpoint(&self) -> Option<Height> {
+        Era::least_checkpoint(&self.eras, self.newest().retired())
+    }
+
     /// The suite of `height`, if its era is known.
     pub fn suite_at(&self, height: Height) -> Option<Suite> {
         self.eras.iter().rfind(|era| era.from_height <= height).map(|era| era.suite)

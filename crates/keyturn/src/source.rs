@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use keyturn_chain::{Checkpoint, Genesis, Header, Trust};
+use keyturn_chain::{Checkpoint, CheckpointStatus, Genesis, Header, Trust};
 use keyturn_client::{Light, Notice, Options};
-use keyturn_files::CheckpointFile;
+use keyturn_files::{AnchorFile, CheckpointFile};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::sync::Notify;
@@ -74,6 +74,14 @@ impl Roots {
         let mut trust = Trust::new(&self.genesis()?, checkpoint)?;
         if let Some(header) = header.flatten() {
             trust.learn_checkpoint(header)?;
+        }
+        // A forged file would hide a retirement that an earlier run has seen. No verdict on a file
+        // depends on the anchor, so one that cannot be read is no error here.
+        let network = *trust.schedule().network();
+        if let Some(directory) = Options::default().anchors
+            && let Ok(Some(anchor)) = AnchorFile::new(&directory, network).read()
+        {
+            trust.judge_checkpoint_by_anchor(&anchor);
         }
         Ok(trust)
     }
@@ -284,16 +292,21 @@ fn explain(light: &Light, error: anyhow::Error) -> anyhow::Error {
 }
 
 /// A report of verified `fields`, which also says whether the verifier was anchored.
-pub fn verified_report(
-    checkpoint: Option<Checkpoint>,
-    mut fields: Value,
-    text: impl Display,
-) -> Report {
-    fields["anchored"] = json!(checkpoint.is_some());
-    fields["checkpoint"] = json!(checkpoint);
-    let anchoring = match checkpoint {
-        Some(checkpoint) => format!("anchored at the checkpoint of height {}", checkpoint.height),
-        None => "unanchored: with no --checkpoint, broken old keys could forge this".to_owned(),
+pub fn verified_report(status: CheckpointStatus, mut fields: Value, text: impl Display) -> Report {
+    let (checkpoint, anchoring) = match status {
+        CheckpointStatus::Anchored(checkpoint) => (
+            Some(checkpoint),
+            format!("anchored at the checkpoint of height {}", checkpoint.height),
+        ),
+        CheckpointStatus::TooOld { checkpoint, least } => {
+            fields["least_checkpoint"] = json!(least);
+            let advice = format!("give one of height {least} or later");
+            (Some(checkpoint), format!("unanchored: the checkpoint is too old; {advice}"))
+        }
+        CheckpointStatus::Missing => {
+            (None, "unanchored: with no --checkpoint, broken old keys could forge this".to_owned())
+        }
     };
+    (fields["anchored"], fields["checkpoint"]) = (json!(status.is_anchored()), json!(checkpoint));
     Report::new(&fields, format_args!("{text}\n{anchoring}"))
 }

@@ -1,12 +1,14 @@
 """The newest committee that a client has verified, kept in a file between runs."""
 
 import errno
+import logging
 import os
 import secrets
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 from .blocks import Header
@@ -19,6 +21,8 @@ from .keys import Suite
 from .proofs import Checkpoint
 
 _START = b"KTANCHOR" + encode(FORMAT_VERSION, U16)
+
+_log = logging.getLogger("keyturn")
 
 
 @dataclass(frozen=True)
@@ -36,6 +40,38 @@ class TrustAnchor:
     eras: tuple[Era, ...]
     checkpoint: Checkpoint | None
     """The one from whose committee this was seen to descend."""
+
+
+class CheckpointStatus:
+    """Whether a checkpoint anchors a verifier, as far as the committees that it has seen show."""
+
+    def __init__(self, checkpoint: Checkpoint | None) -> None:
+        self._checkpoint = checkpoint
+        self._least_height = 0
+
+    @property
+    def anchored(self) -> bool:
+        return self._checkpoint is not None and self._checkpoint.height >= self._least_height
+
+    def judge_by(self, eras: Iterable[Era], newest: Committee) -> None:
+        """Takes verified eras that end with that of `newest`, which descends from the checkpoint.
+
+        It logs once that the checkpoint is too old, and again only if a still later one is needed.
+        """
+        weak_ends = (
+            later.from_height - 1
+            for era, later in pairwise(eras)
+            if era.suite.strength_without(newest.retired) == 0
+        )
+        least = max(weak_ends, default=0)
+        if self._checkpoint and least > max(self._checkpoint.height, self._least_height):
+            self._least_height = least
+            _log.warning(
+                "the checkpoint of height %d is too old, so whoever breaks classical or retired "
+                "keys can forge what follows it. Get one of height %d or later from the operators",
+                self._checkpoint.height,
+                least,
+            )
 
 
 def default_directory() -> Path | None:

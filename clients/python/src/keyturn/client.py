@@ -98,10 +98,14 @@ class Client(TermsCalls):
         self._gatherer = Gatherer(self._queries)
         self._earlier_lists: dict[bytes, Uses] = {}
         self._verifier = Verifier(genesis, checkpoint)
+        self._verifier.checkpoint_status = trust.checkpoint_status
 
     @property
     def anchored(self) -> bool:
-        """Whether it has a checkpoint. A remembered committee is only as good as the first run."""
+        """Whether it has a checkpoint that no committee so far has shown to be too old.
+
+        A remembered committee does not anchor it, since that is only as good as the first run.
+        """
         return self._verifier.anchored
 
     @property

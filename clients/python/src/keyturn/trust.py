@@ -16,7 +16,7 @@ from pathlib import Path
 from threading import Lock
 
 from . import fetching, forks
-from .anchors import AnchorFile, Era, TrustAnchor
+from .anchors import AnchorFile, CheckpointStatus, Era, TrustAnchor
 from .blocks import Evidence, Handover, Header
 from .committee import Committee
 from .errors import Invalid, NodeError, require
@@ -54,6 +54,8 @@ class Trust:
         self._line: dict[int, bytes | None] = {self.committee.number: self.committee.hash}
         """By number, the committees that it descends from. None where a stored one is not."""
         self._proofs: OrderedDict[bytes, Evidence | None] = OrderedDict()
+        self.checkpoint_status = CheckpointStatus(checkpoint)
+        self._judge_checkpoint()
         forks.register(self)
 
     def renew(self) -> None:
@@ -203,7 +205,12 @@ class Trust:
             self._seen.add([anchor.header])
             self._line[anchor.committee.number] = anchor.committee.hash
             self.anchor = anchor
+            self._judge_checkpoint()
         node.note_progress()
+
+    def _judge_checkpoint(self) -> None:
+        if self.anchor is not None:
+            self.checkpoint_status.judge_by(self.anchor.eras, self.anchor.committee)
 
     def _save(self, node: Node) -> None:
         file, anchor = self._file, self.anchor

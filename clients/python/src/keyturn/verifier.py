@@ -1,10 +1,12 @@
 """Decides, with no network, whether a header is committed."""
 
 from functools import reduce
+from itertools import starmap
 from threading import Lock
 from uuid import UUID
 
 from . import forks
+from .anchors import CheckpointStatus, Era
 from .blocks import Evidence, Handover, Header
 from .errors import Invalid, require
 from .expectations import Expected
@@ -26,6 +28,7 @@ class Verifier:
         is_from_file = checkpoint == genesis.checkpoint
         self.checkpoint_header = genesis.checkpoint_header if is_from_file else None
         self.schedule = Schedule(genesis)
+        self.checkpoint_status = CheckpointStatus(checkpoint)
         self._seen = SeenBlocks(checkpoint)
         self._newest_number = 0
         forks.register(self)
@@ -40,8 +43,11 @@ class Verifier:
 
     @property
     def anchored(self) -> bool:
-        """If not, whoever breaks the keys of a past committee can deceive this verifier."""
-        return self.checkpoint is not None
+        """Whether it has a checkpoint that no verified proof has shown to be too old.
+
+        If not, whoever breaks the keys of a past committee can deceive this verifier.
+        """
+        return self.checkpoint_status.anchored
 
     def verify(
         self,
@@ -104,6 +110,7 @@ class Verifier:
             self.schedule = schedule
         if self.checkpoint is not None:
             self.checkpoint_header = anchor
+            self.checkpoint_status.judge_by(starmap(Era, schedule.eras()), schedule.newest)
 
     def _start_at_checkpoint(
         self, handovers: tuple[Handover, ...], anchor: Header | None

@@ -40,6 +40,21 @@ fn below_an_anchor_no_certificate_proves_anything_and_a_hash_path_does() {
 }
 
 #[test]
+fn only_an_anchor_that_descends_from_a_checkpoint_shows_it_to_be_too_old() {
+    let world = world();
+    let untied = world.schedule(2).anchor().unwrap();
+    // Block 9 names the first hybrid committee.
+    for (height, stays_anchored) in [(8, false), (9, true), (10, true)] {
+        let checkpoint = Some(Checkpoint::of(world.header(height)));
+        let mut trust = Trust::new(&world.genesis, checkpoint).unwrap();
+        trust.judge_checkpoint_by_anchor(&untied);
+        assert!(trust.checkpoint_status().is_anchored());
+        trust.judge_checkpoint_by_anchor(&TrustAnchor { checkpoint, ..untied.clone() });
+        assert_eq!(trust.checkpoint_status().is_anchored(), stays_anchored, "{height}");
+    }
+}
+
+#[test]
 fn a_schedule_that_starts_late_takes_no_signature_for_an_earlier_height() {
     let world = world();
     let late = world.schedule(0).starting_at(world.header(19), world.committee(20)).unwrap();

@@ -7,6 +7,7 @@ use keyturn_api::{Encoded, HandoverDiffs, NextCommittee};
 use keyturn_chain::{Checkpoint, Committee, Handover, Header, Schedule, Trust, TrustAnchor};
 use keyturn_crypto::{Hash, Suite};
 use keyturn_files::{AnchorError, AnchorFile};
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::{Light, Notice, Options, off_thread};
@@ -24,6 +25,8 @@ pub(super) struct Anchoring {
     pub required: Option<TrustAnchor>,
     was_stored: bool,
     has_warned: AtomicBool,
+    /// The last warning that the checkpoint is too old.
+    checkpoint_warning: Mutex<Option<String>>,
     /// Set while only the stored anchor vouches for the checkpoint, and no node has shown its block.
     lacks_checkpoint: AtomicBool,
 }
@@ -241,7 +244,18 @@ impl Light {
             let offered = schedule.naming_header().map(Checkpoint::of).or(self.checkpoint());
             return Err(self.0.anchoring.conflict(stored, offered.expect("it has a checkpoint")));
         }
-        self.0.trust.write().adopt(schedule.clone()).map_err(|distrust| distrust.to_string())
+        self.0.trust.write().adopt(schedule.clone()).map_err(|distrust| distrust.to_string())?;
+        self.warn_of_old_checkpoint();
+        Ok(())
+    }
+
+    /// Warns once, and again only if a still later checkpoint is needed.
+    pub(super) fn warn_of_old_checkpoint(&self) {
+        let Some(warning) = self.checkpoint_status().warning() else { return };
+        let last = self.0.anchoring.checkpoint_warning.lock().replace(warning.clone());
+        if last.as_ref() != Some(&warning) {
+            self.notify(Notice::Warning(warning));
+        }
     }
 
     async fn store_anchor(&self) -> Result<()> {

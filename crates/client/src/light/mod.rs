@@ -25,7 +25,8 @@ use std::time::Duration;
 use futures_util::TryFutureExt;
 use keyturn_api::ErrorCode;
 use keyturn_chain::{
-    AccountProof, Checkpoint, Genesis, Handover, Header, Height, Schedule, Support, Trust, Verified,
+    AccountProof, Checkpoint, CheckpointStatus, Genesis, Handover, Header, Height, Schedule,
+    Support, Trust, Verified,
 };
 use keyturn_crypto::{Hash, ProtocolVersion, Retired};
 use keyturn_files::{CheckpointFile, files};
@@ -113,6 +114,7 @@ impl Light {
         let mut trust = Trust::new(&genesis, checkpoint)?;
         let anchoring = Anchoring::resume(&mut trust, &options)?;
         let light = Self::assemble(genesis, options, nodes, trust, anchoring)?;
+        light.warn_of_old_checkpoint();
         if !light.0.options.allow_stale {
             light.recall_acknowledged();
         }
@@ -155,7 +157,13 @@ impl Light {
         *self.0.trust.read().schedule().network()
     }
 
-    /// The checkpoint that anchors it. Without one, keys of past committees can deceive it.
+    /// Whether its checkpoint anchors it. If not, keys of past committees can deceive it. A
+    /// checkpoint becomes too old once the client has followed a migration or a retirement.
+    pub fn checkpoint_status(&self) -> CheckpointStatus {
+        self.0.trust.read().checkpoint_status()
+    }
+
+    /// The checkpoint that it was given.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         self.0.trust.read().checkpoint()
     }

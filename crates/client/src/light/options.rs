@@ -16,7 +16,7 @@ pub enum Notice {
     Statement { through: Height, to: Height },
     /// So many references have been looked up in the log.
     References { done: usize, all: usize },
-    /// An anchor or a cache cannot be kept.
+    /// An anchor or a cache cannot be kept, or the checkpoint is too old.
     Warning(String),
 }
 

@@ -131,7 +131,8 @@ impl Light {
             tip => return tip,
         };
         let (genesis, trust) = (self.genesis().clone(), self.0.first_trust.clone());
-        let (options, anchoring) = (Options::default(), self.0.anchoring.without_file());
+        let options = Options { on_notice: Arc::new(drop), ..Options::default() };
+        let anchoring = self.0.anchoring.without_file();
         let alone = Self::assemble(genesis, options, vec![node.clone()], trust, anchoring)?;
         let Ok(theirs) = alone.tip_from(node).await else { return Err(error) };
         let (own, other) = (self.schedule(), alone.schedule());

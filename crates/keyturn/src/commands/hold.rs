@@ -124,5 +124,5 @@ async fn show(light: &Light, id: TransferId) -> Result<Report> {
     text += &detail_lines(&details);
     text.extend(terms.map(|terms| format!("\nbound to   {terms}")));
     text.extend(end.map(|end| format!("\nended by   {end}")));
-    Ok(verified_report(light.checkpoint(), fields, text))
+    Ok(verified_report(light.checkpoint_status(), fields, text))
 }

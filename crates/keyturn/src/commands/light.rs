@@ -80,7 +80,7 @@ async fn report(light: &Light, survey: &Survey, seconds: f64) -> Result<Report> 
         "height": height, "hash": hash, "time": header.time_ms, "suite": light.suite_of(header).await?, "committee": committee,
         "eras": eras, "nodes": nodes, "seconds": seconds,
     });
-    Ok(verified_report(light.checkpoint(), fields, text + &agreement))
+    Ok(verified_report(light.checkpoint_status(), fields, text + &agreement))
 }
 
 /// Each node's tip or error, and a sentence about them. The errors also go to standard error.

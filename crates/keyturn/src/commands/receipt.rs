@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use crate::destination::Destination;
 use crate::failure::{Result, failure};
 use crate::files;
-use crate::output::Report;
+use crate::output::{Report, progress};
 use crate::party::Party;
 use crate::period::format_time;
 use crate::source::{Roots, Source, verified_report};
@@ -203,7 +203,7 @@ impl Get {
             }
         }
         fields["outcomes"] = outcomes.into();
-        Ok(verified_report(light.checkpoint(), fields, text))
+        Ok(verified_report(light.checkpoint_status(), fields, text))
     }
 }
 
@@ -211,6 +211,9 @@ impl Verify {
     pub fn run(self) -> Result<Report> {
         let (mut trust, proof) = (self.roots.trust()?, files::read_proof(&self.file)?);
         let header = proof.verify(&mut trust)?;
+        if let Some(warning) = trust.checkpoint_status().warning() {
+            progress(format_args!("warning: {warning}"));
+        }
         let (mut fields, mut text) = describe(&proof.subject);
         if let Some(expected) = &self.reference {
             require_reference(&proof.subject, expected)?;
@@ -232,8 +235,12 @@ impl Verify {
             }
         };
         (fields["ok"], fields["proved_by"]) = (json!(ok), json!(proved_by));
-        Ok(verified_report(trust.checkpoint(), fields, format_args!("{text}\nverified {how}"))
-            .ok_if(ok))
+        Ok(verified_report(
+            trust.checkpoint_status(),
+            fields,
+            format_args!("{text}\nverified {how}"),
+        )
+        .ok_if(ok))
     }
 }
 
@@ -309,7 +316,7 @@ pub async fn report_subject(
     out: Option<&Destination>,
 ) -> Result<Report> {
     let (fields, text) = describe_and_write(light, subject, out).await?;
-    Ok(verified_report(light.checkpoint(), fields, text))
+    Ok(verified_report(light.checkpoint_status(), fields, text))
 }
 
 async fn describe_and_write(
@@ -364,7 +371,7 @@ fn describe_entry(LogReceipt { proof, order, .. }: &LogReceipt) -> (Value, Strin
 /// Reports the verified outcome of a payment whose block no node has. It is `order` but for its life.
 pub async fn report_without_receipt(light: &Light, order: Order, record: &Record) -> Report {
     let (fields, text) = with_block(light, describe_order(order, record), record).await;
-    verified_report(light.checkpoint(), fields, text)
+    verified_report(light.checkpoint_status(), fields, text)
 }
 
 /// Adds the hash and the time of the block of `record`, if a node still proves its header.

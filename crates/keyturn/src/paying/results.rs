@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use keyturn_chain::{Checkpoint, Reason};
+use keyturn_chain::{CheckpointStatus, Reason};
 use keyturn_client::Light;
 use keyturn_payments::csv::write_results;
 use keyturn_payments::{Run, Sending, format_time};
@@ -52,7 +52,7 @@ impl Results {
                 None => self.run.last_earlier().into_iter().collect(),
             };
             self.run.learn_times(&light, heights, notify).await;
-            Ok(light.checkpoint())
+            Ok(light.checkpoint_status())
         };
         let ended = source.run("the receipts", async |light| interruptible(work(light)).await);
         self.report(ended)
@@ -88,7 +88,7 @@ impl Results {
         text
     }
 
-    fn report(self, ended: Result<Option<Checkpoint>>) -> Result<Report> {
+    fn report(self, ended: Result<CheckpointStatus>) -> Result<Report> {
         let (run, rows) = (&self.run, self.run.payroll().rows.len());
         let (settled, earlier) = (rows - run.unpaid().count(), run.earlier().count());
         let summary = format!(

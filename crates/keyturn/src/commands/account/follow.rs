@@ -195,7 +195,7 @@ impl Args {
         let through = saved.cursor.next.back(1);
         let fields = json!({"id": saved.cursor.account, "count": count, "through": through});
         let text = format!("{count} new payments through height {through}");
-        Ok(verified_report(light.checkpoint(), fields, text))
+        Ok(verified_report(light.checkpoint_status(), fields, text))
     }
 
     fn roles(&self) -> &'static [Role] {

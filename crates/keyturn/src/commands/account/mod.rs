@@ -230,7 +230,7 @@ fn show(account: &Party, source: &Source) -> Result<Report> {
             (false, false) => "",
         };
         let text = format!("account  {id}{dated}\nbalance  {money}\nkeys     {suite}{joint}{state}\nentries  {entries}\nproved at height {height}, of {}", format_time(time));
-        Ok(verified_report(light.checkpoint(), fields, text))
+        Ok(verified_report(light.checkpoint_status(), fields, text))
     })
 }
 

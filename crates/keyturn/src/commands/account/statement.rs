@@ -136,7 +136,7 @@ impl Args {
             if is_closed { "" } else { "; the period is not over" },
             super::in_asset(closing, terms)
         );
-        let report = verified_report(light.checkpoint(), fields, text);
+        let report = verified_report(light.checkpoint_status(), fields, text);
         Ok(if self.csv.is_some() { report } else { report.with_list(Entries(kept)) })
     }
 }

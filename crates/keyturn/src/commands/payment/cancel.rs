@@ -40,7 +40,7 @@ impl Cancel {
                 self.out.display()
             );
             let fields = json!({"rows": rows, "last_valid": last_valid});
-            Ok(verified_report(light.checkpoint(), fields, text))
+            Ok(verified_report(light.checkpoint_status(), fields, text))
         })
     }
 }
@@ -75,6 +75,6 @@ pub(super) fn submit(
         let (rows, withdrawn) = (payroll.rows.len(), payroll.rows.len() - left.len());
         let text = format!("{withdrawn} of {rows} payments are withdrawn{lines}");
         let fields = json!({"rows": rows, "withdrawn": withdrawn, "not_withdrawn": left});
-        Ok(verified_report(light.checkpoint(), fields, text).ok_if(withdrawn == rows))
+        Ok(verified_report(light.checkpoint_status(), fields, text).ok_if(withdrawn == rows))
     })
 }

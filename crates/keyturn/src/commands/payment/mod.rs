@@ -175,7 +175,7 @@ impl Draft {
             write!(text, "sign and submit them by height {last_valid}, in about {span}")?;
             text.extend(after.map(|_| VOIDING));
         }
-        Ok(verified_report(light.checkpoint(), fields, text))
+        Ok(verified_report(light.checkpoint_status(), fields, text))
     }
 
     fn new_keys(&self) -> Result<Option<NewKeys>> {

@@ -19,8 +19,12 @@ pub fn check(terms: &Terms, source: &Source) -> Result<Report> {
     source.run("the holds", async |light| {
         let review = Review::ask(&light, terms, || source.note_progress()).await?;
         let ((state, words), text) = (review.state(), describe(terms, &review));
-        Ok(verified_report(light.checkpoint(), review.fields(terms), format!("{text}\n{words}"))
-            .ok_if(["waiting", "ready", "settled"].contains(&state)))
+        Ok(verified_report(
+            light.checkpoint_status(),
+            review.fields(terms),
+            format!("{text}\n{words}"),
+        )
+        .ok_if(["waiting", "ready", "settled"].contains(&state)))
     })
 }
 

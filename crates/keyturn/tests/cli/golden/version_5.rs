@@ -2,16 +2,44 @@
 
 use std::fs;
 
-use keyturn_chain::Height;
+use keyturn_chain::{Height, Subject};
+use keyturn_client::{Light, Options};
+use keyturn_files::files;
 use serde_json::{Value, json};
 
 use super::release_0_2::{Running, ok};
 use super::{digest, scratch_copy};
+use crate::gateway::Gateway;
 use crate::signer::succeed;
-use crate::support::Sandbox;
+use crate::support::{Sandbox, ask};
 
 const FOLDER: &str = "version-5";
 const HEAD: &str = "89eb11644d4c03b6aefaf73537863bc4492945a81dfaf792176f608be3ab94e3";
+const EARLY: &str =
+    "--checkpoint 69:3af222d5345875864dcb1a784756089bc540c2f6861ce35c7d2ffe153e2b07e6";
+/// Of height 79, the last before the hash-based keys.
+const LATE: &str = "--checkpoint home/genesis.checkpoint";
+
+/// The text and the warnings of one run, and the JSON of a second.
+fn run_twice(sandbox: &Sandbox, words: &str) -> (String, Value) {
+    let mut command = sandbox.command("keyturn");
+    command.args(words.split(' '));
+    (succeed(command), ok(sandbox, words))
+}
+
+#[track_caller]
+fn assert_anchored(sandbox: &Sandbox, words: &str) {
+    let (said, fields) = run_twice(sandbox, words);
+    assert!(!said.contains("too old") && fields["anchored"] == true, "{said}{fields}");
+}
+
+#[track_caller]
+fn assert_too_old(sandbox: &Sandbox, words: &str) {
+    let (said, fields) = run_twice(sandbox, words);
+    assert_eq!(said.matches("Get one of height 79 or later").count(), 1, "{said}");
+    assert!(!said.to_lowercase().contains("\nanchored"), "{said}");
+    assert_eq!((&fields["anchored"], &fields["least_checkpoint"]), (&json!(false), &json!(79)));
+}
 
 fn resumed(sandbox: &Sandbox) -> Running {
     let node = Running::start(sandbox, "home", None);
@@ -50,26 +78,62 @@ fn an_audit_says_that_a_checkpoint_from_before_the_hash_based_keys_is_too_old() 
     let sandbox = scratch_copy(FOLDER);
     let audit = "audit --genesis genesis.json --archive archive";
     assert_eq!(ok(&sandbox, audit)["least_checkpoint"], 79);
-    let early = "69:3af222d5345875864dcb1a784756089bc540c2f6861ce35c7d2ffe153e2b07e6";
-    for (checkpoint, is_too_old) in [(early, true), ("home/genesis.checkpoint", false)] {
-        let mut command = sandbox.command("keyturn");
-        command.args(audit.split(' ')).args(["--checkpoint", checkpoint]);
-        let said = succeed(command);
-        assert_eq!(said.contains("is too old"), is_too_old, "{said}");
+    assert_too_old(&sandbox, &format!("{audit} {EARLY}"));
+    assert_anchored(&sandbox, &format!("{audit} {LATE}"));
+    // The retirement comes after this range, whose last blocks are still a forger's to write.
+    assert_too_old(&sandbox, &format!("{audit} {EARLY} --to 75"));
+    assert_anchored(&sandbox, &format!("{audit} {EARLY} --to 69"));
+    for (file, range) in [("1.json", "--to 69"), ("2.json", "--from 70 --to 120")] {
+        let report = ok(&sandbox, &format!("{audit} {EARLY} {range}"));
+        fs::write(sandbox.path(file), report.to_string()).unwrap();
+    }
+    let join = "audit-join --genesis genesis.json --to 120 1.json 2.json";
+    assert_too_old(&sandbox, &format!("{join} {EARLY}"));
+}
+
+#[test]
+fn a_client_says_that_a_checkpoint_from_before_the_hash_based_keys_is_too_old() {
+    let sandbox = scratch_copy(FOLDER);
+    let node = resumed(&sandbox);
+    let show = format!("account show bank {}", node.source());
+    // Each starts once with no anchor that descends from its checkpoint, and once with one.
+    assert_too_old(&sandbox, &format!("{show} {EARLY}"));
+    assert_anchored(&sandbox, &format!("{show} {LATE}"));
+    assert_too_old(&sandbox, &format!("{show} {EARLY}"));
+
+    for (checkpoint, anchored) in [(LATE, 1), (EARLY, 0)] {
+        let options = format!("--from bank {checkpoint} {}", node.source());
+        assert_eq!(Gateway::start(&sandbox, &options).metric("anchored"), anchored);
     }
 }
 
 #[test]
-#[should_panic(expected = "it gives no warning")]
-fn known_limit_a_client_says_that_a_checkpoint_from_before_the_hash_based_keys_is_too_old() {
+fn a_receipt_or_an_earlier_run_shows_an_offline_verifier_that_its_checkpoint_is_too_old() {
     let sandbox = scratch_copy(FOLDER);
     let node = resumed(&sandbox);
-    let early = "69:3af222d5345875864dcb1a784756089bc540c2f6861ce35c7d2ffe153e2b07e6";
-    let mut command = sandbox.command("keyturn");
-    let words = format!("account show bank --checkpoint {early} {}", node.source());
-    command.args(words.split(' '));
-    let said = succeed(command);
-    assert!(said.contains("too old"), "it gives no warning: {said}");
+    let genesis = files::read_genesis(&sandbox.path("genesis.json")).unwrap();
+    let checkpoint = EARLY.split_once(' ').unwrap().1.parse().ok();
+    let options = Options { anchors: None, ..Options::default() };
+    ask(async {
+        let light =
+            Light::with_options(genesis, checkpoint, &[node.api.url().to_owned()], options)?;
+        for height in [75, 120] {
+            let block = Subject::Block(light.header(Height(height)).await?.into());
+            fs::write(
+                sandbox.path(&format!("{height}.proof")),
+                light.prove(block).await?.to_bytes(),
+            )?;
+        }
+        Ok(())
+    })
+    .unwrap();
+    let verify = "receipt verify --genesis genesis.json";
+    assert_too_old(&sandbox, &format!("{verify} 120.proof {EARLY}"));
+    assert_anchored(&sandbox, &format!("{verify} 120.proof {LATE}"));
+    // Nothing in this file shows what came after its block.
+    assert_anchored(&sandbox, &format!("{verify} 75.proof {EARLY}"));
+    ok(&sandbox, &format!("light {EARLY} {}", node.source()));
+    assert_too_old(&sandbox, &format!("{verify} 75.proof {EARLY}"));
 }
 
 #[test]
