@@ -351,3 +351,92 @@ tests:
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="KeyturnGatewayWrongToken"}', value: 1}
+  - name: a signer whose standby takes over
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_signer_leased', values: 1+0x10 0+0x2 1+0x40}
+      - {series: 'keyturn_signer_refusals_total{reason="no_lease"}', values: 0+0x12 1+0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+  - name: a signer that is down
+    interval: 5s
+    input_series:
+      - {series: 'up{job="keyturn-signer"}', values: 0+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65s
+        exp_samples:
+          - {labels: '{alertname="KeyturnSignerDown"}', value: 1}
+  - name: a token that is away for a minute
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_signer_failing_keys', values: 1+0x12 0+0x12}
+      - {series: 'keyturn_signer_refusals_total{reason="token"}', values: 0+25x12 300+0x12}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45s
+        exp_samples:
+          - {labels: '{alertname="KeyturnSignerTokenFailing"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples: []
+  - name: a signer whose disk fails
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_signer_refusals_total{reason="disk"}', values: 0+25x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30s
+        exp_samples:
+          - {labels: '{alertname="KeyturnSignerGuardUnwritable"}', value: 1}
+  - name: a signer that no node reaches
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_signer_leased', values: 0+0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 125s
+        exp_samples:
+          - {labels: '{alertname="KeyturnSignerHasNoNode"}', value: 1}
+  - name: a signer that loses a key, and later a credential
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_signer_lost_keys', values: 1+0x12 0+0x36}
+      - {series: 'keyturn_signer_cannot_restart', values: 0+0x24 1+0x24}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45s
+        exp_samples:
+          - {labels: '{alertname="KeyturnSignerCannotRestart"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="KeyturnSignerCannotRestart"}', value: 1}
+  - name: a signer that is slow with one signature in five
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_signer_signing_seconds_bucket{le="0.1"}', values: 0+24x240}
+      - {series: 'keyturn_signer_signing_seconds_bucket{le="0.25"}', values: 0+30x240}
+      - {series: 'keyturn_signer_signing_seconds_bucket{le="+Inf"}', values: 0+30x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeyturnSignerSlow"}', value: 1}
+  - name: a signer that another validator's node asks
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_signer_refusals_total{reason="wrong_validator"}', values: 0+25x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="KeyturnSignerRefuses"}', value: 1}

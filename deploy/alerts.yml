@@ -121,6 +121,64 @@ groups:
           description: Its log names the cause.
           runbook: docs/runbook.md#keyturnreaderrors
 
+  # These expect the signers' scrape job to be named `keyturn-signer`.
+  - name: keyturn-signer
+    rules:
+      - alert: KeyturnSignerDown
+        expr: up{job="keyturn-signer"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: Read the end of its log. Its validator casts no votes while it is down.
+          runbook: docs/runbook.md#keyturnsignerdown
+      - alert: KeyturnSignerTokenFailing
+        expr: keyturn_signer_failing_keys > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The token of {{ $labels.instance }} does not sign"
+          description: The signer's log has the token's error. It goes on by itself once the token is back.
+          runbook: docs/runbook.md#keyturnsignertokenfailing
+      - alert: KeyturnSignerGuardUnwritable
+        expr: increase(keyturn_signer_refusals_total{reason="disk"}[1m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its guard"
+          description: Free or repair its disk, and restart it.
+          runbook: docs/runbook.md#keyturnsignerguardunwritable
+      - alert: KeyturnSignerHasNoNode
+        expr: keyturn_signer_leased == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} serves no node"
+          description: Its validator casts no votes. `keyturn status` on the validator's nodes says why.
+          runbook: docs/runbook.md#keyturnsignerhasnonode
+      - alert: KeyturnSignerCannotRestart
+        expr: keyturn_signer_cannot_restart + keyturn_signer_lost_keys > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has lost a file or a key that its next start needs"
+          description: Do not restart it. Its log says what to put back.
+          runbook: docs/runbook.md#keyturnsignercannotrestart
+      - alert: KeyturnSignerSlow
+        expr: histogram_quantile(0.9, rate(keyturn_signer_signing_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One signature in ten takes over {{ $value | humanizeDuration }} on {{ $labels.instance }}"
+          description: Check its disk and its token. Each block waits for three signatures in a row.
+          runbook: docs/runbook.md#keyturnsignerslow
+      - alert: KeyturnSignerRefuses
+        expr: increase(keyturn_signer_refusals_total{reason=~"guard|not_allowed|wrong_validator"}[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has refused a request: {{ $labels.reason }}"
+          description: Its log has each refusal. A node or a command has the wrong credential, or someone else has the right one.
+          runbook: docs/runbook.md#keyturnsignerrefuses
+
   - name: keyturn-network
     rules:
       - alert: KeyturnHalted

@@ -1,5 +1,5 @@
-# Scrapes one node and one gateway at their default addresses. List yours in their place.
-# A signer has no port for metrics: its node reports on it.
+# Scrapes one node, one signer and one gateway. List your addresses in their place, and remove the job
+# of a program that you do not run.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
@@ -12,6 +12,10 @@ scrape_configs:
     static_configs:
       # A node's `admin` address if it has one, and else its `api`.
       - targets: ["127.0.0.1:7601"]
+  - job_name: keyturn-signer
+    static_configs:
+      # The address that you give to `keyturn signer --metrics`.
+      - targets: ["127.0.0.1:7652"]
   - job_name: keyturn-gateway
     static_configs:
       - targets: ["127.0.0.1:7650"]

@@ -10,4 +10,4 @@
 
 **Test.** `a_takeover_makes_no_new_file_which_a_full_disk_would_refuse`.
 
-**What is left.** A signer has no metrics, and it does not start on a full disk. It names the cause.
+**What is left.** A signer does not start on a full disk. It names the cause.

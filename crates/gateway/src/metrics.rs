@@ -6,8 +6,6 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use keyturn_chain::Outcome;
 use keyturn_client::Paid;
-use keyturn_serve::process;
-use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -71,7 +69,7 @@ impl Metrics {
         self.answers.get_or_create(&[("status", status.as_u16())]).inc();
     }
 
-    pub fn render(&self, app: &App) -> String {
+    pub fn scrape(&self, app: &App) -> Registry {
         let (mut scrape, counts) =
             (Registry::with_prefix("keyturn_gateway"), app.teller().counts());
         scrape.register("payments", "Requests to pay, by how they ended", self.payments.clone());
@@ -94,9 +92,6 @@ impl Metrics {
         ] {
             scrape.register(name, help, ConstGauge::<u64>::new(value));
         }
-        process::add_usage(&mut scrape);
-        let mut text = String::new();
-        prometheus_text::encode(&mut text, &scrape).expect("a string takes every write");
-        text
+        scrape
     }
 }

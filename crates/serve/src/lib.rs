@@ -1,5 +1,5 @@
-//! The HTTP server of a node or a gateway. It bounds what callers can make the process hold, and gives
-//! every error one form.
+//! The HTTP server of a node, a gateway or a signer. It bounds what callers can make the process hold,
+//! and gives every error one form.
 
 mod connections;
 pub mod extract;

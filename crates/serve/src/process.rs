@@ -1,12 +1,16 @@
 //! What this process uses of its machine, and may use.
 
+use axum::response::Response;
+use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::extract::typed;
+
 /// The media type of Prometheus's text format.
-pub const METRICS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
+const METRICS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 #[derive(Debug, Clone, Copy)]
 pub struct Memory {
@@ -27,8 +31,16 @@ impl Memory {
     }
 }
 
+/// The answer to `/metrics`, with this process's usage added to `scrape`.
+pub fn answer_scrape(mut scrape: Registry) -> Response {
+    add_usage(&mut scrape);
+    let mut text = String::new();
+    prometheus_text::encode(&mut text, &scrape).expect("a string takes every write");
+    typed(METRICS_TEXT, text)
+}
+
 /// Adds the processor time and the memory to one scrape.
-pub fn add_usage(scrape: &mut Registry) {
+fn add_usage(scrape: &mut Registry) {
     let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     let seconds = ConstCounter::new(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
     scrape.register("cpu_seconds", "Processor time used by all threads", seconds);

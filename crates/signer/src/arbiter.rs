@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::link::ProcessId;
 use crate::policy::Subject;
+use crate::refusal::Reason;
 use crate::{Guard, GuardLog, Guarded, Role, policy};
 
 /// A node asks five times a second. One that is silent for this long gives way to a standby.
@@ -119,7 +120,7 @@ impl<L: GuardLog> Arbiter<L> {
     ) -> Result<Verdict> {
         ensure!(
             self.last_served.is_none_or(|last| last.network == asker.network),
-            "this signer serves a validator of another network"
+            Reason::WrongValidator.because("this signer serves a validator of another network")
         );
         if std::mem::take(&mut self.has_signed)
             && matches!(self.claim, Some(Claim::Starting { .. }))
@@ -231,7 +232,10 @@ impl<L: GuardLog> Arbiter<L> {
     }
 
     fn require_holder(&self, id: ConnectionId) -> Result<()> {
-        ensure!(self.holder == Some(id), "this is not the node that is served");
+        ensure!(
+            self.holder == Some(id),
+            Reason::NoLease.because("this is not the node that is served")
+        );
         Ok(())
     }
 
@@ -246,7 +250,10 @@ impl<L: GuardLog> Arbiter<L> {
         let allowed = policy::check(Role::Node, keys.suite(), message, grounds)?;
         self.require_holder(id)?;
         let is_own_network = self.last_served.is_some_and(|last| last.network == allowed.network);
-        ensure!(is_own_network, "the statement is for another network");
+        ensure!(
+            is_own_network,
+            Reason::WrongValidator.because("the statement is for another network")
+        );
         self.has_signed = true;
         match allowed.subject {
             Subject::Vote(statement, warrant) => {

@@ -14,6 +14,7 @@ use keyturn_storage::{Denied, Log, Recovered};
 use keyturn_store::{Coverage, Label, SigningRecord};
 
 use crate::Mirrored;
+use crate::refusal::Reason;
 
 /// Where a guard keeps its votes.
 pub trait GuardLog: Log {
@@ -164,9 +165,11 @@ impl<L: GuardLog> Guard<L> {
         let own = self.validator.unwrap_or(named);
         ensure!(
             own == named,
-            "it has voted for validator {own}, and this node is validator {named}. Correct \
-             signer.json or config.toml. If validator {own} has left, stop its nodes and run \
-             `keyturn signer reset-guard`"
+            Reason::WrongValidator.because(format_args!(
+                "it has voted for validator {own}, and this node is validator {named}. Correct \
+                 signer.json or config.toml. If validator {own} has left, stop its nodes and run \
+                 `keyturn signer reset-guard`"
+            ))
         );
         Ok(())
     }
@@ -200,7 +203,10 @@ impl<L: GuardLog> Guard<L> {
     }
 
     pub fn require_working(&self) -> Result<()> {
-        ensure!(!self.is_broken, "the guard could not be written; restart the signer");
+        ensure!(
+            !self.is_broken,
+            Reason::Disk.because("the guard could not be written; restart the signer")
+        );
         Ok(())
     }
 

@@ -16,10 +16,13 @@ mod lease;
 #[cfg(test)]
 mod lease_tests;
 mod link;
+#[cfg(test)]
+mod metrics_tests;
 mod mirror;
 #[cfg(test)]
 mod owner_tests;
 mod policy;
+mod refusal;
 #[cfg(test)]
 mod restore_tests;
 #[cfg(test)]

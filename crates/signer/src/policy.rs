@@ -7,6 +7,7 @@ use keyturn_chain::{Statement, ValidatorId, decode};
 use keyturn_consensus::Warrant;
 use keyturn_crypto::{Domain, Hash, Suite};
 
+use crate::refusal::Reason;
 use crate::{OPERATOR_CREDENTIAL_VARIABLE, Role};
 
 const CONTROL: Domain = Domain::new("keyturn/1/control");
@@ -30,6 +31,10 @@ pub enum Subject {
 /// Every signed message starts with the name of its kind, so none passes for one of another.
 /// `grounds` may show the statement behind a digest, or a vote's warrant.
 pub fn check(role: Role, suite: Suite, message: &[u8], grounds: &[u8]) -> Result<Allowed> {
+    allow(role, suite, message, grounds).map_err(|cause| Reason::NotAllowed.because(cause).into())
+}
+
+fn allow(role: Role, suite: Suite, message: &[u8], grounds: &[u8]) -> Result<Allowed> {
     let named =
         message.split_first().and_then(|(&length, rest)| rest.split_at_checked(length.into()));
     let named = named.and_then(|(name, rest)| Some((name.strip_prefix(b"keyturn/1/")?, rest)));
@@ -72,11 +77,11 @@ fn role_for((.., request): &(ValidatorId, u64, Suite, Request)) -> Role {
 pub fn require(role: Role, needed: Role) -> Result<()> {
     match needed {
         _ if role == needed => Ok(()),
-        Role::Node => bail!("that takes the node's credential"),
+        Role::Node => bail!(Reason::NotAllowed.because("that takes the node's credential")),
         Role::Operator => {
-            bail!(
+            bail!(Reason::NotAllowed.because(format_args!(
                 "that takes the operator's credential: name its file in {OPERATOR_CREDENTIAL_VARIABLE}"
-            )
+            )))
         }
     }
 }

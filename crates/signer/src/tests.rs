@@ -30,7 +30,12 @@ pub struct Running(pub TempDir);
 
 impl Running {
     pub fn new() -> Self {
-        let running = Self::with_no_keys();
+        Self::prepared(|_| ())
+    }
+
+    /// `prepare` gets the signer before it serves.
+    pub fn prepared(prepare: impl FnOnce(&Server)) -> Self {
+        let running = Self::start(prepare);
         for &scheme in Suite::HYBRID.schemes() {
             running.client(Role::Operator).generate(scheme).unwrap();
         }
@@ -38,9 +43,14 @@ impl Running {
     }
 
     pub fn with_no_keys() -> Self {
+        Self::start(|_| ())
+    }
+
+    fn start(prepare: impl FnOnce(&Server)) -> Self {
         let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         Server::init(dir.path(), &listener.local_addr().unwrap().to_string(), None).unwrap();
         let server = Server::open(dir.path()).unwrap();
+        prepare(&server);
         thread::spawn(move || server.serve(&listener));
         Self(dir)
     }

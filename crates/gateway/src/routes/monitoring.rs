@@ -6,8 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use keyturn_api::{Health, paths};
-use keyturn_serve::extract::typed;
-use keyturn_serve::process::METRICS_TEXT;
+use keyturn_serve::process::answer_scrape;
 
 use crate::App;
 use crate::refusal::Answer;
@@ -21,5 +20,5 @@ pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
 /// Metrics in Prometheus's text format.
 #[utoipa::path(get, path = paths::METRICS, tag = "node", responses((status = OK, body = String)))]
 pub async fn metrics(State(app): State<Arc<App>>) -> Response {
-    typed(METRICS_TEXT, app.metrics.render(&app))
+    answer_scrape(app.metrics.scrape(&app))
 }

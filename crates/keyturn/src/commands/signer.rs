@@ -1,6 +1,6 @@
 //! `keyturn signer`: a validator's keys in a process of their own.
 
-use std::net::ToSocketAddrs;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -24,6 +24,9 @@ pub struct Args {
     /// Where to listen [default: the address in its credentials]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<String>,
+    /// Where to serve /metrics to Prometheus, with no TLS and no credential [default: nowhere]
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
     #[command(flatten)]
     logs: Logs,
 }
@@ -95,6 +98,11 @@ impl Args {
                     .to_socket_addrs()
                     .and_then(|found| keyturn_node::listen(found.as_slice()))
                     .with_context(|| format!("cannot listen on {address}"))?;
+                if let Some(address) = self.metrics {
+                    keyturn_node::listen(&[address])
+                        .and_then(|listener| server.start_metrics(listener))
+                        .with_context(|| format!("cannot listen for metrics on {address}"))?;
+                }
                 match server.serve(&listener)? {}
             }
         }

@@ -3,25 +3,34 @@
 use std::fs;
 use std::process::Stdio;
 
+use keyturn::commands::block_on;
 use keyturn::localnet::free_ports;
 use serde_json::Value;
 
 use crate::gateway::{Gateway, ok, orders};
 use crate::operators::api;
+use crate::signer::{Signer, move_key};
 use crate::support::{BINARY, Killed, Sandbox, quick, until};
-use crate::wallets::{shell, with_bank};
+use crate::wallets::shell;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 #[test]
 #[ignore = "needs prometheus and promtool"]
 fn prometheus_has_a_number_for_each_query_of_the_dashboard() {
-    let (sandbox, net) = with_bank(&quick(1));
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&quick(1));
+    let (_signer, signer_address) = Signer::with_metrics(&sandbox);
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    sandbox.ok("account new bank --suite classical");
+    sandbox.ok("account open bank --from test:0 --amount 1000");
     let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
     let deployed = |name| fs::read_to_string(format!("{ROOT}/deploy/{name}")).unwrap();
     let address = |url: &str| url.trim_start_matches("http://").trim_end_matches('/').to_owned();
     let settings = (deployed("prometheus.yml").replace(": 5s", ": 1s"))
         .replace("127.0.0.1:7601", &address(api(&net, 0)))
+        .replace("127.0.0.1:7652", &signer_address)
         .replace("127.0.0.1:7650", &address(&gateway.url));
     fs::write(sandbox.path("prometheus.yml"), settings).unwrap();
     fs::write(sandbox.path("alerts.yml"), deployed("alerts.yml")).unwrap();

@@ -30,6 +30,15 @@ impl Signer {
         until("the signer listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());
         signer
     }
+
+    /// Makes the directory `signer`, and runs it with its metrics at the address that this returns.
+    pub fn with_metrics(sandbox: &Sandbox) -> (Self, String) {
+        let port = free_ports(2).unwrap();
+        let metrics = format!("127.0.0.1:{}", port + 1);
+        sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+        let command = sandbox.keyturn(&format!("signer --dir signer --metrics {metrics}"));
+        (Self::start(sandbox, command, port), metrics)
+    }
 }
 
 impl Drop for Signer {

@@ -8,6 +8,7 @@ use keyturn::commands::block_on;
 use keyturn::localnet::free_ports;
 use serde_json::{Value, json};
 
+use crate::gateway::{http, ok, send};
 use crate::readiness::{has_unusable_key, is_named_while_gone};
 use crate::signer::{PIN, Signer, move_key, new_token, operating, succeed, token_tool};
 use crate::support::{Sandbox, quick, reason, until, wait_blocks};
@@ -208,6 +209,31 @@ fn a_validator_outlasts_its_tokens_faults_and_does_not_claim_to_vote_during_them
         token.set_fault("");
         wait_blocks(&net, 0, 5);
     }
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_signers_metrics_show_its_tokens_fault_while_that_lasts() {
+    let sandbox = Sandbox::new();
+    let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
+    token.init_signer();
+    let address = format!("127.0.0.1:{}", free_ports(1).unwrap());
+    let command = token.keyturn(&format!("signer --dir signer --metrics {address}"));
+    let _signer = Signer::start(&sandbox, command, token.port);
+    let shows = |series: &str| {
+        let scrape = ok(send(http().get(format!("http://{address}/metrics"))));
+        scrape.as_str().unwrap().contains(&format!("\nkeyturn_signer_{series}\n"))
+    };
+    let no_refusals = r#"refusals_total{reason="token"} 0"#;
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    wait_blocks(&net, 0, 5);
+    assert!(shows("failing_keys 0") && shows(no_refusals));
+    token.set_fault("fail");
+    until("the fault shows", || shows("failing_keys 1") && shows("leased 0"));
+    assert!(!shows(no_refusals));
+    token.set_fault("");
+    until("the fault is over", || shows("failing_keys 0") && shows("leased 1"));
 }
 
 #[test]

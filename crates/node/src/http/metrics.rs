@@ -14,7 +14,6 @@ use keyturn_protocol::executor::Committed;
 use keyturn_protocol::{Event, Standing};
 use keyturn_storage::ChainReader;
 use parking_lot::Mutex;
-use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -94,7 +93,7 @@ impl Metrics {
         self.skips.get_or_create(&[("cause", cause)]).inc_by(count);
     }
 
-    pub fn render(&self, app: &App) -> String {
+    pub fn scrape(&self, app: &App) -> Registry {
         let mut scrape = Scrape(Registry::with_prefix("keyturn"));
         scrape.events(self);
         scrape.node(app);
@@ -102,7 +101,6 @@ impl Metrics {
         scrape.network(app);
         scrape.mesh(&app.handle.counters);
         scrape.api(app);
-        keyturn_serve::process::add_usage(&mut scrape.0);
         if let Ok(governance) = app.reader.ledger(|ledger| ledger.state.governance().clone()) {
             scrape.committee(&governance);
             scrape.proposal(app, &governance.view());
@@ -110,9 +108,7 @@ impl Metrics {
         if let Ok(holdings) = app.reader.ledger(|ledger| ledger.state.holdings()) {
             scrape.accounts(&holdings);
         }
-        let mut text = String::new();
-        prometheus_text::encode(&mut text, &scrape.0).expect("a string takes every write");
-        text
+        scrape.0
     }
 }
 

@@ -1,12 +1,13 @@
 //! The signer's process: a thread for each connection, around the keys, the guard and the lease.
 
+mod metrics;
 mod watch;
 
 use std::collections::VecDeque;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -17,12 +18,14 @@ use keyturn_files::{DirectoryLock, KeyFile, Purpose, files};
 use keyturn_store::KnownKeys;
 use parking_lot::{Mutex, RwLock};
 
+use self::metrics::Metrics;
 use crate::arbiter::{Arbiter, Claim, ConnectionId, LEASE, Served, Verdict};
 use crate::faults::Faults;
 use crate::fingerprints::{Fingerprints, RESTORE, last_served, note_served, served_path};
 use crate::guard::Guard;
 use crate::link::{self, Addresses, Doubts, KEPT_PADDING, Link, Listed, Reply, Request};
 use crate::mirror::Mirrored;
+use crate::refusal::Reason;
 use crate::store::store_of_signer;
 use crate::token::Token;
 use crate::{Coverage, Credential, Erased, KeyStore, Role, TokenSettings, policy};
@@ -40,8 +43,6 @@ pub struct Server {
     keys: RwLock<Vec<KeyFile>>,
     /// The fingerprints of those of `keys` that the next start would not have.
     lost: RwLock<Vec<Hash>>,
-    /// Whether another file that the next start needs is gone or damaged.
-    cannot_restart: AtomicBool,
     faults: Mutex<Faults>,
     /// Those that were not made here. A renewal of the lease must not wait for the disk.
     strange: RwLock<Vec<Hash>>,
@@ -52,6 +53,7 @@ pub struct Server {
     started: Instant,
     /// The connections that have proved nothing yet.
     strangers: Mutex<VecDeque<(ConnectionId, TcpStream)>>,
+    metrics: Arc<Metrics>,
     _lock: DirectoryLock,
 }
 
@@ -101,13 +103,13 @@ impl Server {
             credentials,
             keys: keys.into(),
             lost: RwLock::default(),
-            cannot_restart: AtomicBool::new(false),
             faults: Mutex::default(),
             store: store.into(),
             arbiter: arbiter.into(),
             addresses: Mutex::default(),
             started: Instant::now(),
             strangers: Mutex::default(),
+            metrics: Arc::new(Metrics::new()),
             _lock: lock,
         })
     }
@@ -127,6 +129,11 @@ impl Server {
     /// The address that its credentials name.
     pub fn address(&self) -> &str {
         &self.credentials[0].address
+    }
+
+    /// Answers `/metrics` on `listener` from now on.
+    pub fn start_metrics(&self, listener: TcpListener) -> std::io::Result<()> {
+        self.metrics.clone().start_serving(listener)
     }
 
     /// Serves until the process ends.
@@ -172,6 +179,7 @@ impl Server {
         while let Ok(request) = link.receive() {
             let reply = self.reply(id, role, request).unwrap_or_else(|error| {
                 tracing::warn!(?role, "refused a request: {error:#}");
+                self.metrics.count_refusal(Reason::of(&error));
                 Reply::Refused(format!("{error:#}"))
             });
             let reply = if link.carries_ids { reply.with_ids() } else { reply };
@@ -232,8 +240,7 @@ impl Server {
         claim: Claim,
         addresses: Addresses,
     ) -> Result<Reply> {
-        let keys = self.keys.read().clone();
-        self.faults.lock().check(&keys)?;
+        self.check_keys()?;
         let store = || {
             let is_first = !served_path(&self.dir).exists();
             note_served(&self.dir, asker)?;
@@ -253,6 +260,7 @@ impl Server {
         let keys = Hash::raw(&encode(&(self.list(Role::Node), self.doubts())));
         Ok(match verdict {
             Verdict::Kept => {
+                self.metrics.note_renewal();
                 if !addresses.is_empty() {
                     *self.addresses.lock() = addresses;
                 }
@@ -265,6 +273,15 @@ impl Server {
         })
     }
 
+    fn check_keys(&self) -> Result<(), Unsigned> {
+        let keys = self.keys.read().clone();
+        let mut faults = self.faults.lock();
+        let checked = faults.check(&keys);
+        let failing = keys.iter().filter(|key| faults.includes(key)).count();
+        self.metrics.failing_keys.store(failing as u64, Relaxed);
+        checked
+    }
+
     fn sign(
         &self,
         id: ConnectionId,
@@ -272,6 +289,7 @@ impl Server {
         keys: &[Hash],
         (message, grounds): (&[u8], &[u8]),
     ) -> Result<Reply> {
+        let asked = Instant::now();
         let secrets = keys.iter().map(|&key| Ok(self.find(key)?.secret));
         let keys = Signer::new(secrets.collect::<Result<Vec<_>>>()?)?;
         let signatures = match role {
@@ -287,6 +305,7 @@ impl Server {
                 keys.sign_encoded(message)?
             }
         };
+        self.metrics.count_signature(role, asked.elapsed());
         Ok(Reply::Signed(signatures.0.to_vec()))
     }
 
@@ -304,7 +323,8 @@ impl Server {
     fn find(&self, fingerprint: Hash) -> Result<KeyFile> {
         let keys = self.keys.read();
         let found = keys.iter().find(|key| key.secret.public().fingerprint() == fingerprint);
-        found.cloned().with_context(|| format!("the signer has no key {fingerprint:.16}"))
+        let unknown = || format!("the signer has no key {fingerprint:.16}");
+        Ok(found.cloned().ok_or_else(|| Reason::UnknownKey.because(unknown()))?)
     }
 
     /// Reads the keys of the locked `store`, and from now on signs with them. A key that it no longer

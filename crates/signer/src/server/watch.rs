@@ -33,7 +33,7 @@ impl Server {
 
     /// The fingerprints of the keys that would not sign after a restart.
     pub(super) fn lost_keys(&self) -> Vec<Hash> {
-        match self.cannot_restart.load(Relaxed) {
+        match self.metrics.cannot_restart.load(Relaxed) {
             true => self.keys.read().iter().map(|it| fingerprint(&it.secret)).collect(),
             false => self.lost.read().clone(),
         }
@@ -89,13 +89,14 @@ impl Server {
 
     /// Says whether there is a loss to warn of.
     fn note_lost(&self, lost: &[Hash]) -> bool {
+        self.metrics.lost_keys.store(lost.len() as u64, Relaxed);
         std::mem::replace(&mut *self.lost.write(), lost.to_vec()) != lost && !lost.is_empty()
     }
 
     fn watch_other_files(&self, has_token: bool) {
         loop {
             let error = check_other_files(&self.dir, has_token).err().map(|it| format!("{it:#}"));
-            if !self.cannot_restart.swap(error.is_some(), Relaxed) && error.is_some() {
+            if !self.metrics.cannot_restart.swap(error.is_some(), Relaxed) && error.is_some() {
                 tracing::warn!(error, "this signer could not start again");
             }
             thread::sleep(SCAN_EVERY);

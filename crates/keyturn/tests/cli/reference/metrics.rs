@@ -1,18 +1,19 @@
-//! The metrics, from a running node and gateway.
+//! The metrics, from a running node, signer and gateway.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{hold_page, listed, table};
 use crate::gateway::{Gateway, http, ok, send};
 use crate::operators::api;
+use crate::signer::Signer;
 use crate::support::{quick, until};
 use crate::wallets::with_bank;
 
 const INTRODUCTION: &str = "\
 # Metrics
 
-Nodes and gateways serve these metrics at `/metrics`, in Prometheus's text format. A node that has an `admin` address serves them only there.
-A signer serves none: its node reports `keyturn_signer_failing` and `keyturn_standby`. [The runbook](../runbook.md) covers the alerts that read them.
+Nodes, signers and gateways serve these metrics at `/metrics`, in Prometheus's text format. A node that has an `admin` address serves them only there.
+A signer serves them only at [its `--metrics` address](../signer.md#watch-a-signer). [The runbook](../runbook.md) covers the alerts that read them.
 
 ";
 
@@ -34,7 +35,7 @@ fn described(scrape: &str) -> String {
 }
 
 #[test]
-fn the_page_has_every_metric_of_a_node_and_a_gateway() {
+fn the_page_has_every_metric_of_a_node_a_signer_and_a_gateway() {
     let (sandbox, net) = with_bank(&quick(4));
     let gateway = Gateway::start(&sandbox, "--from bank");
     // Two metrics show only while a validator is missing and an account has paid lately.
@@ -46,6 +47,11 @@ fn the_page_has_every_metric_of_a_node_and_a_gateway() {
         node = scrape.as_str().unwrap().to_owned();
         node.contains("keyturn_validator_missing{") && node.contains("sender_payments{")
     });
-    let [node, gateway] = [&node, gateway.read("/metrics").as_str().unwrap()].map(described);
-    hold_page("metrics.md", &format!("{INTRODUCTION}## A node\n\n{node}## A gateway\n\n{gateway}"));
+    let (_signer, address) = Signer::with_metrics(&sandbox);
+    let signer = ok(send(http().get(format!("http://{address}/metrics"))));
+    let [node, signer, gateway] =
+        [&node, signer.as_str().unwrap(), gateway.read("/metrics").as_str().unwrap()]
+            .map(described);
+    let parts = format!("## A node\n\n{node}## A signer\n\n{signer}## A gateway\n\n{gateway}");
+    hold_page("metrics.md", &format!("{INTRODUCTION}{parts}"));
 }

@@ -12,7 +12,7 @@ use keyturn_chain::Genesis;
 use keyturn_mempool::admission::Admission;
 
 use crate::http::App;
-use crate::http::extract::{Answer, typed};
+use crate::http::extract::Answer;
 
 /// A node is stuck once it has seen no commit for this many block times, and at least this long.
 const STUCK_AFTER_BLOCKS: u32 = 10;
@@ -65,7 +65,7 @@ pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
 /// Metrics in Prometheus's text format.
 #[utoipa::path(get, path = paths::METRICS, tag = "node", responses((status = OK, body = String)))]
 pub async fn metrics(State(app): State<Arc<App>>) -> Response {
-    typed(keyturn_serve::process::METRICS_TEXT, app.metrics.render(&app))
+    keyturn_serve::process::answer_scrape(app.metrics.scrape(&app))
 }
 
 /// The migration page.
