@@ -8,8 +8,10 @@ use keyturn_chain::Height;
 use super::ticket::Setback;
 use super::{Failover, Failure, Output, Reach, RequestId, TicketId};
 
-/// How long a node that said "busy" gets nothing new.
+/// How long a node that said "busy" gets nothing new, and the most of a block's time that this may
+/// take. A node holds under one full block, so a longer pause leaves blocks empty.
 const BUSY_PAUSE: Duration = Duration::from_millis(200);
+const BUSY_PAUSE_BLOCKS: f64 = 0.4;
 /// The smallest window that a node has.
 const LEAST_ROOM: usize = 32;
 /// A node may lie or lag, so its word that a transfer is invalid is not enough alone.
@@ -112,7 +114,8 @@ impl<T: Clone> Failover<T> {
         let (node, sent) = (request.node, request.sent);
         let setback = match failure {
             Failure::Code(ErrorCode::Busy) => {
-                self.nodes[node].busy_until = now + BUSY_PAUSE;
+                let pause = BUSY_PAUSE.min(self.block_time.mul_f64(BUSY_PAUSE_BLOCKS));
+                self.nodes[node].busy_until = now + pause;
                 for ticket in tickets {
                     if let Some(ticket) = self.tickets.get_mut(ticket) {
                         ticket.carriers.retain(|&carrier| carrier != id);

@@ -91,6 +91,18 @@ fn a_busy_node_gets_no_more_than_it_has_room_for() {
     assert_eq!(offer(&mut failover, 510, 0, 0).unwrap().2, tickets[100..250]);
 }
 
+#[test]
+fn a_busy_node_gets_more_in_time_for_the_next_block_however_quick_that_is() {
+    for block_ms in [20, 50, 100, BLOCK_MS] {
+        let mut failover = Failover::new(1, Duration::from_millis(block_ms), 7);
+        let (_, request, tickets) = offer(&mut failover, 0, 0, 1000).unwrap();
+        failover.returned(Duration::ZERO, request, &tickets[100..], ErrorCode::Busy);
+        failover.receipts(Duration::ZERO, request, Height(1), &tickets[..100]);
+        assert_eq!(offer(&mut failover, block_ms / 4, 0, 0), None, "{block_ms}");
+        assert!(offer(&mut failover, block_ms / 2, 0, 0).is_some(), "{block_ms}");
+    }
+}
+
 /// Submits `count` transfers for `node`, and gives the first request that leaves then.
 fn offer(
     failover: &mut Failover<()>,
