@@ -19,13 +19,11 @@ pub struct AccountRecord {
     pub balance: Amount,
     pub height: Height,
     /// That block's time, in milliseconds since 1970.
-    #[serde(default)]
     pub time: u64,
     /// The suite of its current keys.
     #[schema(value_type = String)]
     pub suite: Suite,
     /// Whether the chain drops what those keys sign, since none is post-quantum. It still receives.
-    #[serde(default)]
     pub frozen: bool,
     /// How the chain refuses a repeat from protocol version 5 on.
     #[serde(default)]

@@ -21,10 +21,8 @@ pub struct NetworkStatus {
     /// votes, and can tell only about the validators that it links to.
     pub follower: bool,
     /// Whether it is such a node, and has no link to a validator that votes. It turns clients away.
-    #[serde(default)]
     pub stranded: bool,
     /// Whether blocks commit, but take no payments until their time has caught up with the clocks.
-    #[serde(default)]
     pub time_is_behind: bool,
     pub total_weight: Weight,
     /// The least voting weight with which blocks commit.
@@ -34,9 +32,7 @@ pub struct NetworkStatus {
     /// The heaviest first.
     pub missing: Vec<Missing>,
     /// The validators of which this node cannot tell whether they vote.
-    #[serde(default)]
     pub unknown: Vec<ValidatorId>,
-    #[serde(default)]
     pub unknown_weight: Weight,
 }
 

@@ -29,12 +29,10 @@ pub struct Status {
     /// Until it is, most routes answer 503.
     pub caught_up: bool,
     /// Whether the chain has halted, as far as this node can tell.
-    #[serde(default)]
     pub halted: bool,
     /// Null for a node that only follows.
     pub validator: Option<ValidatorId>,
     /// Whether it is a validator's second node, which waits for the signer and is well without voting.
-    #[serde(default)]
     pub standby: bool,
     /// The round of the open height.
     pub round: Round,
@@ -45,10 +43,8 @@ pub struct Status {
     pub seat: Option<Seat>,
     pub earliest: Earliest,
     /// The newest gap in each kind of history that its retention keeps.
-    #[serde(default)]
     pub history_gaps: Vec<HistoryGap>,
     /// The last height that is safely in its archive. Null for a node that has none.
-    #[serde(default)]
     pub archived: Option<Height>,
     /// Why it cannot keep its archive, or what that has lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -78,15 +74,13 @@ pub struct Seat {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Earliest {
     /// Headers, seals and handovers. They are never pruned, so this is 1 once the node has checked
-    /// the whole past. Release 0.1, which always has, leaves it out.
-    #[serde(default)]
+    /// the whole past.
     pub headers: Height,
     /// Each block's own certificate.
     pub certificates: Height,
     /// Bodies, with the index behind lookups of transfers and statements, on its disk or in its archive.
     pub bodies: Height,
-    /// Bodies on its own disk. Releases up to 0.2 leave it out.
-    #[serde(default)]
+    /// Bodies on its own disk.
     pub local_bodies: Height,
 }
 

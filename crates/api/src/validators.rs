@@ -31,10 +31,8 @@ pub struct ValidatorSummary {
     /// Whether this node has seen its votes lately.
     pub voting: bool,
     /// Whether this node cannot tell, as a follower with no link to it cannot.
-    #[serde(default)]
     pub unknown: bool,
     /// Whether its node says that it cannot sign with a key that it has registered.
-    #[serde(default)]
     pub unusable_key: bool,
 }
 
