@@ -91,6 +91,22 @@ cannot help.
 - With little traffic, a resend met a second and a third unheard node, and waited 5.5 s. It now goes to the node that sent
   the newest receipt, if the one drawn has sent none lately.
 
+## A busy node and quick blocks
+
+**Problem.** With blocks of 50 ms, one validator settled 11,000 lasting payments a second on protocol version 5, and all of 50,000 on version 4. The first guess was the limit of 40,000 lasting references a second.
+That limit only makes such a block small, at 2,000 payments, so the node soon says "busy". The client then sent it nothing for 200 ms, and three blocks in four stayed empty.
+
+**Decision.** The pause is at most 0.4 of a block's time, which leaves the default pace as it was. Release builds took turns on a busy machine, three times each. Each run sent bulks of 16 for 6 s, and waited 3 s more.
+
+| Offered a second | Before | After |
+|---|---|---|
+| 25,000: settled, of 150,000 | 96,000 to 101,000 | All |
+| Their median wait | 3.5 to 3.6 s | 49 ms |
+| 50,000: settled, of 300,000 | 98,000 to 103,000 | 269,000 to 270,000 |
+| Their resends | 43,000 to 48,000 | 130,000 to 135,000 |
+
+One node still takes only about 30,000 a second, since it holds less than a full block. The test is `a_busy_node_gets_more_in_time_for_the_next_block_however_quick_that_is`.
+
 ## New transfers after a halt
 
 After a halt of 40 s, new transfers queued behind 120,000 others. They now pass the backlog. In `predict halt` with 40 validators, their waits fell from up to 8 s to 3,
