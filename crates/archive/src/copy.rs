@@ -3,10 +3,10 @@
 use std::io;
 
 use keyturn_chain::{Body, Checkpoint, HeaderRun, Height, decode};
-use keyturn_crypto::Hash;
 use keyturn_ledger::Manifest;
 use keyturn_storage::{Missing, ReferenceLog, without};
 
+use crate::checks::{verified_body, wrong};
 use crate::{Archive, Bucket, Check, Kind, Supply, if_intact};
 
 #[derive(Debug, Default)]
@@ -17,17 +17,6 @@ pub struct CopiedBodies {
     pub body_bytes: u64,
     pub is_cold: bool,
     pub damage: Option<io::Error>,
-}
-
-pub(crate) fn wrong(what: &str) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("it holds another {what}"))
-}
-
-/// The body in `bytes`, if it is the one whose contents have this hash.
-pub fn verified_body(height: Height, contents: &Hash, bytes: &[u8]) -> io::Result<Body> {
-    let body = decode::<Body>(bytes).ok().filter(|body| body.contents().hash() == *contents);
-    let cause = || format!("the archive's body of block {height} does not match its header");
-    body.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, cause()))
 }
 
 impl Archive {

@@ -72,7 +72,7 @@ impl Reconciler {
 
     /// What the archive lacks, and peers are to put on the disk.
     pub fn wanted_from_peers(&self, disk: &Disk) -> Missing {
-        let held = self.held(disk);
+        let held = disk.held(self.settings.epochs);
         let has_room = self.waiting(disk).nth(MOST_WAITING - 1).is_none();
         let mut wanted = Missing::default();
         for (_, (lack, _)) in self.lacks.iter().filter(|it| has_room || held.contains(it.0)) {
@@ -113,12 +113,6 @@ impl Reconciler {
         let stagger = self.settings.seed % (epochs.0 / STAGGER_SHARE + 1);
         let first = epochs.of(disk.headers_from);
         first..epochs.of(disk.tip.next().back(stagger)).max(first)
-    }
-
-    /// The epochs of which the disk has any body.
-    fn held(&self, disk: &Disk) -> RangeSet<u64> {
-        let of = |height| self.settings.epochs.of(Height(height));
-        disk.stock.bodies.iter().map(|run| of(run.start)..of(run.end - 1) + 1).collect()
     }
 
     /// The epochs that are due to be pruned, and can be read back for that.
@@ -165,7 +159,8 @@ impl Reconciler {
 
     /// The oldest epoch to upload, or else the newest to learn.
     fn next_untried(&self, now: Duration, disk: &Disk) -> Option<Job> {
-        let (untried, held, mut is_held_up) = (self.untried(disk), self.held(disk), false);
+        let (untried, held, mut is_held_up) =
+            (self.untried(disk), disk.held(self.settings.epochs), false);
         let uploads = untried.intersection(&held).flatten().take_while(|&epoch| {
             !std::mem::replace(&mut is_held_up, self.is_given_time(now, epoch))
         });

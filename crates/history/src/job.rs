@@ -1,7 +1,7 @@
 //! What passes between the reconciler and its shell.
 
-use keyturn_chain::Height;
-use keyturn_storage::{Missing, Stock};
+use keyturn_chain::{Epochs, Height};
+use keyturn_storage::{ChainReader, KeptBlocks, Missing, Proofs, Stock};
 use rangemap::RangeSet;
 
 use crate::{Root, Span};
@@ -9,16 +9,39 @@ use crate::{Root, Span};
 /// What the node's own disk holds at one moment.
 #[derive(Debug, Clone, Default)]
 pub struct Disk {
-    /// The last block that the node has executed.
+    /// The last block that the node has executed, or will once it is restored.
     pub tip: Height,
     pub headers_from: Height,
     pub certificates_from: Height,
     pub stock: Stock,
     pub snapshots: Vec<Height>,
+    /// The first body that the retention keeps.
+    pub kept_from: Height,
     /// The epochs that the retention would prune.
     pub due: RangeSet<u64>,
     /// The epochs that peers would prune on this node's word.
     pub asked: Vec<u64>,
+}
+
+impl Disk {
+    /// What `store` knows without a read. Nothing is due or asked.
+    pub fn of(store: &impl ChainReader, tip: Height, kept: KeptBlocks) -> Self {
+        Self {
+            tip,
+            headers_from: store.headers_from(),
+            certificates_from: store.extent().certificates_from,
+            stock: store.stock(),
+            snapshots: store.snapshots(),
+            kept_from: store.first_kept(kept.bodies, kept.window, tip),
+            ..Self::default()
+        }
+    }
+
+    /// The epochs of which it has any body.
+    pub(crate) fn held(&self, epochs: Epochs) -> RangeSet<u64> {
+        let of = |height| epochs.of(Height(height));
+        self.stock.bodies.iter().map(|run| of(run.start)..of(run.end - 1) + 1).collect()
+    }
 }
 
 /// The four jobs on an epoch are one piece of work: read the epoch in the archive, check it against

@@ -6,12 +6,12 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 
-use keyturn_chain::{Ballot, Certificate, Checkpoint, Genesis, HeaderRun, Schedule, decode};
+use keyturn_chain::{Checkpoint, Genesis, HeaderRun, Height, Schedule};
 use keyturn_history::{Assignment, Checked, Job, Lack, Outcome, Survey, Witnesses};
 use keyturn_storage::{ChainReader, Proofs, damaged};
 use parking_lot::Mutex;
 
-use crate::copy::wrong;
+use crate::checks::Certifier;
 use crate::index::EpochKeys;
 use crate::supply::from_disk;
 use crate::{
@@ -193,29 +193,16 @@ impl<D: ChainReader + Lineage> Worker<D> {
         schedule: &Schedule,
         checked: &mut Checked,
     ) -> io::Result<()> {
-        let (kind, first) = (Kind::Certificates, self.disk.epochs().first_header(run.epoch).0);
-        let mut headers = Vec::new();
-        run.expand(self.disk.epochs(), schedule.newest().hash(), |it, hash| {
-            headers.push((it, hash))
-        });
-        let check = |height: u64, bytes: &[u8], verifies: bool| {
-            let (header, hash) = &headers[(height - first) as usize];
-            let is_right = decode::<Certificate>(bytes).is_ok_and(|found| {
-                found.statement.ballot == Ballot::Commit(*hash)
-                    && (!verifies || schedule.verify_commit(header, &found).is_ok())
-            });
-            if is_right { Ok(()) } else { Err(wrong("block's certificate")) }
-        };
+        let (kind, certifier) = (Kind::Certificates, &Certifier::new(run, schedule));
+        let verify =
+            |height, bytes: &[u8]| certifier.verify(height, &certifier.of_block(height, bytes)?);
         let mut mirrored = self.mirrored(kind, block);
         let verified: Supply<'_> =
-            Box::new(move |key, _| mirrored(key, &mut |key, bytes| check(key, bytes, true)));
+            Box::new(move |key, _| mirrored(key, &mut |key, bytes| verify(Height(key), bytes)));
         let (archive, supply) =
             (self.counted(), any_of([from_disk(&self.disk, kind, block), verified]));
-        // The last block's is in the manifest.
-        let filled =
-            archive.fill((kind, &[block]), first..block.height.0, supply, &mut |key, bytes| {
-                check(key, bytes, false)
-            })?;
+        let check = &mut |key, bytes: &[u8]| certifier.of_block(Height(key), bytes).map(drop);
+        let filled = archive.fill((kind, &[block]), certifier.heights(), supply, check)?;
         checked.lack.certificates = !filled.lacking.is_empty();
         checked.has_met_damage |= filled.damage.is_some();
         // An epoch that had none has lost nothing if the node has only now begun to keep them.

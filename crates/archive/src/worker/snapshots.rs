@@ -8,7 +8,7 @@ use keyturn_ledger::Manifest;
 use keyturn_storage::{ChainReader, LogSegment, damaged};
 
 use super::Worker;
-use crate::copy::wrong;
+use crate::checks::wrong;
 use crate::supply::from_disk;
 use crate::{Archive, Catalog, Kind, Lineage, is_cold};
 

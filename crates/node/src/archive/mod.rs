@@ -16,13 +16,14 @@ use keyturn_archive::index::{Finder, Root, Span, Trusted};
 use keyturn_archive::{Tables, Traffic, is_cold, is_loss};
 use keyturn_chain::Height;
 use keyturn_crypto::Hash;
+pub use keyturn_history::Restored;
 use keyturn_history::{ArchiveHealth, Reconciler, Suspicion};
 use keyturn_storage::{ChainReader, Proofs, damaged};
 use keyturn_store::ChainStore;
 use parking_lot::{Mutex, MutexGuard};
 
 pub use self::mirrors::Mirror;
-pub use self::restore::{Restored, restore};
+pub use self::restore::restore;
 pub use self::roots::FILE as ROOTS_FILE;
 pub use self::serving::{is_for_archive, serve_peers};
 pub use self::shell::Shell;

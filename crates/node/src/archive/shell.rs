@@ -14,7 +14,7 @@ use keyturn_crypto::Hash;
 use keyturn_files::files;
 use keyturn_history::{Assignment, Disk, Job, Outcome, Reconciler, Settings, Span, Verdict};
 use keyturn_mesh::descriptors::Descriptors;
-use keyturn_storage::{ChainReader, Proofs};
+use keyturn_storage::ChainReader;
 use keyturn_store::ChainStore;
 use rangemap::RangeSet;
 
@@ -156,14 +156,12 @@ impl Shell {
 
 fn look_at_disk(node: &Handle) -> Disk {
     let (store, tip) = (&node.store, node.reached.read().height);
+    let kept = node.config.store_retention().blocks(node.genesis.window_blocks);
     Disk {
-        tip,
-        headers_from: store.headers_from(),
         certificates_from: store.earliest_certificate(),
-        stock: store.stock(),
-        snapshots: store.snapshots(),
         due: store.due().epochs(),
         asked: store.to_read_from_archive(),
+        ..Disk::of(store, tip, kept)
     }
 }
 

@@ -3,10 +3,11 @@
 //!
 //! Throughout, no name is written with other bytes, and no node prunes what the archive lacks. Once the
 //! faults end, the archive must come to hold every history whole, and then nothing more is written.
-//! `KEYTURN_ARCHIVE_SEEDS=FIRST..END` runs other seeds.
+//! Stopped nodes are [restored](restore) from it all the while. `KEYTURN_ARCHIVE_SEEDS=FIRST..END` runs other seeds.
 
 mod chain;
 mod node;
+mod restore;
 mod store;
 mod stories;
 
@@ -17,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keyturn_archive::index::{Direction, Finder, Key, Root, Span, Trusted};
 use keyturn_archive::{Archive, Bucket, Catalog, Kind, Location, Tables};
-use keyturn_chain::{Body, Checkpoint, Height, encode};
+use keyturn_chain::{Ballot, Body, Checkpoint, Height, encode};
 use keyturn_history::{ArchiveHealth, Suspicion, Verdict};
 use keyturn_storage::{ChainReader, ChainWriter};
 use rand::rngs::StdRng;
@@ -26,6 +27,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::chain::{EPOCH_BLOCKS, EPOCHS, FIRST_FORKED, LAST, NETWORK, account};
 use self::node::{EPOCH_TIME, Node};
+use self::restore::{Ending, Restores, Stopped};
 use self::store::{Condition, Mode, Objects, Simulated};
 
 /// The time of one step. A block takes a dozen.
@@ -318,8 +320,9 @@ impl World {
     }
 }
 
-/// Returns the faults that the seed has drawn. Every third seed draws only those that lose nothing.
-fn run(seed: u64) -> BTreeSet<Fault> {
+/// Returns the faults that the seed has drawn, and how its restores ended. Every third seed draws only
+/// faults that lose nothing.
+fn run(seed: u64) -> (BTreeSet<Fault>, BTreeSet<Ending>) {
     let mut random = StdRng::seed_from_u64(seed);
     let (count, histories) = (random.random_range(1..=4), random.random_range(1..=2));
     let node = |at: usize| (at % histories, *[0, 1, 3, EPOCHS].choose(&mut random).unwrap());
@@ -327,8 +330,10 @@ fn run(seed: u64) -> BTreeSet<Fault> {
     let is_harmless = seed.is_multiple_of(3);
     let faults =
         Vec::from_iter(FAULTS.into_iter().filter(|&it| !is_harmless || it < Fault::Garbling));
+    let mut restores = Restores::new(seed, &world);
     while world.tip() < LAST {
         world.step();
+        restores.step(&world);
         match random.random_range(0..300) {
             0..10 => world.strike(*faults.choose(&mut random).unwrap()),
             10..18 => world.heal(false),
@@ -351,6 +356,7 @@ fn run(seed: u64) -> BTreeSet<Fault> {
     // Frozen requests end, the scrub goes round, and peers fill what it finds.
     world.run_with_peers(2 * EPOCHS + 6);
     world.assert_whole();
+    restores.complete(&world);
     let writes = world.store.0.lock().writes;
     world.run_for(EPOCHS + 1);
     assert_eq!(world.store.0.lock().writes, writes, "the nodes keep writing");
@@ -361,7 +367,7 @@ fn run(seed: u64) -> BTreeSet<Fault> {
             "node {number} saw damage where there was none"
         );
     }
-    world.drawn
+    (world.drawn, restores.endings)
 }
 
 #[test]
@@ -369,13 +375,16 @@ fn no_mix_of_faults_writers_and_forks_loses_or_mixes_history() {
     let named = std::env::var("KEYTURN_ARCHIVE_SEEDS").ok();
     let (first, end) =
         named.as_deref().map_or(Some(("0", "24")), |it| it.split_once("..")).unwrap();
-    let mut drawn = BTreeSet::new();
+    let (mut drawn, mut endings) = (BTreeSet::new(), BTreeSet::new());
     // In seed 57, a peer brings a body between the reading back of its epoch and the pruning.
     for seed in
         (first.parse().unwrap()..end.parse::<u64>().unwrap()).chain(named.is_none().then_some(57))
     {
         let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-        drawn.extend(thread.spawn(move || run(seed)).unwrap().join().unwrap());
+        let (faults, ended) = thread.spawn(move || run(seed)).unwrap().join().unwrap();
+        drawn.extend(faults);
+        endings.extend(ended);
     }
     assert!(named.is_some() || drawn == FAULTS.into(), "the seeds draw only {drawn:?}");
+    assert!(named.is_some() || endings.len() == 4, "restores end only as {endings:?}");
 }

@@ -78,16 +78,22 @@ impl Node {
         matches!(self.worker.mark(), Mark::Left(_))
     }
 
+    pub fn keeps_certificates(&self) -> bool {
+        self.worker.keeps_certificates
+    }
+
     pub fn look(&self) -> Disk {
         let (tip, stock) = (self.disk.extent().headers, self.disk.stock());
         let old = 0..(tip.0 / EPOCH_BLOCKS).saturating_sub(self.kept_epochs);
-        let held =
-            old.filter(|it| stock.bodies.overlaps(&(it * EPOCH_BLOCKS..(it + 1) * EPOCH_BLOCKS)));
+        let held = old
+            .clone()
+            .filter(|it| stock.bodies.overlaps(&(it * EPOCH_BLOCKS..(it + 1) * EPOCH_BLOCKS)));
         Disk {
             tip,
             headers_from: Height(1),
             certificates_from: Height(1),
             snapshots: self.disk.snapshots(),
+            kept_from: Height(old.end * EPOCH_BLOCKS),
             due: held.map(|epoch| epoch..epoch + 1).collect(),
             stock,
             asked: Vec::new(),

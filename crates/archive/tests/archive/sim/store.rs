@@ -97,6 +97,13 @@ impl Shelves {
         bodies
     }
 
+    /// Whether a read of the object whose name has this start can now give nothing but what was written.
+    pub fn gives(&self, start: &str) -> bool {
+        let mut objects = self.stand_in.as_ref().unwrap_or(&self.archive).iter();
+        self.mode != Mode::Garbling
+            && objects.any(|(name, it)| name.starts_with(start) && it.bytes == self.first[name])
+    }
+
     pub fn set_mode(&mut self, mode: Mode) {
         self.mode = mode;
         for (name, bytes, replaces) in std::mem::take(&mut self.late) {

@@ -1,6 +1,7 @@
 //! Single stories, for what no seed is sure to reach or to judge.
 
 use keyturn_history::Job;
+use keyturn_store::Retention;
 
 use super::*;
 
@@ -317,5 +318,40 @@ fn a_wiped_node_reads_small_epochs_side_by_side_whatever_its_disk_holds_and_it_u
                 .max(jobs.filter(|it| matches!(it, Job::Learn(..12) | Job::Upload(..12))).count());
         }
         assert_eq!(most, 4);
+    }
+}
+
+#[test]
+fn cold_genesis_accounts_keep_a_restore_from_nothing_else() {
+    let mut world = World::new(1, &[(0, 0)]);
+    world.run_for(4);
+    for (name, object) in &mut world.store.0.lock().archive {
+        if name.starts_with("parts/000000000000") {
+            object.condition = Condition::Cold;
+        }
+    }
+    let mut node = Stopped::new(0, Height(5), Retention::default());
+    let error = node.restore(vec![world.archive()]).unwrap_err();
+    assert!(error.contains("all else is restored") && error.contains("at height 0"), "{error}");
+    assert_eq!(node.disk.stock().signed.gaps(&(1..30)).next(), None);
+    world.heal(true);
+    node.restore(vec![world.archive()]).unwrap();
+}
+
+#[test]
+fn a_certificate_of_another_history_hides_none_in_a_second_copy_from_a_restore() {
+    let [holed, whole] = [(); 2].map(|()| {
+        let mut world = World::new(1, &[(0, 0), (0, 0), (1, 0), (1, 0)]);
+        world.run_for(10);
+        world
+    });
+    let folder = format!("parts/000000000079-{}", NETWORK.block(0, Height(79)).header.hash());
+    let is_lost = |name: &str| name.starts_with(&folder) && name.ends_with("certificates");
+    holed.store.0.lock().archive.retain(|name, _| !is_lost(name));
+    let retention = Retention { keep_certificates: true, ..Retention::default() };
+    let mut node = Stopped::new(0, Height(75), retention);
+    for (copies, has_it) in [(vec![&holed], false), (vec![&holed, &whole], true)] {
+        node.restore(copies.into_iter().map(World::archive).collect()).unwrap();
+        assert_eq!(node.disk.certificate(Height(75)).unwrap().is_some(), has_it);
     }
 }

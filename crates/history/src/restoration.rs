@@ -1,0 +1,161 @@
+//! Reconciling in the other direction: what a stopped node takes from an archive, in which order, and
+//! what it then still lacks.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt;
+
+use keyturn_chain::{Epochs, Height};
+use serde::Serialize;
+
+use crate::Disk;
+
+/// Something to read back on the disk, and to complete from the archive.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Piece {
+    /// With the references that it names. The genesis accounts are the one at height 0.
+    Snapshot(Height),
+    /// An epoch that the retention does not keep is completed only if it has a hole.
+    Bodies {
+        epoch: u64,
+        is_kept: bool,
+    },
+    Certificates(u64),
+}
+
+impl fmt::Display for Piece {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Snapshot(height) => write!(f, "the snapshot at height {height}"),
+            Self::Bodies { epoch, .. } => write!(f, "the bodies of epoch {epoch}"),
+            Self::Certificates(epoch) => write!(f, "the certificates of epoch {epoch}"),
+        }
+    }
+}
+
+/// What is known once the node has taken the headers, by which all else is verified. Each text is a cause.
+#[derive(Debug, Clone, Default)]
+pub struct Headers {
+    /// The archive's last intact header.
+    pub last: Height,
+    /// Why it lacks later ones that it shows to have had, and that the node may lack too.
+    pub loss: Option<String>,
+    /// The node's damaged epochs of which there is no good copy.
+    pub unmended: BTreeMap<u64, String>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Restored {
+    /// The last block that the node now has.
+    pub height: Height,
+    /// The snapshot from which it will start.
+    pub snapshot: Height,
+    /// It has every body from this one on.
+    pub bodies_from: Height,
+    /// The archive's blocks above `height`. It lacks the handover that ends their epoch.
+    pub left_out: u64,
+}
+
+#[derive(Debug)]
+pub struct Restoration {
+    epochs: Epochs,
+    keeps_certificates: bool,
+    headers: Headers,
+    /// The snapshots to try, and once one is chosen, the rest.
+    queue: VecDeque<Piece>,
+    snapshot: Height,
+    lack_of_accounts: Option<String>,
+    /// The first among the bodies that a start executes.
+    lack_of_bodies: Option<String>,
+}
+
+impl Restoration {
+    /// `listed` are the heights of the archive's snapshots.
+    pub fn new(
+        (epochs, keeps_certificates): (Epochs, bool),
+        (headers, listed): (Headers, Vec<Height>),
+        disk: &Disk,
+    ) -> Result<Self, String> {
+        if disk.tip == Height::GENESIS {
+            let cause = headers.loss.map_or(String::new(), |loss| format!(": {loss}"));
+            return Err(format!("the archive has no block that can be taken{cause}"));
+        }
+        let heights = BTreeSet::from_iter(listed.into_iter().chain(disk.snapshots.clone()));
+        let newest_first = heights.range(Height(1)..=disk.tip).rev().copied();
+        Ok(Self {
+            epochs,
+            keeps_certificates,
+            headers,
+            queue: [Height::GENESIS].into_iter().chain(newest_first).map(Piece::Snapshot).collect(),
+            snapshot: Height::GENESIS,
+            lack_of_accounts: None,
+            lack_of_bodies: None,
+        })
+    }
+
+    /// The next piece. Each is [finished](Self::finish) before another begins.
+    pub fn begin(&mut self) -> Option<Piece> {
+        self.queue.pop_front()
+    }
+
+    /// `cause` is why the archive could not give all of `piece`, and `disk` is as it is now.
+    pub fn finish(&mut self, piece: Piece, cause: Option<String>, disk: &Disk) {
+        let named = |cause| format!("cannot take {piece}: {cause}");
+        match piece {
+            Piece::Snapshot(height) => {
+                if height == Height::GENESIS {
+                    self.lack_of_accounts = cause.map(named);
+                } else if cause.is_none() {
+                    self.snapshot = height;
+                    self.queue.clear();
+                }
+                if self.queue.is_empty() {
+                    self.queue = self.blocks(disk);
+                }
+            }
+            // The node shows any body below its snapshot that it lacks as a gap.
+            Piece::Bodies { epoch, .. } => {
+                let first = self.epochs.first_header(epoch).max(self.snapshot.next());
+                let mut needed = first.0..=self.epochs.last(epoch).min(disk.tip).0;
+                if let Some(height) = needed.find(|it| !disk.stock.signed.contains(it)) {
+                    let absent = || format!("the archive lacks block {height} or its signatures");
+                    self.lack_of_bodies.get_or_insert(named(cause.unwrap_or_else(absent)));
+                }
+            }
+            Piece::Certificates(_) => {}
+        }
+    }
+
+    fn blocks(&self, disk: &Disk) -> VecDeque<Piece> {
+        let (epochs, held) = (self.epochs, disk.held(self.epochs));
+        let (executed_from, last) = (epochs.of(self.snapshot.next()), epochs.of(disk.tip));
+        let kept_from = epochs.of(disk.kept_from).min(executed_from);
+        let has_headers = |epoch: &u64| !self.headers.unmended.contains_key(epoch);
+        // Those that a start executes come first and in order, so a stop leaves no hole that looks like damage.
+        let in_order = (executed_from..=last).chain((0..executed_from).rev()).filter(has_headers);
+        // An earlier epoch that is still held waits for a keeper, so it may be the last copy.
+        let wanted = in_order.filter(|epoch| *epoch >= kept_from || held.contains(epoch));
+        let bodies = wanted.map(|epoch| Piece::Bodies { epoch, is_kept: epoch >= kept_from });
+        let certified = (0..=last).rev().filter(|it| self.keeps_certificates && has_headers(it));
+        bodies.chain(certified.map(Piece::Certificates)).collect()
+    }
+
+    /// What the node has once no piece is left, or the worst that it lacks.
+    pub fn end(self, disk: &Disk) -> Result<Restored, String> {
+        let (Headers { last, loss, unmended }, height) = (self.headers, disk.tip);
+        let needs = |what, lack| format!("all else is restored, but the node needs {what}: {lack}");
+        if let Some(lack) = unmended.into_values().next().or(self.lack_of_accounts) {
+            return Err(needs("a peer or another archive", lack));
+        }
+        if let Some(lack) = self.lack_of_bodies {
+            return Err(needs("a peer to get its state", lack));
+        }
+        if let Some(loss) = loss {
+            return Err(format!(
+                "all up to block {height} is restored, but the archive lacks the headers after it: {loss}"
+            ));
+        }
+        let bodies_from =
+            disk.stock.bodies.get(&height.0).map_or(height.next(), |it| Height(it.start));
+        Ok(Restored { height, snapshot: self.snapshot, bodies_from, left_out: last.since(height) })
+    }
+}
