@@ -98,12 +98,7 @@ impl Payroll {
         Payment::atomic_order(&self.payments, sender, last_valid)
     }
 
-    pub fn push(&mut self, row: Row) {
-        self.push_with(row, Details::NONE);
-    }
-
-    /// As [`Self::push`], with a memo or a creation time.
-    pub fn push_with(&mut self, row: Row, details: Details) {
+    pub fn push(&mut self, row: Row, details: Details) {
         let action = Action::Pay { receiver: row.to, amount: row.amount };
         self.push_action(row, action, details);
     }

@@ -43,7 +43,7 @@ impl Reader {
         let text = table::decode(bytes)?;
         let required = table::Columns { required: &REQUIRED, quantity: Some("amount") };
         let table = table::Table::new(&text, required)?;
-        let columns = Column::all_of(table.header(), &self.ignored)?;
+        let columns = Column::all_of(&table.header, &self.ignored)?;
         let is_results = columns.contains(&Column::Outcome);
         if columns.contains(&Column::Memo) && !is_results && !self.has_public_memos {
             return Err(Error::bad_input(
@@ -67,7 +67,7 @@ impl Reader {
                     row.error(format_args!("line {first} has the same reference, {text:?}"))
                 );
             }
-            payroll.push_with(payment, details_of(row, &columns)?);
+            payroll.push(payment, details_of(row, &columns)?);
             Ok(())
         })?;
         self.expected.check(&payroll)?;

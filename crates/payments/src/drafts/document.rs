@@ -224,7 +224,7 @@ impl Document {
                     act.clone().action(to, amount),
                     Details { created, memo },
                 ),
-                None => payroll.push_with(row, Details { created, memo }),
+                None => payroll.push(row, Details { created, memo }),
             }
         }
         if self.format == Form::Atomic {

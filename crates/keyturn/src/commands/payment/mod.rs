@@ -122,7 +122,7 @@ impl Draft {
                 amount,
                 padded: Vec::new(),
             };
-            payroll.push_with(row, self.details.details());
+            payroll.push(row, self.details.details());
         }
         self.options.expected.figures().check(&payroll)?;
         self.source.run("the nodes", async |light| self.write(&light, &payroll, &out).await)

@@ -1,16 +1,20 @@
 //! Where a file's header and columns are, and whether each row sits in them beyond doubt.
 
-use super::{Columns, RawRow, at_line, records};
-use crate::Result;
+use super::{Columns, DELIMITERS, MAX_LINE_BYTES, RawRow, Row, at_line, quotes, records};
+use crate::{Error, Result};
 
+/// How many rows may come before the header.
+const MAX_TITLE_ROWS: usize = 20;
 /// A run of this many hex digits is taken for an id.
 const ID_DIGITS: usize = 48;
 
-pub(super) struct Layout<'a> {
+/// A [decoded](super::decode) file whose header has been found.
+pub(crate) struct Table<'a> {
     text: &'a str,
-    pub delimiter: u8,
+    delimiter: u8,
     /// The number of rows above the header.
     titles: usize,
+    /// The columns' names, in lower case and with `_` for spaces and hyphens.
     pub header: Vec<String>,
     /// The places of the required columns, and of the quantity among them.
     required: Vec<usize>,
@@ -18,26 +22,33 @@ pub(super) struct Layout<'a> {
     has_ids: bool,
 }
 
-impl<'a> Layout<'a> {
-    pub fn new(
-        text: &'a str,
-        delimiter: u8,
-        titles: usize,
-        header: Vec<String>,
-        columns: Columns,
-    ) -> Self {
+impl<'a> Table<'a> {
+    pub fn new(text: &'a str, columns: Columns) -> Result<Self> {
+        let (delimiter, titles, header) = find_header(text, columns)?;
+        quotes::check(text, delimiter)?;
         let place = |column: &str| header.iter().position(|name| name == column);
         let required = columns.required.iter().filter_map(|column| place(column)).collect();
-        let quantity = columns.quantity.and_then(place);
-        Self { text, delimiter, titles, header, required, quantity, has_ids: has_id(text) }
+        let (quantity, has_ids) = (columns.quantity.and_then(place), has_id(text));
+        let table = Self { text, delimiter, titles, header, required, quantity, has_ids };
+        table.check_titles().map(|()| table)
     }
 
-    pub fn data(&self) -> impl Iterator<Item = Result<RawRow<'a>>> + use<'a> {
+    pub fn rows<T>(&self, mut parse: impl FnMut(&Row) -> Result<T>) -> Result<Vec<T>> {
+        let (header, delimiter) = (&self.header, self.delimiter);
+        let row = |record: Result<RawRow>| {
+            let record = &record?;
+            self.check(record)?;
+            parse(&Row { header, record, delimiter, line: record.line })
+        };
+        self.data().map(row).collect()
+    }
+
+    fn data(&self) -> impl Iterator<Item = Result<RawRow<'a>>> + use<'a> {
         records(self.text, self.delimiter).skip(self.titles + 1)
     }
 
     /// Sorting a sheet can move its header below some of its rows.
-    pub fn check_titles(&self) -> Result<()> {
+    fn check_titles(&self) -> Result<()> {
         for title in records(self.text, self.delimiter).take(self.titles) {
             let title = title?;
             if title.raw.lines().any(|line| self.reads_as_row(line)) {
@@ -57,7 +68,7 @@ impl<'a> Layout<'a> {
         Ok(())
     }
 
-    pub fn check(&self, record: &RawRow) -> Result<()> {
+    fn check(&self, record: &RawRow) -> Result<()> {
         self.check_lines(record, 1)?;
         let (values, columns) = (record.cells.len(), self.header.len());
         // With a cell more or fewer, the quantity may be read from another's.
@@ -106,6 +117,35 @@ impl<'a> Layout<'a> {
         self.required.iter().all(|&place| !cell(place).is_empty())
             && self.quantity.is_none_or(|place| is_number(cell(place)))
     }
+}
+
+/// The file's delimiter, the number of rows above its header, and that header.
+fn find_header(text: &str, columns: Columns) -> Result<(u8, usize, Vec<String>)> {
+    let top = &text[..text.floor_char_boundary(2 * MAX_LINE_BYTES)];
+    let mut fewest_missing = columns.required.to_vec();
+    for delimiter in DELIMITERS {
+        for (titles, record) in records(top, delimiter).take(MAX_TITLE_ROWS + 1).enumerate() {
+            let name = |cell: &str| cell.trim().to_lowercase().replace([' ', '-'], "_");
+            let header: Vec<_> = record?.cells.iter().map(name).collect();
+            let lacks = |column: &&str| !header.iter().any(|name| name == column);
+            let missing: Vec<_> = columns.required.iter().copied().filter(lacks).collect();
+            if missing.is_empty() {
+                let mut names: Vec<_> = header.iter().filter(|name| !name.is_empty()).collect();
+                names.sort();
+                if let Some([name, _]) = names.array_windows().find(|[a, b]| a == b) {
+                    return Err(Error::bad_input(format!("two columns are named {name:?}")));
+                }
+                return Ok((delimiter, titles, header));
+            }
+            if missing.len() < fewest_missing.len() {
+                fewest_missing = missing;
+            }
+        }
+    }
+    // An open quote above the header swallows it.
+    quotes::check(text, b',')?;
+    let (all, missing) = (columns.required.join(","), fewest_missing.join(", "));
+    Err(Error::bad_input(format!("expected a header row with {all}; missing: {missing}")))
 }
 
 /// Digits with any signs and separators.

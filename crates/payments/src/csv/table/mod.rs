@@ -20,13 +20,11 @@ use std::str::FromStr;
 use csv::{ReaderBuilder, StringRecord};
 use keyturn_files::{FileError, files};
 
-use self::layout::Layout;
+pub(crate) use self::layout::Table;
 pub use self::write::Writer;
 pub(crate) use self::write::{FORMULA_STARTS, unescaped};
 use crate::{Error, Result};
 
-/// How many rows may come before the header.
-const MAX_TITLE_ROWS: usize = 20;
 const DELIMITERS: [u8; 3] = *b",;\t";
 /// The longest line, and the longest quoted value.
 const MAX_LINE_BYTES: usize = 1 << 20;
@@ -55,16 +53,9 @@ pub fn read<T>(
     columns: Columns,
     parse: impl FnMut(&Row) -> Result<T>,
 ) -> Result<Vec<T>> {
-    Ok(from_bytes(&files::read(path)?, columns, parse).map_err(FileError::at(path))?)
-}
-
-/// As [`read`], for the bytes of a file.
-pub fn from_bytes<T>(
-    bytes: &[u8],
-    columns: Columns,
-    parse: impl FnMut(&Row) -> Result<T>,
-) -> Result<Vec<T>> {
-    Table::new(&decode(bytes)?, columns)?.rows(parse)
+    let bytes = files::read(path)?;
+    let rows = decode(&bytes).and_then(|text| Table::new(&text, columns)?.rows(parse));
+    Ok(rows.map_err(FileError::at(path))?)
 }
 
 /// The text of a file in UTF-8, or in UTF-16 with its mark. Other bytes become U+FFFD, which
@@ -78,33 +69,6 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Cow<'_, str>> {
     } else {
         text
     })
-}
-
-/// A [decoded](decode) file whose header has been found.
-pub(crate) struct Table<'a>(Layout<'a>);
-
-impl<'a> Table<'a> {
-    pub fn new(text: &'a str, columns: Columns) -> Result<Self> {
-        let layout = find_header(text, columns)?;
-        quotes::check(text, layout.delimiter)?;
-        layout.check_titles()?;
-        Ok(Self(layout))
-    }
-
-    /// The columns' names, in lower case and with `_` for spaces and hyphens.
-    pub fn header(&self) -> &[String] {
-        &self.0.header
-    }
-
-    pub fn rows<T>(&self, mut parse: impl FnMut(&Row) -> Result<T>) -> Result<Vec<T>> {
-        let (header, delimiter) = (self.header(), self.0.delimiter);
-        let row = |record: Result<RawRow>| {
-            let record = &record?;
-            self.0.check(record)?;
-            parse(&Row { header, record, delimiter, line: record.line })
-        };
-        self.0.data().map(row).collect()
-    }
 }
 
 /// Whether `cell` can be what a comma has cut off a number, as `200.00` and `50 EUR` can.
@@ -161,34 +125,6 @@ fn records(text: &str, delimiter: u8) -> impl Iterator<Item = Result<RawRow<'_>>
         let line = start.line() + (span.len() - raw.len()) as u64;
         Some(Ok(RawRow { line, cells, raw }))
     })
-}
-
-fn find_header<'a>(text: &'a str, columns: Columns) -> Result<Layout<'a>> {
-    let top = &text[..text.floor_char_boundary(2 * MAX_LINE_BYTES)];
-    let mut fewest_missing = columns.required.to_vec();
-    for delimiter in DELIMITERS {
-        for (titles, record) in records(top, delimiter).take(MAX_TITLE_ROWS + 1).enumerate() {
-            let name = |cell: &str| cell.trim().to_lowercase().replace([' ', '-'], "_");
-            let header: Vec<_> = record?.cells.iter().map(name).collect();
-            let lacks = |column: &&str| !header.iter().any(|name| name == column);
-            let missing: Vec<_> = columns.required.iter().copied().filter(lacks).collect();
-            if missing.is_empty() {
-                let mut names: Vec<_> = header.iter().filter(|name| !name.is_empty()).collect();
-                names.sort();
-                if let Some([name, _]) = names.array_windows().find(|[a, b]| a == b) {
-                    return Err(Error::bad_input(format!("two columns are named {name:?}")));
-                }
-                return Ok(Layout::new(text, delimiter, titles, header, columns));
-            }
-            if missing.len() < fewest_missing.len() {
-                fewest_missing = missing;
-            }
-        }
-    }
-    // An open quote above the header swallows it.
-    quotes::check(text, b',')?;
-    let (all, missing) = (columns.required.join(","), fewest_missing.join(", "));
-    Err(Error::bad_input(format!("expected a header row with {all}; missing: {missing}")))
 }
 
 fn line_of(text: &str, byte: usize) -> u64 {

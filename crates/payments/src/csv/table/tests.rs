@@ -101,3 +101,7 @@ fn a_table_without_ids_loses_no_row_either() {
     assert!(count("0,alder,5\nvalidator,operator,weight\n1,birch,5\n").is_err());
     assert!(count("validator,operator,weight\n0,\"alder,5\n1,birch\",5\n").is_err());
 }
+
+fn from_bytes<T>(bytes: &[u8], columns: Columns, parse: fn(&Row) -> Result<T>) -> Result<Vec<T>> {
+    Table::new(&decode(bytes)?, columns)?.rows(parse)
+}
