@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
-use keyturn_api::{ErrorCode, Health, STRANDED, Span, Status, paths};
+use keyturn_api::{ErrorCode, Health, HistoryKind, STRANDED, Span, Status, paths};
 use keyturn_chain::{Body, Certificate, Committee, Genesis, Handover, HeaderRun, Height};
 use keyturn_client::{Error, Node};
 use keyturn_crypto::Hash;
@@ -255,6 +255,11 @@ impl Source for NodeSource {
 
     fn may_be_behind(&self) -> bool {
         !self.status.caught_up || self.is_stalled
+    }
+
+    fn last_awaited(&self) -> Option<Height> {
+        let gaps = self.status.history_gaps.iter().filter(|gap| gap.kind == HistoryKind::Bodies);
+        gaps.map(|gap| gap.to).max()
     }
 
     /// Every node keeps both for its newest blocks.

@@ -99,7 +99,7 @@ impl Replay {
                         || map(prepared, Unaudited::verify),
                     );
                 });
-                pool.install(|| self.execute_group(meter, verified))
+                pool.install(|| self.execute_group(source, meter, verified))
             })?;
             (read, verified) = later;
         }
@@ -108,12 +108,20 @@ impl Replay {
 
     fn execute_group(
         &mut self,
+        source: &dyn Source,
         meter: &Meter<'_>,
         group: Group<'_, Audited>,
     ) -> Result<(), Failure> {
         for (header, audited) in group {
-            let fault = |mismatch| match mismatch {
-                Mismatch::Pruned => Fault::missing(mismatch),
+            let fault = |mismatch| match (&mismatch, source.last_awaited()) {
+                (Mismatch::Pruned, Some(last)) if last >= header.height => {
+                    Fault::missing(format_args!(
+                        "the node lacks its transfers' signatures, and is still fetching history up to \
+                     block {last} from its peers. Audit it again once `history_gaps` in its status \
+                     is empty, or audit another node"
+                    ))
+                }
+                (Mismatch::Pruned, _) => Fault::missing(mismatch),
                 _ => Fault::bad(mismatch),
             };
             let execution = audited.and_then(|mut body| {

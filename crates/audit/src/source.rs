@@ -28,6 +28,11 @@ pub trait Source: Sync {
         false
     }
 
+    /// The last block whose body or signatures it is still fetching, if it is a node that says so.
+    fn last_awaited(&self) -> Option<Height> {
+        None
+    }
+
     /// Whether it claims any of the data that only `depth` reads.
     fn has_data_for(&self, depth: Depth) -> bool;
 

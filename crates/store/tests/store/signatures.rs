@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use keyturn_chain::{Body, Height, Witness, Witnesses};
 use keyturn_crypto::Signatures;
-use keyturn_storage::{ChainWriter, Proofs};
+use keyturn_storage::{ChainReader, ChainWriter, Proofs};
 use keyturn_store::{ChainStore, Custodian, Retention};
 use tempfile::tempdir;
 
@@ -199,4 +199,22 @@ fn a_file_that_is_put_back_counts_as_signed_even_if_it_begins_unsigned() {
     fs::write(file, backup).unwrap();
     let stock = keyturn_storage::ChainReader::stock(&chain.open(data.path()));
     assert_eq!(stock.signed, [1..20, 40..56].into());
+}
+
+#[test]
+fn a_keeper_that_has_yet_to_fetch_some_signatures_lets_nobody_prune_them() {
+    let (data, chain) = ([(); 2].map(|()| tempdir().unwrap()), Chain::new(TIP));
+    let [mut pruner, mut keeper] = data.each_ref().map(|it| store(&chain, it.path()));
+    maintain(&keeper, PRUNING);
+    let wary = Retention { keeper: Custodian::Peer, ..PRUNING };
+    for (fetched, expected) in [(0..0, 0..0), (10..29, 10..20), (29..40, 10..40)] {
+        fetched.for_each(|height| keeper.put_body(Height(height), &signed(height)).unwrap());
+        keeper.sync().unwrap();
+        keeper.promise(0..4);
+        maintain(&keeper, Retention::default());
+        maintain(&pruner, wary);
+        pruner.note_promised(&keeper.promise(0..4), Duration::ZERO);
+        maintain(&pruner, wary);
+        assert_eq!(pruned(&pruner), Vec::from_iter(expected));
+    }
 }

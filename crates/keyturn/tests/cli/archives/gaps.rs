@@ -81,6 +81,30 @@ fn an_export_keeps_bodies_without_signatures_and_mends_an_archive_that_has_lost_
 }
 
 #[test]
+fn an_audit_says_that_a_node_awaits_signatures_and_passes_once_the_peer_with_them_is_back() {
+    let sandbox = Sandbox::new();
+    let init = Init { signature_blocks: Some(1), window_blocks: Some(40), ..quick(1) };
+    let net = sandbox.network(&init);
+    let (node, peer) = (net.node(0).unwrap(), follower(&sandbox, &net, "peer", |_| ()));
+    let paid = sandbox.ok(&format!("{PAY} rent"));
+    await_status(&peer, "it has the epoch", |now| now.height > height_of(&paid) + 10);
+    stop_home(&sandbox, "peer");
+    load_until_unsigned(&sandbox, &net, &paid);
+    let audit = format!("{AUDIT} --node {} --to {}", node.url(), height_of(&paid));
+    let assert_missing = |words: &str| {
+        let report = sandbox.run(&audit).1;
+        assert_eq!(report["problem"], "missing", "{report}");
+        assert!(report["reason"].as_str().unwrap().contains(words), "{report}");
+    };
+    assert_missing("were pruned");
+
+    restart_with(&sandbox, &net, |config| config.retention.signature_blocks = None);
+    assert_missing("is still fetching");
+    start_home(&sandbox, &net, "peer");
+    until("the audit passes", || sandbox.run(&audit).0 == 0);
+}
+
+#[test]
 fn a_damaged_snapshot_is_shown_and_is_mended_from_another_archive() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&pruning(1, directory(&sandbox)));
