@@ -159,3 +159,29 @@ impl Restoration {
         Ok(Restored { height, snapshot: self.snapshot, bodies_from, left_out: last.since(height) })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_falls_back_to_an_earlier_snapshot_and_takes_first_what_a_start_executes() {
+        let mut disk = Disk { tip: Height(69), kept_from: Height(20), ..Disk::default() };
+        disk.stock.bodies.extend([3..5, 20..70]);
+        disk.stock.signed.insert(46..70);
+        let listed = [0, 25, 45, 65, 75].map(Height).into();
+        let mut restoration =
+            Restoration::new((Epochs(10), false), (Headers::default(), listed), &disk).unwrap();
+        let mut pieces = Vec::new();
+        while let Some(piece) = restoration.begin() {
+            let cause = (piece == Piece::Snapshot(Height(65))).then(|| "it is lost".to_owned());
+            restoration.finish(piece, cause, &disk);
+            pieces.push(piece);
+        }
+        assert_eq!(pieces[..3], [0, 65, 45].map(Height).map(Piece::Snapshot));
+        let bodies = |epoch| Piece::Bodies { epoch, is_kept: epoch > 0 };
+        assert_eq!(pieces[3..], [4, 5, 6, 3, 2, 0].map(bodies));
+        let Restored { snapshot, bodies_from, .. } = restoration.end(&disk).unwrap();
+        assert_eq!((snapshot, bodies_from), (Height(45), Height(20)));
+    }
+}

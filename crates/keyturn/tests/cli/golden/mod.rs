@@ -93,3 +93,27 @@ fn the_signing_record_of_every_release_keeps_its_contents_and_gains_an_id() {
         );
     }
 }
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn the_archive_of_every_release_restores_an_empty_node() {
+    use release_0_2::{Running, ok};
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer = silent.local_addr().unwrap();
+    for folder in
+        ["format-1", "release-0.2", "release-0.3", "version-4", "version-5", "release-0.4"]
+    {
+        let sandbox = scratch_copy(folder);
+        let audit = ok(&sandbox, "audit --genesis archive/genesis.json --archive archive");
+        ok(&sandbox, &format!("init --home new --genesis archive/genesis.json --peers {peer}"));
+        let restored = ok(&sandbox, "restore --home new --archive archive");
+        assert!(
+            restored["height"] == audit["blocks"] && restored["bodies_from"] == 1,
+            "{folder}: {restored}"
+        );
+        let node = Running::start(&sandbox, "new", None);
+        node.until("it has the last block's state", |now| {
+            now.hash.to_string() == audit["head_hash"]
+        });
+    }
+}
