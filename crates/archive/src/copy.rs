@@ -16,6 +16,8 @@ pub struct CopiedBodies {
     /// Of those that it holds.
     pub body_bytes: u64,
     pub is_cold: bool,
+    /// Whether any had to be taken from another copy.
+    pub has_added: bool,
     pub damage: Option<io::Error>,
 }
 
@@ -62,7 +64,9 @@ impl Archive {
         }
         let signatures = without(signed.lacking, unsigned.lacking.iter());
         let missing = Missing { bodies: unsigned.lacking, signatures };
-        Ok(CopiedBodies { missing, body_bytes, is_cold, damage: signed.damage.or(unsigned.damage) })
+        let (has_added, damage) =
+            (signed.has_added || unsigned.has_added, signed.damage.or(unsigned.damage));
+        Ok(CopiedBodies { missing, body_bytes, is_cold, has_added, damage })
     }
 
     /// Says whether the archive then holds all of the snapshot at `block`. Its manifest goes last, so

@@ -29,6 +29,8 @@ pub struct Filled {
     pub is_cold: bool,
     /// Whether it had any of them before.
     pub(crate) was_begun: bool,
+    /// Whether any had to go into a new part, even one that then turned out to be there.
+    pub(crate) has_added: bool,
     /// The first damage that no other part made up for, whether or not it was then mended.
     pub damage: Option<io::Error>,
 }
@@ -76,6 +78,7 @@ impl Draft<'_> {
         let place = |(head, offset): (Head, _)| {
             (head.key, Place { name: name.clone(), offset, len: head.len })
         };
+        filled.has_added = true;
         filled.places.extend(self.frames.drain(..).map(place));
         Ok(())
     }

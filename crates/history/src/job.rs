@@ -132,6 +132,8 @@ pub struct Checked {
     /// Some of it is in cold storage: held, but not readable until the operator restores it.
     pub is_cold: bool,
     pub has_written: bool,
+    /// The archive did not give a body when it was first asked, and another copy did.
+    pub has_added: bool,
     pub has_met_damage: bool,
 }
 

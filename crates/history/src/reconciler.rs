@@ -209,7 +209,8 @@ impl Reconciler {
     }
 
     fn on_checked(&mut self, now: Duration, job: Job, checked: Checked, disk: &Disk) -> Verdict {
-        let Checked { root, mut lack, body_bytes, is_cold, has_written, has_met_damage } = checked;
+        let Checked { root, mut lack, body_bytes, is_cold, has_written, has_met_damage, .. } =
+            checked;
         if let Job::Upload(_) | Job::Learn(_) = job {
             self.last_epoch_bytes = Some(body_bytes);
         }

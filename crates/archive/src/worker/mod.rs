@@ -62,7 +62,7 @@ impl<D: ChainReader + Lineage> Worker<D> {
             Job::Survey => unreachable!("it has checks of its own"),
             Job::Snapshot(height) => self.upload_snapshot(height).map(|()| Outcome::Stored),
             Job::Release(epoch) => {
-                self.read_back(epoch, !has_root).map(|it| Outcome::Checked(it.into()))
+                self.read_back(epoch, !has_root, require_own).map(|it| Outcome::Checked(it.into()))
             }
             Job::Upload(epoch) | Job::Learn(epoch) | Job::Mend(epoch) => {
                 self.check_epoch(*job, epoch, true).map(|it| Outcome::Checked(it.into()))
@@ -112,17 +112,26 @@ impl<D: ChainReader + Lineage> Worker<D> {
     }
 
     /// Ends with a pass that wrote nothing. One that wrote proves too little: a directory that is
-    /// unmounted and mounted again meanwhile gives back what went into its mount point.
+    /// unmounted and mounted again meanwhile gives back what went into its mount point. So does
+    /// one that got a body only at the second try, which another place may have answered.
     ///
     /// Peers may bring what the epoch lacks between two passes. So a pass that writes again blames the
     /// store only if it leaves no less lacking.
-    fn read_back(&self, epoch: u64, indexes: bool) -> io::Result<Checked> {
+    fn read_back(
+        &self,
+        epoch: u64,
+        indexes: bool,
+        require_own: impl Fn() -> io::Result<()>,
+    ) -> io::Result<Checked> {
         let pass = || self.check_epoch(Job::Release(epoch), epoch, indexes);
         let mut last = pass()?;
         let (has_written, mut has_met_damage) = (last.has_written, last.has_met_damage);
-        while last.has_written {
+        let proves_little = |pass: &Checked| pass.has_written || pass.has_added;
+        while proves_little(&last) {
+            // That other place may still be there, and would answer the next pass too.
+            require_own()?;
             let earlier = std::mem::replace(&mut last, pass()?);
-            if last.has_written && last.lack.pieces() >= earlier.lack.pieces() {
+            if proves_little(&last) && last.lack.pieces() >= earlier.lack.pieces() {
                 let cause = format!("epoch {epoch} does not stay as it was written");
                 return Err(io::Error::other(cause));
             }
@@ -137,11 +146,12 @@ impl<D: ChainReader + Lineage> Worker<D> {
         let run = self.disk.header_run(epoch)?.ok_or_else(|| damaged("an epoch is missing"))?;
         let (archive, block) = (self.counted(), RunId::of(self.disk.epochs(), &run).last);
         let mut keys = indexes.then(|| EpochKeys::new(&archive, block, &self.scratch));
-        let CopiedBodies { missing, body_bytes, is_cold, damage } = archive.copy_bodies(
-            (&run, &[block]),
-            |kind| self.supply(kind, block),
-            |height, body| keys.as_mut().map_or(Ok(()), |keys| keys.add(height, body)),
-        )?;
+        let CopiedBodies { missing, body_bytes, is_cold, has_added, damage } = archive
+            .copy_bodies(
+                (&run, &[block]),
+                |kind| self.supply(kind, block),
+                |height, body| keys.as_mut().map_or(Ok(()), |keys| keys.add(height, body)),
+            )?;
         let lacks = |what, height| format!("no copy has the {what} of block {height}");
         let bodies = missing.bodies.first().map(|first| match &damage {
             Some(error) => error.to_string(),
@@ -158,6 +168,7 @@ impl<D: ChainReader + Lineage> Worker<D> {
             lack,
             body_bytes,
             is_cold,
+            has_added,
             has_met_damage: damage.is_some(),
             ..Checked::default()
         };

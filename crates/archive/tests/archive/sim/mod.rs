@@ -376,10 +376,10 @@ fn no_mix_of_faults_writers_and_forks_loses_or_mixes_history() {
     let (first, end) =
         named.as_deref().map_or(Some(("0", "24")), |it| it.split_once("..")).unwrap();
     let (mut drawn, mut endings) = (BTreeSet::new(), BTreeSet::new());
+    // In seed 55, an older copy answers a second try at a body, and is gone before the job ends.
     // In seed 57, a peer brings a body between the reading back of its epoch and the pruning.
-    for seed in
-        (first.parse().unwrap()..end.parse::<u64>().unwrap()).chain(named.is_none().then_some(57))
-    {
+    let once_failed = [55, 57].into_iter().filter(|_| named.is_none());
+    for seed in (first.parse().unwrap()..end.parse::<u64>().unwrap()).chain(once_failed) {
         let thread = std::thread::Builder::new().name(format!("seed {seed}"));
         let (faults, ended) = thread.spawn(move || run(seed)).unwrap().join().unwrap();
         drawn.extend(faults);

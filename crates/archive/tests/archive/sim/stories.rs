@@ -355,3 +355,25 @@ fn a_certificate_of_another_history_hides_none_in_a_second_copy_from_a_restore()
         assert_eq!(node.disk.certificate(Height(75)).unwrap().is_some(), has_it);
     }
 }
+
+#[test]
+fn a_bare_mount_point_that_lasts_for_any_part_of_a_reading_back_lets_nothing_be_pruned() {
+    for requests in 1..60 {
+        let mut world = World::new(1, &[(0, EPOCHS)]);
+        world.run_for(2);
+        world.nodes[0].kept_epochs = 0;
+        world.nodes[0].begin_jobs(world.now);
+        world.store.0.lock().archive.retain(|name, _| !name.ends_with("bodies"));
+        let at = world.nodes[0].jobs.iter().position(|it| it.job == Job::Release(0)).unwrap();
+        // Its first four requests are enough to see that the archive is in its place.
+        let ended = (0..).find_map(|made| {
+            if made == 4 || made == 4 + requests {
+                world.store.0.lock().stand_in = (made == 4).then(Objects::new);
+            }
+            world.nodes[0].step(world.now, at)
+        });
+        if ended.unwrap().1 == Verdict::Release(0) {
+            world.prune(0, 0, &BTreeSet::new());
+        }
+    }
+}
