@@ -28,12 +28,22 @@ An audit of two histories fails until a checkpoint chooses. Taking the longer on
 `crates/history` holds what the node knows and chooses the jobs. Uploading, learning the past, scrubbing, mending and reading back before a prune are one piece of work on an epoch, with the disk and `mend_from` as supplies.
 What no supply has is asked of peers, by the same code that fills a node's own disk, and peers now answer from their archives too. Each kind of job has its own queue and thread, which replaced the table of turns, the merger and the reader of the past.
 
-Two things are not under it, and a second reading of both found no path that putting them there would remove.
+**A restore** goes the other way, and has the same three layers. `Restoration`, in the same crate, takes the reconciler's view of a disk and does no I/O. It chooses the snapshot, the order of the epochs, and what to report as lacking.
+`Restorer` carries that out on any disk, with the same checks of bodies and certificates as an upload. The node only opens its files, in 50 lines where it had 783.
 
-| Path | Lines | What it is | Why it stays |
-|---|---|---|---|
-| The executor's backfill, check of the past and stocks | 616 | Asking peers, pacing, and blaming liars | Its whole choice of what to fetch is `Proofs::missing` and the reconciler's wishes, about 15 lines. Nodes with no archive need it too, and the store's bodies have one writer |
-| `restore` | 786 | 474 lines choose a history to trust and salvage local headers, and the rest copies to the disk | The reconciler works the other way, and checks everything against headers that the node already trusts. As its jobs, the same code would gain a kind of job and an outcome each |
+At first `restore` was left in the node, since moving it would remove no code. That was true, and moving it added 125 lines. But only real processes could test it, each with one fault.
+The simulator now restores nodes beside its writers, faults and forks. Its seeds found nothing wrong with that. Reading the code for the move found two bugs, which have stories:
+
+- Cold genesis accounts ended a restore before it took any state or body. The lifecycle rule that the manual advises makes them cold first of all.
+- Another history's certificate in the first copy hid the right one in the second, since a restore lacked the upload's check of each frame.
+
+Three things stay apart.
+
+| What | Why |
+|---|---|
+| `Restoration` is a type of its own, and no state of `Reconciler` | It runs once and in a fixed order, and must end with a cause. It has no use for queues, retries, roots or a mark, and must never write to the archive |
+| Choosing the history to trust, and salvaging local headers, are in the `Restorer` | Each step depends on the verification before it, so as outcomes they would only be passed back and forth. The simulator runs the choice. Salvage reads real files, so real processes test it |
+| The executor's backfill, check of the past and stocks, in 616 lines | They ask peers, pace, and blame liars. Their whole choice of what to fetch is `Proofs::missing` and the reconciler's wishes, about 15 lines. Nodes with no archive need them too, and the store's bodies have one writer |
 
 Running the executor's fetcher against an archive that poses as a peer was weighed too. It needs a `ChainReader` over a catalog, and loses what the manual promises of a restore: that nothing is taken below a hole
 under a checkpoint, and that a failure names what is lacking. The one piece that both paths had twice, mending a damaged epoch or handover from an untrusted copy, is now `keyturn_storage::Mending`.
@@ -43,8 +53,11 @@ under a checkpoint, and that a failure names what is lacking. The one piece that
 
 ## What failed
 
-- **It is not less code.** The judgement of rivals, the replacing of parts and the uploader went, but the catalog of histories, the reader of the old layout and serving peers came. The source grew by about 860 lines, before the log of references.
+- **It is not less code.** The judgement of rivals, the replacing of parts and the uploader went, but the catalog of histories, the reader of the old layout and serving peers came. Without tests, `archive`, `history` and the node's `archive` have 6,764 lines, where 0.3 had 5,577.
+  A search for dead or repeated logic found only the check of certificates.
 - The simulator found two bugs of the new code. A body that a peer brought between the reading back of an epoch with holes and its pruning was pruned unarchived (seeds 57, 332 and 928). And a restart counted each gap as damage, also of blocks that the archive had never had.
+- **A reading back checked the archive's place only before its first pass and after its last.** A mount that was gone for both passes took the first one's writes and gave them back to the second, and the node pruned what its archive lacked.
+  Seed 55 showed it with an older copy, which answered the second try at an unreadable part. The first guess was to repeat such a pass, but the same copy answered that one too. The place is now also checked between passes.
 - A reading back could be the job that completed a fetched epoch, and it built no index. The epoch was then pruned, and look-ups in it failed until the scrub came by. The default seeds never reached it: it was found by asking why one test was slow, and on a loaded machine it then showed in 5 of 10 joins of a real node. The simulator's judge and a story now check it.
 - A reading back blamed the store if its second pass wrote too. But peers bring bodies between the passes, so a new pruning node called its healthy archive failing in 4 of 10 joins. The simulator asks for health only once its faults have ended, and missed it. The passes now go on while each leaves less lacking.
 - An epoch that was lost with its index made the merge above it fail for good. The status then named a missing page instead of the gap, and called the store failing.
@@ -61,4 +74,5 @@ under a checkpoint, and that a failure names what is lacking. The one piece that
 - A look-up in an epoch whose table is not in memory lists its folder first, and one in the old layout asks for each index page under the new name first. Each is one more round trip.
 - A listing cannot show that a short export of an open epoch is of another history than a longer run. The longer counts, unless a checkpoint names the other.
 - Old parts that a repair has made useless, and those of exports of an open epoch, stay for good, since nothing deletes.
-- The simulator's histories have one committee and no references, and its parts are small. Real processes and the crate's other tests cover those.
+- A copy that already holds an epoch, and stands in the archive's place only within one pass, goes unseen. That is as if the archive had lost the epoch just after it was read.
+- The simulator's histories have one committee, no references and no snapshot but the genesis accounts, and its parts are small. Real processes and the crate's other tests cover those.

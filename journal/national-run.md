@@ -141,6 +141,8 @@ Whether a quorum needs such a validator depends on the seed's weights, which is 
 
 - **The audit of that run failed with `missing` at block 326 of 372.** The witness was one of the starved validators, and had caught up without signatures. We stopped its peers before it had fetched them.
   The judge counts every receipt above the last audited block as lost, here 383,219, so those are unchecked. The same early stop left the last of the backlog unanswered. Validators must run until the judge ends.
+  Four local validators showed the same. One caught up 101 blocks of lattice payments, and its peers were killed at once. It kept its gap through a restart, closed it 5 s after they were started, and then passed the audit.
+  Peers that pruned signatures and named it as their keeper kept theirs until then. Only the audit's message was wrong: it called the signatures pruned, and now says that the node is still fetching them.
 - **At 8,000 a second** every payment settled, and the audit passed. The first client also ran the audit of the run before.
 - **Through gateways** every payment settled, and the audit passed. The callers sent up to 2.7 s late, an audit ran beside the first client, and some validators took their waves 20 s late. The longest gap, 4.4 s, came when the second wave
   went down before the first was wholly back. More machines for the gateways are the next thing to try.

@@ -50,6 +50,7 @@ The chain holds only hashes, so each longer run would cost another look-up for e
 
 One case needs no guess, and is kept in 60 lines with no state: the file is partly paid, and the run that paid it also paid an open row's receiver and amount. Orders of one run are known by their last valid height.
 
-**The size.** The first design was meant to leave less code than release 0.3 had, and so was this one. `pay` with its reader has 2,306 lines, against 1,688 then.
+**The size.** The first design was meant to leave less code than release 0.3 had, and so was this one. Without tests, `pay` with its reader has 2,225 lines, against 1,666 then.
+A search for dead or repeated logic removed 29. Dates, duplicates, memos, creation times and atomic files are new, and the lists of months and currencies stayed, for the reasons above.
 
 The tests are in `crates/payments/src/csv/tests.rs` and the command line's `wallets/duplicates.rs`. The fuzz target `tables` runs the whole reader.
