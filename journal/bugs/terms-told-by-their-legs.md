@@ -21,15 +21,21 @@ And only the holds tied one attempt to the next.
 | Give the last member a reference of its own | Terms that lose a payment in the middle still match |
 | Number the members from the end | Chosen |
 
-**Fix.** The last member has the reference `NAME/-1/ATTEMPT`, the one before it `NAME/-2/ATTEMPT`, and so on. An acceptance contains its hold's reference `NAME/LEG`, which counts from the start, and all terms have an acceptance.
+**Fix.** The last member has the reference `NAME/ATTEMPT/-1`, the one before it `NAME/ATTEMPT/-2`, and so on. An acceptance contains its hold's reference `NAME/LEG`, which counts from the start, and all terms have an acceptance.
 So terms of another length differ under a shared reference, as other terms of the same length do. The log proves that for ever.
 
-All terms of a name share `NAME/-1/ATTEMPT`, and an attempt is sent only once that reference is proved rejected for each earlier one. So a name settles once, and a node that hides entries can only cause a refusal.
+All terms of a name share `NAME/ATTEMPT/-1`, and an attempt is sent only once that reference is proved rejected for each earlier one. So a name settles once, and a node that hides entries can only cause a refusal.
 A settlement no longer has a `created`, since the log keeps no dated order. That costs a dated settler one entry a leg, as each of the holds does.
 Python's `settle` took any references from its caller, and so had the same fault. It now takes a file of terms and an attempt.
 
-**The price.** An attempt cannot be skipped. If an unrelated order has taken one of its references other than the last, the settler cancels `NAME/-1/ATTEMPT` to go on, or takes a new name.
+**The first spelling collided.** It was `NAME/-1/ATTEMPT`, which is also the reference of a hold for terms named `NAME/-1`. A settler that had made such a hold was told that other terms had settled under `NAME`.
+No hold's reference ends in a negative number, so that part now comes last.
+The same tester saw Python raise a `NodeError`, which invites a retry, though it had proof of a member's conflict. And `pay_atomically` returned settled and rejected receipts together, if its list mixed two earlier ones. Both now raise `Conflict`.
+
+**The price.** An attempt cannot be skipped. If an unrelated order has taken one of its references other than the last, the settler cancels `NAME/ATTEMPT/-1` to go on, or takes a new name. A dated settler cannot cancel it.
+If an unrelated payment has settled under the last, that is taken for other terms. `test_known_limit_terms_settle_after_a_payment_took_a_reference_of_their_attempt` shows the first case.
 
 **Tests.** `changed_terms_under_a_settled_name_are_not_called_settled_and_pay_nothing`, in Python too, `a_node_that_hides_a_settlement_cannot_have_changed_terms_paid`,
 `settled_terms_are_told_from_shortened_ones_after_nodes_have_pruned_their_holds`, `shortened_terms_with_only_ordinary_holds_are_not_called_settled`,
-`terms_that_have_lost_or_gained_a_leg_conflict_with_those_that_have_settled`, `terms_that_have_settled_with_an_ordinary_hold_are_never_called_rejected`, `terms_with_only_ordinary_holds_are_not_called_failed`.
+`terms_that_have_lost_or_gained_a_leg_conflict_with_those_that_have_settled`, `terms_that_have_settled_with_an_ordinary_hold_are_never_called_rejected`, `terms_with_only_ordinary_holds_are_not_called_failed`,
+`test_a_settlers_hold_for_other_terms_takes_no_reference_of_its_own_terms`.

@@ -214,7 +214,7 @@ def test_two_assets_change_hands(network, client, bank, dollars, tmp_path):
     (half,) = client.settle(seller, one_sided)
     assert half.reason is Reason.WRONG_TERMS
     assert state(network, client, one_sided) == ["failed", "conflict"]
-    with pytest.raises((Conflict, NodeError), match="reference"):
+    with pytest.raises(Conflict, match="reference"):
         client.settle(seller, terms)
     assert all(it.settled for it in client.settle(seller, terms, 2))
     assert money(client, bank, seller, buyers, sellers) == [(500, 0), (1500, 0), (541, 0), (360, 0)]
@@ -251,6 +251,31 @@ def test_changed_terms_under_a_settled_name_are_not_called_settled_and_pay_nothi
                 with pytest.raises(NameTaken):
                     call(house, changed_terms, attempt)
     assert money(client, bank, other, house) == [(709, 0), (960, 20), (311, 0)]
+
+
+@pytest.mark.parametrize("name", ["CYCLE/-1", "CYCLE/-2", "CYCLE/1"])
+def test_a_settlers_hold_for_other_terms_takes_no_reference_of_its_own_terms(
+    network, client, bank, tmp_path, name
+):
+    house = network.fund(tmp_path / "house")
+    other = replace(draw(network, bank, (house, bank, 1)), name=name)
+    terms = draw(network, house, (bank, house, 300), (house, bank, 100))
+    client.hold_terms(house, other, seconds=600)
+    client.hold_terms(bank, terms, seconds=600)
+    assert state(network, client, terms)[0] == "ready"
+    assert all(it.settled for it in client.settle(house, terms))
+    assert state(network, client, terms)[0] == "settled"
+
+
+@pytest.mark.xfail(raises=Invalid, strict=True)
+def test_known_limit_terms_settle_after_a_payment_took_a_reference_of_their_attempt(
+    network, client, bank, tmp_path
+):
+    house = network.fund(tmp_path / "house")
+    terms = draw(network, house, (bank, house, 300), (house, bank, 100))
+    client.hold_terms(bank, terms, seconds=600)
+    client.pay(house, bank.account, 1, terms.bulk(1)[0][1])
+    assert all(it.settled for it in client.settle(house, terms, 2))
 
 
 def test_a_check_of_terms_names_what_blocks_them(network, client, issuer, dollars, bank):
@@ -292,6 +317,9 @@ def test_an_atomic_list_is_paid_whole_or_not_at_all(network, client, bank, tmp_p
     assert ([(it.settled, it.memo) for it in paid], again) == ([(True, b"B")] * 2, paid)
     with pytest.raises((Conflict, NodeError), match="reference"):
         client.pay_atomically(bank, rows("A", 1, 2))
+    with pytest.raises(Conflict) as mixed:
+        client.pay_atomically(bank, rows("A", 1) + rows("B", 1))
+    assert mixed.value.first == paid[0]
     for call, count in product((client.pay_atomically, client.draft_pay_atomically), (0, 257)):
         with pytest.raises(Invalid):
             call(bank, rows("C", *range(1, count + 1)))

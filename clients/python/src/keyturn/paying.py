@@ -9,7 +9,7 @@ from .intents import Intent, check_intents, payments_among
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .receivers import require_covered, require_known, warn_if_frozen
-from .results import Result, receipt_in
+from .results import Conflict, Result, receipt_in
 from .searching import Search, require_awake
 from .tally import Tally
 from .transfers import MAX_BULK_PAYMENTS, Claim, Order, Pay, Transfer
@@ -64,8 +64,20 @@ def pay_together(
     with tally.noting_doubt(), _running(queries, search, wallet, tally) as run:
         account, run.together = run.account(), len(intents)
         require(account.log_since is not None, "an atomic bulk needs protocol version 5")
-        run.pay_group(account, run.sort(account, intents))
-    return [receipt_in(tally.results[intent.reference]) for intent in intents]
+        try:
+            run.pay_group(account, run.sort(account, intents))
+        except NodeError:
+            # A conflict of one member leaves the others with no outcome, and no retry can help.
+            for result in tally.results.values():
+                if isinstance(result, Conflict):
+                    raise result from None
+            raise
+    receipts = [receipt_in(tally.results[intent.reference]) for intent in intents]
+    settled = [it for it in receipts if it.settled]
+    if 0 < len(settled) < len(receipts):
+        # These are the outcomes of several earlier orders.
+        raise Conflict(settled[0])
+    return receipts
 
 
 @contextmanager

@@ -107,10 +107,11 @@ class TermsFile:
         """The members of the settler's order, each with its reference.
 
         Members count back from the last, while a hold's reference counts from the first. So terms
-        with more or fewer legs never have the same acceptance under the same reference.
+        with more or fewer legs never have the same acceptance under the same reference. The minus
+        sign comes last, so that no hold of any name has this reference.
         """
         members = enumerate(self._on_chain.legs, -len(self.legs))
-        return [(it, f"{self.name.strip()}/{back}/{attempt}") for back, it in members]
+        return [(it, f"{self.name.strip()}/{attempt}/{back}") for back, it in members]
 
     @cached_property
     def _on_chain(self) -> SettlementTerms:

@@ -99,7 +99,9 @@ fn terms_settle_whole_and_once_and_no_later_attempt_calls_them_rejected() {
     assert_eq!(ok(call(&birch, "hold?seconds=600"))["outcome"], "held");
     assert_eq!(ok(call(&house, "check"))["state"], "ready");
     assert_eq!(ok(call(&house, "settle")), failed);
-    let stray = json!({"reference": "CYCLE/-1/2", "to": h, "amount": 9999});
+    ok(house.pay(&json!({"reference": "CYCLE/2/-2", "to": h, "amount": 1})));
+    refused(409, "conflict", call(&house, "settle?attempt=2"));
+    let stray = json!({"reference": "CYCLE/2/-1", "to": h, "amount": 9999});
     assert_eq!(ok(house.pay(&stray))["outcome"], "rejected");
     refused(400, "malformed", call(&house, "settle?attempt=4"));
     refused(409, "conflict", call(&house, "settle?attempt=2"));
