@@ -278,6 +278,29 @@ def test_known_limit_terms_settle_after_a_payment_took_a_reference_of_their_atte
     assert all(it.settled for it in client.settle(house, terms, 2))
 
 
+def test_a_check_of_terms_finds_holds_whose_blocks_are_pruned(network, client, bank, tmp_path):
+    house = network.fund(tmp_path / "house")
+    terms = draw(network, house, *((bank, house, it) for it in (300, 5000, 1, 2)))
+    for leg in (1, 2):
+        client.hold_terms(bank, terms, seconds=600, leg=leg)
+    client.cancel(bank, "CYCLE/3")
+    client.pay(bank, house.account, 2, "CYCLE/4")
+    expected = ["failed", "held", "rejected", "rejected", "conflict"]
+    for receipts in (False, True):
+        with network.client(transport=Gone(receipts=receipts)) as pruned:
+            assert state(network, pruned, terms) == expected
+
+
+@pytest.mark.xfail(raises=NodeError, strict=True)
+def test_known_limit_a_check_of_terms_names_a_defaulter_whose_statement_is_pruned(
+    network, client, bank, tmp_path
+):
+    house = network.fund(tmp_path / "house")
+    client.pay(bank, house.account, 1, "EARLIER")
+    with network.client(transport=Gone()) as pruned:
+        assert pruned.check_terms(draw(network, house, (bank, house, 300))).state == "waiting"
+
+
 def test_a_check_of_terms_names_what_blocks_them(network, client, issuer, dollars, bank):
     payer, house = dollars("payer", 5), dollars("house", 1)
     terms = draw(network, house, (payer, house, 5), (house, payer, 7), (house, payer, 1))

@@ -13,12 +13,15 @@ from .drafts import Draft
 from .errors import Invalid, require
 from .intents import Intent
 from .lines import Line
+from .log import LogEntry
+from .looking_up import shown_by_nodes
 from .paying import pay_together
 from .reader import VerifiedReceipt
 from .references import Name
+from .results import Conflict, receipt_in
 from .terms import TermsFile
 from .terms_attempts import NameTaken, fate, require_in_turn
-from .transfers import Unpaid
+from .transfers import Cancel, Unpaid
 from .wallet import Wallet, account_of
 
 State = Literal["waiting", "ready", "settled", "blocked", "unbound", "conflict", "failed"]
@@ -135,20 +138,30 @@ class TermsCalls(ClearingDrafts):
 
     def _hold_state_of(self, terms: TermsFile, number: int) -> str:
         """What a payer has made of the reference of a leg's hold."""
-        outcomes = self.look_up(terms.legs[number - 1].sender, terms.hold_reference(number))
-        # An order with a `created` leaves the reference free for one with none.
-        made = next((it for it in outcomes[::-1] if it.order.details.created_ms is None), None)
+        made = self._lasting_order(terms.legs[number - 1].sender, terms.hold_reference(number))
         if made is None:
             return "missing"
-        if made.hold is not Unpaid.HELD:
+        outcome, order_id = (
+            (made.outcome, made.transfer) if isinstance(made, LogEntry) else (made, made.order.id)
+        )
+        if outcome.hold is not Unpaid.HELD:
             return "conflict" if made.reason is None else "rejected"
-        hold = self.hold_state(made.order.id)
+        hold = self.hold_state(order_id)
         if hold.terms not in (None, terms.digest) or Accept(hold.pledge) != terms.action(number):
             return "conflict"
         # A settler can also accept an ordinary hold.
         return (
             "unbound" if hold.terms is None and hold.state in ("held", "accepted") else hold.state
         )
+
+    def _lasting_order(self, sender: bytes, reference: str) -> VerifiedReceipt | LogEntry | None:
+        """The log outlasts the blocks, but only the statement proves that there is no such order."""
+        probe = Intent.of(Cancel(), reference)
+        for shown in shown_by_nodes(self._queries, self._queries.account(sender), [probe]).values():
+            return shown.first if isinstance(shown, Conflict) else receipt_in(shown)
+        outcomes = self.look_up(sender, reference)
+        # An order with a `created` leaves the reference free for one with none.
+        return next((it for it in outcomes[::-1] if it.order.details.created_ms is None), None)
 
     @abstractmethod
     def look_up(
