@@ -1,7 +1,7 @@
 //! The link to a signer: TLS with a post-quantum key exchange, on which each end proves a shared
 //! secret by a MAC of the session's exporter. Requests and replies then alternate.
 
-use std::io::{ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::ops::DerefMut;
 use std::time::Duration;
@@ -191,7 +191,7 @@ impl Link {
     {
         socket.set_nodelay(true)?;
         while connection.is_handshaking() {
-            connection.complete_io(&mut socket)?;
+            connection.complete_io(&mut socket).map_err(in_words)?;
         }
         let exporter =
             connection.export_keying_material([0; 32], b"EXPORTER-keyturn-signer", None)?;
@@ -213,10 +213,7 @@ impl Link {
     }
 
     fn fill(&mut self, bytes: &mut [u8]) -> Result<()> {
-        self.stream.read_exact(bytes).map_err(|error| match error.kind() {
-            ErrorKind::UnexpectedEof => anyhow!("the connection has closed"),
-            _ => error.into(),
-        })
+        self.stream.read_exact(bytes).map_err(in_words)
     }
 
     pub fn send(&mut self, value: &impl BorshSerialize) -> Result<()> {
@@ -233,6 +230,15 @@ impl Link {
         let mut bytes = Zeroizing::new(vec![0; length]);
         self.fill(&mut bytes)?;
         Ok(decode(&bytes)?)
+    }
+}
+
+/// A node's status shows only this cause.
+fn in_words(error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        ErrorKind::UnexpectedEof => anyhow!("the connection has closed"),
+        ErrorKind::WouldBlock => anyhow!("it has been silent for too long"),
+        _ => error.into(),
     }
 }
 

@@ -306,3 +306,20 @@ fn the_operator_is_shown_the_key_files_as_they_are_and_one_that_is_put_back_sign
     }
     assert_eq!(operator.erase(&key).unwrap(), crate::Erased::Wholly);
 }
+
+#[test]
+fn a_signer_that_hangs_is_said_to_be_silent() {
+    let (signer, frozen) = (Running::with_no_keys(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = frozen.local_addr().unwrap().to_string();
+    let credential = Credential { address, ..signer.credential(Role::Node) };
+    let client = Client::for_a_node(credential.clone());
+    let greeting = thread::spawn(move || {
+        (Link::accept(&link::tls().unwrap(), frozen.accept().unwrap().0, &[credential]), frozen)
+    });
+    // The first try waits for a reply, and the second for a handshake.
+    for _ in 0..2 {
+        let cause = client.list().err().unwrap().root_cause().to_string();
+        assert_eq!(cause, "it has been silent for too long");
+    }
+    drop(greeting);
+}
