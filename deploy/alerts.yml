@@ -71,7 +71,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A sync takes {{ $value | humanizeDuration }} on {{ $labels.instance }}"
-          description: Every vote waits for one.
+          description: Every vote waits for one. The time includes that of a signer.
           runbook: docs/runbook.md#keyturnslowdisk
       - alert: KeyturnDiskFillingUp
         expr: keyturn_disk_left_seconds < 14 * 86400
@@ -350,7 +350,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has answered payments with no outcome"
-          description: Their callers must send them again. Each answer has the cause.
+          description: Their callers must send them again. /readyz shows whether it can pay now.
           runbook: docs/runbook.md#keyturngatewaypaymentsindoubt
       - alert: KeyturnGatewayBusy
         expr: increase(keyturn_gateway_http_answers_total{status="429"}[2m]) > 0

@@ -127,3 +127,34 @@ outlasts the height of any adopted vote.
 
 At first rule R9 wanted all its answers from one height, as the rule for a stall does. In 6 of 7,500 seeds they straddled two, nobody was asked
 again, and the takeover took over 5 s. Any height that the node has reached will do.
+
+## Metrics
+
+A signer's failures showed only at its node, where a dead process, a dead token and a full disk were all one `missing_key`.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where it listens | Only at `--metrics` | A default port, at which a second signer on the machine would not start. Passing the numbers through the node, which shows nothing just when the node cannot reach the signer |
+| What a scrape reads | Atomic numbers that the signing threads write | The arbiter, whose lock is held during a signature: a token that hangs would hang the scrape, and look like a dead signer. The library's histogram, which is locked while it is encoded |
+| The server | That of nodes and gateways, on one thread, with 32 connections and 1 MiB | A second, smaller HTTP server |
+
+One flood of 20 s, from 48 connections of which 32 never read, got 57,697 scrapes and used one core. The mean signature took 0.51 ms, against 0.50 ms in the 20 s before,
+and the peak of memory rose by 0.9 MB. That was an unoptimized build with its guard in memory, on a machine with spare cores. On one core, the flood and the signatures would share it.
+
+## Following the runbook
+
+One drill provoked 44 of the 47 alerts on networks of four validators, under a real Prometheus with the shipped rules. 32 fired. The other 12 went pending, and were not held for their whole time.
+A preloaded library made syncs slow or fail. `KeyturnNoCommits`, `KeyturnEquivocation` and `KeyturnArchiveTooCold` were not provoked. The two alerts of a filling disk went pending because other programs filled it.
+
+| The runbook said, or we guessed | What happened |
+|---|---|
+| `keyturn status`, `light` and `audit --archive` run as written | Each lacked an argument, and `URL` needs `http://` |
+| A setting can be added to `config.toml` | At the file's end it falls under `[retention]`, and is refused |
+| `key list` says whether a key is gone | It said so of a key that a failing token still had. With the node's credential, it listed a key whose file was gone |
+| `KeyturnSlowDisk` is about the node's disk | A slow signer raised it too |
+| A node with a read-only home votes on | It stops if `data/` is read-only too |
+| A wrong clock makes rounds time out | One clock that was 60 s fast cost no round. A slow disk raised the alert on its own node |
+| A gateway is busy with payments | 600 waiting reads were enough |
+| A node names a signer that hangs | It said `Resource temporarily unavailable`. It now says that the signer has been silent |
+
+Killing the active node and its standby in turn made the guard refuse nothing, so one refusal by the guard raises a ticket.
