@@ -11,6 +11,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [consensus-core](consensus-core.md) | The voting rules are one crate, which is model-checked as it is |
 | [votes](votes.md), [half-certified](half-certified.md) | Votes travel, and a node fetches a certificate only if it lacks one |
 | [restarts](restarts.md) | No start trusts its own disk |
+| [deleted-code](deleted-code.md) | What protocol version 5 let us delete, and why the rest stays |
 | [forgetting-votes](forgetting-votes.md) | A process that may have forgotten a vote never resumes a halt by itself |
 | [proposer-time](proposer-time.md) | A block's time is its proposer's, and voters judge it once |
 | [seats](seats.md) | The chain names the process that may sign for each validator |
