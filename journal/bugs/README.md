@@ -27,8 +27,9 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Operators' commands went by an old schedule](commands-go-by-an-old-schedule.md)
 - [Operators' commands reported failure though they had worked](commands-report-false-failure.md)
 - [A gateway at its limit on open files cut the caller who had waited longest](gateway-cut-its-oldest-caller.md)
+- [A gateway refused a memo just after the raise to version 5](memo-refused-after-the-raise.md)
 - [A gateway's look-up showed a dated payment in place of an ISO 20022 transaction](look-up-showed-a-dated-payment.md)
-- [A gateway misjudged whether terms had settled](terms-told-by-their-legs.md)
+- [Changed terms were taken for those that had settled](terms-told-by-their-legs.md)
 - [Ordinary platforms kept a validator down](platform-conventions.md)
 - [A node in a crash loop kept the signer from its standby](crash-loop-kept-the-signer.md)
 - [One cut listing ended an audit](cut-listing-ended-an-audit.md)
