@@ -143,7 +143,7 @@ and the peak of memory rose by 0.9 MB. That was an unoptimized build with its gu
 
 ## Following the runbook
 
-One drill provoked 44 of the 47 alerts on networks of four validators, under a real Prometheus with the shipped rules. 32 fired. The other 12 went pending, and were not held for their whole time.
+One drill provoked 44 of the 47 alerts on networks of four validators, under a real Prometheus with the shipped rules. 33 fired. The other 11 went pending, and were not held for their whole time.
 A preloaded library made syncs slow or fail. `KeyturnNoCommits`, `KeyturnEquivocation` and `KeyturnArchiveTooCold` were not provoked. The two alerts of a filling disk went pending because other programs filled it.
 
 | The runbook said, or we guessed | What happened |
