@@ -177,8 +177,10 @@ impl SigningRecord {
 
     /// Opens a node's record, as [`Found::open_for_node`] says. This start's id is then on disk.
     pub fn open(data: &Path, keeper: Keeper) -> io::Result<(Self, Recovered)> {
-        let (recovered, label) =
-            Self::find(data)?.open_for_node(keeper, rand::random(), &Self::path(data))?;
+        let path = Self::path(data);
+        let needs_none = keeper.validator.is_none() && !path.exists();
+        let found = if needs_none { Self::read(data)?.0 } else { Self::find(data)? };
+        let (recovered, label) = found.open_for_node(keeper, rand::random(), &path)?;
         // The last frame may be only in the kernel's cache, and after a failed sync Linux no longer
         // means to write it. Writing it again in place could tear one that is durable already.
         Ok((Self::create(data, &recovered, &label)?, recovered))

@@ -164,6 +164,8 @@ fn a_follower_syncs_from_nothing_and_settles_transfers() {
     assert_eq!(sandbox.ok("load --network net/network.json --rate 50 --seconds 2")["settled"], 100);
     let status = block_on(async { Ok(node.status().await?) }).unwrap();
     assert_eq!((status.voting, status.validator, status.suite), (false, None, Suite::HYBRID));
+    let log = std::fs::read_to_string(&process.log).unwrap();
+    assert!(!log.contains("signing record"), "it needs none: {log}");
 }
 
 /// This is why a follower can fall behind overloaded peers. The lag itself depends on the machine.
