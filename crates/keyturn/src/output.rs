@@ -147,6 +147,7 @@ pub fn main<C: Parser>(run: impl FnOnce(C) -> Result<Report>) -> ExitCode {
             ExitCode::from(u8::from(!(report.ok && printed != Printed::Failed)))
         }
         Err(error) => {
+            keyturn_node::reserve_log_until_exit();
             let (code, message) =
                 (code_of(&error), without_passwords(&format!("{error:#}"), &arguments));
             if json {
@@ -185,5 +186,44 @@ fn print(write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Printed {
             progress(format_args!("error: cannot write to standard output: {error}"));
             Printed::Failed
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+    use std::{env, process, thread};
+
+    use super::*;
+
+    const IS_CHILD: &str = "KEYTURN_TEST_IS_CHILD";
+
+    /// The arguments with which the test runs itself.
+    #[derive(Parser)]
+    struct Arguments {
+        #[arg(long)]
+        exact: String,
+    }
+
+    fn fail_beside_a_busy_thread(_: Arguments) -> Result<Report> {
+        thread::spawn(|| {
+            loop {
+                progress("still at work");
+            }
+        });
+        anyhow::bail!("the disk has failed")
+    }
+
+    #[test]
+    fn no_thread_logs_after_the_error_that_ends_a_command() {
+        if env::var_os(IS_CHILD).is_some() {
+            main(fail_beside_a_busy_thread);
+            thread::sleep(Duration::from_millis(200));
+            process::exit(1);
+        }
+        let mut child = process::Command::new(env::current_exe().unwrap());
+        child.args(["--exact", thread::current().name().unwrap()]).env(IS_CHILD, "1");
+        let log = String::from_utf8(child.output().unwrap().stderr).unwrap();
+        assert_eq!(log.lines().last(), Some("error: the disk has failed"));
     }
 }

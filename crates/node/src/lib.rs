@@ -17,6 +17,6 @@ pub use archive::{ARCHIVE_IS_AHEAD, ARCHIVE_IS_UNREAD, Mirror, Restored, restore
 pub use handle::{Counters, Handle, View};
 pub use home::{Config, Home, HomeError};
 pub use keyturn_protocol::Standing;
-pub use keyturn_serve::process::Memory;
+pub use keyturn_serve::process::{Memory, reserve_log_until_exit};
 pub use listen::listen;
 pub use runtime::run;

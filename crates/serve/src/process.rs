@@ -60,3 +60,9 @@ pub fn raise_open_files() -> usize {
     }
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }
+
+/// Keeps standard error for this thread, so that the log ends with the cause of the exit. Any other
+/// thread that logs then waits for ever, so the caller must exit without waiting for one.
+pub fn reserve_log_until_exit() {
+    std::mem::forget(std::io::stderr().lock());
+}

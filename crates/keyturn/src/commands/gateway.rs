@@ -102,6 +102,7 @@ impl Args {
 /// A broken invariant in one task must not leave a gateway that takes payments and sends none.
 fn exit_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
+        keyturn_node::reserve_log_until_exit();
         tracing::error!("stopping: {panic}");
         std::process::exit(1);
     }));

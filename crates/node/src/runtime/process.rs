@@ -13,6 +13,7 @@ use crate::priority::Priority;
 pub fn prepare(workers: usize) -> Result<()> {
     // A broken invariant on one thread must not leave the others answering.
     panic::set_hook(Box::new(|panic| {
+        crate::reserve_log_until_exit();
         // The ledger has no way but a panic to say that the disk has failed it.
         if let Some(fault) = panic.payload_as_str().filter(|it| is_disk_fault(it)) {
             tracing::error!("stopping: {fault}");
@@ -76,6 +77,13 @@ mod tests {
     fn read_a_damaged_key() {
         tracing_subscriber::fmt().with_writer(io::stderr).init();
         prepare(1).unwrap();
+        for _ in 0..4 {
+            thread::spawn(|| {
+                loop {
+                    tracing::info!("still at work");
+                }
+            });
+        }
         let signer = |scheme| Signer::from(SecretKey::from_seed(scheme, &[1; 32]));
         let founder = Founder::sign("test", "one".into(), Weight(1), &signer(Scheme::ED25519));
         let keys = signer(Scheme::ML_DSA_65).keys();
@@ -102,7 +110,8 @@ mod tests {
         let mut child = process::Command::new(env::current_exe().unwrap());
         child.args(["--exact", thread::current().name().unwrap()]).env(IS_CHILD, "1");
         let output = child.output().unwrap();
-        let said = String::from_utf8(output.stderr).unwrap();
+        let log = String::from_utf8(output.stderr).unwrap();
+        let said = log.lines().last().unwrap();
         assert_eq!(output.status.code(), Some(1), "{said}");
         assert!(said.contains("stopping: the disk has failed to give an account's keys"), "{said}");
         assert!(said.contains("start the node again") && !said.contains("bug"), "{said}");
