@@ -100,12 +100,14 @@ impl<'a> Extra<'a> {
         self.net.call(self.net.http.post(self.url(paths::TRANSFERS)).json(&body)).await
     }
 
-    /// A node that gets no processor for five blocks is catching up, and asks for the same bytes again.
+    /// A node that gets no processor for five blocks hands back what it had taken, and asks for the same bytes again.
     async fn settle(&self, reference: u128) {
         let answer = until("it has caught up", async || {
             let answer = self.pay(reference).await;
-            let message = answer.body["error"]["message"].as_str().unwrap_or_default();
-            (!message.starts_with("the node is catching up")).then_some(answer)
+            let error = &answer.body["error"];
+            let is_handed_back = error["code"] == "undecided"
+                && error["message"].as_str().unwrap().starts_with("the node is catching up");
+            (!is_handed_back).then_some(answer)
         });
         answer.await.ok();
     }
