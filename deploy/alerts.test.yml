@@ -342,6 +342,16 @@ tests:
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="KeyturnGatewayRejections"}', value: 1}
+  - name: two gateways at a retirement, of which one gets the new checkpoint
+    interval: 1m
+    input_series:
+      - {series: 'keyturn_gateway_anchored{instance="forgotten"}', values: 1+0x4 0+0x15}
+      - {series: 'keyturn_gateway_anchored{instance="restarted"}', values: 1+0x4 0+0x2 1+0x12}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeyturnGatewayUnanchored"}', value: 1}
   - name: a gateway that is called without its token
     interval: 1m
     input_series:

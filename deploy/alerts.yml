@@ -376,6 +376,14 @@ groups:
           summary: "{{ $labels.instance }} has many of its payments rejected"
           description: Check the account's balance. A rejection is final, so each needs a new reference.
           runbook: docs/runbook.md#keyturngatewayrejections
+      - alert: KeyturnGatewayUnanchored
+        expr: keyturn_gateway_anchored == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has no checkpoint, or one that is too old"
+          description: Put a recent checkpoint beside its genesis, and restart it.
+          runbook: docs/runbook.md#keyturngatewayunanchored
       - alert: KeyturnGatewayWrongToken
         expr: increase(keyturn_gateway_http_answers_total{status="401"}[5m]) > 10
         labels: {severity: ticket}
