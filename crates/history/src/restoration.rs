@@ -142,17 +142,21 @@ impl Restoration {
     /// What the node has once no piece is left, or the worst that it lacks.
     pub fn end(self, disk: &Disk) -> Result<Restored, String> {
         let (Headers { last, loss, unmended }, height) = (self.headers, disk.tip);
-        let needs = |what, lack| format!("all else is restored, but the node needs {what}: {lack}");
+        let hole = loss.map(|loss| {
+            format!("up to block {height} is restored, but the archive lacks the headers after it: {loss}")
+        });
+        let needs = |what, lack| match &hole {
+            Some(hole) => format!("the node needs {what}: {lack}. All else {hole}"),
+            None => format!("all else is restored, but the node needs {what}: {lack}"),
+        };
         if let Some(lack) = unmended.into_values().next().or(self.lack_of_accounts) {
             return Err(needs("a peer or another archive", lack));
         }
         if let Some(lack) = self.lack_of_bodies {
             return Err(needs("a peer to get its state", lack));
         }
-        if let Some(loss) = loss {
-            return Err(format!(
-                "all up to block {height} is restored, but the archive lacks the headers after it: {loss}"
-            ));
+        if let Some(hole) = hole {
+            return Err(format!("all {hole}"));
         }
         let bodies_from =
             disk.stock.bodies.get(&height.0).map_or(height.next(), |it| Height(it.start));
@@ -183,5 +187,23 @@ mod tests {
         assert_eq!(pieces[3..], [4, 5, 6, 3, 2, 0].map(bodies));
         let Restored { snapshot, bodies_from, .. } = restoration.end(&disk).unwrap();
         assert_eq!((snapshot, bodies_from), (Height(45), Height(20)));
+    }
+
+    #[test]
+    fn a_hole_in_the_headers_is_named_whatever_else_is_lacking() {
+        let mut disk = Disk { tip: Height(19), ..Disk::default() };
+        disk.stock.signed.insert(1..10);
+        for lost in [Piece::Snapshot(Height::GENESIS), Piece::Bodies { epoch: 1, is_kept: true }] {
+            let headers = Headers { loss: Some("epoch 2 is absent".into()), ..Headers::default() };
+            let mut restoration =
+                Restoration::new((Epochs(10), false), (headers, Vec::new()), &disk).unwrap();
+            while let Some(piece) = restoration.begin() {
+                restoration.finish(piece, (piece == lost).then(|| "it is lost".into()), &disk);
+            }
+            let error = restoration.end(&disk).unwrap_err();
+            for part in ["up to block 19", "epoch 2 is absent", &format!("{lost}: it is lost")] {
+                assert!(error.contains(part), "{error}");
+            }
+        }
     }
 }
