@@ -5,8 +5,9 @@ use std::path::PathBuf;
 
 use keyturn_api::{DetailsRecord, OutcomeKind, TransferSummary};
 use keyturn_chain::{
-    AccountId, Action, Amount, Checkpoint, Details, Header, Height, LogEntry, LogReceipt, Order,
-    Outcome, Pledge, Receipt, Reference, Subject, Support, Suspension, Transfer, TransferId,
+    AccountId, Action, Amount, Checkpoint, CheckpointStatus, Details, Header, Height, LogEntry,
+    LogReceipt, Order, Outcome, Pledge, Receipt, Reference, Subject, Support, Suspension, Transfer,
+    TransferId,
 };
 use keyturn_client::{Light, Lookup, Paid, Record, ReferenceText};
 use keyturn_payments::judge;
@@ -211,7 +212,12 @@ impl Verify {
     pub fn run(self) -> Result<Report> {
         let (mut trust, proof) = (self.roots.trust()?, files::read_proof(&self.file)?);
         let header = proof.verify(&mut trust)?;
-        if let Some(warning) = trust.checkpoint_status().warning() {
+        let status = match proof.support {
+            // No key can forge a hash path, so the checkpoint is never too old for one.
+            Support::Checkpoint(_) => CheckpointStatus::of(trust.checkpoint(), None),
+            Support::Certificate { .. } => trust.checkpoint_status(),
+        };
+        if let Some(warning) = status.warning() {
             progress(format_args!("warning: {warning}"));
         }
         let (mut fields, mut text) = describe(&proof.subject);
@@ -235,12 +241,7 @@ impl Verify {
             }
         };
         (fields["ok"], fields["proved_by"]) = (json!(ok), json!(proved_by));
-        Ok(verified_report(
-            trust.checkpoint_status(),
-            fields,
-            format_args!("{text}\nverified {how}"),
-        )
-        .ok_if(ok))
+        Ok(verified_report(status, fields, format_args!("{text}\nverified {how}")).ok_if(ok))
     }
 }
 

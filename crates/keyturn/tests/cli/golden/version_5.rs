@@ -117,7 +117,7 @@ fn a_receipt_or_an_earlier_run_shows_an_offline_verifier_that_its_checkpoint_is_
     ask(async {
         let light =
             Light::with_options(genesis, checkpoint, &[node.api.url().to_owned()], options)?;
-        for height in [75, 120] {
+        for height in [60, 75, 120] {
             let block = Subject::Block(light.header(Height(height)).await?.into());
             fs::write(
                 sandbox.path(&format!("{height}.proof")),
@@ -134,6 +134,8 @@ fn a_receipt_or_an_earlier_run_shows_an_offline_verifier_that_its_checkpoint_is_
     assert_anchored(&sandbox, &format!("{verify} 75.proof {EARLY}"));
     ok(&sandbox, &format!("light {EARLY} {}", node.source()));
     assert_too_old(&sandbox, &format!("{verify} 75.proof {EARLY}"));
+    // A block below the checkpoint rests on hashes alone, whatever came after it.
+    assert_anchored(&sandbox, &format!("{verify} 60.proof {EARLY}"));
 }
 
 #[test]
