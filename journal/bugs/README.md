@@ -30,6 +30,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A gateway refused a memo just after the raise to version 5](memo-refused-after-the-raise.md)
 - [A gateway's look-up showed a dated payment in place of an ISO 20022 transaction](look-up-showed-a-dated-payment.md)
 - [Changed terms were taken for those that had settled](terms-told-by-their-legs.md)
+- [Open terms could not be checked at nodes that prune](terms-checked-at-pruned-nodes.md)
 - [Ordinary platforms kept a validator down](platform-conventions.md)
 - [A node in a crash loop kept the signer from its standby](crash-loop-kept-the-signer.md)
 - [One cut listing ended an audit](cut-listing-ended-an-audit.md)

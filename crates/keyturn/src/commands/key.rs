@@ -289,12 +289,18 @@ fn list(home: &Home, via: &Via) -> Result<Report> {
     let held = files.iter().map(|file| {
         line(&state(file), file.secret.public().fingerprint(), &file.path.display().to_string())
     });
+    // A signer hides from a node's credential the keys of a token that fails.
+    let has_signer = Credential::signer_of(home.dir())?.is_some();
     let absent = missing.iter().map(|key| {
         let cost = match key.state {
             KeyState::Active => ", so the node cannot vote unless the key is still in memory",
             _ => "",
         };
-        let what = format!("no file holds this {} key{cost}", key.scheme);
+        let what = if has_signer {
+            format!("the signer does not store this {} key, or its token fails", key.scheme)
+        } else {
+            format!("no file holds this {} key{cost}", key.scheme)
+        };
         line(&key.state.to_string(), key.fingerprint, &what)
     });
     let fields = json!({"keys": keys.collect::<Vec<_>>(), "missing": missing});

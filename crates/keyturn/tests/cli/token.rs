@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::gateway::{http, ok, send};
 use crate::readiness::{has_unusable_key, is_named_while_gone};
 use crate::signer::{PIN, Signer, move_key, new_token, operating, succeed, token_tool};
-use crate::support::{Sandbox, quick, reason, until, wait_blocks};
+use crate::support::{BINARY, Sandbox, quick, reason, until, wait_blocks};
 
 /// The test token, behind the module of `faulty_token.c`.
 struct Token<'a> {
@@ -206,6 +206,11 @@ fn a_validator_outlasts_its_tokens_faults_and_does_not_claim_to_vote_during_them
         token.set_fault(fault);
         let is_explained = |why: String| why.starts_with("missing key") && why.contains(cause);
         until("its status says why", || reason(&net, 0).is_some_and(is_explained));
+        let mut list = sandbox.command(BINARY);
+        list.args(["key", "list", "--home", "net/node0"]);
+        until("`key list` does not call the key lost", || {
+            String::from_utf8(list.output().unwrap().stdout).unwrap().contains("or its token fails")
+        });
         token.set_fault("");
         wait_blocks(&net, 0, 5);
     }
