@@ -12,6 +12,7 @@ use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::operator::Terms;
 use keyturn::output::{Report, progress};
 use keyturn::test_accounts::TestAccounts;
+use keyturn_chain::control::{Change, Parameter};
 use keyturn_chain::{Action, Amount, Details, Outcome, Reference};
 use keyturn_client::{Client, Light, Options, Paid, Payment, Wallet};
 use keyturn_crypto::Suite;
@@ -31,6 +32,9 @@ const RISE_SECONDS: u64 = 3;
 /// A payment's share of a body, of the indexes and of the log.
 const PAYMENT_GB: f64 = 300e-9;
 const EARLIER_AT_ONCE: usize = 500_000;
+/// Under a new network's limits, a day's 43 million earlier payments would take 18 minutes.
+const EARLIER_LIMITS: [Parameter; 2] =
+    [Parameter::LastingPerSecond(250_000), Parameter::LastingPerAccount(u32::MAX)];
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -186,6 +190,7 @@ impl Args {
     }
 
     async fn pay_earlier(&self, localnet: &Localnet) -> Result<()> {
+        localnet.enact(Change::Parameters(EARLIER_LIMITS.into()), Terms::default()).await?;
         let options = Options { anchors: None, ..Options::default() };
         let light =
             Light::with_options(localnet.genesis()?, None, &localnet.network.apis(), options)?;
@@ -203,6 +208,7 @@ impl Args {
                 let is_settled = matches!(paid, Paid::Now(it) if it.outcome == Outcome::Settled);
                 anyhow::ensure!(is_settled, "an earlier payment ended as {paid:?}");
             }
+            progress(format_args!("Made {} earlier payments", made + list.len()));
         }
         Ok(())
     }
