@@ -46,6 +46,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A drafter got a paid row signed](drafter-gets-a-paid-row-signed.md)
 - [Two drafts with no reference were one payment](drafts-share-a-fresh-reference.md)
 - [One node that dripped handovers stopped a command](dripped-handovers.md)
+- [An honest lane was shut out while blocks were late](distrusted-lane-shut-out.md)
 - [A dry run passed without the keys, and a signer was told a wrong life](dry-run-without-keys.md)
 - [A row with a later `payment_date`, or another `sender_id`, was paid now](due-dates-were-ignored.md)
 - [The `resume` of earlier releases refused a node that was held back](earlier-resume-refuses.md)

@@ -70,8 +70,8 @@ pub struct BatchStore {
     /// The held batches, as drafts name them. Unlike a lane's waiting ones they outlast a jump, or a
     /// node that fell behind once would need sync for every block.
     by_short: HashMap<u64, Arc<Batch>>,
-    /// What peers say that they hold.
-    holders: BTreeMap<ValidatorId, BTreeSet<u64>>,
+    /// What peers say that they hold, and for which block.
+    holders: BTreeMap<ValidatorId, (Height, BTreeSet<u64>)>,
     /// The batches of the last committed block, and about how long they took to verify.
     pub last_block_bytes: usize,
     pub last_block_cost: Duration,
@@ -167,7 +167,7 @@ impl BatchStore {
         self.open = open;
         self.named.clear();
         self.drafted.clear();
-        self.holders.clear();
+        self.holders.retain(|_, (height, _)| *height >= open);
         let done: BTreeSet<_> =
             committed.iter().flat_map(|block| &block.batches).map(|named| named.hash).collect();
         if let Some(block) = committed {
@@ -287,8 +287,12 @@ impl BatchStore {
         late.map(|(_, lane)| lane.carried + mean).sum::<usize>() as f64 / all.max(1) as f64
     }
 
-    pub fn note_holder(&mut self, holder: ValidatorId, batches: Vec<u64>) {
-        self.holders.insert(holder, batches.into_iter().take(2 * Limits::BATCHES).collect());
+    /// Word for the next block counts too, since its leader may commit the open one after its peers.
+    pub fn note_holder(&mut self, holder: ValidatorId, height: Height, batches: Vec<u64>) {
+        if height == self.open || height == self.open.next() {
+            let held = batches.into_iter().take(2 * Limits::BATCHES).collect();
+            self.holders.insert(holder, (height, held));
+        }
     }
 
     /// Whether more than half of the weight holds `batch`. Unless its lane `is_distrusted`, those that
@@ -301,7 +305,8 @@ impl BatchStore {
         me: ValidatorId,
         committee: &Committee,
     ) -> bool {
-        let holders = self.holders.iter().filter(|(_, held)| held.contains(&short(batch.hash())));
+        let holders =
+            self.holders.iter().filter(|(_, (_, held))| held.contains(&short(batch.hash())));
         let weight = committee.weight_of(holders.map(|(id, _)| *id).chain([me]));
         let among = if is_distrusted {
             committee.total_weight()

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
+use keyturn_crypto::ProtocolVersion;
 use keyturn_lab::sim::{Effect, Group, Kind, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::{Consensus, Message, Tuning};
 
@@ -76,9 +77,8 @@ fn a_pulled_batch_that_overtakes_its_block_costs_the_leader_no_round() {
     assert!(network.outcome_of(payment).is_some() && network.counts().pulled_batches > 0);
 }
 
-#[test]
-fn a_distrusted_lane_gets_in_though_the_others_cut_too_late_for_the_leader() {
-    let mut network = running_with(1, with_a_light_lane());
+/// For four blocks, only the leader gets the batches of lane 0.
+fn earn_distrust(network: &mut Simulation) {
     for _ in 0..4 {
         let others = !Group::from(network.leader(Round(0)));
         let rule = network.impose(Rule::lose(0, others).of_kinds([Kind::Batch]));
@@ -86,8 +86,40 @@ fn a_distrusted_lane_gets_in_though_the_others_cut_too_late_for_the_leader() {
         network.run_until(network.height().next());
         network.lift(rule);
     }
+}
+
+#[test]
+fn a_distrusted_lane_gets_in_though_the_others_cut_too_late_for_the_leader() {
+    let mut network = running_with(1, with_a_light_lane());
+    earn_distrust(&mut network);
     let is_word = |it: &Message| matches!(it, Message::Consensus(Consensus::Holding { .. }));
     network.impose(Rule::new(ALL, ALL, Effect::Lag(Duration::from_millis(60))).only(is_word));
     let waits = Vec::from_iter((0..5).map(|_| network.blocks_until_ruling(0)));
     assert!(waits.iter().all(|blocks| *blocks <= 3), "{waits:?}");
+}
+
+#[test]
+fn a_distrusted_lane_gets_in_though_every_block_is_late() {
+    for (down, lag, spread) in [(0, 300, 0), (0, 300, 200), (2, 0, 700), (2, 300, 200)] {
+        let (version, latency) = (ProtocolVersion::newest(), Duration::from_millis(4));
+        let mut network =
+            running_with(2, Setup { version, latency, window_blocks: 300, ..Setup::new(7) });
+        network.kill(7 - down..7);
+        network.run_until(network.height() + 10);
+        earn_distrust(&mut network);
+        let [lag, spread] = [lag, spread].map(Duration::from_millis);
+        let votes = [Kind::Prepare, Kind::Commit];
+        network.impose(Rule::new(ALL, ALL, Effect::Lag(lag)).of_kinds(votes));
+        network.impose(Rule::new(ALL, ALL, Effect::Delay(spread)).of_kinds([Kind::Commit]));
+        let mut payments = Vec::new();
+        for _ in 0..24 {
+            payments.push((network.height(), network.pay_once_at(0)));
+            network.run_until(network.height().next());
+        }
+        network.run_until(network.height() + 12);
+        let wait = |&(sent, payment)| Some(network.outcome_of(payment)?.0.since(sent));
+        let waits = Vec::from_iter(payments.iter().map(wait));
+        let is_in_time = |wait: &Option<u64>| wait.is_some_and(|blocks| blocks <= 12);
+        assert!(waits.iter().all(is_in_time), "{down} down, {lag:?}, {spread:?}: {waits:?}");
+    }
 }

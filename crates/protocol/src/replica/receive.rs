@@ -83,8 +83,8 @@ impl Replica {
                 self.note_draft(id, draft);
             }
             (Consensus::Answer(answer), _) => self.receive_answer(id, answer),
-            (Consensus::Holding { height, batches }, _) if height == open => {
-                self.cx.batch_store.note_holder(id, batches);
+            (Consensus::Holding { height, batches }, _) => {
+                self.cx.batch_store.note_holder(id, height, batches);
             }
             (Consensus::Want(Want::Block(hash, lacking)), Some(rounds)) => {
                 let previous = || self.previous.as_ref()?.blocks.get(&hash);

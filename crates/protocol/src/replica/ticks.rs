@@ -35,6 +35,8 @@ pub struct Ticks {
     next: Duration,
     part: f64,
     cuts: Option<Height>,
+    /// Whether that tick is for the block after the open one.
+    is_ahead: bool,
     /// Its waiting batches that hold control messages, or transfers which were lost before.
     urgent: BTreeSet<Hash>,
     /// The leaders that know all of this lane's waiting batches.
@@ -147,7 +149,7 @@ impl Ticks {
         let is_untold = self.told < open && cx.tuning.ticks(cx.columns).len() == 1;
         if is_untold && cx.fx.reached(cx.pacemaker.due.saturating_sub(cx.pacemaker.block / 2)) {
             self.told = open;
-            tell_holding(rounds, cx);
+            tell_holding(open, rounds, cx);
         }
         // Word that goes with a late lane's next cut would be late again. In a backlog, lanes are out
         // of step with the leader.
@@ -173,7 +175,8 @@ impl Ticks {
                 let before = if is_put_off { before * PUT_OFF } else { before };
                 (self.next, self.part) =
                     (cut.saturating_sub(block.mul_f64(before)), earlier - before);
-                self.cuts = (before == 0.0).then_some(open + u64::from(cycle > 0));
+                self.is_ahead = cycle > 0;
+                self.cuts = (before == 0.0).then_some(open + u64::from(self.is_ahead));
                 // When the pace shifts a little, a tick that has gone is not sent again. But a cut
                 // is, if a late block has put it off, or what has come since would lose a block.
                 let margin = if self.cuts == Some(open) { 0.0 } else { self.part / 2.0 };
@@ -194,8 +197,12 @@ impl Ticks {
             self.send_controls(lane, cx);
         }
         self.cut = self.cuts.unwrap_or_default().max(self.cut);
-        if self.cuts.unwrap_or(self.cut.next()) == rounds.vote_set.height {
-            tell_holding(rounds, cx);
+        // A cut that goes ahead tells too. After a late block, word that leaves only at the commit misses
+        // a leader that commits before most (journal/bugs/distrusted-lane-shut-out.md).
+        let open = rounds.vote_set.height;
+        let block = self.cuts.or((!self.is_ahead).then_some(open));
+        if let Some(height) = block.filter(|height| *height >= open) {
+            tell_holding(height, rounds, cx);
         }
         self.observe_links(rounds, cx);
         self.send_transfers(lane, most, is_cut, cx);
@@ -241,7 +248,7 @@ impl Ticks {
     /// also drop one, so they get those directly that are urgent or on their last try.
     fn vouch(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let height = self.cut.max(rounds.vote_set.height);
-        let round = if height > rounds.vote_set.height { Round(0) } else { rounds.round };
+        let round = rounds.round_at(height);
         let coming = [round, round.next()].map(|round| rounds.likely_leader(height, round));
         // In a long height the lane has cut for the next one, and its batches may serve either.
         for leader in coming.into_iter().chain([rounds.leader(rounds.round)]) {
@@ -329,8 +336,8 @@ fn allowance(lane: ValidatorId, cx: &Context) -> usize {
 
 /// A leader names a distrusted lane's batch only once enough nodes say that they hold it. It does not
 /// wait for that, so word that goes only with the cut often comes too late.
-fn tell_holding(rounds: &Rounds, cx: &mut Context) {
+fn tell_holding(height: Height, rounds: &Rounds, cx: &mut Context) {
     if cx.batch_store.needs_holders(|lane| cx.health.is_distrusted(lane)) {
-        rounds.tell_holding(rounds.round, cx);
+        rounds.tell_holding(height, rounds.round_at(height), cx);
     }
 }

@@ -95,6 +95,11 @@ impl Rounds {
         self.tip.leaders.of(round)
     }
 
+    /// The present round of this height, or the first of the next.
+    pub fn round_at(&self, height: Height) -> Round {
+        if height > self.vote_set.height { Round(0) } else { self.round }
+    }
+
     /// The leader of a round of this height, or most likely of the next.
     pub fn likely_leader(&self, height: Height, round: Round) -> ValidatorId {
         if height > self.vote_set.height { self.next_leaders.of(round) } else { self.leader(round) }

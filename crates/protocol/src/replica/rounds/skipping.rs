@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyturn_chain::{Ballot, Round, ValidatorId};
+use keyturn_chain::{Ballot, Height, Round, ValidatorId};
 use keyturn_consensus::Input as CoreInput;
 use keyturn_governance::Leaders;
 use keyturn_mempool::short;
@@ -115,17 +115,17 @@ impl Rounds {
         }
         cx.fx.event(Event::Skipped { height, round, leader: self.leader(round), timed_out });
         if cx.fx.now >= cx.pacemaker.due {
-            self.tell_holding(round.next(), cx);
+            self.tell_holding(height, round.next(), cx);
         }
         self.step(CoreInput::GiveUp, cx);
     }
 
-    /// Tells the leader of `round` which batches wait here.
-    pub fn tell_holding(&self, round: Round, cx: &mut Context) {
+    /// Tells the leader of `round` at this `height` or the next which batches wait here.
+    pub fn tell_holding(&self, height: Height, round: Round, cx: &mut Context) {
         let batches = cx.batch_store.waiting().map(|batch| short(batch.hash())).collect();
-        let holding = Consensus::Holding { height: self.vote_set.height, batches };
-        if Some(self.leader(round)) != cx.me {
-            cx.fx.send(to(self.leader(round)), holding);
+        let leader = self.likely_leader(height, round);
+        if Some(leader) != cx.me {
+            cx.fx.send(to(leader), Consensus::Holding { height, batches });
         }
     }
 }
