@@ -101,4 +101,9 @@ No block conflicted, and no acknowledged payment was lost. Three other rules fai
 |---|---|---|
 | 28 | In 1 of 42 exits, the log's last line was not the cause | The node had logged the cause. The thread that fetches the log of references then wrote one more line |
 | 34 | One of 10 stops took 1.08 s, where 1 s is allowed | Probably the load |
-| 57 | 6 of 14,985 payments waited 13 to 24 blocks, at least three of them within 6 s of the return from a power cut of all | Unknown. It needs a run with spare cores |
+| 57 | 6 of 14,985 payments waited 13 to 24 blocks, at least three of them within 6 s of the return from a power cut of all | Probably [a distrusted lane](bugs/distrusted-lane-shut-out.md) |
+
+A second such run, with seed 20679, had a load average of about 30 to 50, its disks in memory, and neither fix. It ended by itself after 27 minutes, with 4,460 blocks, 40,710 recorded payments and 27 GB of files.
+Only rule 28 failed, in 1 of 106 exits and by the same line. The slowest stop took 0.78 s, and the longest wait was 8 blocks. A start of that seed on a real disk was ended unjudged after 12 minutes, when its 31 GB had filled that disk.
+
+**The last line.** The thread that reports a fatal error or a panic now locks standard error and never releases it. Stopping the other threads first could wait for ever on a failed disk, and a flag in the logger would miss a line that is already on its way.
