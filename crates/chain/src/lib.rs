@@ -41,6 +41,7 @@ mod standing;
 mod state;
 mod time;
 mod transfer;
+pub mod trial;
 mod trust_anchor;
 mod units;
 mod vote;
