@@ -41,7 +41,6 @@ mod standing;
 mod state;
 mod time;
 mod transfer;
-pub mod trial;
 mod trust_anchor;
 mod units;
 mod vote;

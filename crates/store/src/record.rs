@@ -293,7 +293,7 @@ impl SigningRecord {
     fn write(&mut self, number: u64, payload: &impl BorshSerialize) -> io::Result<(u64, u64)> {
         let bytes = (Head::BYTES + borsh::object_length(payload)?).next_multiple_of(PAGE_BYTES);
         let (start, framing) = (self.room_for(bytes as u64), self.framing);
-        if bytes >= MIN_STAGED_BYTES && !keyturn_chain::trial::is_on('s') {
+        if bytes >= MIN_STAGED_BYTES {
             let head = Stage { file: self.file.clone(), start, framing }.write(number, payload)?;
             self.file.write_all_at(&framing.head_bytes(head), start)?;
         } else {

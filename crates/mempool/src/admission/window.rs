@@ -60,9 +60,7 @@ impl Window {
     fn limit(&self) -> Places {
         let limit = match self.load {
             _ if self.blocks.is_empty() => LEAST,
-            _ if keyturn_chain::trial::is_on('W') => self.calm + self.calm,
             _ if self.is_backlogged => self.draining,
-            _ if keyturn_chain::trial::is_on('w') => self.calm,
             Load::Over { .. } => self.over,
             Load::Calm => self.calm,
         };

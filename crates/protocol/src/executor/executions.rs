@@ -110,8 +110,7 @@ impl Executions {
     /// Does one slice of the newest work, and finishes it if it needs no more.
     pub fn step(&mut self, open: Open<'_>, now: Now, out: &mut dyn FnMut(Done)) {
         if let Some(Work::Build { candidates, .. }) = self.work.last() {
-            self.awaits_expiring = !keyturn_chain::trial::is_on('e')
-                && self.pre_verifier.has_expiring(open.0, candidates);
+            self.awaits_expiring = self.pre_verifier.has_expiring(open.0, candidates);
         }
         let deadline = self.deadline();
         let Some(work) = self.work.pop() else { return };

@@ -304,7 +304,7 @@ impl Blocks {
     /// for them. It stops at the first draft, since votes would queue behind further writes, and at a
     /// block's bytes, which a faulty leader could have this node write anyway.
     pub fn record_ahead(&mut self, vote_set: &VoteSet, cx: &mut Context) {
-        if self.has_begun() || keyturn_chain::trial::is_on('a') {
+        if self.has_begun() {
             return;
         }
         let fresh = cx.batch_store.waiting().filter(|batch| {

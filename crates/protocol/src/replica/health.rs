@@ -18,7 +18,6 @@ struct PeerHealth {
     voted: Height,
     /// A bit for each of the last heights at which it was late, the newest lowest.
     late: u8,
-    trailed: u8,
     /// The last height at which one of its batches had to be pulled, and until when it is distrusted.
     pulled: Option<Height>,
     withholds_until: Height,
@@ -31,7 +30,6 @@ pub struct Health {
     /// The height whose votes are judged next, and when.
     deadline: Option<(Height, Duration)>,
     judged: Height,
-    half: (Height, u64, Option<Duration>),
     /// Until then, a batch that is missing here says nothing of its lane.
     excused_until: Height,
     /// When each column was last excused for a relay that had gone.
@@ -72,25 +70,6 @@ impl Health {
     /// A new link may lead to a new process.
     pub fn forget_pace(&mut self, id: ValidatorId) {
         self.record(id).late = 0;
-        self.record(id).trailed = 0;
-    }
-
-    /// Whether its votes keep coming well after those of half the weight.
-    pub fn trails(&self, id: ValidatorId) -> bool {
-        self.holds(id, |record| record.trailed.count_ones() >= 3)
-    }
-
-    pub fn weigh_vote(&mut self, id: ValidatorId, committee: &Committee, deadline: Duration) {
-        if self.half.0 < self.open {
-            self.half = (self.open, 0, None);
-        }
-        if !self.holds(id, |record| record.voted >= self.open) {
-            let (before, half) = (self.half.1, committee.total_weight().0 / 2);
-            self.half.1 += committee.weight_of([id]).0;
-            if before <= half && self.half.1 > half {
-                self.half.2 = Some(deadline);
-            }
-        }
     }
 
     pub fn saw_vote(&mut self, id: ValidatorId, height: Height) {
@@ -107,13 +86,6 @@ impl Health {
 
     /// Judges the votes once they are due.
     pub fn act(&mut self, peers: &Peers, fx: &mut Effects) {
-        if self.half.2.take_if(|at| fx.reached(*at)).is_some() {
-            let height = self.half.0;
-            for (id, _) in peers.validators().filter(|(_, link)| link.voting) {
-                let record = self.record(id);
-                record.trailed = record.trailed << 1 | u8::from(record.voted < height);
-            }
-        }
         let Some((height, _)) = self.deadline.take_if(|(_, at)| fx.reached(*at)) else { return };
         self.judged = height;
         for (id, _) in peers.validators().filter(|(_, link)| link.voting) {

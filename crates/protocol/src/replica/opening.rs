@@ -70,16 +70,9 @@ impl Replica {
         self.ticks.advance(open, &expired, cx);
         let reach = cx.tuning.reach(cx.peers.one_way());
         let near = cx.peers.live(open).filter(|(_, round_trip)| *round_trip <= reach);
-        let near = near.map(|(id, _)| Neighbour {
-            id,
-            is_prompt: cx.health.is_prompt(id)
-                && !(keyturn_chain::trial::is_on('h') && cx.health.trails(id)),
-        });
+        let near = near.map(|(id, _)| Neighbour { id, is_prompt: cx.health.is_prompt(id) });
         let voter = cx.me.filter(|_| cx.core.is_voting());
-        let places = cx.columns.places_of_a_relay(
-            (cx.has_heavy_blocks() && !keyturn_chain::trial::is_on('r'))
-                || keyturn_chain::trial::is_on('R'),
-        );
+        let places = cx.columns.places_of_a_relay(cx.has_heavy_blocks());
         cx.sources.advance((open, cx.columns), voter, (&Vec::from_iter(near), places), &mut cx.fx);
         self.roll_call.outdate();
         self.repair = Repair::default();

@@ -179,12 +179,6 @@ impl Replica {
             cx.peers.saw_vote(Peer::Validator(*signer), statement.height, cx.fx.now);
             self.roll_call.saw_vote(*signer, statement.height, cx.fx.now);
             if matches!(statement.ballot, Ballot::Prepare(_) | Ballot::Commit(_)) {
-                if let Some(rounds) = &self.rounds
-                    && rounds.vote_set.height == statement.height
-                {
-                    let deadline = cx.fx.now + cx.pacemaker.block / 20;
-                    cx.health.weigh_vote(*signer, &rounds.vote_set.committee, deadline);
-                }
                 cx.health.saw_vote(*signer, statement.height);
             }
         }

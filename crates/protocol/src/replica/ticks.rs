@@ -99,11 +99,7 @@ impl Ticks {
 
     fn find_peers(&mut self, open: Height, cx: &Context) {
         let reach = cx.tuning.reach(cx.peers.one_way());
-        let is_fit = |id| {
-            cx.lane().is_none()
-                || (cx.health.is_sound(id)
-                    && !(keyturn_chain::trial::is_on('h') && cx.health.trails(id)))
-        };
+        let is_fit = |id| cx.lane().is_none() || cx.health.is_sound(id);
         let fit = cx.peers.live(open).filter(|(id, _)| is_fit(*id));
         let (near, far): (Vec<_>, _) = fit.partition(|(_, round_trip)| *round_trip <= reach);
         let ids = |peers: Vec<(ValidatorId, _)>| peers.into_iter().map(|(id, _)| id).collect();
@@ -160,7 +156,7 @@ impl Ticks {
         if std::mem::take(&mut self.has_leftovers) || self.cut >= open || cx.is_backlogged() {
             self.vouch(lane, rounds, cx);
         }
-        if self.cut == open && !keyturn_chain::trial::is_on('v') {
+        if self.cut == open {
             self.vouch_ahead(lane, rounds, cx);
         }
     }
@@ -168,8 +164,7 @@ impl Ticks {
     /// The same ticks come in each block time, however late the open block is.
     fn plan_next(&mut self, open: Height, cx: &Context) {
         let (block, first_cut) = (cx.pacemaker.block, cx.pacemaker.due.saturating_sub(cx.lead));
-        let (is_owed, is_heavy) =
-            (self.cut < open, cx.has_heavy_blocks() && !keyturn_chain::trial::is_on('t'));
+        let (is_owed, is_heavy) = (self.cut < open, cx.has_heavy_blocks());
         let passed = self.last.saturating_sub(first_cut).div_duration_f64(block) as u32;
         for cycle in if is_owed { 0 } else { passed }.. {
             let (cut, mut earlier) = (first_cut + block * cycle, 1.0);
