@@ -64,6 +64,14 @@ fn a_validator_sends_few_batch_messages_for_a_block_of_dear_transfers() {
     assert!(batches < 83.0, "{prediction}");
 }
 
+/// With four ticks a block, a validator here sends 41 messages of batches.
+#[test]
+fn heavy_blocks_add_no_ticks_in_a_committee_with_relays() {
+    let prediction = Scenario { rate: 4000, ..scenario(Name::LatticeAccounts, 32, 2) }.predict(1);
+    let batches = prediction.eras[0].sent_by_kind["batch"].0;
+    assert!(batches < 33.0, "{prediction}");
+}
+
 #[test]
 fn nothing_is_pulled_while_the_batches_of_a_block_keep_coming() {
     let (mut network, lanes) = (in_one_room(1, 16), Vec::from_iter(0..16));

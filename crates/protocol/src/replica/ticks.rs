@@ -164,7 +164,10 @@ impl Ticks {
     /// The same ticks come in each block time, however late the open block is.
     fn plan_next(&mut self, open: Height, cx: &Context) {
         let (block, first_cut) = (cx.pacemaker.block, cx.pacemaker.due.saturating_sub(cx.lead));
-        let (is_owed, is_heavy) = (self.cut < open, cx.has_heavy_blocks());
+        let is_owed = self.cut < open;
+        // With relays the votes take most of a block time. Early batches of the next block would take the
+        // core from the slow voters that a quorum still waits for (journal/one-core.md).
+        let is_heavy = cx.has_heavy_blocks() && !cx.columns.has_relays();
         let passed = self.last.saturating_sub(first_cut).div_duration_f64(block) as u32;
         for cycle in if is_owed { 0 } else { passed }.. {
             let (cut, mut earlier) = (first_cut + block * cycle, 1.0);

@@ -290,7 +290,8 @@ pub const PUT_OFF: f64 = 2.0 / 3.0;
 pub fn is_heavy(cost: Duration, block: Duration) -> bool {
     cost > block / 4
 }
-/// The ticks of heavy blocks. They leave links and verifiers no gap, and little for the cut to bring.
+/// The ticks of heavy blocks in a committee with no relays. They leave links and verifiers no gap, and
+/// little for the cut to bring.
 pub const HEAVY_TICKS: &[f64] = &[0.75, 0.45, 0.15, 0.0];
 /// The bytes of a batch that delays nothing. All its copies take 8 ms at 1 Gbit/s.
 pub fn quick_batch(columns: Columns) -> usize {
