@@ -60,7 +60,12 @@ impl Salvage {
 
     fn search_sealed(&self, file: u64) -> io::Result<BTreeMap<u64, Vec<SealedEpoch>>> {
         let mut by_epoch = BTreeMap::<_, Vec<_>>::new();
-        for found in search::<SealedEpoch>(&self.sealed, file, sealed::PARTS)? {
+        // Other bytes can pass for a list of headers that runs to the file's end, from every start.
+        let fits_epoch = |mut bytes: &[u8]| {
+            Frame::<u32>::deserialize(&mut bytes)
+                .is_ok_and(|(_, count)| u64::from(count) <= self.epochs.0)
+        };
+        for found in search::<SealedEpoch>(&self.sealed, file, sealed::PARTS, fits_epoch)? {
             let (_, (_, seal), _) = &found;
             if self.epochs.is_last(seal.statement.height) {
                 by_epoch.entry(self.epochs.of(seal.statement.height)).or_default().push(found);
@@ -72,7 +77,8 @@ impl Salvage {
     /// What looks like the committee of this number.
     pub fn committee(&mut self, number: u32) -> io::Result<Option<Committee>> {
         if self.found_committees.is_none() {
-            let found = search::<Frame<Handover>>(&self.handovers, handovers::ONLY_FILE, 1)?;
+            let found =
+                search::<Frame<Handover>>(&self.handovers, handovers::ONLY_FILE, 1, |_| true)?;
             let whole =
                 found.into_iter().filter(|(_, it)| it.header.next_committee == it.committee.hash());
             self.found_committees = Some(whole.map(|(_, it)| it.committee).collect());
@@ -83,7 +89,12 @@ impl Salvage {
 
 /// Reads a value of so many `frames` wherever one may begin: at the first frame of the file or of a
 /// tail that was set aside, at an intact head that begins one, and after one that ends another.
-fn search<T: BorshDeserialize>(folder: &Folder, file: u64, frames: u64) -> io::Result<Vec<T>> {
+fn search<T: BorshDeserialize>(
+    folder: &Folder,
+    file: u64,
+    frames: u64,
+    may_begin: impl Fn(&[u8]) -> bool,
+) -> io::Result<Vec<T>> {
     let (path, framing, mut found) = (folder.path(file), folder.preamble.framing(), Vec::new());
     for path in folder.damaged_paths(file)?.into_iter().chain([path]) {
         let bytes = durable::if_present(fs_err::read(path))?.unwrap_or_default();
@@ -96,7 +107,8 @@ fn search<T: BorshDeserialize>(folder: &Folder, file: u64, frames: u64) -> io::R
         }
         starts.sort_unstable();
         starts.dedup();
-        found.extend(starts.iter().filter_map(|&at| T::deserialize(&mut bytes.get(at..)?).ok()));
+        let rests = starts.iter().filter_map(|&at| bytes.get(at..)).filter(|rest| may_begin(rest));
+        found.extend(rests.filter_map(|mut rest| T::deserialize(&mut rest).ok()));
     }
     Ok(found)
 }
