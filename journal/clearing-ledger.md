@@ -81,7 +81,7 @@ So the new rules cost plain payments nothing that shows. The hope was also to wi
 `Details` still takes 32 bytes.
 
 `keyturn-lab bench ledger --processor-time --accounts 200000 --blocks 30` agrees. These are thousands of payments a second, as the median and the range of seven runs in turns, on a busy machine.
-The ranges are wider than the 5% that the new rules may cost, so a quiet machine has yet to confirm it.
+The ranges are wider than the 5% that the new rules may cost, so [a quiet machine measured it again](measuring-0.4.md#the-clearing-ledger).
 
 | `--bulk` | Before, at a5487e71 | After, at 83177d30 |
 |---|---|---|

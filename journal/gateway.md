@@ -73,7 +73,7 @@ The profile of that state is flat, with 6% in the search for a connection to clo
 
 ## Not done
 
-- "No slower after many earlier orders" is measured after one million, and for the command line after 9.5 million. A day has 43 million.
+- "No slower after many earlier orders" is measured after one million, and for the command line [after 44 million](measuring-0.4.md#a-days-orders). A day has 43 million.
 - Two copies that get one payment at once can sign the same bytes, and both say that it is not `earlier`. Nothing on the chain can tell them apart, short of a nonce in each order. Nor would that let a caller count answers, since the one `false` can be lost on its way. The field is documented as one-sided.
 - A hold is given in seconds and signed in blocks. After a change of the block time, its repeat is a `conflict` that names the hold itself.
 - Two seconds after all nodes of a pruned network had restarted, one gateway answered 13 new dated payments with 503 `pruned`. That is safe, and its cause was not found.
