@@ -40,5 +40,5 @@ The bytes written are counted by thread. With ten million openings the signing r
 - After a halt, 16 real validators take 11 to 12 s, as [the simulator's backlog](failover.md#new-transfers-after-a-halt) took 10. No profile says whether the client's window or the nodes set that pace.
 - With 14,000 payers, the other clients' p99 rose by only 27 ms, and the payers' by 124 to 280. So the delay is in their node or in the benchmark's clients, and not in the chain.
 - **Holds with their acceptances missed 1.7 s in two of three runs,** with medians of 1.25 and 1.28 s against the third's 1.10. Earlier misses were blamed on a host that withheld processor time, but this one withheld next to none.
-  Its other 16 cores were writing a genesis. The suspect is that a gateway signs each hold and acceptance singly, which gives validators of one core 6,000 lattice signatures a second. No run has measured those cores.
+  Its other 16 cores were writing a genesis. The suspect is that a gateway signs each hold singly, which gives validators of one core 3,000 lattice signatures a second. No run has measured those cores.
 - Three earlier runs of the gateway at 10,000 a second, mostly with quick builds, were 46 to 107 ms behind `load`. The release build's three were at most 30 behind.
