@@ -12,10 +12,11 @@ async fn every_metric_that_an_alert_names_is_served() {
     net.localnet.kill(&[3]).unwrap();
     let with_one_missing = async || Some(net.metrics(0).await).filter(|it| it.contains("no_link"));
     let metrics = until("a validator to be missing", with_one_missing).await;
-    // A test of the gateway holds the rules of its group against its own metrics.
+    // Tests of the signer and the gateway hold the rules of their groups against their own metrics.
     let (rules, _) = RULES.split_once("- name: keyturn-gateway").unwrap();
     let words = rules.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
-    let names: Vec<_> = words.filter(|word| word.starts_with("keyturn_")).collect();
+    let is_nodes = |it: &&str| it.starts_with("keyturn_") && !it.starts_with("keyturn_signer_");
+    let names: Vec<_> = words.filter(is_nodes).collect();
     assert!(names.len() > 10);
     for name in names {
         let is_served = metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name));

@@ -7,13 +7,29 @@ use keyturn::commands::block_on;
 use keyturn::localnet::free_ports;
 use serde_json::Value;
 
-use crate::gateway::{Gateway, ok, orders};
+use crate::gateway::{Gateway, http, ok, orders, send};
 use crate::operators::api;
 use crate::signer::{Signer, move_key};
 use crate::support::{BINARY, Killed, Sandbox, quick, until};
 use crate::wallets::shell;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+#[test]
+fn a_signer_serves_every_metric_that_its_alerts_name() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.stopped_network(&quick(1));
+    let (_signer, address) = Signer::with_metrics(&sandbox);
+    let metrics = ok(send(http().get(format!("http://{address}/metrics"))));
+    let served = metrics.as_str().unwrap().lines().filter_map(|it| it.split([' ', '{']).next());
+    let rules = fs::read_to_string(format!("{ROOT}/deploy/alerts.yml")).unwrap();
+    let words = rules.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+    let names = Vec::from_iter(words.filter(|word| word.starts_with("keyturn_signer_")));
+    assert!(!names.is_empty());
+    for name in names {
+        assert!(served.clone().any(|it| it == name), "{name} is not served");
+    }
+}
 
 #[test]
 #[ignore = "needs prometheus and promtool"]
