@@ -20,7 +20,7 @@ For bulks the serial chain is another one: execution took about 200 ms of each b
 - Slices shrink from 32 ms to 3 as the work runs out, so the cores end together. Those that the open block needs go first.
 - Up to five slices a core are queued, and the executor fills that queue before a commit. A lone core still gets one slice at a time.
 - After a commit, what was verified before passes the gate again on the executor, apart from new work. It waits for no verifier, and no signature is verified twice.
-- Blocks are *heavy* if their estimated cost is over a quarter of the interval. Lanes then tick four times, nearly evenly, and put off no tick.
+- Blocks are *heavy* if their estimated cost is over a quarter of the interval. Lanes then tick four times, nearly evenly, and put off no tick. Committees with relays [no longer do](one-core.md).
 - A relay then has as many places as there are columns, and not twice that. Other neighbours take its column directly. Their old relay goes on for one height, so that no batch falls into the gap.
 
 ## What each change gains by itself

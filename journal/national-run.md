@@ -165,4 +165,4 @@ Under lattice accounts this release was slower than 0.3, but only 0.3 had link-t
 | Admission's window, transfers | 4,361 | 109 |
 
 The mean cost is nearly equal, so the build was not the cause. The time goes on a few validators, between having a block's batches and having executed it.
-The suspects are the verifier's work on later blocks' batches, which shares the one core, and the bursts that a small window releases at each commit. Neither was tried by itself.
+The suspects are the verifier's work on later blocks' batches, which shares the one core, and the bursts that a small window releases at each commit. Neither was tried by itself. [A later trial](one-core.md) found the cause in the ticks of heavy blocks.
