@@ -6,6 +6,7 @@ use keyturn_chain::{Ballot, Committee, Height};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_protocol::Standing;
 use keyturn_storage::ChainReader;
+use keyturn_storage::ReferenceLog;
 
 use super::judge::{Finding, Verdict, is_quorum, require};
 use super::machine::Machine;
@@ -158,6 +159,8 @@ impl Simulation {
     fn mend(&mut self, is_slow: bool) {
         let needs_liars = self.needs_liars();
         for machine in self.everyone() {
+            // A real node's upkeep builds a lost index unasked. The simulated one grows only when searched.
+            self.machines[machine].disk.chain.log().search(&[]).expect("it reads no entry");
             if needs_liars {
                 self.relent(machine);
             }
