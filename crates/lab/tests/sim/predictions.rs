@@ -98,3 +98,11 @@ fn on_thin_links_half_of_a_burst_always_settles_within_half_a_minute() {
         assert!(2 * unanswered < transfers, "{unanswered} of {transfers} are unanswered");
     }
 }
+
+#[test]
+#[should_panic(expected = "answered payments wait too long")]
+fn known_limit_a_sudden_overload_of_an_idle_network_keeps_waits_short() {
+    let overload = scenario(Name::Overload, 6, 8);
+    let run = Scenario { rate: 14_000, account_suite: Suite::LATTICE, ..overload }.predict(1);
+    assert!(run.eras[0].wait.p99 < 2500.0, "answered payments wait too long: {run}");
+}
