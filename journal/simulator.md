@@ -148,6 +148,12 @@ vote on both paths. The model check had not found it.
 again, and a third validator had lost its keys. That is two of five faulty, and the first halt that the guarantees leave. The judge had an excuse for standbys, but it
 went by weights alone: it missed this run, and would have hidden any other halt beside a standby. It now names that one halt. Without any excuse, 3,000 seeds had no halt.
 
+## An index that nobody built
+
+Seed 12002002 let a payment expire in the calm. All four nodes had lost their indexes of references late in the storm, and then answered lasting payments with `catching_up` for 21 s.
+The first guess was a recent change to the word on who holds a batch, since the seed passed before that. But the cause was the simulator's own. Its index makes up a 64th of the log at each search,
+and the calm has few payments. A real node's upkeep builds the index after every commit. Each step of the calm now advances it too, and the storm is as it was.
+
 ## Where a seed's time goes
 
 A seed had come to cost 4 to 8 s of a core. The profile was the ledger's: hashing took 20%, and nearly all the rest executed members of bulks. Split by seed, three of 24 took 155 of 197 s.
