@@ -43,3 +43,7 @@ The dates are as safe as before, and the wait is longer: six minutes for each da
 
 A lag of five years still holds nothing, since it looks the same as clocks in the wrong year. The tests that are expected to fail are
 `known_limit_payments_settle_at_once_after_a_halt_before_version_5` and `known_limit_a_payment_has_the_right_date_after_a_launch_that_is_ten_years_late`.
+
+Seed 12011242 shows a third limit. A liar led block 1 of version 4 with a clock that was a day ahead, and two honest voters prepared it while they heard no quorum's clocks. The median of one clock is that clock,
+so the time took its full step of 120 s, and block 3's payments were dated 21 s ahead. Later on that takes four such blocks of seven. Under version 5 such a voter goes by its own clock.
+We left the earlier versions' voting as it is, and the judge too, so that seed still fails. `known_limit_voters_that_hear_no_clocks_skip_a_wrong_clock_before_version_5` is the short form.

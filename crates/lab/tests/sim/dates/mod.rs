@@ -203,6 +203,19 @@ fn known_limit_a_payment_has_the_right_date_after_a_launch_that_is_ten_years_lat
 }
 
 #[test]
+#[should_panic(expected = "a wrong clock has moved the time")]
+fn known_limit_voters_that_hear_no_clocks_skip_a_wrong_clock_before_version_5() {
+    for wrong in 0..4 {
+        let mut network = in_version(ProtocolVersion::V4, 4, &[]);
+        network.set_wall_clocks(wrong, DAY_MS);
+        keep_clocks_from(&mut network, 0..4);
+        network.start(0..4);
+        network.run_until(Height(1));
+        assert!(error(&network) < seconds(20), "a wrong clock has moved the time");
+    }
+}
+
+#[test]
 fn a_launch_that_is_years_late_dates_no_payment_early() {
     for days in [101, 1500] {
         let mut network = with_clocks(4, &[]);
