@@ -33,12 +33,58 @@ After ten million openings it reads 34 GB, and takes 155 to 182 s and 35 s.
 
 The bytes written are counted by thread. With ten million openings the signing record's thread wrote 21.7 GB, the workers 19.6 GB of keys, and upkeep 13.3 GB, which is about one snapshot. The blocks were 22.6 GB.
 
+## Quick blocks beside release 0.3
+
+Release 0.3 once had a p99 of 611 ms with 32 validators, so 728 to 841 looked like a regression. **Three pairs show none, and 0.3 did not repeat its 611.**
+Release builds of c39229f and daaa9d6d ran in turns, each with its own `keyturn-lab`, alone on 32 cores of an AMD EPYC without AVX-512 IFMA. The host withheld next to nothing.
+
+```sh
+keyturn-lab bench migration --round-trip-ms 80 --seconds 120 --validators 32 --block-ms 250 --seed 1   # and 2, and 3
+```
+
+| Seeds 1, 2 and 3, in ms | Release 0.3 | 0.4 |
+|---|---|---|
+| Median wait | 435, 443, 437 | 438, 450, 436 |
+| p99 | 809, 733, 741 | 739, 733, 864 |
+| p99 under classical votes | 562, 581, 573 | 576, 613, 594 |
+| Under hybrid votes | 976, 791, 772 | 801, 789, 885 |
+| Under lattice votes | 661, 712, 814 | 659, 701, 1,205 |
+| Longest gap between commits | 838, 655, 775 | 533, 547, 990 |
+| From due to commit | 176, 174, 174 | 176, 175, 177 |
+| A node's processor time for a block | 46, 46, 44 | 48, 46, 47 |
+
+Of the waits, only the classical era's p99 is worse in every pair, by 14 to 32 ms. A seed does not give both releases quite the same waves: seed 1 made eight in 0.3, and nine in 0.4.
+
+## Holds with their acceptances
+
+Two of the first three runs missed 1.7 s. The guess was that 3,000 singly signed holds a second fill a validator's one core. **That was wrong.**
+`bench gateway --round-trip-ms 80 --holds` was patched to time each leg, to fix the weights by a seed, and to give validators two cores. It ran two at a time on the machine above, on 16 cores each, for 20 s unless the row says otherwise.
+
+| Holds a second | A validator's cores | Seed | p99 of both legs, ms | The hold: median; p99 | The acceptance | Cores that the busiest validator used: median second; busiest |
+|---|---|---|---|---|---|---|
+| 3,000 | 1 | 1 | **1,814** | 615; 965 | 509; 1,061 | 0.47; 0.63 |
+| 3,000 | 1 | 2 | 1,427 | 578; 899 | 502; 942 | 0.51; 0.62 |
+| 3,000, for 60 s | 1 | 1 | 1,619 | 617; 980 | 485; 995 | 0.50; 0.65 |
+| 3,000 | 2 | 1 | 1,477 | 600; 963 | 520; 584 | 0.52; 0.58 |
+| 3,000 | 2 | 2 | **1,786** | 604; 942 | 493; 1,004 | 0.39; 0.66 |
+| 3,000 | 1 or 2 | 3 | **2,162** | 583; 944 | 519; 1,500 | 0.42; 0.56 |
+| 3,000 | The other | 3 | 1,572 | 615; 1,012 | 463; 917 | 0.50; 0.74 |
+| 1,500 | 1 | 1 | 1,691 | 515; 828 | 505; 1,016 | 0.29; 0.31 |
+| 1,500 | 1 | 2 | 1,682 | 513; 825 | 512; 1,032 | 0.28; 0.31 |
+
+The two runs of seed 3 printed at once, which mixed their labels.
+
+- **The acceptance is the leg that varies.** It mostly takes one block, and at times two or three. The hold's p99 is alike in good runs and bad ones.
+- **No process fills its cores.** At 3,000 a second the gateways used about 1.0 and 0.5 of their four, and the benchmark 0.8. It sent 99% of the holds within 3 ms of their time. Single threads were not measured.
+- **It is not the first seconds.** The worst run's fifths had a p99 of 1,415, 1,435, 1,470, 2,207 and 2,226 ms. At half the rate, too, the p99 stepped from about 1,320 to about 1,720 in mid-run, and stayed there.
+
 ## Not traced
 
 - With 32 validators and blocks of 250 ms, a block commits 174 to 178 ms after it is due, the chain makes 3.8 to 3.9 a second, and the machine is a fifth used. So cores are not the limit. Most of the miss comes after the first activation.
-  Release 0.3 did not run beside it, so whether this release is slower there is open.
-- After a halt, 16 real validators take 11 to 12 s, as [the simulator's backlog](failover.md#new-transfers-after-a-halt) took 10. No profile says whether the client's window or the nodes set that pace.
+- After a halt, 16 real validators take 11 to 12 s, as [the simulator's backlog](failover.md#new-transfers-after-a-halt) took 10.
+  Those runs had 16 cores. One run alone on 32 took 6 s. In those seconds the median node used 0.41, 0.56, 0.70, 0.89, 1.11 and 0.93 cores, and the benchmark at most 1.34.
+  The peak is about 19 cores, so 16 were too few for it. The slow rise would fit a window that opens gradually, but no run varied one.
 - With 14,000 payers, the other clients' p99 rose by only 27 ms, and the payers' by 124 to 280. So the delay is in their node or in the benchmark's clients, and not in the chain.
-- **Holds with their acceptances missed 1.7 s in two of three runs,** with medians of 1.25 and 1.28 s against the third's 1.10. Earlier misses were blamed on a host that withheld processor time, but this one withheld next to none.
-  Its other 16 cores were writing a genesis. The suspect is that a gateway signs each hold singly, which gives validators of one core 3,000 lattice signatures a second. No run has measured those cores.
+  In one run alone on a machine the rises were 30 and 111 ms. The busiest node used 3.1 of its four cores, and 3.4 at most, the other nodes 0.9, and the benchmark 3.6 of its 16. That points to the node, but no run gave it more cores.
+- Why some acceptances miss a block is open. Nothing timed them inside the second gateway or its entry node.
 - Three earlier runs of the gateway at 10,000 a second, mostly with quick builds, were 46 to 107 ms behind `load`. The release build's three were at most 30 behind.
