@@ -107,3 +107,13 @@ A second such run, with seed 20679, had a load average of about 30 to 50, its di
 Only rule 28 failed, in 1 of 106 exits and by the same line. The slowest stop took 0.78 s, and the longest wait was 8 blocks. A start of that seed on a real disk was ended unjudged after 12 minutes, when its 31 GB had filled that disk.
 
 **The last line.** The thread that reports a fatal error or a panic now locks standard error and never releases it. Stopping the other threads first could wait for ever on a failed disk, and a flag in the logger would miss a line that is already on its way.
+
+## The whole check of release 0.4
+
+`check/run-all` ran once on a release build of `cfd36ba4`, with seed 32309, and passed in 27 minutes. Its data lay in memory, and the simulator ran beside it on 5 to 12 cores.
+
+| Run | Rules that held | Blocks | Payments | Longest gap | Longest wait of rule 57, in blocks |
+|---|---|---|---|---|---|
+| 7 validators from version 1 to 4 | 63 | 1,303 | 13,544 | 3.0 s | 2 |
+| 7 from the real release 0.3 to version 5 | 76 | 2,323 | 27,499 | 5.3 s | 6 |
+| 16 on hosts that lose power | 74 | 3,976 | 40,434 | 3.6 s | 4 |
