@@ -47,3 +47,4 @@ A lag of five years still holds nothing, since it looks the same as clocks in th
 Seed 12011242 shows a third limit. A liar led block 1 of version 4 with a clock that was a day ahead, and two honest voters prepared it while they heard no quorum's clocks. The median of one clock is that clock,
 so the time took its full step of 120 s, and block 3's payments were dated 21 s ahead. Later on that takes four such blocks of seven. Under version 5 such a voter goes by its own clock.
 We left the earlier versions' voting as it is, and the judge too, so that seed still fails. `known_limit_voters_that_hear_no_clocks_skip_a_wrong_clock_before_version_5` is the short form.
+Seed 12034000 still fails too, and looks like the same kind. After a halt of version 3, a leader whose clock was a day slow named payments, which were dated 111 s early. We did not trace which clocks the honest voters had heard.
