@@ -74,3 +74,14 @@ One machine was lost and replaced before the runs of two ticks at 3,000 and of 0
   On real machines, though, the first national run had two ticks and made 1.67 blocks a second in its first wave, and the second had four and made 0.67. Much else differed.
 - **Recording ahead is the next rule to try without.** It gains 7 to 9 ms on a quiet network ([payment cost](payment-cost.md)), and one turn and both simulated seeds were better without it. It had no whole run.
 - A wave's return still slows the others for some seconds.
+
+## The questions for the release's build
+
+No audited run of this release says what 150 validators of one core serve. One machine holds 32 at their real speed, and relays, votes and the slowest needed voter all change with the committee's size.
+
+1. Which rates hold for two minutes with a p99 under 1.5 s, of lattice payments, Ed25519 payments and bulks? What is full at the targets of 4,500, 35,000 and 120,000?
+2. What does a loss of 30% of the power cost at 25,000 a second?
+3. What do near nodes give with blocks of 250 ms, and what is the p99 of 3,000 lattice payments a second, both through waves?
+4. What breaks first with 500 validators, through the hybrid activation and a loss of 29%?
+
+The first three take 150 machines of one core and two clients of eight. The last takes 500 and one client, for one short run.

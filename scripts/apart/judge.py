@@ -6,6 +6,7 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from functools import partial
+from itertools import accumulate
 from pathlib import Path
 
 from .machine import PATIENCE_S, Machine, wait_until
@@ -21,12 +22,12 @@ def take_part(machine: Machine) -> None:
     records.append((machine.results / "load.json", machine.data / "history"))
     waves = [asdict(wave) | {"voting_s": wave.started_s} for wave in plan.waves]
     (machine.data / "waves.json").write_text(json.dumps(waves))
-    stretch_s = plan.step_s() if len(plan.rates) > 1 else PERIOD_S
+    stretches = plan.lengths if len(plan.rates) > 1 else [PERIOD_S] * (plan.seconds // PERIOD_S)
     machine.call(
         *("verdict", "keyturn-lab", "bench", "apart", "judge"),
         *("--genesis", machine.net / "genesis.json", "--node", plan.api(plan.witness)),
         *("--plot", machine.results / "waits.svg", "--waves", "waves.json"),
-        *("--stretches", ",".join(map(str, range(0, plan.seconds + 1, stretch_s)))),
+        *("--stretches", ",".join(map(str, accumulate(stretches, initial=0)))),
         *(word for record in records for word in ("--load", *record)),
     )
 

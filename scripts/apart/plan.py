@@ -32,7 +32,8 @@ class Plan:
     witness: int
     seed: int
     rates: list[float]
-    seconds: int
+    # The seconds for which each rate lasts.
+    lengths: list[int]
     accounts: int
     suite: str
     dated: bool
@@ -64,13 +65,14 @@ class Plan:
     def gateways_of(self, client: int) -> range:
         return range(client, self.gateways, len(self.clients))
 
-    def step_s(self) -> int:
-        return self.seconds // len(self.rates)
+    @property
+    def seconds(self) -> int:
+        return sum(self.lengths)
 
     def steps(self, share: float) -> list[str]:
         """The options of a load that sends this share of each rate."""
         rates = ",".join(str(rate * share) for rate in self.rates)
-        return ["--rate", rates, "--seconds", ",".join([str(self.step_s())] * len(self.rates))]
+        return ["--rate", rates, "--seconds", ",".join(map(str, self.lengths))]
 
     def account_options(self) -> list[str]:
         return ["--suite", self.suite, *["--dated"] * self.dated]

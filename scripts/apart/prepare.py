@@ -25,9 +25,9 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--clients", type=Path, required=True, help="a file of the hosts that share the load")
     add("--programs", type=Path, default="target/release", help="has keyturn and keyturn-lab")
     add("--seed", type=int, help="fixes the weights and the traffic")
-    rates = "payments a second, of all clients together; several are steps of equal length"
+    rates = "payments a second, of all clients together; several follow one another"
     add("--rate", dest="rates", type=float, nargs="+", default=[3000], help=rates)
-    add("--seconds", type=int, default=600, help="for how long to send")
+    add("--seconds", dest="lengths", type=int, nargs="+", default=[600], help="of each rate")
     add("--accounts", type=int, default=100_000, help="how many accounts pay and are paid")
     add("--suite", default="classical", help="the accounts' suite")
     add("--dated", action="store_true", help="use dated accounts")
@@ -41,6 +41,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--prune", action="store_true", help="all but one validator keep 60 s of signatures")
     add("--waves", type=int, default=8, help="how many waves go down")
     add("--first-wave", type=int, default=100, help="the second at which the first one does")
+    add("--failures", nargs="+", choices=KINDS, default=KINDS, help="how waves go down, in turn")
     add("--down-for", type=int, default=40, help="the seconds for which each stays down")
     add("--wave-every", type=int, default=60, help="the seconds from one wave to the next")
     add("--migrate-at", type=int, nargs="*", default=[180, 420], help="seconds of activations")
@@ -102,10 +103,10 @@ def check(args: argparse.Namespace, validators: list[str], clients: list[str]) -
         (len(set(hosts)) < len(hosts), "a host is listed twice"),
         (0 < args.gateways < len(clients), "each client needs a gateway"),
         (args.gateways and (args.bulk > 1 or args.near), "gateways choose their bulks and nodes"),
-        (args.seconds % len(args.rates), "--seconds must divide evenly among the rates"),
+        (len(args.lengths) != len(args.rates), "--seconds needs one number for each rate"),
         (args.block_ms <= 0, "--block-ms must be above 0"),
         (args.down_for >= args.wave_every, "a wave must be back before the next goes down"),
-        (args.waves and last_return >= args.seconds, "the last wave would return after the end"),
+        (args.waves and last_return >= sum(args.lengths), "the last wave would return too late"),
     ]:
         if is_wrong:
             raise RunError(cause)
@@ -117,7 +118,8 @@ def waves(args: argparse.Namespace, groups: list[str]) -> list[Wave]:
         members = [index for index, each in enumerate(groups) if each == str(group)]
         down_s = args.first_wave + number * args.wave_every
         # Shifting by one each time round gives each group every kind of failure.
-        return Wave(KINDS[(number + lap) % len(KINDS)], members, down_s, down_s + args.down_for)
+        kind = args.failures[(number + lap) % len(args.failures)]
+        return Wave(kind, members, down_s, down_s + args.down_for)
 
     return [wave(number) for number in range(args.waves)]
 
