@@ -450,3 +450,51 @@ def test_the_command_line_signs_each_order_that_it_drafts(network, client, issue
     order(issuer, client.draft_reinstate(issuer, to, "PYTHON-GO"))
     assert client.account(to).suspension is Suspension.NONE
     assert money(client, member, issuer) == [(14, 0), (0, 0)]
+
+
+def test_joint_accounts_send_each_other_order_from_here_and_the_command_line(
+    network, client, tmp_path
+):
+    holders = [Wallet.create(tmp_path / it, "classical") for it in ("ann", "bob", "cy")]
+    keys = [Wallet.read_keys(it.directory) for it in holders]
+    issuer, member = (
+        Wallet.create_joint(tmp_path / f"of-{it}", 2, keys[:it], asset="CHF") for it in (2, 3)
+    )
+    network.enact("--asset=CHF", "--decimals=2", "--new", f"--issuer={issuer.directory}")
+    wait_for(client, client.tip().height + 2)
+    file, rows, to = tmp_path / "draft", tmp_path / "rows.csv", member.account
+
+    def here(draft):
+        for holder in holders[:2]:
+            draft = draft.sign(holder, network.genesis)
+        receipts = client.submit_draft(draft)
+        assert {it.reason for it in receipts} == {None}
+        return receipts[0].order.id
+
+    def there(sender, *command, out="--draft"):
+        network.run(*command, "--from", sender.directory, out, file)
+        for holder in holders[:2]:
+            network.run("payment", "sign", file, "--from", holder.directory, "--out", file)
+        return network.run("payment", "submit", file).get("id")
+
+    here(client.draft_issue(issuer, 100, "IN"))
+    here(client.draft_open(issuer, member.directory, 1, "OPEN"))
+    for name, end in (("A", client.draft_accept_hold), ("B", client.draft_decline_hold)):
+        here(end(member, here(client.draft_hold(issuer, to, 2, name, seconds=600))))
+    here(client.draft_pay_atomically(issuer, [Payment(to, 2, "C"), Payment(to, 2, "D")]))
+    here(client.draft_redeem(issuer, 10, "OUT"))
+    here(client.draft_suspend(issuer, to, "STOP"))
+    assert client.account(to).suspension is Suspension.BOTH
+    here(client.draft_reinstate(issuer, to, "GO"))
+
+    there(issuer, "account", "suspend", to.hex())
+    assert client.account(to).suspension is Suspension.BOTH
+    there(issuer, "account", "reinstate", to.hex())
+    there(issuer, "account", "issue", "--amount", 1000, "--reference", "IN-2")
+    for end in ("accept", "decline"):
+        held = there(issuer, "transfer", "--to", to.hex(), "--amount", 8, "--hold", 600)
+        there(member, "hold", end, held)
+    rows.write_text(f"to,amount,reference\n{to.hex()},8,E\n{to.hex()},8,F\n")
+    there(issuer, "payment", "draft", rows, "--atomic", out="--out")
+    there(issuer, "account", "redeem", "--amount", 100, "--reference", "OUT-2")
+    assert money(client, issuer, member) == [(959, 0), (31, 0)]
