@@ -16,6 +16,26 @@ Callers act on a status without reading further, so 200, 404, 409 and 410 each n
 | A long statement | Stream it; cut it with a mark; refuse it | Refused unless the caller asks for parts, since a program that misses the mark would reconcile half a day |
 | Proving "unpaid" | The statement; an index of the account's references in the gateway | [An index of the verified statement](proving-unpaid.md) |
 
+## Joint accounts
+
+The clearing house's issuer is a joint account, and so at first could use none of the issuer's routes.
+
+| Option | Result |
+|---|---|
+| The gateway takes enough holders' wallets, and a `Payer` signs with each | **Chosen.** Every route works unchanged. One process can then spend alone, so its operator must name the holders |
+| The gateway keeps drafts, and holders approve them over HTTP | Not built. Copies would have to share those drafts, and the command line has them already |
+| It reads every wallet in some directory, so that a new holder needs no restart | Rejected. A stray copy of a wallet would end the control by two people, and nobody would have asked for that |
+
+A teller tries again after `forged` only if its keys have changed. A holder's signature names all the holders, so the teller compares those too: the same two keys must sign anew once a third holder is replaced.
+
+Holders in one token each have a login, and a login that keeps failing finalizes the library under the others. So logins take turns. That comes from reading the code: with Kryoptic, the test of this passed before the change too.
+
+## Atomic bulks
+
+The settlement of terms went the way of a signed draft, which reads a dated sender's statement first, and neither signs again nor proves `too_old`. An atomic bulk now goes the way of a single payment, but is signed only while none of its members has an outcome.
+
+Some members can have an outcome while others show none. Either a reference was used apart from the list, or a node has left out a part of the list's own outcomes. So a 409 takes a proof that one of the others was unpaid in that block, and all else is a 503.
+
 ## Speed
 
 [The performance page](../docs/performance.md#the-gateway) has the runs. At 10,000 a second over HTTP/2, the callers' p99 was from 43 ms under `load`'s to 107 ms over it, and within 100 ms in 11 of 12 measurements.

@@ -96,6 +96,8 @@ pub struct Wallet {
     pub id: AccountId,
     directory: PathBuf,
     custody: Option<Custody>,
+    /// `None` unless it may sign for several holders.
+    holders: Option<Arc<[Self]>>,
 }
 
 /// Lists a wallet's keys that are not in files.
@@ -144,13 +146,13 @@ impl Wallet {
         let file =
             AccountFile { format: Format, id, keys, dated: kind == AccountKind::Dated, asset };
         files::create_json(&path, &file).map_err(FileError::at(&path))?;
-        Ok(Self { id, directory: directory.to_owned(), custody: None })
+        Ok(Self { id, directory: directory.to_owned(), custody: None, holders: None })
     }
 
     /// Reads no private key yet.
     pub fn open(directory: &Path) -> Result<Self> {
         let id = AccountFile::read(&directory.join(ACCOUNT_FILE))?.id;
-        Ok(Self { id, directory: directory.to_owned(), custody: None })
+        Ok(Self { id, directory: directory.to_owned(), custody: None, holders: None })
     }
 
     /// Takes its keys from `list`, as for those in a PKCS#11 token.
@@ -159,6 +161,12 @@ impl Wallet {
         list: impl Fn() -> Result<Keyring, String> + Send + Sync + 'static,
     ) -> Self {
         Self { custody: Some(Custody(Arc::new(list))), ..self }
+    }
+
+    /// Also signs with the keys of `holders`, and so for a joint account if they meet its threshold.
+    /// This process can then spend the money alone. A wallet that is no holder now is used once it is one.
+    pub fn with_holders(self, holders: impl IntoIterator<Item = Self>) -> Self {
+        Self { holders: Some(holders.into_iter().collect()), ..self }
     }
 
     /// The path of its [`AccountFile`].
@@ -188,12 +196,39 @@ impl Wallet {
     /// the error names every file.
     pub async fn payer(&self, light: &Light) -> Result<Payer> {
         let wallet = self.clone();
+        if let Some(holders) = self.holders.clone() {
+            let owner = light.paying_account(self.id).await?.0.account.keys;
+            if owner.sole().is_none() || !holders.is_empty() {
+                return off_thread(move || wallet.payer_among(&holders, &owner)).await;
+            }
+        }
         let keyring = off_thread(move || wallet.keyring()).await?;
         let payer = Payer::with_current_keys(light, self.id, &keyring).await;
         let (Err(Error::MissingKey(cause)), None) = (&payer, &self.custody) else { return payer };
         let paths = key_dir(&self.directory)?.paths()?;
         let held = paths.iter().map(|path| path.display()).join(", ");
         Err(Error::MissingKey(format!("{cause}. These files hold other keys: [{held}]")))
+    }
+
+    /// A wallet that cannot be read is left out, since the others may be enough.
+    fn payer_among(&self, holders: &[Self], owner: &Owner) -> Result<Payer> {
+        let has_keys = self.custody.is_some() || self.directory.join("keys").exists();
+        let (mut keyring, mut failures) = (Keyring::default(), String::new());
+        for wallet in holders.iter().chain(has_keys.then_some(self)) {
+            match wallet.keyring() {
+                Ok(Keyring(keys)) => keyring.0.extend(keys),
+                Err(error) => failures += &format!(". {}: {error}", wallet.directory.display()),
+            }
+        }
+        Payer::of_holders(self.id, owner, &keyring).map_err(|lacking| {
+            let absent = owner.holders().iter().filter(|keys| keyring.signer(keys).is_err());
+            Error::MissingKey(format!(
+                "{} of the account's holders must sign, and the keys of {lacking} more are needed; \
+                 add wallets from among the holders {}{failures}",
+                owner.threshold(),
+                absent.map(AccountId::of).join(", ")
+            ))
+        })
     }
 
     /// A search of its orders from the height `since`.
@@ -256,7 +291,7 @@ impl Payer {
         let signer = keyring.signer(require_sole(&account.keys)?);
         let remedy = "restore the wallet's keys/ from a backup that is newer than its last rekey";
         let missing = |cause| Error::MissingKey(format!("{cause}; {remedy}"));
-        Ok(Self { account: id, signer: signer.map_err(missing)? })
+        Ok(Self::new(id, signer.map_err(missing)?))
     }
 }
 

@@ -3,6 +3,7 @@
 pub const PAYMENTS: &str = "/v1/payments";
 pub const PAYMENT: &str = "/v1/payments/{reference}";
 pub const RECEIPT: &str = "/v1/payments/{reference}/receipt";
+pub const ATOMIC: &str = "/v1/atomic";
 pub const HOLD: &str = "/v1/holds/{id}";
 pub const ACCEPT: &str = "/v1/holds/{id}/accept";
 pub const DECLINE: &str = "/v1/holds/{id}/decline";

@@ -82,10 +82,20 @@ impl Party {
         }
     }
 
-    /// As [`Self::payer`], for many payments that come singly.
-    pub async fn teller(&self, roots: &Roots, client: &Client) -> Result<Teller> {
+    /// As [`Self::payer`], for many payments that come singly. It also signs with the wallets `holders`.
+    pub async fn teller(
+        &self,
+        roots: &Roots,
+        client: &Client,
+        holders: Vec<Wallet>,
+    ) -> Result<Teller> {
         let teller = match self {
-            Self::Path(wallet) => Teller::open(client, open_wallet(wallet)?).await,
+            Self::Path(wallet) => {
+                Teller::open(client, open_wallet(wallet)?.with_holders(holders)).await
+            }
+            _ if !holders.is_empty() => {
+                return Err(failure(BAD_INPUT, "with holders, name the account by its wallet"));
+            }
             _ => Teller::of_payer(client, self.payer(roots, client.light()).await?).await,
         };
         Ok(teller.map_err(Error::of_sender)?)

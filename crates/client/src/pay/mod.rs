@@ -21,7 +21,7 @@ use keyturn_crypto::Rule;
 pub use self::drawn::Drawn;
 use self::flow::Flow;
 pub use self::next::NextPayment;
-use self::tally::{Proof, Spellings, Tally, Unused};
+use self::tally::{Grouping, Proof, Spellings, Tally, Unused};
 pub(crate) use self::teller::Tellers;
 pub use self::teller::{Counts, Teller};
 use self::turn::Slot;
@@ -229,15 +229,23 @@ impl Client {
             while attempts.len() + Order::MAX_MEMBERS <= IN_FLIGHT
                 && flow.has_room()
                 && !unsent.is_empty()
+                && (tally.grouping != Grouping::Whole
+                    || (attempts.is_empty() && tally.results.iter().all(Option::is_none)))
             {
                 let open =
                     std::iter::from_fn(|| unsent.pop_front()).filter(|&at| tally.is_open(at));
-                let places: Vec<_> = open.take(light.bulk_size()).collect();
+                let mut places: Vec<_> = open.take(light.bulk_size()).collect();
+                if tally.grouping == Grouping::Whole {
+                    // They come back in any order, and theirs is a part of their terms.
+                    places.sort_unstable();
+                }
                 let open = places.iter().map(|&at| &payments.list[at]);
                 let last_valid = slot.last_valid(light.last_valid(unused.through()));
-                let orders = match tally.is_joined && places.len() > 1 {
-                    true => Vec::from_iter(Payment::atomic_order(open, payer.account, last_valid)),
-                    false => Payment::orders(open, payer.account, last_valid, light.bulk_size()),
+                let orders = match (tally.grouping, places.len()) {
+                    (Grouping::Whole, _) | (Grouping::Joined, 2..) => {
+                        Vec::from_iter(Payment::atomic_order(open, payer.account, last_valid))
+                    }
+                    _ => Payment::orders(open, payer.account, last_valid, light.bulk_size()),
                 };
                 let signed = payer.sign(light.network(), orders).await?;
                 let mut pending = Vec::new();

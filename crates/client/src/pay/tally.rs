@@ -38,8 +38,7 @@ pub(super) struct Tally<'a> {
     pub is_looked_up: bool,
     /// Whether the caller has checked the payments against the sender's kind.
     pub is_fit: bool,
-    /// Whether payments that are signed together make one atomic bulk. Each must fit in one.
-    pub is_joined: bool,
+    pub grouping: Grouping,
     was_sent: Vec<bool>,
     /// The places with an outcome under a former reference, which does not hold their own.
     pub under_former: HashSet<usize>,
@@ -47,6 +46,16 @@ pub(super) struct Tally<'a> {
     sent_until: HashSet<Height>,
     /// An outcome up to this height, or with none, is not this run's, though no search had found it.
     pub unsearched_through: Option<Height>,
+}
+
+/// How payments share a signature.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Grouping {
+    Bulks,
+    /// Those that are signed together make one atomic bulk. Each must fit in one.
+    Joined,
+    /// Every attempt is one atomic bulk of them all.
+    Whole,
 }
 
 /// A verified height up to which no payment that a [`Tally`] has open had an outcome that the chain
@@ -91,7 +100,7 @@ impl<'a> Tally<'a> {
             results: vec![None; count],
             is_looked_up: false,
             is_fit: false,
-            is_joined: false,
+            grouping: Grouping::Bulks,
             was_sent: vec![false; count],
             under_former: HashSet::new(),
             sent_until: HashSet::new(),

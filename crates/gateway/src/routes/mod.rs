@@ -1,6 +1,7 @@
 //! The routes. One list gives both the router and its OpenAPI description, so they cannot differ.
 
 mod account;
+mod atomic;
 mod holds;
 mod incoming;
 mod iso20022;
@@ -49,6 +50,7 @@ struct Description;
 pub fn router(app: Arc<App>) -> Router {
     let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(pay::pay))
+        .routes(routes!(atomic::pay_atomically))
         .routes(routes!(lookup::payment))
         .routes(routes!(lookup::receipt))
         .routes(routes!(holds::hold))

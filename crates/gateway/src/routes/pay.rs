@@ -51,7 +51,7 @@ pub(super) fn conflict(other: &Record, reference: Reference) -> Refusal {
 }
 
 impl App {
-    fn require_not_ahead(&self, created: Option<Time>) -> Answer<()> {
+    pub(super) fn require_not_ahead(&self, created: Option<Time>) -> Answer<()> {
         if created.is_some_and(|created| created.0 > latest_created(self.light())) {
             let cause =
                 "created lies too far ahead, so this request has sent nothing; check your clock";
@@ -72,10 +72,19 @@ impl App {
             Paid::Conflict(other) => return Err(conflict(&other, payment.reference)),
             Paid::Refused(error) => return Err(error.into()),
         };
-        let answer = PaymentAnswer::of(&record, payment.reference)
+        Ok(Json(self.describe(payment, &record, earlier).await))
+    }
+
+    pub(super) async fn describe(
+        &self,
+        payment: &Payment,
+        record: &Record,
+        earlier: bool,
+    ) -> PaymentAnswer {
+        let answer = PaymentAnswer::of(record, payment.reference)
             .ordering(&payment.action, &payment.details);
         let time = self.times.of(self.light(), answer.height).await;
-        Ok(Json(PaymentAnswer { earlier, time, ..answer }))
+        PaymentAnswer { earlier, time, ..answer }
     }
 
     /// Waits for a teller's call within the time limit, and counts its result.

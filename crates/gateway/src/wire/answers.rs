@@ -88,6 +88,15 @@ impl PaymentAnswer {
     }
 }
 
+/// The final outcome of an atomic bulk.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct AtomicAnswer {
+    /// `settled` or `rejected`, as each of its payments is.
+    pub outcome: OutcomeKind,
+    /// In the order of the request.
+    pub payments: Vec<PaymentAnswer>,
+}
+
 /// What has become of an attempt to settle terms.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct SettlementAnswer {

@@ -6,6 +6,6 @@ mod request;
 pub use answers::*;
 pub(crate) use request::object;
 pub use request::{
-    Direction, LegRequest, MAX_PAYMENT_BYTES, Name, PaymentRequest, SupplyRequest,
+    AtomicRequest, Direction, LegRequest, MAX_PAYMENT_BYTES, Name, PaymentRequest, SupplyRequest,
     SuspensionRequest, TermsRequest, Time,
 };

@@ -1,14 +1,16 @@
 //! Requests for an order. Whatever could be read in two ways is refused.
 
+use std::collections::HashSet;
 use std::str::FromStr;
 use std::time::Duration;
 
-use keyturn_chain::{AccountId, Action, Amount, Details, Memo};
+use keyturn_chain::{AccountId, Action, Amount, Details, Memo, Order};
 use keyturn_client::{Payment, ReferenceText};
 use keyturn_payments::Created;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
+use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 /// The most bytes in the body of a request to pay.
@@ -42,6 +44,15 @@ pub struct PaymentRequest {
     #[schema(value_type = u64, required = false)]
     #[serde(default, deserialize_with = "hold")]
     pub hold: Option<Duration>,
+}
+
+/// Payments that are to settle together.
+#[derive(Debug, Clone, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AtomicRequest {
+    /// From 1 to 256. Each has a reference of its own, and no `hold`.
+    #[serde(deserialize_with = "objects")]
+    pub payments: Vec<PaymentRequest>,
 }
 
 /// An issuer's order to create or destroy money in its own account.
@@ -134,6 +145,23 @@ impl PaymentRequest {
     }
 }
 
+impl AtomicRequest {
+    pub fn parse(body: &[u8]) -> Result<Self, String> {
+        let (request, mut seen): (Self, _) = (object(body, "payments")?, HashSet::new());
+        if !(1..=Order::MAX_MEMBERS).contains(&request.payments.len()) {
+            return Err(format!("payments: expected from 1 to {}", Order::MAX_MEMBERS));
+        }
+        for PaymentRequest { reference: Name(text), hold, .. } in &request.payments {
+            if hold.is_some() {
+                return Err("hold: an atomic bulk cannot make one".into());
+            } else if !seen.insert(text.reference()) {
+                return Err(format!("reference: two payments have {}", text.as_str()));
+            }
+        }
+        Ok(request)
+    }
+}
+
 impl<'de> Deserialize<'de> for Name {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         field(from, "reference", |value| match text(value)? {
@@ -161,6 +189,14 @@ pub(crate) fn object<T: DeserializeOwned>(body: &[u8], fields: &str) -> Result<T
         return Err(format!("the body must be a JSON object with {fields}"));
     }
     serde_json::from_slice(body).map_err(|error| error.to_string())
+}
+
+fn objects<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<PaymentRequest>, D::Error> {
+    let parse = |(number, text): (u32, Box<RawValue>)| {
+        PaymentRequest::parse(text.get().as_bytes())
+            .map_err(|cause| Error::custom(format_args!("payment {number}: {cause}")))
+    };
+    (1..).zip(Vec::deserialize(from)?).map(parse).collect()
 }
 
 fn account<'de, D: Deserializer<'de>>(from: D) -> Result<AccountId, D::Error> {

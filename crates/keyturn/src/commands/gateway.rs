@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use keyturn_chain::Height;
-use keyturn_client::Client;
+use keyturn_client::{Client, Wallet};
 use keyturn_gateway::{Gateway, Messaging, Token, read_tls};
 use keyturn_node::signals;
 use serde_json::json;
@@ -15,7 +15,7 @@ use super::logs::Logs;
 use super::{block_on, interruptible};
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::output::Report;
-use crate::party::Party;
+use crate::party::{Party, open_wallet};
 use crate::source::Source;
 
 #[derive(Debug, clap::Args)]
@@ -23,6 +23,9 @@ pub struct Args {
     /// The account that it pays from: a wallet, or test:N
     #[arg(long, value_name = "WALLET")]
     from: Party,
+    /// For a joint account: the wallets of as many holders as must sign. The gateway can then spend alone
+    #[arg(long, value_name = "WALLET", num_args = 1..)]
+    holder: Vec<PathBuf>,
     /// The host and port that callers reach it at
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7650")]
     listen: String,
@@ -62,9 +65,10 @@ impl Args {
         super::node::keep_freed_memory();
         let (source, search) = (&self.source, self.from.search(Height::GENESIS)?);
         let light = source.light(source.notice_logger())?;
+        let holders = self.holders()?;
         block_on(async {
             let client = Client::start(light.clone());
-            let teller = self.from.teller(&source.roots, &client);
+            let teller = self.from.teller(&source.roots, &client, holders);
             let teller = source.wait_for("the account", &light, teller).await?;
             let standing = async {
                 let standing = light.account(teller.account()).await?.0.standing;
@@ -81,6 +85,16 @@ impl Args {
             Gateway { teller, search, messaging, token, tls }.serve(listener, stop).await?;
             Ok(Report::new(&json!({"stopped": true}), "Stopped"))
         })
+    }
+
+    /// Reads each one's keys, so that a spare one is not first found broken when it is needed.
+    fn holders(&self) -> Result<Vec<Wallet>> {
+        let open = |path: &PathBuf| {
+            let wallet = open_wallet(path)?;
+            wallet.keyring()?;
+            Ok(wallet)
+        };
+        self.holder.iter().map(open).collect()
     }
 
     fn addresses(&self) -> Result<Vec<SocketAddr>> {

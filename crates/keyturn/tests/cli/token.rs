@@ -8,7 +8,7 @@ use keyturn::commands::block_on;
 use keyturn::localnet::free_ports;
 use serde_json::{Value, json};
 
-use crate::gateway::{http, ok, send};
+use crate::gateway::{Gateway, http, ok, orders, send};
 use crate::readiness::{has_unusable_key, is_named_while_gone};
 use crate::signer::{PIN, Signer, move_key, new_token, operating, succeed, token_tool};
 use crate::support::{BINARY, Sandbox, quick, reason, until, wait_blocks};
@@ -405,4 +405,29 @@ fn check_names_a_validator_whose_token_has_lost_a_registered_key() {
     token.delete(&files_of_node0(&sandbox)[1]);
     until("it is named", || has_unusable_key(&net));
     wait_blocks(&net, 0, 2);
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_gateway_with_several_holders_in_one_token_outlasts_its_faults() {
+    let sandbox = Sandbox::new();
+    let (_net, token) = (sandbox.network(&quick(1)), Token::new(&sandbox));
+    for holder in ["ann", "bob", "cy"] {
+        token.make(&format!("account new {holder} --suite hybrid"));
+    }
+    sandbox.ok("account new dee");
+    sandbox.ok("account new bank --threshold 4 --holder ann bob cy dee");
+    sandbox.ok("account open bank --from test:0 --amount 1000");
+    let start = token.keyturn("gateway --from bank --holder ann bob cy dee");
+    let (gateway, order) = (Gateway::run(&sandbox, start, token.port), orders(&sandbox));
+    ok(gateway.pay(&order("first", 1)));
+    for (number, fault) in ["away", "fail", "flip", "away"].into_iter().enumerate() {
+        let payment = order(&format!("PAY-{number}"), 1);
+        token.set_fault(fault);
+        assert_eq!(gateway.pay(&payment).0, 503);
+        token.set_fault("");
+        until("it pays again", || gateway.pay(&payment).0 == 200);
+        ok(gateway.pay(&order(&format!("NEXT-{number}"), 1)));
+    }
+    assert_eq!(sandbox.ok("account show bank")["balance"], "991");
 }

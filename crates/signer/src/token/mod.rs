@@ -32,6 +32,10 @@ use crate::{Erased, KeyStore};
 /// The DER of the curve's identifier, 1.3.101.112.
 const ED25519_CURVE: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
 
+/// Held while keys are listed or sign. A gateway has a login for each holder, and one that fails
+/// finalizes the library, which no other thread may be in then.
+static LIBRARY: Mutex<()> = Mutex::new(());
+
 /// The keys that one directory has in a token.
 pub struct Token {
     login: Arc<Mutex<Login>>,
@@ -150,7 +154,7 @@ impl Token {
 
 impl KeyStore for Token {
     fn list(&self) -> Result<Vec<KeyFile>> {
-        let mut login = self.login.lock();
+        let (_turn, mut login) = (LIBRARY.lock(), self.login.lock());
         let session = login.session()?;
         let of_class = |class| self.objects(session, &[Attribute::Class(class)]);
         let (publics, mut keys) = (of_class(ObjectClass::PUBLIC_KEY)?, Vec::new());
@@ -236,11 +240,18 @@ impl Custodian for Private {
                 TokenForm::MlDsa(_) => Mechanism::MlDsa(hedged),
                 TokenForm::SlhDsa(_) => Mechanism::SlhDsa(hedged),
             };
-            let signature = self.0.lock().sign(&self.1, &mechanism, message)?;
+            let signature = {
+                let _turn = LIBRARY.lock();
+                self.0.lock().sign(&self.1, &mechanism, message)?
+            };
             // A node does not verify its own votes, so a wrong one would spoil its certificates.
             let claim = Claim { key: &key.bytes, message, signature: &signature };
             let is_valid = key.scheme.algorithm().is_some_and(|algorithm| algorithm.verify(claim));
-            ensure!(is_valid, "its signature does not verify");
+            if !is_valid {
+                // If another login has finalized the library, a handle may name another key by now.
+                self.0.lock().forget_handles();
+                bail!("its signature does not verify");
+            }
             Ok(signature)
         };
         sign().map_err(|error| Unsigned(format!("the token did not sign: {error:#}")))

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, AccountKind, Action, Height, Order};
+use keyturn_chain::{AccountId, AccountKind, Action, Height, Order, Reference};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as Turn, Notify, oneshot};
 use tokio::task::JoinSet;
@@ -17,7 +17,7 @@ use super::pace::Pace;
 use crate::log::Sender;
 use crate::past::Sieve;
 use crate::pay::logged::require_fit;
-use crate::pay::tally::Tally;
+use crate::pay::tally::{Grouping, Spellings, Tally, Unused};
 use crate::pay::turn::Slot;
 use crate::{Client, Error, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet};
 
@@ -53,8 +53,7 @@ struct Bulk<'a> {
     payments: Payments<'a>,
     /// Which of them have had no answer.
     is_open: Mutex<Vec<bool>>,
-    /// As [`Tally::is_joined`].
-    is_joined: bool,
+    grouping: Grouping,
     left: Duration,
 }
 
@@ -228,13 +227,13 @@ impl Desk {
             _ => false,
         }));
         tokio::join!(
-            self.see_through(joined, sender.clone(), true),
-            self.see_through(jobs, sender, false),
-            self.see_through(unusual, None, false),
+            self.see_through(joined, sender.clone(), Grouping::Joined),
+            self.see_through(jobs, sender, Grouping::Bulks),
+            self.see_through(unusual, None, Grouping::Bulks),
         );
     }
 
-    async fn see_through(&self, jobs: Vec<Job>, sender: Option<Sender>, is_joined: bool) {
+    async fn see_through(&self, jobs: Vec<Job>, sender: Option<Sender>, grouping: Grouping) {
         if jobs.is_empty() {
             return;
         }
@@ -247,7 +246,7 @@ impl Desk {
             desk: self,
             payments: Payments { list: &list, former: &former, search: Some(&self.search) },
             is_open: Mutex::new(vec![true; list.len()]),
-            is_joined,
+            grouping,
             left: self.start.elapsed(),
         };
         tokio::select! {
@@ -258,33 +257,63 @@ impl Desk {
         }
     }
 
-    pub async fn pay_atomically(&self, list: &[Payment]) -> Result<Vec<Paid>> {
-        let light = self.light();
-        require_fit(self.sender_for(list).await?.map(|it| it.account.standing.kind()), list)?;
-        let payments = Payments { list, former: &[], search: Some(&self.search) };
+    pub async fn pay_atomically(
+        &self,
+        list: &[Payment],
+        former: &[(Reference, u32)],
+    ) -> Result<Vec<Paid>> {
+        if !self.light().has_log_now().await? {
+            return Err(Error::Unfit(
+                "an atomic bulk needs protocol version 5, which is not in force",
+            ));
+        }
+        if list.len() > Order::MAX_MEMBERS {
+            return Err(Error::Unfit("only up to 256 payments can settle as one"));
+        }
+        let payments = Payments { list, former, search: Some(&self.search) };
+        let mut tally = Tally::new(self.light(), self.account, payments);
+        tally.grouping = Grouping::Whole;
+        let unused = tally.search_all(None, &mut |_, _| ()).await?;
+        let searched = tally.results.clone();
+        tally.ask_the_log(Spellings::All, &mut |_, _| ()).await?;
+        if tally.results.contains(&None) {
+            // That node may have left some out. The chain drops a bulk with a logged member.
+            tally.results = searched;
+            self.sign_and_send(&mut tally, unused, &mut |_, _| ()).await?;
+        }
+        for paid in &mut tally.results {
+            paid.get_or_insert(Paid::Refused(Error::Repeats));
+        }
+        Ok(tally.finish())
+    }
+
+    /// As [`Client::sign_and_send`], with other keys once the present ones fail.
+    async fn sign_and_send(
+        &self,
+        tally: &mut Tally<'_>,
+        unused: Unused,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
         loop {
             let payer = self.payer.lock().await.clone();
-            let last_valid = self.slot.last_valid(light.last_valid(light.tip().await?.height));
-            let order = Vec::from_iter(Payment::atomic_order(list, self.account, last_valid));
-            let paid = match payer.sign(light.network(), order).await {
-                Ok(signed) => self.client.pay_signed(signed, payments, |_, _| ()).await,
-                Err(error) => Err(error),
-            };
-            let doubts_keys =
-                matches!(paid, Err(Error::Unsigned(_))) || paid.iter().flatten().any(is_forged);
+            let sent =
+                self.client.sign_and_send(&payer, tally, unused, &self.slot, on_result).await;
+            let doubts_keys = matches!(sent, Err(Error::Unsigned(_)))
+                || tally.results.iter().flatten().any(is_forged);
             if !doubts_keys || !self.renew_keys(&payer).await? {
-                return paid;
+                return sent;
             }
+            tally.results.iter_mut().for_each(|paid| drop(paid.take_if(|it| is_forged(it))));
         }
     }
 
     /// Reads the keys again, unless that has just been done, and says whether they differ from `used`.
     async fn renew_keys(&self, used: &Payer) -> Result<bool> {
-        let (mut payer, used) = (self.payer.lock().await, used.signer.keys());
-        if let Some(wallet) = self.wallet.as_ref().filter(|_| payer.signer.keys() == used) {
+        let (mut payer, used) = (self.payer.lock().await, used.signatories());
+        if let Some(wallet) = self.wallet.as_ref().filter(|_| payer.signatories() == used) {
             *payer = wallet.payer(self.light()).await?;
         }
-        Ok(payer.signer.keys() != used)
+        Ok(payer.signatories() != used)
     }
 }
 
@@ -294,7 +323,7 @@ fn is_forged(paid: &Paid) -> bool {
 
 impl Bulk<'_> {
     async fn pay(&self, sender: Option<Sender>) -> Result<()> {
-        let Desk { client, account, slot, .. } = self.desk;
+        let Desk { client, account, .. } = self.desk;
         let mut on_result = |place, paid: &Paid| {
             if !is_forged(paid) {
                 self.answer(place, Ok(paid.clone()));
@@ -303,24 +332,15 @@ impl Bulk<'_> {
         let mut tally = Tally::new(client.light(), *account, self.payments);
         let height = sender.is_some().then(|| client.light().height());
         (tally.state, tally.is_fit) = (sender, self.desk.sender.get().is_some());
-        tally.is_joined = self.is_joined;
+        tally.grouping = self.grouping;
         let unused = match self.desk.sieve.get().and_then(|sieve| tally.sift(sieve)) {
             Some(unused) => unused,
             None => tally.search_all(height, &mut on_result).await?,
         };
-        loop {
-            let payer = self.desk.payer.lock().await.clone();
-            let sent = client.sign_and_send(&payer, &mut tally, unused, slot, &mut on_result).await;
-            let doubts_keys = matches!(sent, Err(Error::Unsigned(_)))
-                || tally.results.iter().flatten().any(is_forged);
-            if !doubts_keys || !self.desk.renew_keys(&payer).await? {
-                sent?;
-                let results = tally.results.into_iter().flatten().enumerate();
-                results.for_each(|(place, paid)| self.answer(place, Ok(paid)));
-                return Ok(());
-            }
-            tally.results.iter_mut().for_each(|paid| drop(paid.take_if(|it| is_forged(it))));
-        }
+        self.desk.sign_and_send(&mut tally, unused, &mut on_result).await?;
+        let results = tally.results.into_iter().flatten().enumerate();
+        results.for_each(|(place, paid)| self.answer(place, Ok(paid)));
+        Ok(())
     }
 
     /// Does nothing if the payment at `place` has had its answer.

@@ -12,13 +12,13 @@ use std::sync::{Arc, Weak};
 use keyturn_chain::{
     AccountId, AccountKind, Action, Details, Hold, Memo, Outcome, Reason, Reference,
 };
-use keyturn_crypto::Keys;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 pub use self::calls::Counts;
 use self::calls::Job;
 use self::desk::Desk;
+use crate::payer::Signatories;
 use crate::{Client, Drawn, Light, Paid, Payer, Payment, ReferenceText, Result, Wallet};
 
 /// Pays from one account for as long as it lives. Payments that come at about the same time share a
@@ -35,7 +35,7 @@ struct Running {
 
 /// The tellers that calls of [`Client::pay`] share while any of them waits.
 #[derive(Debug, Default)]
-pub(crate) struct Tellers(Mutex<HashMap<AccountId, (Keys, Weak<Running>)>>);
+pub(crate) struct Tellers(Mutex<HashMap<AccountId, (Signatories, Weak<Running>)>>);
 
 impl Teller {
     /// It fails unless the wallet can pay. After a change of the account's keys, it reads the
@@ -87,14 +87,30 @@ impl Teller {
     /// As [`Self::pay`], for a payment whose reference is that of `text`. It also finds a payment from
     /// before protocol version 5 under a [former spelling](Light::former).
     pub async fn pay_as(&self, payment: Payment, text: &ReferenceText) -> Result<Paid> {
-        let former = self.0.desk.may_have_earlier_orders().then(|| self.light().former(text));
-        self.call(Job { former: former.unwrap_or_default(), ..Job::new(payment) }).await
+        self.call(Job { former: self.former(text), ..Job::new(payment) }).await
     }
 
     /// Sends `payments` as one atomic bulk of their own, unless they have had their outcome. They must
     /// be up to 256 of `Pay` and `Accept`. After any error, the same call finishes it.
     pub async fn pay_atomically(&self, payments: &[Payment]) -> Result<Vec<Paid>> {
-        self.0.desk.pay_atomically(payments).await
+        self.pay_atomically_as(payments, &[]).await
+    }
+
+    /// As [`Self::pay_atomically`], for payments whose references are those of `texts`. See [`Self::pay_as`].
+    pub async fn pay_atomically_as(
+        &self,
+        payments: &[Payment],
+        texts: &[&ReferenceText],
+    ) -> Result<Vec<Paid>> {
+        let mut former = Vec::new();
+        for (place, text) in (0..).zip(texts) {
+            former.extend(self.former(text).into_iter().map(|reference| (reference, place)));
+        }
+        self.0.desk.pay_atomically(payments, &former).await
+    }
+
+    fn former(&self, text: &ReferenceText) -> Vec<Reference> {
+        if self.0.desk.may_have_earlier_orders() { self.light().former(text) } else { Vec::new() }
     }
 
     /// Tries to accept `hold`, which is for this account. Acceptances that come at about the same time
@@ -149,7 +165,7 @@ impl Teller {
 
 impl Tellers {
     pub fn of(&self, client: &Client, payer: &Payer) -> Teller {
-        let (keys, mut tellers) = (payer.signer.keys(), self.0.lock());
+        let (keys, mut tellers) = (payer.signatories(), self.0.lock());
         let same = tellers.get(&payer.account).filter(|(held, _)| *held == keys);
         if let Some(running) = same.and_then(|(_, teller)| teller.upgrade()) {
             return Teller(running);

@@ -25,11 +25,11 @@ pub fn member(sandbox: &Sandbox, name: &str, options: &str) -> (Gateway, Value) 
     (Gateway::start(sandbox, &format!("--from {name}")), id)
 }
 
-fn post(gateway: &Gateway, path: &str, body: &Value) -> (u16, Value) {
+pub fn post(gateway: &Gateway, path: &str, body: &Value) -> (u16, Value) {
     send(gateway.request(Method::POST, path).json(body))
 }
 
-fn balance(gateway: &Gateway) -> u64 {
+pub fn balance(gateway: &Gateway) -> u64 {
     gateway.read("/v1/account")["balance"].as_str().unwrap().parse().unwrap()
 }
 

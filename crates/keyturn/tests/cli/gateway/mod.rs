@@ -1,9 +1,11 @@
 //! The gateway, as a bank's systems call it.
 
+mod atomic;
 mod clearing;
 mod copies;
 mod holds;
 mod iso20022;
+mod joint;
 mod keys;
 mod requests;
 mod running;

@@ -99,7 +99,7 @@ impl ClientArgs {
     async fn open_and_fill(&self, path: &Path, funded: &TestAccounts, light: &Light) -> Result<()> {
         let (wallet, client) =
             (Wallet::create(path, Suite::LATTICE)?, Client::start(light.clone()));
-        let funder = Payer { account: funded.id(0), signer: funded.signer(0) };
+        let funder = Payer::new(funded.id(0), funded.signer(0));
         let amount = Amount(self.entries + 1);
         pay(&client, &funder, [Action::open(AccountFile::read(path)?.keys, amount)]).await?;
         let (payer, receiver): (_, AccountId) = (wallet.payer(light).await?, funder.account);

@@ -1,0 +1,112 @@
+//! Payments of the account that settle together or not at all.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::Json;
+use axum::extract::State;
+use keyturn_api::ErrorCode;
+use keyturn_client::{Error, Paid, Record};
+use keyturn_payments::{Found, find};
+use keyturn_serve::extract::Payload;
+
+use super::pay::conflict;
+use crate::refusal::{Answer, Refusal};
+use crate::wire::{AtomicAnswer, AtomicRequest, ErrorBody, PaymentRequest};
+use crate::{App, paths};
+
+/// Room for 256 payments whose references and memos are as long as can be.
+const MAX_ATOMIC_BYTES: usize = 512 << 10;
+
+/// Makes all these payments in one block, or none. It is as safe to repeat as a single payment.
+#[utoipa::path(post, path = paths::ATOMIC, tag = "payments", request_body = AtomicRequest, responses(
+    (status = OK, body = AtomicAnswer),
+    (status = CONFLICT, body = ErrorBody, description = "A reference has been used apart from this list."),
+    (status = GONE, body = ErrorBody, description = "One of them is unpaid, and too old ever to be paid."),
+))]
+pub async fn pay_atomically(
+    State(app): State<Arc<App>>,
+    body: Payload<MAX_ATOMIC_BYTES>,
+) -> Answer<Json<AtomicAnswer>> {
+    let requests = AtomicRequest::parse(&body.bytes).map_err(Refusal::malformed)?.payments;
+    requests.iter().try_for_each(|it| app.require_not_ahead(it.created))?;
+    app.readiness.require_running()?;
+    let paying = async {
+        let list = Vec::from_iter(requests.iter().map(PaymentRequest::payment));
+        let texts = Vec::from_iter(requests.iter().map(|it| &it.reference.0));
+        let start = Instant::now();
+        let paid = app.teller().pay_atomically_as(&list, &texts).await;
+        let paid = paid.inspect_err(|error| app.readiness.note(error))?;
+        paid.iter().for_each(|it| app.metrics.count_payment(Some(it), start.elapsed()));
+        app.answer_list(&requests, paid).await
+    };
+    app.read(paying).await.map(Json)
+}
+
+/// The answer to a list of which `member` has had the outcome `record` without the others.
+fn apart(record: &Record, member: &PaymentRequest) -> Refusal {
+    let text = &member.reference.0;
+    conflict(record, text.reference()).with(|body| {
+        body.error.message = format!(
+            "the payment {} has had its outcome apart from this list, so the list cannot settle \
+             as one; look up each of its payments",
+            text.as_str()
+        );
+    })
+}
+
+/// Whether a member was refused only because of another.
+fn is_for_another(cause: &Error) -> bool {
+    *cause == Error::Repeats || cause.api_code() == Some(ErrorCode::BrokenBulk)
+}
+
+impl App {
+    async fn answer_list(
+        &self,
+        requests: &[PaymentRequest],
+        paid: Vec<Paid>,
+    ) -> Answer<AtomicAnswer> {
+        let (mut ended, mut refused) = (Vec::new(), Vec::new());
+        for (paid, request) in paid.into_iter().zip(requests) {
+            match paid {
+                Paid::Now(record) => ended.push((record, request, false)),
+                Paid::Before(record) => ended.push((record, request, true)),
+                Paid::Refused(error) => refused.push((error, request)),
+                Paid::Conflict(it) => return Err(conflict(&it, request.reference.0.reference())),
+            }
+        }
+        // Money that has moved matters most to the caller, and so does a proof.
+        let first = ended.iter().min_by_key(|it| it.0.outcome.is_rejected());
+        let cause =
+            refused.into_iter().min_by_key(|(it, _)| (is_for_another(it), !it.is_proved_end()));
+        let (first, member, _) = match (first, cause) {
+            (Some(first), None) => first,
+            (None, cause) => return Err(cause.expect("a list is not empty").0.into()),
+            (Some((record, member, _)), Some((_, open))) => {
+                self.require_unpaid(open, record).await?;
+                return Err(apart(record, member));
+            }
+        };
+        if ended.iter().any(|it| it.0.outcome.is_rejected() != first.outcome.is_rejected()) {
+            return Err(apart(first, member));
+        }
+        let mut payments = Vec::new();
+        for (record, request, earlier) in ended {
+            payments.push(self.describe(&request.payment(), &record, earlier).await);
+        }
+        Ok(AtomicAnswer { outcome: payments[0].outcome, payments })
+    }
+
+    /// Nodes may have shown only a part of a list that has settled whole. So this takes a proof that
+    /// `open` had no outcome in the block of `record`.
+    async fn require_unpaid(&self, open: &PaymentRequest, record: &Record) -> Answer<()> {
+        let name = (&open.reference.0, open.created.map(|it| it.0));
+        match find(self.light(), self.teller().account(), name, &self.gateway.search).await? {
+            Found::Unpaid { through } if through >= record.height => Ok(()),
+            _ => {
+                let doubt = "nodes have shown only some of the outcomes; send the same again";
+                Err(Refusal::new(503, "undecided", doubt))
+            }
+        }
+    }
+}
