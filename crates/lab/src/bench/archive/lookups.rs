@@ -30,9 +30,9 @@ const STATEMENT_BLOCKS: usize = 100;
 pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 10_000_000)]
     payments: u64,
-    /// Payments a second while it fills. With --block-ms 20, this gives blocks of the size that
-    /// 3,000 a second give at the usual pace
-    #[arg(long, value_name = "R", default_value_t = 75_000.0)]
+    /// Payments a second while it fills. With --block-ms 50, this gives blocks of the size that
+    /// 3,000 a second give at the usual pace. A new network's log takes at most 40,000
+    #[arg(long, value_name = "R", default_value_t = 30_000.0)]
     rate: f64,
     /// The payments under one signature
     #[arg(long, value_name = "N", default_value_t = 16)]
