@@ -107,8 +107,8 @@ def draft_cancel(queries: Queries, draft: Draft) -> Draft:
     require(draft.network == queries.trust.genesis.hash, "the draft is for another network")
     # The log lacks what an earlier draft has paid, so a cancellation of that would succeed.
     require(draft.long, "only a draft of protocol version 5 can be withdrawn")
-    lines, change = draft.payments, draft.rekey or draft.claim
-    if change is not None:
+    lines = tuple(line._replace(act=None) for line in draft.payments)
+    if (change := draft.rekey or draft.claim) is not None:
         lines = (Line(draft.sender, 0, change.reference.hex(), 1),)
     empty = _empty_draft(queries, queries.account(draft.sender), inf, is_slow=True)
     return replace(empty, payments=lines, cancels=True)
