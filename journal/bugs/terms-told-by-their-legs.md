@@ -32,10 +32,25 @@ Python's `settle` took any references from its caller, and so had the same fault
 No hold's reference ends in a negative number, so that part now comes last.
 The same tester saw Python raise a `NodeError`, which invites a retry, though it had proof of a member's conflict. And `pay_atomically` returned settled and rejected receipts together, if its list mixed two earlier ones. Both now raise `Conflict`.
 
-**The price.** An attempt cannot be skipped. If an unrelated order has taken one of its references other than the last, the settler cancels `NAME/ATTEMPT/-1` to go on, or takes a new name. A dated settler cannot cancel it.
-If an unrelated payment has settled under the last, that is taken for other terms. `test_known_limit_terms_settle_after_a_payment_took_a_reference_of_their_attempt` shows the first case.
+**The second spelling was open to ordinary payments.** A settler that paid under `NAME/1/-2` could neither send that attempt nor skip it. A payment under `NAME/1/-1` was taken for other terms.
+
+| Option | Verdict |
+|---|---|
+| Tell a stray payment from a member | Only the witness differs, and the log does not keep that |
+| Add a member that marks the bulk | It changes the digest, to which stored holds are bound, and costs one of 256 legs |
+| Hash the text in a domain of its own | Not enough. 32 hex digits reach any reference, and a draft shows them before they are used |
+| Give members a fixed prefix, and refuse it for all else | Chosen |
+
+The first six bytes of a member's reference are now `ff7465726d73`. The check that every payment passes refuses them, except in a list that accepts a hold, and in a withdrawal. `hold accept` refuses them in its argument. Look-ups still take them.
+One ordinary reference in 2⁴⁸ is refused by chance. Ten bytes are left for the hash, so two of a settler's billion members collide with a chance of 4 in 10 million. The chain would then refuse the second.
+Nobody can work such a reference out by eye, so `terms check` gives each leg's.
+
+The attempt in `golden/version-5` has the second spelling, which no release had. Its accepted holds still show those terms as settled.
+
+**The price.** An attempt cannot be skipped, though its draft can be withdrawn. The chain knows nothing of the prefix, so a program that signs its own orders must keep the rule itself.
+The test of that withdrawal found two more faults. Both clients refused it for a dated settler, and Python could withdraw no draft but one of payments or keys, since it left each line's act in.
 
 **Tests.** `changed_terms_under_a_settled_name_are_not_called_settled_and_pay_nothing`, in Python too, `a_node_that_hides_a_settlement_cannot_have_changed_terms_paid`,
 `settled_terms_are_told_from_shortened_ones_after_nodes_have_pruned_their_holds`, `shortened_terms_with_only_ordinary_holds_are_not_called_settled`,
 `terms_that_have_lost_or_gained_a_leg_conflict_with_those_that_have_settled`, `terms_that_have_settled_with_an_ordinary_hold_are_never_called_rejected`, `terms_with_only_ordinary_holds_are_not_called_failed`,
-`test_a_settlers_hold_for_other_terms_takes_no_reference_of_its_own_terms`.
+`test_a_settlers_hold_for_other_terms_takes_no_reference_of_its_own_terms`, and in both languages `no_other_order_takes_a_reference_of_an_attempt` and `a_dated_settler_withdraws_a_drafted_attempt_and_sends_the_next`.

@@ -5,6 +5,7 @@ from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
 from itertools import islice, product
+from uuid import UUID
 
 import httpx
 import pytest
@@ -72,6 +73,7 @@ def state(network, client, terms):
     )
     assert (said["digest"], said["state"]) == (terms.digest.hex(), own.state)
     assert tuple(it["state"] for it in said["legs"]) == own.legs
+    assert [it["reference"] for it in said["legs"]] == [it and it.hex() for it in own.references]
     return [own.state, *own.legs]
 
 
@@ -267,14 +269,44 @@ def test_a_settlers_hold_for_other_terms_takes_no_reference_of_its_own_terms(
     assert state(network, client, terms)[0] == "settled"
 
 
-@pytest.mark.xfail(raises=Invalid, strict=True)
-def test_known_limit_terms_settle_after_a_payment_took_a_reference_of_their_attempt(
-    network, client, bank, tmp_path
-):
+def test_no_other_order_takes_a_reference_of_an_attempt(network, client, bank, tmp_path):
     house = network.fund(tmp_path / "house")
     terms = draw(network, house, (bank, house, 300), (house, bank, 100))
     client.hold_terms(bank, terms, seconds=600)
-    client.pay(house, bank.account, 1, terms.bulk(1)[0][1])
+    for text in ("CYCLE/1/-1", "CYCLE/1/-2"):
+        assert client.pay(house, bank.account, 1, text).settled
+    assert state(network, client, terms)[0] == "ready"
+    for _, kept in terms.bulk(1):
+        for name in (kept, kept.hex(), UUID(bytes=kept)):
+            rows = [Payment(bank.account, 1, name)]
+            for order in (
+                partial(client.pay, house, bank.account, 1, name),
+                partial(client.hold, house, bank.account, 1, name, seconds=600),
+                partial(client.issue, house, 1, name),
+                partial(client.cancel, house, name),
+                partial(client.pay_many, house, rows),
+                partial(client.pay_atomically, house, rows),
+                partial(client.draft, house, rows),
+                partial(client.draft_pay_atomically, house, rows),
+            ):
+                with pytest.raises(Invalid, match="kept for the settlement of terms"):
+                    order()
+    assert all(it.settled for it in client.settle(house, terms))
+    assert state(network, client, terms)[0] == "settled"
+    for party in (bank, house):
+        stated = {it.reference for it in client.statement(party.account).entries}
+        assert stated.issuperset(client.check_terms(terms).references)
+
+
+def test_a_dated_settler_withdraws_a_drafted_attempt_and_sends_the_next(
+    network, client, bank, tmp_path
+):
+    house = Wallet.create(tmp_path / "house", "classical", dated=True)
+    client.open(bank, house.directory, 1, "OPEN")
+    terms = draw(network, house, (bank, house, 300), (house, bank, 100))
+    client.hold_terms(bank, terms, seconds=600)
+    withdrawal = client.draft_cancel(client.draft_settle(house, terms))
+    client.submit_draft(client.sign_draft(withdrawal, house))
     assert all(it.settled for it in client.settle(house, terms, 2))
 
 
@@ -291,14 +323,63 @@ def test_a_check_of_terms_finds_holds_whose_blocks_are_pruned(network, client, b
             assert state(network, pruned, terms) == expected
 
 
-@pytest.mark.xfail(raises=NodeError, strict=True)
-def test_known_limit_a_check_of_terms_names_a_defaulter_whose_statement_is_pruned(
+def test_a_check_of_terms_names_a_defaulter_whose_statement_is_pruned(
     network, client, bank, tmp_path
 ):
     house = network.fund(tmp_path / "house")
     client.pay(bank, house.account, 1, "EARLIER")
     with network.client(transport=Gone()) as pruned:
         assert pruned.check_terms(draw(network, house, (bank, house, 300))).state == "waiting"
+
+
+class LogHider(Gone):
+    def handle_request(self, request):
+        if request.url.path.endswith("/entry"):
+            return httpx.Response(404, json={"error": {"code": "not_found", "message": "none"}})
+        return super().handle_request(request)
+
+
+def test_a_check_at_pruned_nodes_says_what_the_state_proves_and_no_more(
+    network, client, bank, tmp_path
+):
+    other, house = (network.fund(tmp_path / it) for it in ("other", "house"))
+    settled = draw(network, house, (bank, house, 7), (other, house, 7))
+    terms, busy = (replace(settled, name=it) for it in ("OPEN", "BUSY"))
+    for payer in (bank, other):
+        client.hold_terms(payer, settled, seconds=600)
+    client.settle(house, settled)
+
+    def check(terms, nodes=Gone):
+        with network.client(transport=nodes(receipts=True)) as pruned:
+            found = pruned.check_terms(terms)
+        return [found.state, *found.legs]
+
+    assert (check(settled)[0], check(settled, LogHider)) == ("settled", ["unproved"] * 3)
+    assert check(terms) == ["unproved"] * 3
+    client.hold_terms(bank, terms, seconds=600)
+    assert check(terms) == ["waiting", "held", "missing"]
+    client.decline_hold(house, client.hold_terms(other, terms, seconds=600).order.id)
+    assert check(terms) == ["failed", "held", "ended"]
+    client.hold_terms(other, busy, seconds=600)
+    assert check(busy) == ["unproved", "unproved", "held"]
+
+
+def test_terms_that_settle_during_a_check_at_pruned_nodes_are_not_called_failed(
+    network, client, bank, tmp_path
+):
+    other, house = (network.fund(tmp_path / it) for it in ("other", "house"))
+    terms = draw(network, house, (bank, house, 7), (other, house, 7))
+    _, second = (client.hold_terms(it, terms, seconds=600).order.id for it in (bank, other))
+
+    class Settling(Gone):
+        def handle_request(self, request):
+            if request.url.path == f"/v1/holds/{second.hex()}":
+                client.settle(house, terms)
+                return httpx.Response(404, json={"error": {"code": "not_found", "message": "none"}})
+            return super().handle_request(request)
+
+    with network.client(transport=Settling(receipts=True)) as pruned:
+        assert pruned.check_terms(terms).state == "unproved"
 
 
 def test_a_check_of_terms_names_what_blocks_them(network, client, issuer, dollars, bank):

@@ -24,6 +24,10 @@ const RARE_PADDINGS: [(&str, &str); 5] =
     [("", "\r"), ("", "\t"), ("\t", ""), (" ", " "), (" \"", "\"")];
 /// What a spreadsheet takes for empty cells at the end of a text, and does not save.
 const SEPARATORS: [&str; 8] = [";", ";;", ";;;", ";;;;", ",", ",,", ",,,", ",,,,"];
+/// How the references of a settlement of terms begin. Clients sign no other order under those.
+const OF_TERMS: &[u8; 6] = b"\xffterms";
+pub(crate) const KEPT_FOR_TERMS: &str =
+    "a reference that begins with ff7465726d73 is kept for the settlement of terms";
 
 /// A reference in text. 32 hex digits, or a UUID in any spelling, are those 16 bytes. Other ASCII
 /// text stands for the first 16 bytes of its SHA-256.
@@ -62,6 +66,18 @@ impl ReferenceText {
 
     pub fn reference(&self) -> Reference {
         self.literal().unwrap_or_else(|| hashed(self.as_str()))
+    }
+
+    /// Its counterpart among the references that are kept for the settlement of terms.
+    pub fn kept_for_terms(&self) -> Self {
+        let mut reference = self.reference();
+        reference.0[..OF_TERMS.len()].copy_from_slice(OF_TERMS);
+        reference.into()
+    }
+
+    /// Parses a reference that is not [kept for terms](Self::kept_for_terms).
+    pub fn ordinary(given: &str) -> Result<Self, &'static str> {
+        Some(given.parse::<Self>()?).filter(|it| !is_of_terms(it.reference())).ok_or(KEPT_FOR_TERMS)
     }
 
     /// Other references under which this payment may have been made. Release 0.1 hashed a UUID like
@@ -147,6 +163,10 @@ impl Light {
         let columns = self.may_have_columns().then(|| text.in_columns());
         text.former().into_iter().chain(columns.into_iter().flatten()).unique().collect()
     }
+}
+
+pub(crate) fn is_of_terms(reference: Reference) -> bool {
+    reference.0.starts_with(OF_TERMS)
 }
 
 fn uuid_spellings(reference: Reference) -> [String; 5] {

@@ -40,7 +40,7 @@ from .paying import pay, pay_many, pay_together
 from .proofs import Checkpoint
 from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, VerifiedReceipt
-from .references import Name, make_reference
+from .references import Name, make_reference, require_ordinary
 from .replaced import check_not_overtaken, check_unreplaced
 from .results import Result, receipt_in
 from .searching import Search
@@ -227,6 +227,7 @@ class Client(TermsCalls):
 
         The receipt has the reason `CANCELLED`. It raises `Conflict` if a payment came first.
         """
+        require_ordinary(reference)
         return self._once(wallet, Cancel(), reference, 0, Details.of(created=created))
 
     def pay_many(

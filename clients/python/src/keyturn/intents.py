@@ -10,8 +10,8 @@ from .details import NO_DETAILS, Details
 from .encoding import encode
 from .errors import Invalid, require
 from .reader import Account
-from .references import known_as
-from .transfers import Action, Claim, Order, Pay, Rekey
+from .references import OF_TERMS, known_as, require_ordinary
+from .transfers import Action, Cancel, Claim, Order, Pay, Rekey
 
 
 @dataclass(frozen=True)
@@ -67,6 +67,11 @@ def require_fit(account: Account, intents: Sequence[Intent]) -> None:
         isinstance(it.action, Accept) for it in intents
     )
     for intent in intents:
+        withdraws_terms = isinstance(intent.action, Cancel) and intent.reference.startswith(
+            OF_TERMS
+        )
+        if not (is_of_terms := settles_terms or withdraws_terms):
+            require_ordinary(intent.reference)
         if account.log_since is None:
             problem = (
                 "a memo, `created`, a dated account or a cancellation needs protocol version 5"
@@ -77,7 +82,7 @@ def require_fit(account: Account, intents: Sequence[Intent]) -> None:
         ):
             problem = "a dated account's payment needs `created`, and the same one on every try"
             is_bound = isinstance(intent.action, Hold) and intent.action.terms is not None
-            require(is_bound or settles_terms or intent.details.created_ms is not None, problem)
+            require(is_bound or is_of_terms or intent.details.created_ms is not None, problem)
         else:
             require(
                 intent.details.created_ms is None, "only a dated account's payment has `created`"

@@ -51,6 +51,8 @@ class Account:
     suspension: Suspension = Suspension.NONE
     held: int = 0
     """The money in its open holds, which `balance` leaves out."""
+    has_logged: bool = False
+    """Whether the log has any of its references."""
 
     @classmethod
     def of(cls, proof: AccountProof, header: Header, frozen: bool = False) -> Self:
@@ -69,6 +71,7 @@ class Account:
             asset=proof.profile.asset if proof.profile else 0,
             suspension=proof.profile.suspension if proof.profile else Suspension.NONE,
             held=proof.profile.held if proof.profile else 0,
+            has_logged=bool(proof.profile and proof.profile.logged),
         )
 
     @property

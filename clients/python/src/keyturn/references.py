@@ -24,6 +24,8 @@ _SPACES = [b" " * count for count in range(1, _MAX_COLUMN)]
 _COLUMN_ENDS = (b"", b"\n", b"\r\n", b"\r")
 # Further paddings, which are searched for with those of columns.
 _RARE_PADDINGS = ((b"", b"\r"), (b"", b"\t"), (b"\t", b""), (b" ", b" "), (b' "', b'"'))
+# How the references of a settlement of terms begin. Clients sign no other order under those.
+OF_TERMS = b"\xffterms"
 
 
 def make_reference(name: str | bytes | UUID) -> bytes:
@@ -37,6 +39,18 @@ def make_reference(name: str | bytes | UUID) -> bytes:
     if not is_plain:
         raise Invalid(f"the reference {name!r} is not printable ASCII text")
     return UUID(text.lower()).bytes if _BYTES_AS_TEXT.fullmatch(text.lower()) else _hashed(text)
+
+
+def kept_for_terms(text: str) -> bytes:
+    """Its counterpart among the references that are kept for the settlement of terms."""
+    return OF_TERMS + make_reference(text)[len(OF_TERMS) :]
+
+
+def require_ordinary(name: Name) -> None:
+    if make_reference(name).startswith(OF_TERMS):
+        raise Invalid(
+            f"a reference that begins with {OF_TERMS.hex()} is kept for the settlement of terms"
+        )
 
 
 def known_as(name: str | bytes | UUID) -> list[bytes]:

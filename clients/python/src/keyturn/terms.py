@@ -13,7 +13,7 @@ from .errors import require
 from .files import parse_json, read_json, write_document
 from .genesis import Genesis
 from .lines import amount_from_json
-from .references import make_reference
+from .references import kept_for_terms, make_reference
 from .transfers import MAX_BULK_PAYMENTS, Pay, SettlementTerms
 
 _KIND, _WHAT = "keyturn-terms", "a file of terms"
@@ -103,15 +103,16 @@ class TermsFile:
             return Pay(receiver, amount)
         return Accept(Pledge(sender, make_reference(self.hold_reference(number)), receiver, amount))
 
-    def bulk(self, attempt: int) -> list[tuple[Pay | Accept, str]]:
+    def bulk(self, attempt: int) -> list[tuple[Pay | Accept, bytes]]:
         """The members of the settler's order, each with its reference.
 
         Members count back from the last, while a hold's reference counts from the first. So terms
-        with more or fewer legs never have the same acceptance under the same reference. The minus
-        sign comes last, so that no hold of any name has this reference.
+        with more or fewer legs never have the same acceptance under the same reference.
         """
         members = enumerate(self._on_chain.legs, -len(self.legs))
-        return [(it, f"{self.name.strip()}/{attempt}/{back}") for back, it in members]
+        return [
+            (it, kept_for_terms(f"{self.name.strip()}/{attempt}/{back}")) for back, it in members
+        ]
 
     @cached_property
     def _on_chain(self) -> SettlementTerms:

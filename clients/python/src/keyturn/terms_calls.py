@@ -1,37 +1,42 @@
 """The calls of a `Client` that check, hold and settle terms. Each is safe to repeat."""
 
 from abc import abstractmethod
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cache
-from typing import Literal, Self
+from typing import Literal, NamedTuple
 
 from .clearing import Accept, Hold, Suspension
 from .clearing_drafts import ClearingDrafts, Sender
 from .details import NO_DETAILS
 from .drafting import draft_order
 from .drafts import Draft
-from .errors import Invalid, require
+from .errors import Invalid, NodeError, require
 from .intents import Intent
 from .lines import Line
 from .log import LogEntry
 from .looking_up import shown_by_nodes
 from .paying import pay_together
 from .reader import VerifiedReceipt
-from .references import Name
+from .references import Name, make_reference
 from .results import Conflict, receipt_in
 from .terms import TermsFile
 from .terms_attempts import NameTaken, fate, require_in_turn
 from .transfers import Cancel, Unpaid
 from .wallet import Wallet, account_of
 
-State = Literal["waiting", "ready", "settled", "blocked", "unbound", "conflict", "failed"]
+State = Literal[
+    "waiting", "ready", "settled", "blocked", "unproved", "unbound", "conflict", "failed"
+]
 
 # The whole has the first of these states that allows those of all its legs.
 _ALLOWED: dict[State, set[str | None]] = {
     "ready": {None, "held"},
     "waiting": {None, "held", "missing"},
     "blocked": {None, "held", "missing", "suspended", "unfunded"},
-    "unbound": {None, "held", "missing", "suspended", "unfunded", "unbound"},
+    "unproved": {None, "held", "missing", "suspended", "unfunded", "unproved"},
+    "unbound": {None, "held", "missing", "suspended", "unfunded", "unproved", "unbound"},
 }
 
 
@@ -42,30 +47,55 @@ class TermsState:
     state: State
     legs: tuple[str | None, ...]
     """None for a payment of the settler's that nothing speaks against."""
+    references: tuple[bytes | None, ...]
+    """What statements show for each leg. None for a payment of the settler's that has not settled."""
 
-    @classmethod
-    def of(cls, legs: list[str | None]) -> Self:
-        # Holds are read at different heights, and a bound one is accepted only with all others.
-        if "accepted" in legs:
-            return cls("settled", tuple(legs))
-        for state, allowed in _ALLOWED.items():
-            if allowed.issuperset(legs):
-                return cls(state, tuple(legs))
-        return cls("failed", tuple(legs))
+
+class _Finding(NamedTuple):
+    """The state of one hold."""
+
+    state: str
+    is_whole: bool = True
+    """If not, it is at most proved not to be open, and may have been accepted."""
+
+    @property
+    def rules_out_settlement(self) -> bool:
+        return self.is_whole and self.state not in ("accepted", "unbound")
+
+
+@contextmanager
+def _unless_pruned() -> Iterator[None]:
+    try:
+        yield
+    except NodeError as error:
+        if error.code != "pruned":
+            raise
+
+
+def _state_of(legs: Sequence[str | None]) -> State:
+    # Holds are read at different heights, and a bound one is accepted only with all others.
+    if "accepted" in legs:
+        return "settled"
+    return next((state for state, allowed in _ALLOWED.items() if allowed >= {*legs}), "failed")
 
 
 class TermsCalls(ClearingDrafts):
     def check_terms(self, terms: TermsFile) -> TermsState:
         """Proves which of their holds are in place. It sends nothing."""
-        try:
-            is_open = isinstance(fate(self._queries, terms), int)
-        except NameTaken:
-            return TermsState("conflict", ("conflict",) * len(terms.legs))
-        if is_open:
-            return TermsState.of(self._leg_states(terms))
-        return TermsState.of(
-            [None if it.sender == terms.settler else "accepted" for it in terms.legs]
+        of_holds = tuple(
+            None if leg.sender == terms.settler else make_reference(terms.hold_reference(number))
+            for number, leg in enumerate(terms.legs, 1)
         )
+        try:
+            known = fate(self._queries, terms)
+        except NameTaken:
+            return TermsState("conflict", ("conflict",) * len(terms.legs), of_holds)
+        if isinstance(known, int):
+            legs = tuple(self._leg_states(terms, known))
+            return TermsState(_state_of(legs), legs, of_holds)
+        references = (held or it.order.reference for held, it in zip(of_holds, known, strict=True))
+        legs = tuple("accepted" if it else None for it in of_holds)
+        return TermsState("settled", legs, tuple(references))
 
     def hold_terms(
         self, payer: Wallet, terms: TermsFile, *, seconds: int, leg: int | None = None
@@ -116,16 +146,14 @@ class TermsCalls(ClearingDrafts):
         reference, leg = terms.hold_of(payer, number)
         return Hold(leg.receiver, leg.amount, self._blocks(payer, seconds), terms.digest), reference
 
-    def _leg_states(self, terms: TermsFile) -> list[str | None]:
+    def _leg_states(self, terms: TermsFile, next_attempt: int) -> list[str | None]:
+        holds = self._hold_states(terms, next_attempt)
         account, states = cache(self._queries.account), list[str | None]()
         left, is_funded = account(terms.settler).balance, True
         for number, leg in enumerate(terms.legs, 1):
             sender, receiver = account(leg.sender), account(leg.receiver)
             paid, got = (leg.amount * (it.id == terms.settler) for it in (sender, receiver))
-            if sender.asset != receiver.asset:
-                state: str | None = "wrong_asset"
-            else:
-                state = None if paid else self._hold_state_of(terms, number)
+            state = holds.get(number) if sender.asset == receiver.asset else "wrong_asset"
             stops_debits = sender.suspension in (Suspension.DEBITS, Suspension.BOTH)
             stops_credits = receiver.suspension in (Suspension.CREDITS, Suspension.BOTH)
             if state in (None, "held", "missing") and (stops_debits or stops_credits):
@@ -136,11 +164,34 @@ class TermsCalls(ClearingDrafts):
             states.append(state)
         return states
 
-    def _hold_state_of(self, terms: TermsFile, number: int) -> str:
-        """What a payer has made of the reference of a leg's hold."""
-        made = self._lasting_order(terms.legs[number - 1].sender, terms.hold_reference(number))
-        if made is None:
-            return "missing"
+    def _hold_states(self, terms: TermsFile, next_attempt: int) -> dict[int, str]:
+        """The state of each hold, by the number of its leg."""
+        numbers = (at for at, leg in enumerate(terms.legs, 1) if leg.sender != terms.settler)
+        found, is_unsettled = {it: self._find(terms, it) for it in numbers}, False
+        # Nodes may hide a settlement, or it may have come just now. So this proof comes last.
+        if not all(it.is_whole for it in found.values()):
+            if number := next((at for at, it in found.items() if it.rules_out_settlement), None):
+                found[number] = self._find(terms, number)
+                is_unsettled = found[number].rules_out_settlement
+            else:
+                with _unless_pruned():
+                    _, last = terms.bulk(next_attempt)[-1]
+                    is_unsettled = self._lasting_order(terms.settler, last) is None
+        return {
+            at: it.state if it.is_whole or is_unsettled else "unproved" for at, it in found.items()
+        }
+
+    def _find(self, terms: TermsFile, number: int) -> _Finding:
+        leg, made = terms.legs[number - 1], None
+        with _unless_pruned():
+            made = self._lasting_order(leg.sender, terms.hold_reference(number))
+            return _Finding("missing" if made is None else self._state_after(made, terms, number))
+        payer = self._queries.account(leg.sender, at_least=made.height if made else 0)
+        state = "missing" if made is None else "ended"
+        return _Finding(state if payer.held < leg.amount else "unproved", is_whole=False)
+
+    def _state_after(self, made: VerifiedReceipt | LogEntry, terms: TermsFile, number: int) -> str:
+        """That of a leg whose payer has `made` an order under the reference of its hold."""
         outcome, order_id = (
             (made.outcome, made.transfer) if isinstance(made, LogEntry) else (made, made.order.id)
         )
@@ -154,10 +205,12 @@ class TermsCalls(ClearingDrafts):
             "unbound" if hold.terms is None and hold.state in ("held", "accepted") else hold.state
         )
 
-    def _lasting_order(self, sender: bytes, reference: str) -> VerifiedReceipt | LogEntry | None:
+    def _lasting_order(self, sender: bytes, reference: Name) -> VerifiedReceipt | LogEntry | None:
         """The log outlasts the blocks, but only the statement proves that there is no such order."""
+        if not (account := self._queries.account(sender)).has_logged:
+            return None
         probe = Intent.of(Cancel(), reference)
-        for shown in shown_by_nodes(self._queries, self._queries.account(sender), [probe]).values():
+        for shown in shown_by_nodes(self._queries, account, [probe]).values():
             return shown.first if isinstance(shown, Conflict) else receipt_in(shown)
         outcomes = self.look_up(sender, reference)
         # An order with a `created` leaves the reference free for one with none.

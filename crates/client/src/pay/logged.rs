@@ -8,6 +8,7 @@ use super::tally::{Proof, Spellings, Tally};
 use super::{Paid, Payment, Payments};
 use crate::log::Sender;
 use crate::record::Sent;
+use crate::reference::{KEPT_FOR_TERMS, is_of_terms};
 use crate::{Error, Light, Result};
 
 /// A statement of this many entries, and so many more for each payment, costs no more to read than a
@@ -26,7 +27,7 @@ impl Light {
 pub(super) fn require_fit(kind: Option<AccountKind>, payments: &[Payment]) -> Result<()> {
     let settles_terms = payments.iter().all(|it| it.details.created.is_none())
         && payments.iter().any(|it| matches!(it.action, Action::Accept(_)));
-    let misfit = |payment @ Payment { action, details, .. }: &Payment| {
+    let misfit = |payment @ Payment { reference, action, details }: &Payment| {
         let is_new = || {
             payment
                 .order(AccountId::default(), Height::GENESIS)
@@ -44,6 +45,9 @@ pub(super) fn require_fit(kind: Option<AccountKind>, payments: &[Payment]) -> Re
                 "a memo, a creation time, a cancellation, a hold, an asset or a dated account needs \
                  protocol version 5, which is not in force",
             ),
+            // It withdraws a drafted attempt.
+            (None, _) if is_of_terms(*reference) && *action == Action::Cancel => None,
+            _ if is_of_terms(*reference) && !settles_terms => Some(KEPT_FOR_TERMS),
             // Its terms say whether it has one.
             (None, true) if matches!(action, Action::Hold { terms: Some(_), .. }) => None,
             // The log must keep what became of them.

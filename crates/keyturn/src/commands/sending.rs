@@ -24,7 +24,7 @@ use crate::source::Source;
 pub struct Sending {
     /// Names this payment, so that running the command again never pays twice [default: a new
     /// one, so that each run is another payment]
-    #[arg(long, value_name = "TEXT")]
+    #[arg(long, value_name = "TEXT", value_parser = ReferenceText::ordinary)]
     pub reference: Option<ReferenceText>,
     #[command(flatten)]
     pub details: DetailOptions,

@@ -2,12 +2,14 @@
 
 use std::fs;
 
+use keyturn::localnet::Init;
 use serde_json::Value;
 
 use crate::operators::{activation, api, pass};
-use crate::paying::write_payments;
+use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, LOG, Relay};
-use crate::support::{Sandbox, quick};
+use crate::support::{Sandbox, quick, wait_blocks};
+use crate::wallets::sent_record::prune;
 use crate::wallets::{balance, shell, with_bank};
 
 fn texts(list: &Value, field: &str) -> Vec<String> {
@@ -140,6 +142,68 @@ fn joint_accounts_hold_and_settle_terms_by_drafts() {
 }
 
 #[test]
+fn a_dated_settler_withdraws_a_drafted_attempt_and_sends_the_next() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sandbox.ok("account new house --dated");
+    sandbox.ok("account open house --from test:0 --amount 9");
+    draw(&sandbox, 100, "terms");
+    sandbox.ok("terms draw legs.csv --name CYCLE --settler house --out dated");
+    for payer in ["bank", "test:1", "test:2"] {
+        sandbox.ok(&format!("terms hold dated --from {payer} --seconds 600"));
+    }
+    sandbox.ok("terms settle dated --from house --draft draft");
+    sandbox.ok("payment cancel draft --out withdrawal");
+    sandbox.ok("payment sign withdrawal --from house --out withdrawal");
+    sandbox.ok("payment submit withdrawal");
+    assert_eq!(sandbox.ok("terms settle dated --from house --attempt 2")["state"], "settled");
+}
+
+#[test]
+fn a_check_at_pruned_nodes_says_what_the_state_proves_and_no_more() {
+    let (sandbox, net) = with_bank(&Init { body_blocks: Some(1), ..short_window(1) });
+    let [a, b, c] = ["alder", "birch", "cedar"].map(|name| {
+        sandbox.ok(&format!("account new {name} --suite classical"));
+        let mut opened = sandbox.ok(&format!("account open {name} --from bank --amount 100"));
+        sandbox.ok(&format!("transfer --from {name} --to bank --amount 1"));
+        opened["receiver"].take()
+    });
+    let bank = sandbox.ok("account show bank")["id"].take();
+    for (name, payers) in
+        [("DEFAULT", &[&a, &b][..]), ("LAPSED", &[&a, &c]), ("BUSY", &[&b, &a]), ("SETTLED", &[&c])]
+    {
+        let legs = String::from_iter(payers.iter().map(|it| format!("{it},{bank},7\n")));
+        fs::write(sandbox.path("legs.csv"), format!("from,to,amount\n{legs}")).unwrap();
+        sandbox.ok(&format!("terms draw legs.csv --name {name} --settler bank --out {name}"));
+    }
+    let hold = |terms: &str, payer: &str, seconds: u32| {
+        sandbox.ok(&format!("terms hold {terms} --from {payer} --seconds {seconds}"));
+    };
+    hold("LAPSED", "cedar", 1);
+    hold("SETTLED", "cedar", 300);
+    sandbox.ok("terms settle SETTLED --from bank");
+    wait_blocks(&net, 0, 60);
+    prune(&sandbox, &net);
+    let check = |words: &str| {
+        let (_, report) = sandbox.run(&format!("terms check {words}"));
+        let whole = report["state"].as_str().unwrap_or_else(|| panic!("{report}"));
+        format!("{whole}: {}", texts(&report["legs"], "state").join(" "))
+    };
+    // Only an open hold proves that these nodes hide no settlement.
+    assert_eq!(check("DEFAULT"), "unproved: unproved unproved");
+    hold("DEFAULT", "alder", 300);
+    assert_eq!(check("DEFAULT"), "waiting: held missing");
+    hold("LAPSED", "alder", 300);
+    assert_eq!(check("LAPSED"), "failed: held ended");
+    // Alder's other holds could be one that the nodes hide.
+    hold("BUSY", "birch", 300);
+    assert_eq!(check("BUSY"), "unproved: held unproved");
+
+    assert_eq!(check("SETTLED"), "settled: accepted");
+    let hider = Relay::new(api(&net, 0), LOG, Fault::empty_log());
+    assert_eq!(check(&format!("SETTLED --node {}", hider.url)), "unproved: unproved");
+}
+
+#[test]
 fn terms_whose_payers_are_all_dated_settle_once() {
     let (sandbox, _net) = with_bank(&quick(1));
     sandbox.ok("account new dated --dated");
@@ -153,6 +217,19 @@ fn terms_whose_payers_are_all_dated_settle_once() {
     assert_eq!(sandbox.ok("terms hold terms --from dated --seconds 600")["state"], "accepted");
     assert_eq!(sandbox.run("terms settle terms --from bank --attempt 2").1["state"], "settled");
     assert_eq!(balance(&sandbox), 1001);
+}
+
+#[test]
+fn a_dated_payment_under_the_reference_of_a_hold_leaves_that_hold_missing() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sandbox.ok("account new dated --dated");
+    let dated = sandbox.ok("account open dated --from test:0 --amount 9")["receiver"].take();
+    let bank = sandbox.ok("account show bank")["id"].take();
+    fs::write(sandbox.path("legs.csv"), format!("from,to,amount\n{dated},{bank},1\n")).unwrap();
+    sandbox.ok("terms draw legs.csv --name CYCLE --settler bank --out terms");
+    let name = format!("--reference CYCLE/1 --created {:.0}", jiff::Timestamp::now());
+    sandbox.ok(&format!("transfer --from dated --to bank --amount 2 {name}"));
+    assert_eq!(sandbox.run("terms check terms").1["state"], "waiting");
 }
 
 #[test]

@@ -56,10 +56,9 @@ impl Terms {
     }
 
     /// Members count `back` from the last, while a hold's reference counts from the first. So terms
-    /// with more or fewer legs never have the same acceptance under the same reference. The minus
-    /// sign comes last, so that no hold of any name has this reference.
-    fn member_reference(&self, back: usize, attempt: u32) -> ReferenceText {
-        self.reference(&format!("{attempt}/-{back}"))
+    /// with more or fewer legs never have the same acceptance under the same reference.
+    pub(super) fn member_reference(&self, back: usize, attempt: u32) -> ReferenceText {
+        self.reference(&format!("{attempt}/-{back}")).kept_for_terms()
     }
 
     pub(super) async fn fate(&self, light: &Light) -> Result<Fate> {

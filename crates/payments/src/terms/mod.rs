@@ -2,6 +2,7 @@
 //! settler, sends them as an atomic bulk. Each other payer first holds its part, bound to their digest.
 
 mod attempts;
+mod hold_states;
 mod review;
 
 use std::path::Path;
@@ -17,6 +18,7 @@ use crate::csv::table::{self, Columns};
 use crate::{Error, Result};
 
 const COLUMNS: [&str; 3] = ["from", "to", "amount"];
+const LEGS_AT_ONCE: usize = 16;
 
 /// The file that all parties get. Its digest is computed from these fields each time.
 #[derive(Debug, Clone, Serialize, Deserialize)]

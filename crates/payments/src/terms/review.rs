@@ -1,15 +1,15 @@
 //! What the chain proves of terms and their holds.
 
+use std::collections::BTreeMap;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keyturn_chain::{AssetTerms, Height, Outcome};
-use keyturn_client::{Light, Lookup};
+use keyturn_chain::{AssetTerms, Reference};
+use keyturn_client::Light;
 use serde_json::{Value, json};
 
 use super::attempts::Fate;
-use super::{Part, Terms};
+use super::{LEGS_AT_ONCE, Part, Terms};
 use crate::Result;
-
-const LEGS_AT_ONCE: usize = 16;
 
 /// The default is that of terms which no node was asked about.
 #[derive(Debug, Default)]
@@ -24,6 +24,9 @@ pub struct LegReview {
     pub asset: Option<AssetTerms>,
     /// `None` for a payment of the settler's that nothing speaks against.
     pub state: Option<&'static str>,
+    /// What its payer's and its receiver's statements show. A payment of the settler's has none
+    /// until it has settled.
+    pub reference: Option<Reference>,
 }
 
 impl Review {
@@ -32,7 +35,11 @@ impl Review {
         let (assets, fate) = (light.assets().await?, terms.fate(light).await?);
         let (is_open, is_taken) = (matches!(fate, Fate::Open { .. }), fate == Fate::Taken);
         let standing = |id| async move { Result::<_>::Ok(light.account(id).await?.0.standing) };
-        let (assets, on_leg, standing) = (&assets, &on_leg, &standing);
+        let holds = match fate {
+            Fate::Open { next } => terms.hold_states(light, next, &on_leg).await?,
+            _ => BTreeMap::new(),
+        };
+        let (assets, holds, on_leg, standing) = (&assets, &holds, &on_leg, &standing);
         let each = Vec::from_iter(terms.legs().map(|(number, part)| async move {
             let (from, to) = tokio::try_join!(standing(part.from), standing(part.to))?;
             let asset = from.asset();
@@ -40,7 +47,7 @@ impl Review {
                 _ if is_taken => Some("conflict"),
                 _ if asset != to.asset() => Some("wrong_asset"),
                 true => None,
-                false if is_open => Some(hold_state(light, terms, number, part).await?),
+                false if is_open => Some(holds[&number]),
                 false => Some("accepted"),
             };
             let is_stopped = from.suspension().stops_debits() || to.suspension().stops_credits();
@@ -50,7 +57,18 @@ impl Review {
             };
             on_leg();
             let asset = assets.get(asset.index()).and_then(|it| it.terms);
-            Result::<_>::Ok(LegReview { asset, state })
+            let reference = match fate {
+                _ if part.from != terms.settler() => Some(terms.hold_reference(number)),
+                Fate::Settled { attempt } => {
+                    Some(terms.member_reference(terms.legs.len() + 1 - number as usize, attempt))
+                }
+                _ => None,
+            };
+            Result::<_>::Ok(LegReview {
+                asset,
+                state,
+                reference: reference.map(|it| it.reference()),
+            })
         }));
         let mut legs: Vec<_> = stream::iter(each).buffered(LEGS_AT_ONCE).try_collect().await?;
         let funds = light.account(terms.settler()).await?.0.posting.balance;
@@ -74,10 +92,23 @@ impl Review {
                 "blocked",
                 "they cannot settle while a party is suspended, or the settler lacks money",
             ),
-            () if are_all(&["held", "missing", "suspended", "unfunded", "unbound"]) => (
-                "unbound",
-                "a hold is not bound to them, so its receiver can also accept it alone. Decline it if \
+            () if are_all(&["held", "missing", "suspended", "unfunded", "unproved"]) => (
+                "unproved",
+                "no node shows that they have settled, or that all holds are in place, but the proof is \
+                 pruned. It is safe to hold and to settle. Ask a node that keeps all history before \
+                 you draw them up again",
+            ),
+            () if are_all(&["held", "missing", "suspended", "unfunded", "unproved", "unbound"]) => {
+                (
+                    "unbound",
+                    "a hold is not bound to them, so its receiver can also accept it alone. Decline it if \
                  it is open, or else read its payer's statement before you draw them up again",
+                )
+            }
+            () if states().any(|it| it == "ended") => (
+                "failed",
+                "they cannot settle, and nodes have pruned how a hold has ended. Unless its receiver \
+                 has accepted it as an ordinary hold, draw them up again under a new name",
             ),
             () => ("failed", "they cannot settle, so draw them up again under a new name"),
         }
@@ -91,7 +122,10 @@ impl Review {
     pub fn fields(&self, terms: &Terms) -> Value {
         let legs = self.of(terms).map(|((leg, Part { from, to, amount }), it)| {
             let (asset, state) = (it.asset.map(|it| it.code), it.state);
-            json!({"leg": leg, "from": from, "to": to, "amount": amount, "asset": asset, "state": state})
+            json!({
+                "leg": leg, "from": from, "to": to, "amount": amount, "asset": asset, "state": state,
+                "reference": it.reference,
+            })
         });
         let mut fields = json!({
             "name": terms.name(), "settler": terms.settler(), "digest": terms.digest(),
@@ -102,25 +136,4 @@ impl Review {
         }
         fields
     }
-}
-
-/// What a payer has made of the reference of a leg's hold.
-async fn hold_state(light: &Light, terms: &Terms, number: u64, part: Part) -> Result<&'static str> {
-    let pledge = terms.pledge(number, part);
-    let (id, outcome) = match light.lookup(part.from, pledge.reference, Height::GENESIS).await? {
-        Lookup::Found(receipt) => (receipt.transfer.order.id(), receipt.outcome),
-        Lookup::Logged(it) => (it.proof.entry.transfer, it.proof.entry.outcome),
-        Lookup::Absent { .. } => return Ok("missing"),
-    };
-    if outcome != Outcome::Held {
-        return Ok(if outcome.is_rejected() { "rejected" } else { "conflict" });
-    }
-    let (hold, state) = light.hold(id).await?;
-    Ok(match (hold.terms, state.name()) {
-        (Some(digest), _) if digest != terms.digest() => "conflict",
-        _ if hold.pledge != pledge => "conflict",
-        // A settler can also accept an ordinary hold.
-        (None, "held" | "accepted") => "unbound",
-        (_, state) => state,
-    })
 }

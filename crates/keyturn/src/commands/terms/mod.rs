@@ -35,7 +35,7 @@ pub enum Command {
 pub struct Draw {
     /// CSV with the columns from,to,amount
     file: PathBuf,
-    /// A name that no earlier terms of these parties had. All their references begin with it
+    /// A name that no earlier terms of these parties had. All their references come from it
     #[arg(long, value_name = "TEXT")]
     name: String,
     /// The account that will settle them

@@ -9,6 +9,7 @@ use crate::operators::{activation, pass};
 use crate::paying::short_window;
 use crate::support::{Sandbox, quick, wait_blocks};
 use crate::wallets::sent_record::prune;
+use crate::wallets::shell;
 
 /// A network whose asset `test:0` issues.
 pub fn with_issuer(sandbox: &Sandbox) -> Localnet {
@@ -99,10 +100,8 @@ fn terms_settle_whole_and_once_and_no_later_attempt_calls_them_rejected() {
     assert_eq!(ok(call(&birch, "hold?seconds=600"))["outcome"], "held");
     assert_eq!(ok(call(&house, "check"))["state"], "ready");
     assert_eq!(ok(call(&house, "settle")), failed);
-    ok(house.pay(&json!({"reference": "CYCLE/2/-2", "to": h, "amount": 1})));
-    refused(409, "conflict", call(&house, "settle?attempt=2"));
-    let stray = json!({"reference": "CYCLE/2/-1", "to": h, "amount": 9999});
-    assert_eq!(ok(house.pay(&stray))["outcome"], "rejected");
+    let shortened = with(&terms, "legs", json!([terms["legs"][0]]));
+    assert_eq!(ok(post(&house, "/v1/terms/settle?attempt=2", &shortened))["outcome"], "rejected");
     refused(400, "malformed", call(&house, "settle?attempt=4"));
     refused(409, "conflict", call(&house, "settle?attempt=2"));
     let settled = ok(call(&house, "settle?attempt=3"));
@@ -120,6 +119,61 @@ fn draw(sandbox: &Sandbox, name: &str, csv: &str) -> Value {
     std::fs::write(sandbox.path("legs.csv"), format!("from,to,amount\n{csv}")).unwrap();
     sandbox.ok(&format!("terms draw legs.csv --name {name} --settler house --out {name}.json"));
     serde_json::from_slice(&std::fs::read(sandbox.path(&format!("{name}.json"))).unwrap()).unwrap()
+}
+
+#[test]
+fn no_other_order_takes_a_reference_of_an_attempt() {
+    let sandbox = Sandbox::new();
+    let _net = sandbox.network(&quick(1));
+    let [(alder, a), (house, h)] = ["alder", "house"].map(|it| member(&sandbox, it, ""));
+    let terms = draw(&sandbox, "CYCLE", &format!("{a},{h},300\n{h},{a},100\n"));
+    ok(post(&alder, "/v1/terms/hold?seconds=600", &terms));
+    let pay = |reference: &str| house.pay(&json!({"reference": reference, "to": a, "amount": 1}));
+    for text in ["CYCLE/1/-1", "CYCLE/1/-2"] {
+        assert_eq!(ok(pay(text))["outcome"], "settled");
+    }
+    assert_eq!(ok(post(&house, "/v1/terms/check", &terms))["state"], "ready");
+
+    // A draft shows the references before they are used.
+    sandbox.ok("terms settle CYCLE.json --from house --draft draft");
+    let draft: Value = std::fs::read_to_string(sandbox.path("draft")).unwrap().parse().unwrap();
+    let references = [0, 1].map(|it| draft["payments"][it]["reference"].as_str().unwrap());
+    let other = ok(alder.pay(&json!({"reference": "OTHER", "to": h, "amount": 5, "hold": 600})));
+    for hex in references {
+        refused(400, "malformed", pay(hex));
+        refused(
+            400,
+            "malformed",
+            post(&house, "/v1/issue", &json!({"reference": hex, "amount": 1})),
+        );
+        std::fs::write(sandbox.path("day.csv"), format!("to,amount,reference\n{a},1,{hex}\n"))
+            .unwrap();
+        let accept = format!("hold accept {} --reference {hex}", other["id"].as_str().unwrap());
+        for command in [
+            &format!("transfer --to alder --amount 1 --reference {hex}"),
+            &format!("payment draft --to alder --amount 1 --reference {hex} --out stray"),
+            "pay day.csv",
+            "pay day.csv --atomic",
+            "payment draft day.csv --atomic --out stray",
+            &accept,
+            &format!("{accept} --draft stray"),
+        ] {
+            let said = shell(&sandbox, &format!("! keyturn {command} --from house 2>&1"));
+            assert!(said.contains("is kept for the settlement of terms"), "{command}: {said}");
+        }
+    }
+    assert_eq!(ok(post(&house, "/v1/terms/settle", &terms))["outcome"], "settled");
+    assert_eq!([&alder, &house].map(balance), [797, 1198]);
+
+    let legs = ok(post(&alder, "/v1/terms/check", &terms))["legs"].take();
+    assert_eq!(legs[1]["reference"], references[1]);
+    for party in ["alder", "house"] {
+        let statement = sandbox.ok(&format!("account statement {party}")).to_string();
+        assert!(
+            [0, 1].iter().all(|&it| statement.contains(legs[it]["reference"].as_str().unwrap()))
+        );
+    }
+    assert_eq!(house.read(&format!("/v1/payments/{}", references[1]))["outcome"], "settled");
 }
 
 #[test]
