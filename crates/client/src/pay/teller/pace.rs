@@ -15,6 +15,9 @@ const LEAST_PAUSE: f64 = 0.02;
 const MOST_PAUSE: f64 = 0.15;
 /// How far one block's close may be from where the last one's was, in block times.
 const MARGIN: f64 = 0.03;
+/// Slow entry nodes blur the close: a bulk makes a block that an earlier one has missed. Only this many
+/// leave within that stretch, since more signatures would slow those nodes further.
+const BULKS_IN_A_BLUR: f64 = 4.0;
 
 /// Times count from any fixed moment.
 #[derive(Debug, Default)]
@@ -47,7 +50,8 @@ impl Pace {
             let since_start =
                 (blocks_in(left) - blocks_in(made.min(missed)) + MARGIN).rem_euclid(1.0);
             let is_near = since_start < blocks_in(made.abs_diff(missed)) + 2.0 * MARGIN;
-            if is_near { 0.0 } else { 1.0 - since_start }
+            let blur = blocks_in(made.saturating_sub(missed));
+            if is_near { blur / BULKS_IN_A_BLUR } else { 1.0 - since_start }
         });
         left + block_time.mul_f64(pause.clamp(LEAST_PAUSE, MOST_PAUSE))
     }
@@ -94,6 +98,26 @@ mod tests {
             assert!(bulks < 13 * missed.len(), "{bulks}");
             assert!(missed.iter().all(|&count| count <= 75), "{missed:?}");
             assert!(missed.iter().filter(|&&count| count > 10).count() <= 10, "{late}: {missed:?}");
+        }
+    }
+
+    #[test]
+    fn few_bulks_leave_if_slow_entry_nodes_put_some_into_a_later_block() {
+        for slowness in (100..=900).step_by(200) {
+            let (mut pace, mut answers, mut bulks) = (Pace::default(), Vec::new(), 0);
+            for now in 0..100_000 {
+                let is_due = |&mut (_, block): &mut (_, u64)| 500 * block + 300 <= now;
+                for (left, block) in answers.extract_if(.., is_due) {
+                    pace.note_block(Duration::from_millis(left), Height(block));
+                }
+                if pace.next(Duration::from_millis(500)) <= Duration::from_millis(now) {
+                    pace.note_leaving(Duration::from_millis(now));
+                    bulks += 1;
+                    let arrives = now + if bulks % 3 == 0 { slowness } else { 0 };
+                    answers.push((now, arrives.div_ceil(500)));
+                }
+            }
+            assert!(bulks < 14 * 200, "{slowness} ms: {bulks}");
         }
     }
 }
