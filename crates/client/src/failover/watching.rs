@@ -19,6 +19,9 @@ const MAX_BLOCKS: u64 = 8;
 /// With no more than this many open, a client copies them even if no other node is known to do better.
 const FEW_TRANSFERS: usize = 256;
 const PROBE_PAUSE: Duration = Duration::from_millis(250);
+/// While most nodes are up, that pause is longer by as much again for every so many that are not. Each
+/// of their probes opens a connection, and a wave's would cost a gateway half as much as its payments.
+const ABSENT_PER_PAUSE: usize = 4;
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 /// Keeps an idle connection open, well inside the node's idle timeout.
 const KEEP_WARM: Duration = Duration::from_secs(5);
@@ -63,18 +66,27 @@ impl<T: Clone> Failover<T> {
             self.backlog.note_outage();
         }
         self.measure_nearness();
+        let rest_of_absent = self.rest_of_absent();
         for node in 0..self.nodes.len() {
             self.check_requests(now, node);
             self.abandon_spare(now, node);
             let (health, probe) = (&self.nodes[node].health, &self.nodes[node].probe);
             let is_known_to_answer =
                 health.is_trusted() && health.delay.is_measured() && now < health.heard + KEEP_WARM;
-            if probe.sent.is_none() && probe.due <= now && !is_known_to_answer {
+            let rest = if health.reach == Reach::Up { Duration::ZERO } else { rest_of_absent };
+            if probe.sent.is_none() && probe.due + rest <= now && !is_known_to_answer {
                 let patience = PROBE_PATIENCE.max(health.delay.patience());
                 self.nodes[node].probe.sent = Some(now);
                 self.outputs.push(Output::Probe { node, patience });
             }
         }
+    }
+
+    /// How long the probe of a node that is not up is put off.
+    fn rest_of_absent(&self) -> Duration {
+        let absent = self.health().filter(|it| it.reach != Reach::Up).count();
+        let pauses = if 2 * absent < self.nodes.len() { absent / ABSENT_PER_PAUSE } else { 0 };
+        (PROBE_PAUSE * pauses as u32).min(KEEP_WARM)
     }
 
     pub(super) fn strike(&mut self, now: Duration, node: usize) {

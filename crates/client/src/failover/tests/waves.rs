@@ -32,3 +32,28 @@ fn nodes_that_return_before_they_are_heard_get_one_transfer_at_a_time() {
     assert!((1..=2 * 45).contains(&tried.count()));
     assert!(run.percentile(99) <= 850, "{}", run.percentile(99));
 }
+
+#[test]
+fn a_wave_that_is_down_takes_no_more_probes_than_the_idle_nodes_do() {
+    let probes = |mode| {
+        let (traffic, is_uneven, keeps_batches) = ((1, 1000), false, false);
+        let setup = Setup { seed: 1, nodes: 150, traffic, is_uneven, keeps_batches };
+        run_with(setup, 40, 0, |node, _| if is_hit(node) { mode } else { Mode::Healthy }).probes
+    };
+    let (calm, in_wave) = (probes(Mode::Healthy), probes(Mode::Stopped));
+    assert!(in_wave < 2 * calm, "{in_wave} against {calm}");
+}
+
+#[test]
+fn the_end_of_an_outage_of_all_nodes_is_seen_at_once() {
+    let (traffic, is_uneven, keeps_batches) = ((1, 100), false, false);
+    let setup = Setup { seed: 1, nodes: 150, traffic, is_uneven, keeps_batches };
+    let is_up = |node, ms| ms < 2000 || (node == 7 && ms >= 12_000);
+    let run = run_with(
+        setup,
+        15,
+        0,
+        |node, ms| if is_up(node, ms) { Mode::Healthy } else { Mode::Stopped },
+    );
+    assert!(run.sends.iter().any(|(ms, _)| (12_000..12_500).contains(ms)));
+}
