@@ -37,7 +37,11 @@ def play(machine: Machine, at: int) -> None:
         step = ("bench", "apart", "operate", "--dir", machine.net, "--seconds", lead + plan.seconds)
         migrations = ["--migrate-at", *times] if times else []
         running["operate"] = machine.spawn("operate", "keyturn-lab", *step, *migrations)
-    samples.record(machine, at, "load", None)
+    gateways = plan.gateways_of(machine.index)
+    with ThreadPoolExecutor(len(gateways) + 1) as pool:
+        sampling = pool.map(partial(samples.record_gateway, machine, at), gateways)
+        samples.record(machine, at, "load", None)
+        list(sampling)
     for name, process in running.items():
         machine.finish(name, process)
 

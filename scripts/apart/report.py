@@ -10,6 +10,8 @@ from typing import Any
 from . import samples
 from .plan import Plan, RunError
 
+STAGES = ("sending", "network", "certificate")
+
 
 def show(run: Path, results: Path) -> None:
     plan = Plan.read(run)
@@ -27,9 +29,8 @@ def show(run: Path, results: Path) -> None:
         counts = {"validators": len(wave.validators), "returned": len(returns)}
         figures["waves"].append({"kind": wave.kind, **counts, "until_voting_s": spread(returns)})
     for part, log in (("validators", "node.log"), ("clients", "load.log")):
-        machines = [rates(file.with_name(samples.FILE)) for file in results.rglob(log)]
-        names = sorted({name for each in machines for name, rate in each.items() if rate >= 0.01})
-        figures[part] = {name: spread([each.get(name, 0) for each in machines]) for name in names}
+        figures[part] = spreads([rates(file.parent / samples.FILE) for file in results.rglob(log)])
+    figures["gateways"] = spreads([of_gateway(file) for file in results.rglob("gateway*.jsonl")])
     print(json.dumps(figures, indent=1))
 
 
@@ -42,6 +43,22 @@ def rates(file: Path) -> dict[str, float]:
                 seconds = after["second"] - before["second"]
                 seen[name].append((after[name] - before[name]) / seconds)
     return {name: median(each) for name, each in seen.items()}
+
+
+def of_gateway(file: Path) -> dict[str, float]:
+    """What one gateway spent, and where its mean payment's time went."""
+    *_, last = samples.read(file)
+    total = defaultdict(float, {name.removeprefix("keyturn_gateway_"): last[name] for name in last})
+    paid = max(1, total["payment_seconds_count"])
+    seconds = {stage: total[f'stage_seconds_total{{stage="{stage}"}}'] for stage in STAGES}
+    seconds["gateway"] = total["payment_seconds_sum"] - sum(seconds.values())
+    waits = {f"ms:{stage}": 1000 * time / paid for stage, time in seconds.items()}
+    return rates(file) | waits | {"payments a bulk": paid / max(1, total["bulks_total"])}
+
+
+def spreads(parts: list[dict[str, float]]) -> dict[str, dict[str, float]]:
+    names = sorted({name for each in parts for name, value in each.items() if value >= 0.01})
+    return {name: spread([each.get(name, 0) for each in parts]) for name in names}
 
 
 def spread(values: list[float]) -> dict[str, float]:

@@ -5,7 +5,7 @@ import os
 import shutil
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,15 +19,29 @@ Sample = dict[str, float]
 
 
 def record(machine: Machine, at: int, process: str, api: str | None) -> None:
+    """Follows the machine, and its main process."""
+
+    def take() -> Sample:
+        disk = {"disk_bytes": shutil.disk_usage(machine.data).used}
+        return disk | of_kernel() | of_threads(machine.pid(process)) | of_server(api)
+
+    write(machine, at, FILE, take)
+
+
+def record_gateway(machine: Machine, at: int, number: int) -> None:
+    name, api = f"gateway{number}", f"http://{machine.plan.gateway_address(number)}"
+    write(machine, at, f"{name}.jsonl", lambda: of_process(machine.pid(name)) | of_server(api))
+
+
+def write(machine: Machine, at: int, name: str, take: Callable[[], Sample]) -> None:
     """Writes a line a period until the load ends. Each has the values that have changed."""
     last: Sample = {}
-    with (machine.results / FILE).open("a", buffering=1) as file:
+    with (machine.results / name).open("a", buffering=1) as file:
         for second in range(0, machine.plan.seconds + 1, PERIOD_S):
             if time.time() > at + second + PERIOD_S / 2:
                 continue
             sleep_until(at + second)
-            sample = {"second": second, "disk_bytes": shutil.disk_usage(machine.data).used}
-            now = sample | of_kernel() | of_threads(machine.pid(process)) | of_node(api)
+            now = {"second": second} | take()
             print(json.dumps(dict(sorted(now.items() - last.items()))), file=file)
             last = now
 
@@ -55,12 +69,24 @@ def of_threads(pid: int | None) -> Sample:
     ticks: dict[str, int] = defaultdict(int)
     with suppress(OSError):
         for file in Path(f"/proc/{pid}/task").glob("*/stat"):
-            name, _, rest = file.read_text().partition("(")[2].rpartition(")")
-            ticks[name.rstrip("-0123456789")] += sum(map(int, rest.split()[11:13]))
+            name, count = name_and_ticks(file)
+            ticks[name.rstrip("-0123456789")] += count
     return {f"cores:thread {name}": round(count * TICK_S, 2) for name, count in ticks.items()}
 
 
-def of_node(api: str | None) -> Sample:
+def of_process(pid: int | None) -> Sample:
+    """It counts threads that have ended too."""
+    with suppress(OSError):
+        return {"cores:process": round(name_and_ticks(Path(f"/proc/{pid}/stat"))[1] * TICK_S, 2)}
+    return {}
+
+
+def name_and_ticks(stat: Path) -> tuple[str, int]:
+    name, _, rest = stat.read_text().partition("(")[2].rpartition(")")
+    return name, sum(map(int, rest.split()[11:13]))
+
+
+def of_server(api: str | None) -> Sample:
     lines = ((api and fetch(f"{api}/metrics")) or "").splitlines()
     series = (line.rpartition(" ") for line in lines if line.startswith("keyturn_"))
     return {name: float(value) for name, _, value in series if "_bucket{" not in name}

@@ -44,5 +44,5 @@ pub use pay::{Attempts, Counts, Drawn, NextPayment, Paid, Payment, Payments, Tel
 pub use payer::Payer;
 pub use record::Record;
 pub use reference::ReferenceText;
-pub use submit::{Answer, Client, Pending, Statistics};
+pub use submit::{Answer, Client, Pending, Stages, Statistics};
 pub use wallet::{AccountFile, RESTART, Wallet, require_unreplaced};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use keyturn_chain::Outcome;
-use keyturn_client::Paid;
+use keyturn_client::{Paid, Stages, Statistics};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -16,7 +16,7 @@ use crate::App;
 
 const WAIT_BUCKETS_S: [f64; 12] = [0.1, 0.25, 0.5, 0.75, 0.9, 1.0, 1.25, 1.5, 2.0, 5.0, 10.0, 30.0];
 
-type Counters<Value> = Family<[(&'static str, Value); 1], Counter>;
+type Counters<Value, Count = u64> = Family<[(&'static str, Value); 1], Counter<Count>>;
 
 pub struct Metrics {
     payments: Counters<&'static str>,
@@ -80,6 +80,15 @@ impl Metrics {
             ConstCounter::new(counts.bulks),
         );
         scrape.register("http_answers", "Answers, by status", self.answers.clone());
+        let Statistics { resent, trusted_nodes, stages, .. } = app.teller().client().statistics();
+        scrape.register(
+            "resent_payments",
+            "Payments that went to a node again",
+            ConstCounter::new(resent),
+        );
+        let help = "The time of signed payments: until their last request left, until the \
+                    receipt came, and until its certificate was verified";
+        scrape.register("stage_seconds", help, by_stage(stages));
         let indexed = self.indexed_height.load(Relaxed);
         let is_anchored = app.light().checkpoint_status().is_anchored();
         for (name, help, value) in [
@@ -88,10 +97,20 @@ impl Metrics {
             ("height", "The newest verified block", app.light().height().0),
             ("indexed_height", "The block that the index of references reaches", indexed),
             ("waiting_payments", "Payments that have no answer yet", counts.waiting as u64),
+            ("trusted_nodes", "Nodes that are up, and were not late lately", trusted_nodes as u64),
             ("http_connections", "Open connections of callers", app.connections.count() as u64),
         ] {
             scrape.register(name, help, ConstGauge::<u64>::new(value));
         }
         scrape
     }
+}
+
+fn by_stage(Stages { sending, network, certificate }: Stages) -> Counters<&'static str, f64> {
+    let counters = Counters::<_, f64>::default();
+    for (stage, time) in [("sending", sending), ("network", network), ("certificate", certificate)]
+    {
+        counters.get_or_create(&[("stage", stage)]).inc_by(time.as_secs_f64());
+    }
+    counters
 }

@@ -6,6 +6,7 @@ use keyturn_api::ErrorCode;
 use keyturn_chain::{LogProof, Receipt, Transfer};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::Driver;
 use crate::Error;
@@ -31,6 +32,8 @@ pub enum Answer {
 #[derive(Debug)]
 pub(super) struct Submitted {
     pub transfer: Transfer,
+    /// When it was submitted. Its first receipts take that, so that it is timed once.
+    pub at: Mutex<Option<Instant>>,
     waiting: Mutex<Waiting>,
 }
 
@@ -57,7 +60,7 @@ impl Submitted {
             failed: Vec::new(),
             is_withdrawn: false,
         });
-        (Arc::new(Self { transfer, waiting }), receivers)
+        (Arc::new(Self { transfer, at: Some(Instant::now()).into(), waiting }), receivers)
     }
 
     /// Ends the wait of the payment `member`, and says whether no other still waits.

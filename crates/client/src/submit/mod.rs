@@ -54,6 +54,20 @@ pub struct Statistics {
     /// Receipts and certificates that failed verification, and why the first did.
     pub lies: u64,
     pub first_lie: Option<Error>,
+    /// The nodes that are up and were not late lately, which get most transfers.
+    pub trusted_nodes: usize,
+    pub stages: Stages,
+}
+
+/// Where the time of the payments that have receipts has gone, summed over all of them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Stages {
+    /// Until the request left that brought the receipt. Earlier tries count here.
+    pub sending: Duration,
+    /// From then until the receipt came.
+    pub network: Duration,
+    /// From then until its block's certificate was verified.
+    pub certificate: Duration,
 }
 
 /// When a client opens commit streams.
@@ -78,6 +92,7 @@ struct Driver {
     said_height: watch::Sender<Height>,
     last_errors: Mutex<Vec<Option<Error>>>,
     lies: Mutex<(u64, Option<Error>)>,
+    stages: Mutex<Stages>,
 }
 
 impl Client {
@@ -123,6 +138,7 @@ impl Client {
             said_height: watch::Sender::default(),
             last_errors: Mutex::new(vec![None; nodes]),
             lies: Mutex::default(),
+            stages: Mutex::default(),
             light,
         });
         let mut tasks = JoinSet::new();
@@ -195,8 +211,11 @@ impl Client {
 
     pub fn statistics(&self) -> Statistics {
         let (lies, first_lie) = self.driver.lies.lock().clone();
+        let stages = *self.driver.stages.lock();
         let failover = self.driver.failover.lock();
-        Statistics { resent: failover.resent(), copied: failover.copied(), lies, first_lie }
+        let (resent, copied) = (failover.resent(), failover.copied());
+        let trusted_nodes = failover.health().filter(|it| it.is_trusted()).count();
+        Statistics { resent, copied, lies, first_lie, trusted_nodes, stages }
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use keyturn_api::{ApiError, ErrorCode, JointProgress, JointReceipts, LogProofs, Receipts};
 use keyturn_chain::{Contents, Header, Height, Order, Receipt, Transfer};
+use tokio::time::Instant;
 
 use super::Driver;
 use super::answer::{Answer, Submitted};
@@ -23,6 +24,7 @@ pub(super) struct Request {
     tickets: Vec<(TicketId, Arc<Submitted>)>,
     /// The place of each transfer's first payment. A node's results count payments.
     starts: Vec<usize>,
+    left: Instant,
 }
 
 impl Request {
@@ -34,7 +36,7 @@ impl Request {
     ) -> Self {
         let counts = tickets.iter().map(|(_, submitted)| submitted.transfer.order.member_count());
         let starts = counts.scan(0, |next, count| Some(std::mem::replace(next, *next + count)));
-        Self { driver, id, node, starts: starts.collect(), tickets }
+        Self { driver, id, node, starts: starts.collect(), tickets, left: Instant::now() }
     }
 
     pub async fn run(self) {
@@ -53,15 +55,15 @@ impl Request {
         while let Some(progress) = frames.next().await? {
             match progress {
                 JointProgress::Joint(receipts) => {
-                    self.confirm(&receipts.header).await?;
+                    self.confirm(&receipts.header, &receipts.listings).await?;
                     self.deliver(self.check_jointly(*receipts)?)?;
                 }
                 JointProgress::Committed(receipts) => {
-                    self.confirm(&receipts.header).await?;
+                    self.confirm(&receipts.header, &receipts.inclusions).await?;
                     self.deliver(self.check_each(*receipts)?)?;
                 }
                 JointProgress::Logged(proofs) => {
-                    self.confirm(&proofs.header).await?;
+                    self.confirm(&proofs.header, &proofs.inclusions).await?;
                     self.deliver_logged(*proofs)?;
                 }
                 JointProgress::Failed(errors) => self.take_back(&errors)?,
@@ -81,7 +83,9 @@ impl Request {
         Ok((*ticket, submitted, member))
     }
 
-    async fn confirm(&self, header: &Header) -> Result<()> {
+    /// Checks that `header` is committed, and notes how long its `results` have taken.
+    async fn confirm<T>(&self, header: &Header, results: &[(u32, T)]) -> Result<()> {
+        let came = Instant::now();
         self.driver.light.pool().note_alive(self.node);
         let has_stream = self.driver.certificate_streams.load(Relaxed) > 0;
         let grace = if has_stream { CERTIFICATE_GRACE } else { Duration::ZERO };
@@ -91,7 +95,16 @@ impl Request {
                 true => self.node().lacks(ErrorCode::Undecided, "no node proves its block"),
                 false => error,
             }
-        })
+        })?;
+        let (confirming, mut stages) = (came.elapsed(), self.driver.stages.lock());
+        for (_, submitted, _) in results.iter().map_while(|it| self.payment(it.0).ok()) {
+            let Some(at) = submitted.at.lock().take() else { continue };
+            let payments = submitted.transfer.order.member_count() as u32;
+            stages.sending += payments * (self.left - at);
+            stages.network += payments * (came - self.left);
+            stages.certificate += payments * confirming;
+        }
+        Ok(())
     }
 
     /// The payments of `results`, as a block with `contents` would list them.

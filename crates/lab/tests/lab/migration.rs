@@ -64,6 +64,31 @@ fn the_chain_has_every_answer_of_two_dated_gateways_through_both_migrations() {
 struct Apart(tempfile::TempDir);
 
 impl Apart {
+    /// Takes all steps of a run with one wave, and gives its report.
+    fn run(options: &str) -> (Self, serde_json::Value) {
+        let apart = Self(tempfile::tempdir().unwrap());
+        let file = |name: &str| apart.0.path().join(name);
+        fs::write(file("validators"), "127.0.0.1\n127.0.0.2\n127.0.0.3\n127.0.0.4\n").unwrap();
+        fs::write(file("clients"), "127.0.0.5\n127.0.0.6\n").unwrap();
+        std::os::unix::fs::symlink(Path::new(LAB).parent().unwrap(), file("programs")).unwrap();
+        let prepare = format!(
+            "prepare --dir run --validators validators --clients clients --programs programs --seed 1 \
+         --base-port {} --suite lattice --accounts 20 --rate 20 --seconds 8 \
+         --waves 1 --first-wave 2 --down-for 3 {options} --migrate-at",
+            free_ports(12).unwrap()
+        );
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/run-apart.py");
+        apart.script(script, &prepare).unwrap();
+        apart.on_all("start").unwrap();
+        let at = UNIX_EPOCH.elapsed().unwrap().as_secs() + 30;
+        apart.on_all(&format!("play --at {at}")).unwrap();
+        apart.on_all("judge").unwrap();
+        let report = apart.script("run/run-apart.py", "report results").unwrap();
+        let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+        assert!(report["started_ms"].as_u64().unwrap() >= at * 1000);
+        (apart, report)
+    }
+
     fn script(&self, script: &str, words: &str) -> Result<String, String> {
         let mut command = Command::new("python3");
         command.args(["-B", script]).args(words.split_whitespace()).current_dir(&self.0);
@@ -92,29 +117,19 @@ impl Drop for Apart {
 
 #[test]
 fn the_script_for_separate_machines_judges_two_clients_through_a_wave() {
-    let apart = Apart(tempfile::tempdir().unwrap());
-    let file = |name: &str| apart.0.path().join(name);
-    fs::write(file("validators"), "127.0.0.1\n127.0.0.2\n127.0.0.3\n127.0.0.4\n").unwrap();
-    fs::write(file("clients"), "127.0.0.5\n127.0.0.6\n").unwrap();
-    std::os::unix::fs::symlink(Path::new(LAB).parent().unwrap(), file("programs")).unwrap();
-    let prepare = format!(
-        "prepare --dir run --validators validators --clients clients --programs programs --seed 1 \
-         --base-port {} --suite lattice --accounts 20 --rate 20 --seconds 8 \
-         --waves 1 --first-wave 2 --down-for 3 --migrate-at",
-        free_ports(10).unwrap()
-    );
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/run-apart.py");
-    apart.script(script, &prepare).unwrap();
-    apart.on_all("start").unwrap();
-    let at = UNIX_EPOCH.elapsed().unwrap().as_secs() + 30;
-    apart.on_all(&format!("play --at {at}")).unwrap();
-    apart.on_all("judge").unwrap();
-    let report = apart.script("run/run-apart.py", "report results").unwrap();
-    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    let (apart, report) = Apart::run("");
     assert_eq!((&report["settled"], &report["waves"][0]["returned"]), (&160.into(), &1.into()));
     assert_eq!(report["audit"]["transfers_checked"], 180, "each account is opened once");
-    assert!(report["started_ms"].as_u64().unwrap() >= at * 1000);
 
-    fs::write(file("data/6/history"), "").unwrap();
+    fs::write(apart.0.path().join("data/6/history"), "").unwrap();
     assert!(apart.on_all("judge").unwrap_err().contains("verdict failed"));
+}
+
+#[test]
+fn the_script_for_separate_machines_tells_where_the_time_of_gateways_goes() {
+    let (_apart, report) = Apart::run("--gateways 2 --dated");
+    assert_eq!(report["settled"], 160);
+    let most = |figure: &str| report["gateways"][figure]["most"].as_f64().expect(figure);
+    assert!(most("ms:network") > 0.0 && most("ms:gateway") > 0.0);
+    assert!(most("payments a bulk") > 0.0);
 }

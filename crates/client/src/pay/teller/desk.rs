@@ -29,7 +29,7 @@ const MANY_PAYMENTS: usize = 1024;
 #[derive(Debug)]
 pub(super) struct Desk {
     pub account: AccountId,
-    client: Client,
+    pub client: Client,
     wallet: Option<Wallet>,
     search: Search,
     slot: Slot,

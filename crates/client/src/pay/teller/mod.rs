@@ -161,6 +161,11 @@ impl Teller {
     pub fn counts(&self) -> Counts {
         self.0.desk.counts()
     }
+
+    /// The client that it sends through.
+    pub fn client(&self) -> &Client {
+        &self.0.desk.client
+    }
 }
 
 impl Tellers {
