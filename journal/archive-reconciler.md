@@ -37,6 +37,12 @@ The simulator now restores nodes beside its writers, faults and forks. Its seeds
 - Cold genesis accounts ended a restore before it took any state or body. The lifecycle rule that the manual advises makes them cold first of all.
 - Another history's certificate in the first copy hid the right one in the second, since a restore lacked the upload's check of each frame.
 
+Two more came up after the move:
+
+- With a hole in the headers, and a body or the genesis accounts lost too, a restore said that all else was restored, though it had stopped at the hole. It now names both. The test is `a_hole_in_the_headers_is_named_whatever_else_is_lacking`.
+- The search of a damaged file took time that grew with the square of its size. Any bytes read as a stored header, so a false count at each start made a list that ran to the file's end. A list is now read only if its count fits an epoch.
+  `a_search_does_not_read_to_the_end_of_the_file_from_every_start` counts the bytes that it decodes.
+
 Three things stay apart.
 
 | What | Why |

@@ -60,18 +60,22 @@ impl Salvage {
 
     fn search_sealed(&self, file: u64) -> io::Result<BTreeMap<u64, Vec<SealedEpoch>>> {
         let mut by_epoch = BTreeMap::<_, Vec<_>>::new();
-        // Other bytes can pass for a list of headers that runs to the file's end, from every start.
-        let fits_epoch = |mut bytes: &[u8]| {
-            Frame::<u32>::deserialize(&mut bytes)
-                .is_ok_and(|(_, count)| u64::from(count) <= self.epochs.0)
-        };
-        for found in search::<SealedEpoch>(&self.sealed, file, sealed::PARTS, fits_epoch)? {
+        for found in self.read_epochs::<SealedEpoch>(file)? {
             let (_, (_, seal), _) = &found;
             if self.epochs.is_last(seal.statement.height) {
                 by_epoch.entry(self.epochs.of(seal.statement.height)).or_default().push(found);
             }
         }
         Ok(by_epoch)
+    }
+
+    fn read_epochs<T: BorshDeserialize>(&self, file: u64) -> io::Result<Vec<T>> {
+        // Other bytes can pass for a list of headers that runs to the file's end, from every start.
+        let fits_epoch = |mut bytes: &[u8]| {
+            Frame::<u32>::deserialize(&mut bytes)
+                .is_ok_and(|(_, count)| u64::from(count) <= self.epochs.0)
+        };
+        search(&self.sealed, file, sealed::PARTS, fits_epoch)
     }
 
     /// What looks like the committee of this number.
@@ -111,4 +115,47 @@ fn search<T: BorshDeserialize>(
         found.extend(rests.filter_map(|mut rest| T::deserialize(&mut rest).ok()));
     }
     Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::io::Read;
+
+    use super::*;
+
+    thread_local!(static BYTES_READ: Cell<u64> = const { Cell::new(0) });
+
+    /// Reads as an epoch does, and counts the bytes.
+    struct Counted;
+
+    impl BorshDeserialize for Counted {
+        fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+            let mut reader = reader.take(u64::MAX);
+            let epoch = SealedEpoch::deserialize_reader(&mut reader);
+            BYTES_READ.set(BYTES_READ.get() + (u64::MAX - reader.limit()));
+            epoch.map(|_| Self)
+        }
+    }
+
+    #[test]
+    fn a_search_does_not_read_to_the_end_of_the_file_from_every_start() {
+        let data = tempfile::tempdir().unwrap();
+        let [sealed, handovers] =
+            [SEALED, HANDOVERS].map(|kind| Folder::new(data.path(), Hash([7; 32]), kind));
+        let mut bytes = sealed.preamble.to_bytes();
+        for epoch in 0..300 {
+            // One in ten begins a list of an epoch's length. The others claim to outlast the file.
+            let count: u32 = if epoch % 10 == 0 { 10 } else { 1 << 20 };
+            let key = epoch * sealed::PARTS;
+            sealed.preamble.framing().push(&mut bytes, key, &(count, [0u8; 1000])).unwrap();
+        }
+        sealed.prepare().unwrap();
+        fs_err::write(sealed.path(0), &bytes).unwrap();
+        let (epochs, found_epochs, found_committees) = (Epochs(10), None, None);
+        let salvage = Salvage { epochs, sealed, handovers, found_epochs, found_committees };
+        salvage.read_epochs::<Counted>(0).unwrap();
+        let read = BYTES_READ.get();
+        assert!((1..=bytes.len() as u64).contains(&read), "{read} of {}", bytes.len());
+    }
 }
