@@ -316,6 +316,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Overlapping submits in Python shared a turn](three-submits-shared-a-turn.md)
 - [A store that throttled some objects left lasting gaps](throttled-objects-became-gaps.md)
 - [The catching up of time stopped payments, or was missed](time-stopped-payments.md)
+- [A failing token filled its signer's log](token-fault-filled-the-log.md)
 - [`key import` of a key that a token had lost wrote nothing](token-import-writes-nothing.md)
 - [Overlapping rekeys destroyed a token wallet's key](token-rekey-destroys-the-new-key.md)
 - [Python could not pay from a token wallet that had another one's keys](token-wallet-could-not-pay.md)

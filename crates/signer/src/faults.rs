@@ -13,6 +13,8 @@ const RETRY_EVERY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Faults {
     failing: Vec<(PublicKey, Unsigned)>,
+    /// What has been logged since all keys last signed. A token may give several causes by turns.
+    logged: Vec<(PublicKey, Unsigned)>,
     /// When to try the keys. `None` while there is no reason to.
     next_try: Option<Instant>,
 }
@@ -27,13 +29,17 @@ impl Faults {
     pub fn check(&mut self, keys: &[KeyFile]) -> Result<(), Unsigned> {
         if self.next_try.is_some_and(|due| due <= Instant::now()) {
             let fault = |key: &KeyFile| {
-                let cause = probe(key).err()?;
-                if !self.includes(key) {
-                    tracing::error!(key = %key.path.display(), "{cause}");
+                let fault = (key.secret.public().clone(), probe(key).err()?);
+                if !self.logged.contains(&fault) {
+                    tracing::error!(key = %key.path.display(), "{}", fault.1);
+                    self.logged.push(fault.clone());
                 }
-                Some((key.secret.public().clone(), cause))
+                Some(fault)
             };
             self.failing = keys.iter().filter_map(fault).collect();
+            if self.failing.is_empty() && !std::mem::take(&mut self.logged).is_empty() {
+                tracing::info!("the token signs again");
+            }
             self.next_try = (!self.failing.is_empty()).then(|| Instant::now() + RETRY_EVERY);
         }
         match self.failing.first() {

@@ -243,6 +243,30 @@ fn a_signers_metrics_show_its_tokens_fault_while_that_lasts() {
 
 #[test]
 #[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_signer_logs_its_tokens_fault_once_however_often_its_node_asks() {
+    let sandbox = Sandbox::new();
+    let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
+    token.init_signer();
+    let address = format!("127.0.0.1:{}", free_ports(1).unwrap());
+    let command = token.keyturn(&format!("signer --dir signer --metrics {address}"));
+    let _signer = Signer::start(&sandbox, command, token.port);
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    wait_blocks(&net, 0, 5);
+    let log = || fs::read_to_string(sandbox.path("signer.log")).unwrap();
+    token.set_fault("fail");
+    until("it has refused many requests", || {
+        let scrape = ok(send(http().get(format!("http://{address}/metrics"))));
+        let (_, rest) = scrape.as_str().unwrap().split_once(r#"{reason="token"} "#).unwrap();
+        rest.lines().next().unwrap().parse::<u32>().unwrap() >= 60
+    });
+    assert!((1..=4).contains(&log().matches("DeviceError").count()), "{}", log());
+    token.set_fault("");
+    until("it logs the end of the fault", || log().contains("the token signs again"));
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
 fn a_halt_ends_though_it_takes_the_answer_of_a_token_that_signs_only_short_messages() {
     let sandbox = Sandbox::new();
     let (net, token) = (sandbox.stopped_network(&quick(4)), Token::new(&sandbox));

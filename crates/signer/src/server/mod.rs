@@ -177,9 +177,14 @@ impl Server {
 
     fn converse(&self, id: ConnectionId, mut link: Link, role: Role) {
         while let Ok(request) = link.receive() {
+            let is_claim = matches!(request, Request::Claim { .. });
             let reply = self.reply(id, role, request).unwrap_or_else(|error| {
-                tracing::warn!(?role, "refused a request: {error:#}");
-                self.metrics.count_refusal(Reason::of(&error));
+                let reason = Reason::of(&error);
+                // A node claims its lease several times a second, and `Faults` has logged this cause.
+                if !(is_claim && reason == Reason::Token) {
+                    tracing::warn!(?role, "refused a request: {error:#}");
+                }
+                self.metrics.count_refusal(reason);
                 Reply::Refused(format!("{error:#}"))
             });
             let reply = if link.carries_ids { reply.with_ids() } else { reply };

@@ -91,10 +91,11 @@ impl Login {
         mechanism: &Mechanism,
         message: &[u8],
     ) -> Result<Vec<u8>> {
+        let mut dropped = None;
         if let (Some(session), Some(&key)) = (&self.session, self.handles.get(label)) {
             match session.sign(mechanism, key, message) {
                 Err(error) if !is_too_long(&error) => {
-                    tracing::warn!("opening a new session with the token: {}", brief(&error));
+                    dropped = Some(error);
                     self.close();
                 }
                 signed => return explain_length(signed, message),
@@ -106,6 +107,9 @@ impl Login {
         let [key] = found[..] else { bail!("it has {} keys with the label {label}", found.len()) };
         let signed = session.sign(mechanism, key, message);
         self.handles.insert(label.to_owned(), key);
+        if let Some(error) = dropped.filter(|_| signed.is_ok()) {
+            tracing::warn!("opened a new session with the token: {}", brief(&error));
+        }
         explain_length(signed, message)
     }
 
