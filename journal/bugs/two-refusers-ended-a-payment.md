@@ -12,4 +12,6 @@
 
 **Left.** Liars still end the run if there are 16 of them, or two while every honest node is busy or resting. The row is then `unknown`, and is safe to repeat.
 
+Waiting for a busy node was weighed, and not built. With no bound, one node that always says `busy` turns every true refusal into a timeout, and keeps a gateway's room taken meanwhile. A bound only sets how long the honest nodes must be busy.
+
 **Expected to fail:** `known_limit_two_nodes_that_refuse_are_not_believed_while_a_third_is_only_busy`. The case of 16 has no test. Neither is shown to have no fix, and no further one was tried.
