@@ -75,6 +75,9 @@ And an audit of a range that ended before the retirement ignored it, though it h
 | A classical checkpoint on a network that is still classical | Anchored | No better one exists, and it guards against stolen keys of earlier committees |
 | Does `receipt verify` read the remembered anchor | Only to judge the checkpoint, and only one that descends from it | A forged receipt never shows the retirement. Any other anchor may be forged, and could make a good checkpoint look old. Python's `Verifier` has no state directory, so only `client.verifier` knows what its client knows |
 
+That fix went too far in one place. Once a client remembered the later eras, `checkpoint prove` called its checkpoint too old and its proof `unanchored`, while `checkpoint verify` called the same file anchored.
+A hash path rests on no key, so both now say `anchored`. The test is `no_checkpoint_is_too_old_to_prove_a_block_by_hashes`.
+
 One part has no fix. A retirement is a fact of the history after the checkpoint, which is just what the forger writes. It can leave the retirement out, and its history then looks like that of a network which never had one.
 A limit on a checkpoint's age would not tell the two apart, and would call good checkpoints old. Only news from outside the chain can, and that news is the new checkpoint.
 

@@ -207,6 +207,20 @@ impl Source {
         block_on(self.wait_for(awaited, &light, work(light.clone())))
     }
 
+    /// As [`Self::run`], for work that trusts no key. It leaves out the warnings about old keys.
+    pub fn run_by_hashes<T>(
+        &self,
+        awaited: &str,
+        work: impl AsyncFnOnce(Light) -> Result<T>,
+    ) -> Result<T> {
+        let print = self.notice_printer();
+        let light = self.light(move |notice| match notice {
+            Notice::Warning(_) => {}
+            other => print(other),
+        })?;
+        block_on(self.wait_for(awaited, &light, work(light.clone())))
+    }
+
     /// Runs `work`, which uses `light`, within the timeout.
     pub async fn wait_for<T>(
         &self,

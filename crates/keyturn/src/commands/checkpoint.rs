@@ -4,17 +4,19 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::path::PathBuf;
 
-use keyturn_chain::{Checkpoint, Header, Height, Subject, TransferId, ValidatorId};
+use keyturn_chain::{
+    Checkpoint, CheckpointStatus, Header, Height, Subject, TransferId, ValidatorId,
+};
 use keyturn_client::{Error, Light, Survey};
 use serde_json::json;
 
 use super::light::describe_nodes;
-use super::receipt::{Verify, report_subject};
+use super::receipt::{Verify, describe_and_write};
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 use crate::output::{Report, progress};
-use crate::source::Source;
+use crate::source::{Source, verified_report};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -134,7 +136,7 @@ impl Prove {
                 Err(failure(BAD_INPUT, rule))
             }
         };
-        self.source.run("the proof", async |light| {
+        self.source.run_by_hashes("the proof", async |light| {
             let subject = if let Some(height) = self.wanted.block {
                 require_covered(height)?;
                 Subject::Block(light.header(height).await?.into())
@@ -144,7 +146,10 @@ impl Prove {
                 files::read_proof(self.wanted.receipt.as_ref().expect("clap requires one"))?.subject
             };
             require_covered(subject.header().height)?;
-            report_subject(&light, subject, Some(&Destination::new(&self.out)?)).await
+            let out = Destination::new(&self.out)?;
+            let (fields, text) = describe_and_write(&light, subject, Some(&out)).await?;
+            // No key can forge a hash path, so the checkpoint is never too old for one.
+            Ok(verified_report(CheckpointStatus::Anchored(checkpoint), fields, text))
         })
     }
 }

@@ -320,7 +320,7 @@ pub async fn report_subject(
     Ok(verified_report(light.checkpoint_status(), fields, text))
 }
 
-async fn describe_and_write(
+pub async fn describe_and_write(
     light: &Light,
     subject: Subject,
     out: Option<&Destination>,

@@ -139,6 +139,19 @@ fn a_receipt_or_an_earlier_run_shows_an_offline_verifier_that_its_checkpoint_is_
 }
 
 #[test]
+fn no_checkpoint_is_too_old_to_prove_a_block_by_hashes() {
+    let sandbox = scratch_copy(FOLDER);
+    let node = resumed(&sandbox);
+    assert_too_old(&sandbox, &format!("account show bank {EARLY} {}", node.source()));
+    let prove = format!("checkpoint prove --block 60 --out 60.proof {EARLY} {}", node.source());
+    assert_anchored(&sandbox, &prove);
+    assert_anchored(
+        &sandbox,
+        &format!("checkpoint verify 60.proof --genesis genesis.json {EARLY}"),
+    );
+}
+
+#[test]
 fn each_receipt_still_proves_its_payment() {
     let sandbox = scratch_copy(FOLDER);
     for (file, from, reference, amount) in [
