@@ -39,8 +39,8 @@ pub struct Clocks {
     /// Those of the linked validators.
     peers: BTreeMap<ValidatorId, Reading>,
     common: Option<Reading>,
-    /// Whether the clocks heard are no quorum.
-    hears_few: bool,
+    /// Whether the clocks heard are a quorum's.
+    hears_quorum: bool,
     /// Whether those near their median weigh under a third.
     are_scattered: bool,
     /// The number of the committee that `common` is of, unless a clock has changed since.
@@ -84,9 +84,9 @@ impl Clocks {
         if self.weighed_in.replace(committee.number) != Some(committee.number) {
             let mut heard = self.peers.clone();
             heard.extend(me.map(|me| (me, self.own)));
-            self.hears_few = !committee.is_quorum(committee.weight_of(heard.keys().copied()));
+            self.hears_quorum = committee.is_quorum(committee.weight_of(heard.keys().copied()));
             let (has_others, agreed) =
-                (heard.len() > 1 || self.hears_few, agreed_among(heard, committee));
+                (heard.len() > 1 || !self.hears_quorum, agreed_among(heard, committee));
             self.are_scattered = agreed.is_none();
             // One machine's clock never overrules all others, whatever it weighs.
             self.common =
@@ -121,12 +121,16 @@ impl Clocks {
 
     /// Whether a quorum's clocks are heard and too few agree, which takes a third of wrong ones.
     pub fn are_in_disarray(&self) -> bool {
-        self.are_scattered && !self.hears_few
+        self.are_scattered && self.hears_quorum
+    }
+
+    pub fn hears_quorum(&self) -> bool {
+        self.hears_quorum
     }
 
     /// Whether this is a validator that has heard no quorum's clocks.
     pub fn hears_few(&self) -> bool {
-        self.hears_few && self.me.is_some()
+        !self.hears_quorum && self.me.is_some()
     }
 }
 

@@ -11,6 +11,35 @@ use super::clocks::Clocks;
 use super::tuning::{CLOCK_SLACK, LEAST_TIME_LAG, MAX_TIME_LAG, ms};
 use crate::{Block, Dating};
 
+/// All of a block that a voter holds against the clocks.
+#[derive(Debug, Clone, Copy)]
+pub struct Stamp {
+    round: Round,
+    clock_ms: u64,
+    time_ms: u64,
+    has_payments: bool,
+}
+
+impl Stamp {
+    pub fn of(Block { header, contents, .. }: &Block) -> Self {
+        Self {
+            round: header.round,
+            clock_ms: contents.clock_ms,
+            time_ms: header.time_ms,
+            has_payments: contents.transfers.size > 0,
+        }
+    }
+}
+
+/// What a voter makes of a new block's date.
+#[derive(Debug, Clone, Copy)]
+pub enum Date {
+    Taken,
+    Refused,
+    /// Only this node's own clock speaks against it, and it hears too few to know whether that is right.
+    InDoubt(Stamp),
+}
+
 /// What a node knows of the open block's time.
 pub struct Calendar<'a> {
     pub clocks: &'a Clocks,
@@ -41,42 +70,50 @@ impl Calendar<'_> {
         }
     }
 
-    /// Whether to refuse a block that is proposed for the first time.
-    pub fn misdates(&self, block: &Block) -> bool {
-        let is_fast = block.header.round < Leaders::FAST_ROUNDS;
+    /// Judges a block that is proposed for the first time.
+    pub fn judge(&self, stamp: Stamp) -> Date {
+        let is_fast = stamp.round < Leaders::FAST_ROUNDS;
         if !self.is_proposers() {
-            return is_fast && self.misleads_median(block);
+            return if is_fast { self.judge_for_median(stamp) } else { Date::Taken };
         }
-        let (time_ms, now_ms) = (block.header.time_ms, self.clocks.corrected_ms(self.now));
+        let (time_ms, now_ms) = (stamp.time_ms, self.clocks.corrected_ms(self.now));
         let is_far = ms(time_ms.abs_diff(now_ms)) > CLOCK_SLACK;
         let must_be_recent = is_fast && !self.clocks.are_in_disarray();
-        is_far && if time_ms > now_ms { time_ms > self.earliest_ms } else { must_be_recent }
+        let must_be_near =
+            if time_ms > now_ms { time_ms > self.earliest_ms } else { must_be_recent };
+        if is_far && must_be_near { Date::Refused } else { Date::Taken }
     }
 
     /// Whether payments wait, since the block would date them too early. Before protocol version 5 the
     /// time rises only by a step a block, so that follows a halt.
     pub fn holds_payments(&self) -> bool {
-        !self.is_proposers() && self.is_behind(self.earliest_ms)
+        let own = self.clocks.hears_few().then(|| self.clocks.own_ms(self.now));
+        let now_ms = self.clocks.common_ms(self.now).or(own);
+        !self.is_proposers() && now_ms.is_some_and(|now_ms| self.lags(self.earliest_ms, now_ms))
     }
 
     fn is_proposers(&self) -> bool {
         self.committee.version.has(Rule::ProposerTime)
     }
 
-    fn is_behind(&self, time_ms: u64) -> bool {
-        let own = self.clocks.hears_few().then(|| self.clocks.own_ms(self.now));
+    fn lags(&self, time_ms: u64, now_ms: u64) -> bool {
         let lags = LEAST_TIME_LAG + self.block_time * RECENT_CLOCKS as u32..MAX_TIME_LAG;
-        let now_ms = self.clocks.common_ms(self.now).or(own);
-        now_ms.is_some_and(|now_ms| lags.contains(&ms(now_ms.saturating_sub(time_ms))))
+        lags.contains(&ms(now_ms.saturating_sub(time_ms)))
     }
 
-    /// Whether a block before protocol version 5 has a wrong clock, or payments that have to wait.
-    fn misleads_median(&self, block: &Block) -> bool {
-        // A voter that skipped by its own clock could come to lead every block, and set the time.
-        let Some(common_ms) = self.clocks.common_ms(self.now) else { return false };
-        let is_far = |now_ms: u64| ms(now_ms.abs_diff(block.contents.clock_ms)) > CLOCK_SLACK;
-        let time_ms = block.header.time_ms.saturating_add(CLOCK_SLACK.as_millis() as u64);
-        (is_far(common_ms) && is_far(self.clocks.own_ms(self.now)))
-            || (block.contents.transfers.size > 0 && self.is_behind(time_ms))
+    /// A block before protocol version 5 needs a right clock, and no payments that have to wait.
+    fn judge_for_median(&self, stamp: Stamp) -> Date {
+        let (own_ms, common_ms) = (self.clocks.own_ms(self.now), self.clocks.common_ms(self.now));
+        let now_ms = common_ms.unwrap_or(own_ms);
+        let is_far = |now_ms: u64| ms(now_ms.abs_diff(stamp.clock_ms)) > CLOCK_SLACK;
+        let time_ms = stamp.time_ms.saturating_add(CLOCK_SLACK.as_millis() as u64);
+        let seems_wrong = (is_far(now_ms) && is_far(own_ms))
+            || (stamp.has_payments && self.lags(time_ms, now_ms));
+        match common_ms {
+            Some(_) if seems_wrong => Date::Refused,
+            // A voter that skipped by its own clock could come to lead every block, and set the time.
+            None if seems_wrong && !self.clocks.hears_quorum() => Date::InDoubt(stamp),
+            _ => Date::Taken,
+        }
     }
 }

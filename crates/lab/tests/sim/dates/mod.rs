@@ -7,6 +7,7 @@ use std::time::Duration;
 use keyturn_chain::{Height, Round};
 use keyturn_crypto::{ProtocolVersion, Scheme};
 use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation, Summary, Trace};
+use keyturn_protocol::{Consensus, Message};
 use keyturn_storage::Proofs;
 
 use crate::{ALL, seconds, steady};
@@ -203,8 +204,7 @@ fn known_limit_a_payment_has_the_right_date_after_a_launch_that_is_ten_years_lat
 }
 
 #[test]
-#[should_panic(expected = "a wrong clock has moved the time")]
-fn known_limit_voters_that_hear_no_clocks_skip_a_wrong_clock_before_version_5() {
+fn voters_that_hear_no_clocks_skip_a_wrong_clock_before_version_5() {
     for wrong in 0..4 {
         let mut network = in_version(ProtocolVersion::V4, 4, &[]);
         network.set_wall_clocks(wrong, DAY_MS);
@@ -213,6 +213,48 @@ fn known_limit_voters_that_hear_no_clocks_skip_a_wrong_clock_before_version_5() 
         network.run_until(Height(1));
         assert!(error(&network) < seconds(20), "a wrong clock has moved the time");
     }
+}
+
+#[test]
+fn a_voter_that_hears_few_clocks_takes_no_payment_from_a_slow_leader_after_a_halt() {
+    // Validator 0's clock still shows the time of the halt, so it holds no payments.
+    let mut network = in_version(ProtocolVersion::V3, 4, &[]);
+    network.start(0..4);
+    network.run_until(Height(6));
+    network.kill(0..4);
+    network.pass_unseen(seconds(600));
+    network.set_wall_clocks(0, -600_000);
+    keep_clocks_from(&mut network, 0..4);
+    network.start(0..4);
+    network.wait_until_voting(0);
+    let reference = network.pay_at(0);
+    network.wait_for(|network| network.outcome_of(reference).is_some());
+    assert!(error(&network) < seconds(60), "{:?}", error(&network));
+}
+
+#[test]
+fn a_needed_voter_with_a_wrong_clock_that_hears_no_other_follows_a_third_of_the_weight() {
+    for offset_ms in [DAY_MS, -DAY_MS] {
+        let mut network = with_clocks(7, &[offset_ms]);
+        keep_clocks_from(&mut network, 0..7);
+        network.start(0..5);
+        network.run_until(Height(20));
+        assert!(pay(&mut network, 1) < seconds(10));
+        network.run_until(Height(40));
+        assert!((20..40).all(|height| network.header_at(Height(height)).round == Round(0)));
+    }
+}
+
+#[test]
+fn clocks_that_all_differ_and_go_unheard_stop_neither_blocks_nor_payments() {
+    let mut network = with_clocks(4, &[0, DAY_MS, 2 * DAY_MS, -DAY_MS]);
+    keep_clocks_from(&mut network, 0..4);
+    network.start(0..4);
+    for height in (1..12).map(Height) {
+        let gap = network.wait_for(|network| network.height() >= height);
+        assert!(gap < seconds(30), "block {height} took {gap:?}");
+    }
+    pay(&mut network, 0);
 }
 
 #[test]
@@ -324,7 +366,13 @@ fn the_judge_lets_time_be_only_as_far_ahead_as_a_clock_that_it_has_excused() {
     network.run_until(Height(5));
     network.set_wall_clocks(0..4, 0);
     network.run_until(Height(10));
-    // With no common time, nobody skips the one leader whose proposals arrive.
+    // Each is told clocks that are far apart, so nobody skips the one leader whose proposals arrive.
+    network.heal();
+    for from in 0..4 {
+        let wall_ms = from as u64 * DAY_MS as u64;
+        network.transmit(from, 0..4, &Message::Consensus(Consensus::Clock { wall_ms }));
+    }
+    keep_clocks_from(&mut network, 0..4);
     network.set_wall_clocks(0, DAY_MS);
     let lost = network.impose(Rule::lose(1..4, ALL).of_kinds([Kind::Proposal]));
     network.run_until(Height(20));

@@ -1,7 +1,6 @@
 //! From protocol version 5 on, a block's time is its proposer's.
 
 use keyturn_chain::control::Change;
-use keyturn_protocol::{Consensus, Message};
 
 use super::*;
 

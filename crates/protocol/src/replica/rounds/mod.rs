@@ -16,7 +16,7 @@ use keyturn_governance::Leaders;
 use super::Context;
 use super::blocks::Blocks;
 use super::check::Proposed;
-use super::dating::Calendar;
+use super::dating::{Calendar, Date, Stamp};
 use super::vote_batcher::VoteBatcher;
 use crate::broadcast::{Phase, Step};
 use crate::gated::{Casting, Waiting};
@@ -28,8 +28,7 @@ struct Offered {
     proposal: Proposal,
     /// When its leader held the block to be due.
     due: Duration,
-    /// Whether it is a fast round's new block, and would give payments a wrong date.
-    misdates: bool,
+    date: Date,
 }
 
 /// What may still come of the current round.
@@ -38,6 +37,8 @@ enum Outlook {
     /// It has no justified proposal yet.
     NoProposal,
     MayCommit,
+    /// This node waits for others to vouch for the date of the proposal's block.
+    InDoubt,
     /// This node will not prepare the proposal's block.
     Refused,
 }
@@ -157,7 +158,11 @@ impl Rounds {
         };
         let is_new_here = prepared.is_some() || proposed.block.header.round == round;
         let leader = self.leader(round);
-        let misdates = prepared.is_none() && self.calendar(cx).misdates(&proposed.block);
+        let date = if prepared.is_none() {
+            self.calendar(cx).judge(Stamp::of(&proposed.block))
+        } else {
+            Date::Taken
+        };
         if self.proposals.contains_key(&round)
             || !is_new_here
             || !self.blocks.add_proposed(block, proposed.block, leader, &self.vote_set, cx.limits)
@@ -167,7 +172,7 @@ impl Rounds {
         let drafted = cx.drafts.due(leader, (self.vote_set.height, round));
         let due = proposed.due.min(drafted.unwrap_or(Duration::MAX));
         let proposal = Proposal { round, block, prepared };
-        self.proposals.insert(round, Offered { proposal, due, misdates });
+        self.proposals.insert(round, Offered { proposal, due, date });
         self.step(CoreInput::Proposed(proposal), cx);
         if round == self.round {
             cx.pacemaker.to_proposal.push(proposed.arrived.saturating_sub(self.starts));
@@ -316,8 +321,10 @@ impl Rounds {
                 self.pass_split_rounds(cx);
             }
         }
+        self.settle_doubt(cx);
         let outlook = match self.justified() {
-            Some(Offered { misdates: true, .. }) => Outlook::Refused,
+            Some(Offered { date: Date::Refused, .. }) => Outlook::Refused,
+            Some(Offered { date: Date::InDoubt(_), .. }) => Outlook::InDoubt,
             Some(Offered { proposal, due, .. }) => {
                 // A liar leads some later round of most heights, so only a justified proposal sets
                 // the pace.
@@ -346,6 +353,22 @@ impl Rounds {
         if votes {
             self.watch_leader(outlook, cx);
         }
+    }
+
+    /// Takes a date that is in doubt once a third of the weight has prepared its block, since one of
+    /// those has a right clock. Until then it is judged again, as more clocks may have come.
+    fn settle_doubt(&mut self, cx: &Context) {
+        let Some(offered @ Offered { date: Date::InDoubt(stamp), .. }) = self.justified() else {
+            return;
+        };
+        let Proposal { round, block, .. } = offered.proposal;
+        let prepares = self.vote_set.weight_on(round, Ballot::Prepare(block));
+        let date = if prepares.is_under_a_third_of(self.vote_set.committee.total_weight()) {
+            self.calendar(cx).judge(stamp)
+        } else {
+            Date::Taken
+        };
+        self.proposals.insert(round, Offered { date, ..offered });
     }
 
     /// Has the block of `round` executed, and tells the core once it is valid and in the record.

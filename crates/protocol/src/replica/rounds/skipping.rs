@@ -57,8 +57,12 @@ impl Rounds {
 
     fn is_hopeless(&self, outlook: Outlook, cx: &mut Context) -> bool {
         let leader = self.leader(self.round);
-        if outlook != Outlook::NoProposal {
-            return outlook == Outlook::Refused;
+        match outlook {
+            Outlook::MayCommit => return false,
+            // Timeouts grow, so clocks that all differ would make each height slower than the last.
+            Outlook::InDoubt => return cx.fx.reached(self.starts + cx.pacemaker.loss_timeout()),
+            Outlook::Refused => return true,
+            Outlook::NoProposal => {}
         }
         if self.expects_commit && !cx.fx.reached(self.starts) {
             return false;
