@@ -44,7 +44,32 @@ The dates are as safe as before, and the wait is longer: six minutes for each da
 A lag of five years still holds nothing, since it looks the same as clocks in the wrong year. The tests that are expected to fail are
 `known_limit_payments_settle_at_once_after_a_halt_before_version_5` and `known_limit_a_payment_has_the_right_date_after_a_launch_that_is_ten_years_late`.
 
-Seed 12011242 shows a third limit. A liar led block 1 of version 4 with a clock that was a day ahead, and two honest voters prepared it while they heard no quorum's clocks. The median of one clock is that clock,
-so the time took its full step of 120 s, and block 3's payments were dated 21 s ahead. Later on that takes four such blocks of seven. Under version 5 such a voter goes by its own clock.
-We left the earlier versions' voting as it is, and the judge too, so that seed still fails. `known_limit_voters_that_hear_no_clocks_skip_a_wrong_clock_before_version_5` is the short form.
-Seed 12034000 still fails too, and looks like the same kind. After a halt of version 3, a leader whose clock was a day slow named payments, which were dated 111 s early. We did not trace which clocks the honest voters had heard.
+We weighed that limit again, since raising the version now ends any wait. Without it, a running network whose genesis has the wrong year would stop taking payments as soon as its nodes were upgraded.
+So it stays. A new network starts in version 5 by default, which has no such limit.
+
+### Voters that hear few clocks
+
+Two of 35,400 seeds gave payments wrong dates, for one cause: a voter with no common time took any block.
+
+- In seed 12011242, a liar led block 1 with a clock that was a day ahead. A voter that heard only the liar prepared it. The liar then signed a commit, so a second voter echoed those prepares by rule 8.
+  The median of one clock is that clock, so the time took its full step, and block 3's payments were dated 21 s ahead.
+- In seed 12034000, the weights were 3, 3, 1 and 1, and the light clocks were a day slow. One heavy validator exited a block after a halt, which left the other with no common time.
+  A light leader saw no lag by its clock and named payments. The heavy voter prepared them, 111 s early, and the other did too after its restart.
+
+Such a voter now tests the block by its own clock. If that fails, either clock may be the wrong one, so it neither prepares nor skips. It prepares once a third of the weight has, which includes a right clock.
+So the first right voter to prepare a block has always tested it. A needed voter with a wrong clock waits for one message more, and costs no round.
+
+| Option | Why not |
+|---|---|
+| Skip by the voter's own clock, as version 5 does | A needed voter with a wrong clock costs every fast round, and [can come to lead every block](bugs/time-stopped-payments.md) |
+| Prepare nothing until a quorum's clocks are heard | On paper: lost clocks would cost six rounds a height, although every clock is right |
+| Remember the clocks of closed links | On paper: it helps no voter that has just started |
+| Wait in doubt until the round times out | Built first. Timeouts grow, so with four different clocks that nobody heard, the second block took 32 s. With a wait that does not grow, it takes 9 s and later ones 5 s |
+| Doubt also when a quorum's clocks give no common time | On paper: either a third of the clocks are wrong, or [one heavy clock stands alone](bugs/holds-gave-up.md#what-has-no-fix). Its prepare weighs a third, so it would set the time even if it is the wrong one |
+
+**Cost.** A height takes seven rounds while needed voters hear no quorum's clocks and no third of the weight agrees with a leader's. That took one round before.
+
+**Tests.** `voters_that_hear_no_clocks_skip_a_wrong_clock_before_version_5` and `a_voter_that_hears_few_clocks_takes_no_payment_from_a_slow_leader_after_a_halt` failed before.
+`a_needed_voter_with_a_wrong_clock_that_hears_no_other_follows_a_third_of_the_weight` and `clocks_that_all_differ_and_go_unheard_stop_neither_blocks_nor_payments` bound the cost.
+To look for other causes, we ran short stories of halts, cold starts, lost clocks and liars on the earlier versions. The old rule broke the dates in 5 of 4,000 seeds, and the new one in none of 40,000.
+Both counts include the seeds that were passed over for their version or their clocks.
