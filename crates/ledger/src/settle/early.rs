@@ -6,7 +6,7 @@ use keyturn_crypto::Hash;
 
 use super::entries::Share;
 use super::members::Member;
-use super::running::{Chain, Unhashed};
+use super::running::{Chained, Unhashed};
 use super::settlement::{Decided, Settlement};
 use crate::accounts::Record;
 use crate::rules::Rules;
@@ -44,30 +44,21 @@ impl Settlement<'_> {
 /// from before the block.
 pub fn record_sent(share: &mut Share<'_>, rules: &Rules<'_>, decided: &[Decided<'_>]) {
     share.posted().for_each(|(record, _)| _ = record.start_sent());
-    let mut orders = Unhashed::new(SentOrders(decided));
-    for (position, Decided { member, .. }) in (0..).zip(decided) {
-        let Some(at) = share.place_of(member.sender) else { continue };
+    let mut orders = Unhashed::new();
+    for &Decided { member: Member { sender, cleared, .. }, outcome } in decided {
+        let Some(at) = share.place_of(*sender) else { continue };
         share.records[at].1.start_sent().count(rules.height);
-        orders.push(at, position, share.records);
+        let order = SentOrder { transfer: cleared.id, reference: cleared.held.reference, outcome };
+        orders.push(at, order, share.records);
     }
     orders.finish(share.records);
 }
 
-/// Its links are the positions in the body.
-struct SentOrders<'a>(&'a [Decided<'a>]);
-
-impl Chain for SentOrders<'_> {
-    type Item = SentOrder;
+impl Chained for SentOrder {
     const DOMAIN: keyturn_crypto::Domain = SentOrder::DOMAIN;
 
     #[inline]
     fn running_hash(record: &mut Record) -> &mut Hash {
         &mut record.start_sent().hash
-    }
-
-    #[inline]
-    fn item(&self, link: u32) -> SentOrder {
-        let Decided { member: Member { cleared, .. }, outcome } = self.0[link as usize];
-        SentOrder { transfer: cleared.id, reference: cleared.held.reference, outcome }
     }
 }

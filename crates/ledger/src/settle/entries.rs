@@ -3,7 +3,7 @@
 use keyturn_chain::{Entry, Height, Memory, Order, Outcome, Place, TransferId};
 use keyturn_crypto::{Domain, Hash, Rule};
 
-use super::running::{Chain, Unhashed};
+use super::running::{Chained, Unhashed};
 use super::settlement::Decided;
 use super::touched::{Line, Tally, Touched};
 use super::{Form, RunningHashes, early};
@@ -43,7 +43,7 @@ pub fn post(
             posting.entries += u64::from(tally.entries);
         }
         if trusted.is_none() {
-            share.hash(Entries { height: rules.height, decided, expired, lines });
+            share.hash(Entries { height: rules.height, decided, expired }, lines);
         }
     });
     for (&slot, posting) in posted.iter().zip(trusted.into_iter().flatten()) {
@@ -106,43 +106,40 @@ impl Share<'_> {
         }
     }
 
-    fn hash(&mut self, entries: Entries<'_>) {
-        let (mut unhashed, mut own) = (Unhashed::new(entries), Vec::with_capacity(LOOK_AHEAD));
-        for (start, some) in (0..).step_by(LOOK_AHEAD).zip(entries.lines.chunks(LOOK_AHEAD)) {
-            let each = (start..).zip(some);
-            own.extend(each.filter_map(|(link, line)| Some((self.place_of(line.slot)?, link))));
+    fn hash(&mut self, entries: Entries<'_>, lines: &[Line]) {
+        let (mut unhashed, mut own) = (Unhashed::new(), Vec::with_capacity(LOOK_AHEAD));
+        for some in lines.chunks(LOOK_AHEAD) {
+            own.extend(some.iter().filter_map(|line| Some((self.place_of(line.slot)?, line))));
             own.iter().for_each(|&(at, _)| self.records[at].1.warm_hash());
-            let positions = own.iter().map(|&(_, link)| entries.lines[link as usize].position);
-            positions
-                .filter_map(|at| entries.decided.get(at as usize))
+            own.iter()
+                .filter_map(|(_, line)| entries.decided.get(line.position as usize))
                 .for_each(|it| it.member.warm());
-            own.drain(..).for_each(|(at, link)| unhashed.push(at, link, self.records));
+            own.drain(..).for_each(|(at, line)| unhashed.push(at, entries.of(line), self.records));
         }
         unhashed.finish(self.records);
     }
 }
 
-/// Its links are places in `lines`.
-#[derive(Clone, Copy)]
-struct Entries<'a> {
-    height: Height,
-    decided: &'a [Decided<'a>],
-    expired: &'a [(TransferId, &'a Order)],
-    lines: &'a [Line],
-}
-
-impl Chain for Entries<'_> {
-    type Item = Entry;
+impl Chained for Entry {
     const DOMAIN: Domain = Entry::DOMAIN;
 
     #[inline]
     fn running_hash(record: &mut Record) -> &mut Hash {
         &mut record.posting.entries_hash
     }
+}
 
+/// What makes a block's entries of their lines.
+#[derive(Clone, Copy)]
+struct Entries<'a> {
+    height: Height,
+    decided: &'a [Decided<'a>],
+    expired: &'a [(TransferId, &'a Order)],
+}
+
+impl Entries<'_> {
     #[inline]
-    fn item(&self, link: u32) -> Entry {
-        let Line { position, role, balance, .. } = self.lines[link as usize];
+    fn of(&self, &Line { position, role, balance, .. }: &Line) -> Entry {
         let (listed, outcome) = match self.decided.get(position as usize) {
             Some(&Decided { member, outcome }) => {
                 ((member.cleared.id, member.whole, member.index as usize), outcome)

@@ -9,39 +9,37 @@ use crate::accounts::Record;
 
 /// As many messages as the accelerator hashes at once.
 const QUEUES: usize = 16;
-/// An account with more than a sixteenth of all links outruns the others. Its queue is hashed alone at
-/// this length, while its orders are still in the cache. Several whole bulks fit.
+/// An account with more than a sixteenth of all items outruns the others. Its queue is hashed alone at
+/// this length, while it is still in the cache. Several whole bulks fit.
 const LONGEST_QUEUE: usize = 1024;
 const VACANT: u32 = u32::MAX;
 
-/// One kind of running hash. A *link* is a number for an item, which is made only as it is hashed.
-pub trait Chain {
-    type Item: BorshSerialize;
+/// An item of one kind of running hash.
+pub trait Chained: BorshSerialize {
     /// The next hash is that of the last one and the item, in this domain.
     const DOMAIN: Domain;
 
     fn running_hash(record: &mut Record) -> &mut Hash;
-
-    fn item(&self, link: u32) -> Self::Item;
 }
 
-/// Links that are not hashed yet, in a queue for each of a few accounts. One account's must be
+/// Items that are not hashed yet, in a queue for each of a few accounts. One account's must be
 /// hashed in turn, so each step takes the first of every queue.
+///
+/// The queues hold whole items, since a busy account's orders have left the cache by its turn.
 pub struct Unhashed<C> {
-    chain: C,
     /// The place of each queue's account.
     owners: [u32; QUEUES],
-    queues: [VecDeque<u32>; QUEUES],
+    queues: [VecDeque<C>; QUEUES],
 }
 
-impl<C: Chain> Unhashed<C> {
-    pub fn new(chain: C) -> Self {
-        Self { chain, owners: [VACANT; QUEUES], queues: Default::default() }
+impl<C: Chained> Unhashed<C> {
+    pub fn new() -> Self {
+        Self { owners: [VACANT; QUEUES], queues: Default::default() }
     }
 
-    /// Queues a link of the account at `place` in `accounts`.
+    /// Queues an item of the account at `place` in `accounts`.
     #[inline]
-    pub fn push(&mut self, place: usize, link: u32, accounts: &mut [(u32, Record)]) {
+    pub fn push(&mut self, place: usize, item: C, accounts: &mut [(u32, Record)]) {
         let queue = loop {
             match self.queue_of(place as u32).or_else(|| self.queue_of(VACANT)) {
                 Some(queue) => break queue,
@@ -49,7 +47,7 @@ impl<C: Chain> Unhashed<C> {
             }
         };
         self.owners[queue] = place as u32;
-        self.queues[queue].push_back(link);
+        self.queues[queue].push_back(item);
         if self.queues[queue].len() == LONGEST_QUEUE {
             self.hash_queue(queue, accounts);
         }
@@ -72,33 +70,25 @@ impl<C: Chain> Unhashed<C> {
     }
 
     fn hash_firsts(&mut self, accounts: &mut [(u32, Record)]) {
-        let firsts = self.owners.iter().zip(&mut self.queues).filter_map(|(owner, queue)| {
-            let link = queue.pop_front()?;
-            Some((*C::running_hash(&mut accounts[*owner as usize].1), Linked(&self.chain, link)))
+        let firsts = self.owners.iter().zip(&self.queues).filter_map(|(owner, queue)| {
+            let item = queue.front()?;
+            Some((*C::running_hash(&mut accounts[*owner as usize].1), item))
         });
         let hashes = Hash::of_each(C::DOMAIN, firsts);
-        let owned = self.owners.iter_mut().zip(&self.queues).filter(|(at, _)| **at != VACANT);
+        let owned = self.owners.iter_mut().zip(&mut self.queues).filter(|(at, _)| **at != VACANT);
         for ((owner, queue), hash) in owned.zip(hashes) {
             *C::running_hash(&mut accounts[*owner as usize].1) = hash;
+            queue.pop_front();
             *owner = if queue.is_empty() { VACANT } else { *owner };
         }
     }
 
     fn hash_queue(&mut self, queue: usize, accounts: &mut [(u32, Record)]) {
         let place = std::mem::replace(&mut self.owners[queue], VACANT) as usize;
-        for link in self.queues[queue].drain(..) {
+        for item in &self.queues[queue] {
             let hash = C::running_hash(&mut accounts[place].1);
-            *hash = Hash::of(C::DOMAIN, &(*hash, Linked(&self.chain, link)));
+            *hash = Hash::of(C::DOMAIN, &(*hash, item));
         }
-    }
-}
-
-/// Encodes as its item, which so is never moved.
-struct Linked<'a, C>(&'a C, u32);
-
-impl<C: Chain> BorshSerialize for Linked<'_, C> {
-    #[inline]
-    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        self.0.item(self.1).serialize(writer)
+        self.queues[queue].clear();
     }
 }
