@@ -44,6 +44,18 @@ impl Hash {
         Self::written(|hasher| domain.write(hasher).and_then(|()| value.serialize(hasher)))
     }
 
+    /// [`Self::of`], for a long value. Gathering its short fields first about halves their cost.
+    pub fn of_long<T: BorshSerialize + ?Sized>(domain: Domain, value: &T) -> Self {
+        /// A post-quantum signature is longer, and so is not copied.
+        const GATHERED_BYTES: usize = 2048;
+        Self::written(|hasher| {
+            let mut gathered = io::BufWriter::with_capacity(GATHERED_BYTES, hasher);
+            domain.write(&mut gathered)?;
+            value.serialize(&mut gathered)?;
+            io::Write::flush(&mut gathered)
+        })
+    }
+
     /// The hash of one prefix byte and `value`'s canonical encoding, as Merkle trees need it.
     pub fn prefixed<T: BorshSerialize + ?Sized>(prefix: u8, value: &T) -> Self {
         Self::written(|hasher| (prefix, value).serialize(hasher))
@@ -127,5 +139,19 @@ impl io::Write for Hasher {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gathering_short_and_long_fields_changes_no_hash() {
+        let domain = Domain::new("keyturn/1/test");
+        for (count, longest) in [(0, 1), (1, 1), (3000, 70), (40, 5000)] {
+            let fields = Vec::from_iter((0..count).map(|at| vec![at as u8; at * 997 % longest]));
+            assert_eq!(Hash::of_long(domain, &fields), Hash::of(domain, &fields));
+        }
     }
 }

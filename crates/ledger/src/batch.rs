@@ -44,7 +44,7 @@ impl Batch {
         let bytes = borsh::object_length(&fields).expect("measuring writes nothing");
         let bytes = bytes.try_into().unwrap_or(u32::MAX);
         // The hash is of the encoding as a list of bytes, which starts with its length.
-        let hash = Hash::of(Domain::new("keyturn/1/batch"), &(bytes, fields));
+        let hash = Hash::of_long(Domain::new("keyturn/1/batch"), &(bytes, fields));
         let cost = bundle.transfers.iter().map(cost::of_transfer).sum();
         Self { lane, height, bundle, hash, bytes, cost }
     }

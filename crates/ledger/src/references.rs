@@ -1,7 +1,6 @@
 //! The references that are held, which make every payment happen at most once.
 
 use std::collections::VecDeque;
-use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,7 +8,6 @@ use keyturn_chain::{Height, LogKey, Place};
 use keyturn_crypto::{Domain, Hash};
 
 use crate::index::Index;
-use crate::snapshot::encode_sized;
 
 /// The most references in one run, and in one chunk of a snapshot.
 pub const MAX_RUN: usize = 32_768;
@@ -28,18 +26,9 @@ pub struct Run {
     pub held: Arc<[LogKey]>,
 }
 
-/// An encoding that is ready, which hashes twice as fast as it does piece by piece.
-struct InOnePiece<'a>(&'a [u8]);
-
-impl BorshSerialize for InOnePiece<'_> {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(self.0)
-    }
-}
-
 impl Run {
     pub fn new(first: Place, held: &[LogKey]) -> Self {
-        let hash = Hash::of(Domain::new("keyturn/1/run"), &InOnePiece(&encode_sized(held)));
+        let hash = Hash::of_long(Domain::new("keyturn/1/run"), held);
         Self { digest: RunDigest { first, count: held.len() as u32, hash }, held: held.into() }
     }
 }
