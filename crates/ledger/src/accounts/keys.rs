@@ -1,5 +1,6 @@
 //! An account's keys, in the form that the table of accounts keeps.
 
+use std::borrow::Cow;
 use std::io::{self, Read};
 use std::sync::Arc;
 
@@ -21,7 +22,7 @@ pub enum AccountKeys {
 /// An account's keys in memory.
 pub enum Loaded<'a> {
     Ed25519(&'a [u8; 32]),
-    Whole(Owner),
+    Whole(Cow<'a, Owner>),
 }
 
 impl AccountKeys {
@@ -95,15 +96,17 @@ impl AccountKeys {
     #[inline]
     pub fn load_for(&self, signatures: &Signatures) -> Loaded<'_> {
         match self {
-            Self::Ed25519(_) if !signatures.are_on_digest(Suite::CLASSICAL) => self.load(),
-            _ => Loaded::Whole(self.expand()),
+            Self::Ed25519(_) if signatures.are_on_digest(Suite::CLASSICAL) => {
+                Loaded::Whole(Cow::Owned(self.expand()))
+            }
+            _ => self.load(),
         }
     }
 
     pub fn expand(&self) -> Owner {
         match self.load() {
             Loaded::Ed25519(key) => PublicKey { scheme: Scheme::ED25519, bytes: key.into() }.into(),
-            Loaded::Whole(keys) => keys,
+            Loaded::Whole(keys) => keys.into_owned(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Keys that take kilobytes. Only a signature check needs more than their fingerprint.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -111,7 +112,7 @@ impl LongKeys {
     pub(crate) fn name(&self, store: &KeyStore) -> io::Result<KeyName> {
         let Stored::Filed(place, copy) = &self.stored else { panic!("a table files its keys") };
         if !store.keeps(&lock(place)) {
-            let moved = store.append(&encode(&self.try_load()?))?;
+            let moved = store.append(&encode(&*self.try_load()?))?;
             *lock(place) = moved;
         }
         let place = lock(place);
@@ -126,20 +127,21 @@ impl LongKeys {
     }
 
     /// A file that fails is set aside.
-    pub(crate) fn try_load(&self) -> io::Result<Owner> {
+    pub(crate) fn try_load(&self) -> io::Result<Cow<'_, Owner>> {
         match &self.stored {
-            Stored::Passing(keys) => Ok(keys.clone()),
-            Stored::Filed(_, Some(copy)) => Ok(Owner::clone(copy)),
+            Stored::Passing(keys) => Ok(Cow::Borrowed(keys)),
+            Stored::Filed(_, Some(copy)) => Ok(Cow::Borrowed(copy)),
             Stored::Filed(place, None) => {
                 let place = lock(place);
-                read(&place, &self.fingerprint).inspect_err(|error| place.set_file_aside(error))
+                let keys = read(&place, &self.fingerprint).map(Cow::Owned);
+                keys.inspect_err(|error| place.set_file_aside(error))
             }
         }
     }
 
     /// # Panics
     /// If the disk does not return them.
-    pub(super) fn load(&self) -> Owner {
+    pub(super) fn load(&self) -> Cow<'_, Owner> {
         self.try_load().unwrap_or_else(|error| stop("give", error))
     }
 }

@@ -328,8 +328,9 @@ impl Executor {
         let key_changes = &mut self.executions.pre_verifier.key_changes;
         self.applied_state.settle(&mut self.chain, &mut |output| {
             if let Output::Committed(block) = &output {
-                rekeyed.extend(block.body.rekeyed());
-                key_changes.note_block(block.header.height, block.body.rekeyed());
+                let accounts = Vec::from_iter(block.body.rekeyed());
+                rekeyed.extend(&accounts);
+                key_changes.note_block(block.header.height, accounts);
             }
             out(output);
         })?;

@@ -35,7 +35,9 @@ fn reference_key(sender: &AccountId, reference: &Reference) -> u64 {
 
 pub(super) fn keys(body: &Body, ids: &[TransferId]) -> Vec<u64> {
     let orders = body.transfers.iter().map(|(transfer, _)| &transfer.order);
-    let senders = orders.clone().map(|order| sender_key(&order.sender));
+    // A bulk's members share their sender, and each copy of its key would have to be sorted.
+    let by_sender = body.transfers.chunk_by(|(a, _), (b, _)| a.order.sender == b.order.sender);
+    let senders = by_sender.map(|same| sender_key(&same[0].0.order.sender));
     let references = orders.map(|order| (&order.sender, &order.reference));
     let references = Hash::of_each(REFERENCE_KEY, references).into_iter().map(|hash| hash.0);
     let accounts = body.postings.iter().map(|posting| posting.account.0);
