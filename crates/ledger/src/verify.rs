@@ -17,8 +17,6 @@ use crate::{cost, parallel};
 const TRANSFERS_A_RUN: usize = 8192;
 /// The least work that is worth handing to another core.
 const LEAST_SHARE: Duration = Duration::from_millis(2);
-/// The same for Ed25519 signatures. Each costs a fifth less among a thousand than among three hundred.
-const LEAST_BATCHED_SHARE: Duration = Duration::from_millis(8);
 
 static POOL: OnceLock<ThreadPool> = OnceLock::new();
 
@@ -202,13 +200,12 @@ fn run_len(jobs: &[Job<'_, '_>], cores: usize) -> usize {
     if cores == 1 {
         return parallel::even_chunks(jobs.len(), TRANSFERS_A_RUN);
     }
-    let shares = |counts: fn(&Sender) -> bool, least| {
+    let shares = |counts: fn(&Sender) -> bool| {
         let counted = jobs.iter().filter(|(_, sender)| sender.is_some_and(counts));
         let work: Duration = counted.map(|(transfer, _)| cost::of_transfer(transfer)).sum();
-        work.div_duration_f64(least) as usize
+        work.div_duration_f64(LEAST_SHARE) as usize
     };
-    let batched = shares(|_| true, LEAST_BATCHED_SHARE).clamp(1, cores);
-    let runs = batched.max(shares(has_long_keys, LEAST_SHARE));
+    let runs = shares(|_| true).clamp(1, cores).max(shares(has_long_keys));
     jobs.len().div_ceil(runs).min(TRANSFERS_A_RUN)
 }
 
