@@ -40,9 +40,11 @@ No quicker verifier can be had. These are the best of many short rounds, on an E
 | Option | µs | Verdict |
 |---|---|---|
 | aws-lc-rs 1.20, the newest release | 42.8 | In use. Keccak takes 59%: 36 four at a time with AVX2, for the matrix, and 23 one at a time |
+| The same, compiled with `-funroll-loops` | 39.1, against 41.7 in that sitting | In use since. Building for `x86-64-v3` gives 38.5, and runs on fewer machines |
 | The same with a parsed key | 42.6 | It keeps neither the matrix nor the key's hash |
 | The same with the key's hash kept, as "external mu" | About 6 less, calculated | Only the C interface has it, which would take unsafe code |
 | RustCrypto's ml-dsa 0.1 with an expanded key, built for that very processor | 46.1 | Slower even so |
+| libcrux-ml-dsa 0.0.13 | 64 | Slower |
 | mldsa-native 0.1.0; mldsa-native-rs 0.0.1-alpha.6 | Not timed | Portable C alone; no Keccak for AVX-512 |
 | rscrypto 0.12, which has prepared keys and vector code | Not timed | It needs Rust 1.100. It is the first to try again |
 
@@ -92,3 +94,35 @@ A quiet AMD EPYC ran release 0.3 and this work in turn, with four validators, bl
 | 420,000 in bulks of 16, four cores | 348,490; 414,473; 291,227 | 380,288; 335,719; 272,418 |
 
 **Singly signed Ed25519 payments have lost 7%.** The other two differences lie within the ranges. The verifiers' own pool and the slower execution are the suspects, and [idle-cores](idle-cores.md) follows them up.
+
+## A second pass, with the formats frozen
+
+These are shares of four nodes' `perf` samples at a steady rate, on a busy EPYC with AVX-512 IFMA and with their files in memory.
+
+| Percent of a node | 14,000 lattice a second | 80,000 Ed25519 | 300,000 in bulks of 16 |
+|---|---|---|---|
+| Inside the signature library | 67 | 37 | 10 |
+| The consensus thread | 10 | 6 | 7 |
+| The executor and its workers, less signatures | 5 | 26 | 47 |
+| Writing the body; the signing record | 3; 2 | 2; 1 | 3; 2 |
+| HTTP, and matching receipts to requests | 4 | 7 | 13 |
+| Indexes and snapshots | Under 1 | 5 | 11 |
+
+Of a lattice transfer, the batch's hash is 3.1% and the witness's 1.5. **So hashing and writing signatures once would spare at most 5%,** and each takes a new format.
+
+Each pair below ran at once on one core, so that both builds met the same neighbours, three times. The figures are µs of processor time a payment, from `bench ledger --processor-time` unless the row says otherwise.
+
+| Change | Before | After | Cost |
+|---|---|---|---|
+| GCC unrolls aws-lc's loops: the library alone | 41.6, 41.7, 47.1 | 39.6, 39.1, 43.2 | A build from a git source does not read the flag |
+| That, and long keys are borrowed and not cloned: pre-verifying a lattice transfer | 47.7 to 48.8 | 44.3 to 45.1 | |
+| No overflow checks in curve25519-dalek: seconds for 60 batches of 1,000 | 0.91, 1.33, 1.31 | 0.86, 1.29, 1.27 | Every other crate keeps them |
+| A batch's short fields are gathered before they are hashed: receiving in bulks of 16 | 0.18 | 0.14 | None for lattice transfers, at 3.0 |
+| The queues of running hashes hold whole entries: executing 200,000 in bulks on four threads | 1.83 to 1.88 | 1.64 to 1.67 | One thread gains nothing, and small blocks take 2% more |
+| A commit searches its body once for rekeys, and the index sorts a bulk's sender once | Under 1% of a node together | Not measured apart | |
+
+- **Longer runs of Ed25519 signatures at admission lost** (the commit "Try longer runs of Ed25519 signatures at admission"). Its verifying fell from 9.1% of a node to 7.5.
+  But the next profile showed that even a full check then stayed on one core, which would cap a busy entry node.
+- The first profiles showed the executor verifying a sixth of all signatures, and passed transfers got the blame. Most of that was the opening of the benchmark's dated accounts.
+- The links' copy of each piece of a long message stays. All copying on the consensus thread is 1.3% of a lattice transfer.
+- Bulks have no large cost left: beside SHA-256, no function of a node takes over 7%, and the dearest ones wait for memory.
