@@ -77,7 +77,8 @@ fn an_old_dated_list_keeps_its_outcome_and_one_with_an_old_unpaid_member_moves_n
     let net = sandbox.network(&short_window(1));
     let ((bank, _), order) = (member(&sandbox, "bank", "--dated"), orders(&sandbox));
     let new = |name| with(&order(name, 1), "created", bank.read("/v1/account")["time"].take());
-    let [a, b, unsent] = ["A", "B", "C"].map(new);
+    // The floor rises only to the time of a payment that was made.
+    let [unsent, a, b] = ["C", "A", "B"].map(new);
     let ids = each(&ok(pay_all(&bank, &[a.clone(), b.clone()])), "id");
     wait_blocks(&net, 0, 90);
     ok(bank.pay(&new("D")));
