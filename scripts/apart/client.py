@@ -8,6 +8,9 @@ from functools import partial
 from . import samples
 from .machine import Machine
 
+# How long a network that has fallen behind gets for its backlog.
+DRAIN_S = 120
+
 
 def start(machine: Machine) -> None:
     plan = machine.plan
@@ -48,7 +51,7 @@ def play(machine: Machine, at: int) -> None:
 
 def load_options(machine: Machine, at: int) -> list[object]:
     plan, clients = machine.plan, len(machine.plan.clients)
-    options: list[object] = ["--start-at", at, "--history", "history"]
+    options: list[object] = ["--start-at", at, "--history", "history", "--timeout", DRAIN_S]
     options += ["--opened", "--accounts", plan.accounts, *plan.account_options()]
     if plan.gateways:
         for number in plan.gateways_of(machine.index):
