@@ -18,7 +18,7 @@ These are three runs each of `pay_concurrently`, for 10 s on two cores of a quie
 ## When a bulk leaves
 
 No node says when a block closes, and the moment differs by entry node. But it lies between the last bulk that made one block and the first that did not. Around that moment a bulk leaves every 10 ms, and otherwise every 75 ms, with blocks of 500 ms.
-A full bulk leaves at once, and so does a payment that comes alone.
+A full bulk leaves at once, and so does a payment that comes alone. If slow nodes blur that moment, [only four bulks leave around it](national-run.md#why-the-gateways-were-slow).
 
 These are three runs each of `pay_concurrently`: 1,600 lattice payments a second for 10 s, on four validators of a development build, on a busy machine. The fixed pauses are the same code with both of its limits set to one value.
 

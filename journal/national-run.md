@@ -166,3 +166,42 @@ Under lattice accounts this release was slower than 0.3, but only 0.3 had link-t
 
 The mean cost is nearly equal, so the build was not the cause. The time goes on a few validators, between having a block's batches and having executed it.
 The suspects are the verifier's work on later blocks' batches, which shares the one core, and the bursts that a small window releases at each commit. Neither was tried by itself. [A later trial](one-core.md) found the cause in the ticks of heavy blocks.
+
+## Why the gateways were slow
+
+The third run had a p99 of 9.8 s through gateways, and had recorded nothing of them. We looked for the cause on one machine that other work kept busy, and in the simulator.
+
+**Waves alone did not show it.** Four gateways paid 6,500 a second through 12 validators in emulated regions, with a clean stop, a kill and both activations. The p99 was 887 ms, and the longest wait 1.2 s.
+With 29% of 16 validators on starved cores, the worst ten seconds had 1.5 s. So a gateway does leave dead and slow nodes, which had been the first suspect.
+
+**The three machines were too few.** At its share of 1,625 payments a second, a release build's gateway took 0.26 of a core, and its callers 0.27. Thirteen of each then need seven of eight cores,
+before any certificate of 150 votes, the tunnel, and what the host withholds. That is a calculation, and it fits the callers' sending 2.7 s late. Two faults of the client added to the load, just when a wave was down:
+
+| Fault | Before | After | Measured by |
+|---|---|---|---|
+| A node that was down got a probe every 250 ms, each on a new connection. While most nodes are up, all the absent ones now share about 16 probes a second | 0.13 to 0.15 cores | 0.04 | An idle gateway with 44 of 150 nodes down; quick builds, three times in turn |
+| A slow entry node puts a bulk into a later block than the next bulk's. The [teller](gathering-payments.md#when-a-bulk-leaves) took all the time between for the block's close, and signed every 10 ms. Four bulks now leave in that stretch | 17; 34; 50 bulks a block | 13; 10; 8 | A model in which every third bulk is late by 100; 300; 500 ms |
+
+Real gateways showed the second too. While their 16 validators were starved and waits were about 10 s, each signed 30 to 50 bulks a second before, and 10 to 20 after.
+
+Those signatures cost the network more than the gateway. This is `predict power-cut --protocol-version 4 --seconds 12 --rate 65000 --cores 4 --accounts lattice --crowded 10 --near`, with one seed. Version 4 stands in for dated accounts, which that load lacks.
+
+| `--bulk` | Bulks a block for each of 40 gateways | p99 of the ten seconds with the power cut; of the last two | Blocks a second |
+|---|---|---|---|
+| 16 | 50 | 4.3; 2.7 s | 1.17 |
+| 64 | 13 | 3.6; 1.3 s | 1.42 |
+| 128 | 6 | 2.6; 1.2 s | 1.58 |
+
+**Spreading over far nodes lost.** All gateways enter at the 26 or so validators of their region, whose lanes we suspected. With bulks of 64 and the best of any three nodes, two seeds gave a p99 of 4.6 and 3.9 s, against 3.5 and 2.1.
+Three to five times as many payments were resent. The change was to make `near` endless in `choose_near`.
+
+A gateway now has metrics by stage, and the run on separate machines samples them.
+
+## The question for a fourth run on four cores
+
+The national rows have run only on a quick build, with four ticks a block, and with gateways that starved each other.
+
+1. What do 12,000 singly signed payments a second get on the release's own build? If they fall behind, what rate holds?
+2. What do 65,000 a second get through 40 gateways that have eight machines, and in which stage does the wait go?
+
+Both depend on the slowest of 106 needed voters, on relays and on a lane's share, so they take 150 machines of four cores. One machine carries a tenth of either load.
