@@ -13,14 +13,17 @@ use super::tuning::{
 
 /// The last few measures of one delay.
 #[derive(Debug)]
-pub struct Recent(VecDeque<Duration>);
+pub struct Recent {
+    measures: VecDeque<Duration>,
+    median: Duration,
+}
 
 /// Until two delays have been measured, the estimate is [`FIRST_GUESS`], since a node takes its first
 /// measure before it is in step. Keeping the guess for longer makes a restarted node slow to skip a
 /// dead leader (journal/separate-machines.md).
 impl Default for Recent {
     fn default() -> Self {
-        Self([FIRST_GUESS].into())
+        Self { measures: [FIRST_GUESS].into(), median: FIRST_GUESS }
     }
 }
 
@@ -29,17 +32,18 @@ impl Recent {
     /// much more than the typical one.
     pub fn push(&mut self, delay: Duration) {
         let delay = delay.min(self.typical() * 2 + FIRST_GUESS).min(MAX_MEASURE);
-        if self.0.len() == RECENT_MEASURES {
-            self.0.pop_front();
+        if self.measures.len() == RECENT_MEASURES {
+            self.measures.pop_front();
         }
-        self.0.push_back(delay);
+        self.measures.push_back(delay);
+        let mut sorted = Vec::from(self.measures.clone());
+        sorted.sort();
+        self.median = sorted[sorted.len() / 2];
     }
 
     /// The median, which slow or lying leaders in the minority cannot move.
     pub fn typical(&self) -> Duration {
-        let mut sorted = Vec::from(self.0.clone());
-        sorted.sort();
-        sorted[sorted.len() / 2]
+        self.median
     }
 }
 
