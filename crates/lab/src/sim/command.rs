@@ -229,6 +229,7 @@ fn run_all(seeds: Range<u64>, manner: Manner, threads: usize) -> BTreeMap<u64, R
 impl Summary {
     /// Runs `seeds` on this many threads, or with 0 on one for each core.
     pub fn of(seeds: Range<u64>, manner: impl Into<Manner>, threads: usize) -> Result<Self> {
+        keyturn_accelerator::install();
         let manner = manner.into();
         let threads = if threads == 0 { thread::available_parallelism()?.get() } else { threads };
         let (mut summary, mut fingerprint) = (Self::default(), 0_u64);

@@ -7,7 +7,7 @@ use keyturn_chain::{Ballot, Genesis, Height, SeatId, Statement, Vote};
 use keyturn_consensus::{SeatIds, Warrant};
 use keyturn_protocol::{Log, Record, Recovered};
 use keyturn_signer::{Guard, GuardLog, Label};
-use keyturn_storage::MemoryChain;
+use keyturn_storage::{MemoryChain, Pool};
 use keyturn_store::{Found, Keeper};
 
 pub struct Disk {
@@ -38,8 +38,10 @@ pub struct MemoryLog {
 
 impl Disk {
     /// A disk with nothing on it, so a start finds its signing record lost.
-    pub fn empty(genesis: &Genesis) -> Self {
-        Self { log: MemoryLog::lost(), chain: MemoryChain::new(genesis) }
+    pub fn empty(genesis: &Genesis, references: &Pool) -> Self {
+        let chain = MemoryChain::new(genesis);
+        chain.share_log(references);
+        Self { log: MemoryLog::lost(), chain }
     }
 
     /// Lets the writes that were set up to fail succeed after all.

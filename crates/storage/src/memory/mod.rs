@@ -138,6 +138,11 @@ impl MemoryChain {
     /// From now on, a body or certificate is stored as the first disk of `pool` stored that height's.
     pub fn join(&self, pool: &Pool) {
         self.0.lock().pool = Some(pool.clone());
+        self.share_log(pool);
+    }
+
+    /// Has an empty log of references share its entries with those of `pool`, for as long as they agree.
+    pub fn share_log(&self, pool: &Pool) {
         self.log().share(&pool.0.lock().log);
     }
 

@@ -13,7 +13,7 @@ mod trial;
 use std::rc::Rc;
 use std::time::Duration;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use keyturn_api::{ErrorCode, LogProofs, Progress, Receipts};
 use keyturn_chain::{AccountId, Action, Fate, Height, Order, Outcome, Reference, Transfer};
 use keyturn_crypto::{Keys, ProtocolVersion, Suite};
@@ -403,7 +403,8 @@ impl Simulation {
             let transfers = chain.body(height).into_iter().flatten().flat_map(|it| it.transfers);
             transfers.map(move |(it, outcome)| (it.order.reference, (height, outcome)))
         });
-        let held: HashMap<_, _> = held.collect();
+        let told: HashSet<_> = self.clients.acknowledged.iter().map(|it| it.0).collect();
+        let held: HashMap<_, _> = held.filter(|(reference, _)| told.contains(reference)).collect();
         self.clients.acknowledged.iter().try_for_each(|&(reference, height, outcome)| {
             let is_kept = !(bodies_from..bodies_end).contains(&height)
                 || held.get(&reference) == Some(&(height, outcome));

@@ -198,7 +198,7 @@ impl Simulation {
     pub fn restore(&mut self, machine: usize) {
         self.damage(machine, "is restored from its backup", |world| {
             let backup = world.machines[machine].backup.as_ref().map(Disk::backup);
-            world.machines[machine].disk = backup.unwrap_or_else(|| Disk::empty(&world.genesis));
+            world.machines[machine].disk = backup.unwrap_or_else(|| world.empty_disk());
         });
         let host = &mut self.machines[machine];
         host.may_forget = !host.disk.log.is_lost();
@@ -218,7 +218,7 @@ impl Simulation {
     /// Kills the process and empties the disk.
     pub fn wipe(&mut self, machine: usize) {
         self.damage(machine, "is wiped", |world| {
-            world.machines[machine].disk = Disk::empty(&world.genesis);
+            world.machines[machine].disk = world.empty_disk();
         });
     }
 

@@ -9,13 +9,15 @@ mod seats;
 mod signer;
 mod threads;
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::fmt;
 use std::time::Duration;
 
 use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
 use keyturn_crypto::{Keyring, ProtocolVersion};
 use keyturn_protocol::{Message, Standing};
+use keyturn_storage::Pool;
 
 pub(super) use self::controls::SNAPSHOT_WORK;
 use self::links::Mesh;
@@ -69,6 +71,8 @@ pub struct Simulation {
     /// The actions that wait for their time.
     pub(super) pending_calls: usize,
     dates: dates::Dates,
+    /// It spares each disk a tree and an index of its own over the same references.
+    references: Pool,
     mesh: Mesh,
     watch: Watch,
     timeline: Timeline,
@@ -87,7 +91,10 @@ enum Event {
 /// Events by time, and then in the order in which they were planned.
 #[derive(Default)]
 struct Timeline {
-    events: BTreeMap<(Duration, u64), Box<Event>>,
+    /// Each event's time, its number and its slot.
+    queue: BinaryHeap<Reverse<(Duration, u64, usize)>>,
+    slots: Vec<Option<Event>>,
+    free_slots: Vec<usize>,
     planned: u64,
     /// The events that have happened since `counted_from`.
     counted: u64,
@@ -97,12 +104,18 @@ struct Timeline {
 impl Timeline {
     fn plan(&mut self, time: Duration, event: Event) {
         self.planned += 1;
-        self.events.insert((time, self.planned), event.into());
+        let slot = self.free_slots.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
+        self.slots[slot] = Some(event);
+        self.queue.push(Reverse((time, self.planned, slot)));
     }
 
     fn pop(&mut self) -> (Duration, Event) {
-        let ((time, _), event) = self.events.pop_first().expect("a tick is always planned");
-        (time, *event)
+        let Reverse((time, _, slot)) = self.queue.pop().expect("a tick is always planned");
+        self.free_slots.push(slot);
+        (time, self.slots[slot].take().expect("a planned event is in its slot"))
     }
 
     fn count_event(&mut self, now: Duration) -> Verdict {
@@ -139,6 +152,7 @@ impl Simulation {
             finding: None,
             pending_calls: 0,
             dates: dates::Dates::new(seed),
+            references: Pool::default(),
             mesh: Mesh::default(),
             watch: Watch::default(),
             timeline: Timeline::default(),
@@ -164,7 +178,7 @@ impl Simulation {
             binary: ProtocolVersion::newest(),
             body_blocks: None,
             checkpoint: None,
-            disk: Disk::empty(&self.genesis),
+            disk: self.empty_disk(),
             backup: None,
             damaged_at: None,
             may_forget: false,
@@ -177,6 +191,10 @@ impl Simulation {
             process: None,
         });
         self.machines.len() - 1
+    }
+
+    pub(super) fn empty_disk(&self) -> Disk {
+        Disk::empty(&self.genesis, &self.references)
     }
 
     /// Does `action` once `delay` has passed.
