@@ -6,7 +6,6 @@ use keyturn_chain::{Ballot, Committee, Height};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_protocol::Standing;
 use keyturn_storage::ChainReader;
-use keyturn_storage::ReferenceLog;
 
 use super::judge::{Finding, Verdict, is_quorum, require};
 use super::machine::Machine;
@@ -104,6 +103,7 @@ impl Simulation {
         while !self.advance(STEP, |_| false).map(|_| is_done(self))? {
             self.mend(self.now > began + SEARCH_AFTER);
             self.revive(self.everyone());
+            self.build_indexes();
             if self.now > began + PATIENCE {
                 if let Some(height) = self.halted_by_liars() {
                     return Err(Finding::NoHonestQuorum(height));
@@ -159,8 +159,6 @@ impl Simulation {
     fn mend(&mut self, is_slow: bool) {
         let needs_liars = self.needs_liars();
         for machine in self.everyone() {
-            // A real node's upkeep builds a lost index unasked. The simulated one grows only when searched.
-            self.machines[machine].disk.chain.log().search(&[]).expect("it reads no entry");
             if needs_liars {
                 self.relent(machine);
             }
@@ -170,7 +168,15 @@ impl Simulation {
         }
     }
 
-    /// Whether every honest node votes, if it is a member, and holds the chain up to `height`.
+    /// In the storm, a lost index of references grows slowly and only when searched. In the calm, it grows
+    /// unasked, as a real node's does.
+    fn build_indexes(&self) {
+        let running = self.machines.iter().filter(|machine| machine.running().is_some());
+        running.for_each(|machine| machine.disk.chain.log().index_segment());
+    }
+
+    /// Whether every honest node votes, if it is a member, and holds the chain and its references up
+    /// to `height`.
     fn all_are_back(&self, height: Height) -> bool {
         let committee = self.judge.committee();
         let voters = self.honest() & self.voters();
@@ -180,13 +186,16 @@ impl Simulation {
             // Only a quorum of other voters can clear the mark of a lost record.
             let can_clear = voters.contains(index)
                 && is_quorum(self.weight_of(voters - index.into(), committee), committee);
+            // A node that has lost its signer to the other one says that it votes until it hears so.
             let takes_part = process.status.caught_up
+                && !self.is_displaced(index)
                 && matches!(process.status.standing, Standing::Voting | Standing::NotAMember);
             let stands_by = self.unserved().contains(index) && self.unserved() != self.guarded();
             (takes_part || stands_by)
                 && !(process.status.record_lost && can_clear)
                 && process.height >= height
                 && machine.disk.chain.gap().is_none()
+                && machine.disk.chain.log().is_indexed_through(height)
                 && (machine.body_blocks.is_some() || machine.holds_bodies(height))
         })
     }

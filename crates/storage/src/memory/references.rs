@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use keyturn_chain::{LogEntry, LogKey, merkle};
+use keyturn_chain::{Height, LogEntry, LogKey, merkle};
 use keyturn_crypto::Hash;
 use parking_lot::Mutex;
 
@@ -65,6 +65,12 @@ struct Held {
 }
 
 impl Held {
+    fn index_more(&mut self, entries: u64) {
+        if !self.is_stalled {
+            self.indexed = self.size.min(self.indexed + entries);
+        }
+    }
+
     fn read(&mut self, indexes: Range<u64>) -> io::Result<Vec<LogEntry>> {
         assert!(indexes.end <= self.size, "only entries that are held are read");
         let segments = indexes.start / LogSegment::ENTRIES..LogSegment::count(indexes.end);
@@ -101,6 +107,17 @@ impl MemoryLog {
     /// Loses the index, which is then built again in steps.
     pub fn lose_index(&self) {
         self.0.lock().indexed = 0;
+    }
+
+    /// Gives the index a segment of what it lacks, as one step of a node's upkeep does.
+    pub fn index_segment(&self) {
+        self.0.lock().index_more(LogSegment::ENTRIES);
+    }
+
+    /// Whether the log is confirmed up to `height`, and the index has all of it.
+    pub fn is_indexed_through(&self, height: Height) -> bool {
+        let held = self.0.lock();
+        held.confirmed.height >= height && held.indexed == held.size
     }
 
     /// Keeps the index from taking any entry, or lets it go on.
@@ -157,9 +174,7 @@ impl ReferenceLog for MemoryLog {
 
     fn search(&self, keys: &[LogKey]) -> io::Result<(u64, Vec<Option<Logged>>)> {
         let held = &mut *self.0.lock();
-        if !held.is_stalled {
-            held.indexed = held.size.min(held.indexed + held.size.div_ceil(CATCH_UP_STEPS));
-        }
+        held.index_more(held.size.div_ceil(CATCH_UP_STEPS));
         let find = |key| {
             let index = held.entries.lock().index.get(key).copied().filter(|it| *it < held.indexed);
             index.map(|index| Ok((index, held.read(index..index + 1)?[0]))).transpose()
@@ -184,7 +199,7 @@ impl ReferenceLog for MemoryLog {
 
 #[cfg(test)]
 mod tests {
-    use keyturn_chain::{Height, Outcome, Reference, TransferId};
+    use keyturn_chain::{Outcome, Reference, TransferId};
 
     use super::*;
 

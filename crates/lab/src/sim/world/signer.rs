@@ -222,7 +222,7 @@ impl Simulation {
 
     /// Whether the signer of `machine` has turned to the other node. Until this one learns of it, it
     /// rightly takes that for a twin.
-    pub(super) fn is_displaced(&self, machine: usize) -> bool {
+    pub(in crate::sim) fn is_displaced(&self, machine: usize) -> bool {
         let remote = self.process(machine).and_then(|process| process.remote.as_ref());
         remote.is_some_and(|Remote { connection, .. }| {
             connection.signer.lock().served != connection.life
