@@ -30,9 +30,13 @@ We also took seven rounds a height for an acceptable price where too few clocks 
 A node that hears a quorum's clocks and finds under a third near their median knows that the promise about dates is void, so it now proposes and takes the parent's time from round 0.
 The first form of that rule asked only for the lack of a common time. A second reading showed that one heavy right clock beside a light wrong one has none either, although the promise holds there.
 
+That rule helps only if the nodes agree on the disarray. In seed 13001986 three of six clocks were wrong, and a liar told each peer another clock, so some had a common time and some had none.
+All five honest voters were needed, each side refused the other's blocks, and the timeouts grew until a height took over 30 s. A voter that hears a third of the weight disagree with its time now only doubts such a block,
+and prepares it once a third has. Where dates are promised, that third includes a right clock that has made the test itself. Doubting every wrong time would be less code, but a leader with a wrong clock would then cost a timeout.
+
 ## What it costs
 
-- If the clocks give no common time, the time stands still. A height can take seven rounds if the nodes also hear too few clocks, or different ones. Version 4 took any clock then, at no cost in rounds. Payments go on in both.
+- If the clocks give no common time, the time stands still. A height can take seven rounds if the nodes also hear too few clocks, or no third of the weight agrees on any time. Version 4 took any clock then, at no cost in rounds. Payments go on in both.
 - A faulty leader of round 6 or later can keep the parent's time, and so date one block's payments before a halt.
 - Wrong clocks of a third of the weight can move the time at once, where the step used to slow them. The docs first said that it takes a quorum, but right voters follow the common time: a tester moved it with two of four. That is why the set-back exists.
 

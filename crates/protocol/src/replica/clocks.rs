@@ -124,6 +124,14 @@ impl Clocks {
         self.are_scattered && self.hears_quorum
     }
 
+    /// Whether the clocks that disagree with this node's corrected one weigh a third of `committee`.
+    pub fn is_disputed(&self, committee: &Committee) -> bool {
+        let corrected = Reading(self.own.0 + i128::from(self.correction_ms()));
+        let heard = self.peers.iter().chain(self.me.iter().map(|me| (me, &self.own)));
+        let far = heard.filter(|(_, clock)| !clock.is_within(CLOCK_SPREAD, corrected));
+        !committee.weight_of(far.map(|(id, _)| *id)).is_under_a_third_of(committee.total_weight())
+    }
+
     pub fn hears_quorum(&self) -> bool {
         self.hears_quorum
     }

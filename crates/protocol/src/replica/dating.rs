@@ -36,7 +36,7 @@ impl Stamp {
 pub enum Date {
     Taken,
     Refused,
-    /// Only this node's own clock speaks against it, and it hears too few to know whether that is right.
+    /// This node's time speaks against it, but it hears too few clocks that agree to trust that time.
     InDoubt(Stamp),
 }
 
@@ -81,7 +81,13 @@ impl Calendar<'_> {
         let must_be_recent = is_fast && !self.clocks.are_in_disarray();
         let must_be_near =
             if time_ms > now_ms { time_ms > self.earliest_ms } else { must_be_recent };
-        if is_far && must_be_near { Date::Refused } else { Date::Taken }
+        if is_far && must_be_near { self.objection(stamp) } else { Date::Taken }
+    }
+
+    /// Among many wrong clocks, a liar can show voters different common times. If each side then
+    /// refused the other's blocks, no fast round would decide.
+    fn objection(&self, stamp: Stamp) -> Date {
+        if self.clocks.is_disputed(self.committee) { Date::InDoubt(stamp) } else { Date::Refused }
     }
 
     /// Whether payments wait, since the block would date them too early. Before protocol version 5 the

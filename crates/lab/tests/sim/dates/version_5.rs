@@ -104,14 +104,32 @@ fn a_needed_voter_with_a_slow_clock_that_hears_no_other_costs_one_slow_round() {
 }
 
 #[test]
+fn a_liar_that_shows_some_wrong_clocks_a_common_time_and_others_none_costs_no_slow_round() {
+    for deceived in [0, 1, 3] {
+        let mut network = started(6, &[-DAY_MS / 24, -DAY_MS, 0, DAY_MS / 6]);
+        network.transmit(5, deceived, &Message::Consensus(Consensus::Clock { wall_ms: 0 }));
+        // Its links stay open, so that clock counts, and all five others are needed.
+        network.impose(Rule::lose(5, 0..5).only(|_| true));
+        for height in (9..70).map(Height) {
+            network.run_until(height);
+            let round = network.header_at(height).round;
+            assert!(round < Round(6), "block {height} took until round {round}");
+        }
+        assert!(error(&network) < seconds(20));
+    }
+}
+
+#[test]
 fn one_heavy_right_clock_takes_no_old_time_in_a_fast_round() {
     let setup = Setup { weights: vec![4, 3, 3], version: ProtocolVersion::V5, ..Setup::new(3) };
     let mut network = Simulation::found(Seed(1), setup);
     network.set_wall_clocks(1, -DAY_MS / 2);
     network.launch_late(DAY);
     network.start(0..2);
-    network.run_until(Height(3));
-    assert!(network.header_at(Height(3)).round >= Round(6));
+    for height in (1..30).map(Height) {
+        network.run_until(height);
+        assert!(error(&network) < seconds(5), "{:?} at {height}", error(&network));
+    }
 }
 
 #[test]
