@@ -41,14 +41,14 @@ The same tester saw Python raise a `NodeError`, which invites a retry, though it
 | Hash the text in a domain of its own | Not enough. 32 hex digits reach any reference, and a draft shows them before they are used |
 | Give members a fixed prefix, and refuse it for all else | Chosen |
 
-The first six bytes of a member's reference are now `ff7465726d73`. The check that every payment passes refuses them, except in a list that accepts a hold, and in a withdrawal. `hold accept` refuses them in its argument. Look-ups still take them.
+The first six bytes of a member's reference are now `ff7465726d73`. The check that every payment passes refuses them, except in a list that accepts a hold, and in a withdrawal. `hold accept` refuses them in its argument. So does the reader of drafts, since at first an offline signer signed one that had been edited. Look-ups still take them.
 One ordinary reference in 2⁴⁸ is refused by chance. Ten bytes are left for the hash, so two of a settler's billion members collide with a chance of 4 in 10 million. The chain would then refuse the second.
 Nobody can work such a reference out by eye, so `terms check` gives each leg's.
 
 The attempt in `golden/version-5` has the second spelling, which no release had. Its accepted holds still show those terms as settled.
 
 **The price.** An attempt cannot be skipped, though its draft can be withdrawn. The chain knows nothing of the prefix, so a program that signs its own orders must keep the rule itself.
-The test of that withdrawal found two more faults. Both clients refused it for a dated settler, and Python could withdraw no draft but one of payments or keys, since it left each line's act in.
+The test of that withdrawal found another fault. Python could withdraw no draft but one of payments or keys, since it left each line's act in.
 
 **Tests.** `changed_terms_under_a_settled_name_are_not_called_settled_and_pay_nothing`, in Python too, `a_node_that_hides_a_settlement_cannot_have_changed_terms_paid`,
 `settled_terms_are_told_from_shortened_ones_after_nodes_have_pruned_their_holds`, `shortened_terms_with_only_ordinary_holds_are_not_called_settled`,

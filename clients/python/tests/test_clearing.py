@@ -276,7 +276,10 @@ def test_no_other_order_takes_a_reference_of_an_attempt(network, client, bank, t
     for text in ("CYCLE/1/-1", "CYCLE/1/-2"):
         assert client.pay(house, bank.account, 1, text).settled
     assert state(network, client, terms)[0] == "ready"
+    draft = client.draft(house, [Payment(bank.account, 1, "EDITED")]).to_text()
     for _, kept in terms.bulk(1):
+        with pytest.raises(Invalid, match="kept for the settlement of terms"):
+            Draft.from_text(draft.replace("EDITED", kept.hex())).sign(house, network.genesis)
         for name in (kept, kept.hex(), UUID(bytes=kept)):
             rows = [Payment(bank.account, 1, name)]
             for order in (

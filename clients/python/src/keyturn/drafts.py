@@ -12,6 +12,7 @@ from typing import Any, Self
 
 from .approving import Approval, approve_offline
 from .caching import cached_property
+from .clearing import Accept
 from .details import Details
 from .encoding import FORMAT_VERSION, U32, U64, Hash, decode, encode, from_hex
 from .errors import (
@@ -27,7 +28,7 @@ from .intents import Intent
 from .lines import Line
 from .owners import Joint, Owner, owner_from_json
 from .proofs import Checkpoint
-from .references import Reference, in_columns, known_as, make_reference
+from .references import Reference, in_columns, known_as, make_reference, require_ordinary
 from .sent import link
 from .sent_history import ProvedState, SentHistory, is_fresh
 from .transfers import (
@@ -109,6 +110,10 @@ class Draft:
             require(
                 self.long and is_one_order and not self.cancels, "its fields do not go together"
             )
+        settles_terms = self.atomic and any(isinstance(it.act, Accept) for it in self.payments)
+        if not (settles_terms or self.cancels):
+            for line in self.payments:
+                require_ordinary(line.reference)
         if self.long:
             require(self.after is None, "a draft of protocol version 5 has no `after`")
         else:

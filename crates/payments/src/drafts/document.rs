@@ -207,11 +207,14 @@ impl Document {
         {
             return Err(bad("the file was changed: it has fields that do not go together"));
         }
+        let accepts = |line: &Line| matches!(line.act, Some(Act::Accept { .. }));
+        let settles_terms = self.format == Form::Atomic && self.payments.iter().any(accepts);
+        let parse = if settles_terms || self.cancel { str::parse } else { ReferenceText::ordinary };
         let (mut payroll, mut seen) = (Payroll::default(), HashSet::new());
         for &Line { line, to, amount, ref reference, ref memo, created_ms: created, ref act } in
             &self.payments
         {
-            let text: ReferenceText = reference.parse().map_err(bad)?;
+            let text = parse(reference).map_err(bad)?;
             let row = Row { line, padded: text.padded(), reference: text, to, amount };
             if !seen.insert(row.reference.reference()) {
                 return Err(bad(&format!("two payments have the reference {reference:?}")));

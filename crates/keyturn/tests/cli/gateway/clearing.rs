@@ -161,6 +161,17 @@ fn no_other_order_takes_a_reference_of_an_attempt() {
             let said = shell(&sandbox, &format!("! keyturn {command} --from house 2>&1"));
             assert!(said.contains("is kept for the settlement of terms"), "{command}: {said}");
         }
+        sandbox.ok(&format!(
+            "payment draft --from house --to alder --amount 1 --reference EDITED --out {hex}"
+        ));
+        shell(&sandbox, &format!("sed -i s/EDITED/{hex}/ {hex}"));
+        for place in ["", "--offline"] {
+            let said = sandbox.fails(
+                "bad_input",
+                &format!("payment sign {hex} --from house --out stray {place}"),
+            );
+            assert!(said.contains("is kept for the settlement of terms"), "{said}");
+        }
     }
     assert_eq!(ok(post(&house, "/v1/terms/settle", &terms))["outcome"], "settled");
     assert_eq!([&alder, &house].map(balance), [797, 1198]);
