@@ -71,20 +71,30 @@ impl JointReceipts {
     }
 }
 
-fn siblings(levels: &Levels, mut known: Vec<u32>) -> Vec<Hash> {
+fn siblings(levels: &Levels, known: Vec<u32>) -> Vec<Hash> {
+    siblings_in(levels.size() as usize, |up, index| levels.level(up)[index], known)
+}
+
+/// The proof of the `known` leaves, in a tree of `size` leaves. `node` takes a level and a place in it.
+pub(crate) fn siblings_in(
+    size: usize,
+    mut node: impl FnMut(usize, usize) -> Hash,
+    mut known: Vec<u32>,
+) -> Vec<Hash> {
     known.sort_unstable();
     let mut siblings = Vec::new();
-    for level in (0..).map(|up| levels.level(up)).take_while(|level| level.len() > 1) {
+    for (up, width) in (0..).map(|up| size.div_ceil(1 << up)).take_while(|it| *it > 1).enumerate() {
         known.dedup();
         let lone = known.chunk_by(|left, right| left / 2 == right / 2).filter(|it| it.len() == 1);
-        siblings.extend(lone.filter_map(|lone| level.get(lone[0] as usize ^ 1)));
+        let wanted = lone.map(|lone| lone[0] as usize ^ 1).filter(|index| *index < width);
+        siblings.extend(wanted.map(|index| node(up, index)));
         known.iter_mut().for_each(|index| *index /= 2);
     }
     siblings
 }
 
 /// The nodes of a tree from some of its leaves up to the root.
-struct PartialTree {
+pub(crate) struct PartialTree {
     /// The positions of the leaves, in order. They are the first of `nodes`.
     leaves: Vec<u32>,
     nodes: Vec<Node>,
@@ -101,7 +111,7 @@ struct Node {
 
 impl PartialTree {
     /// Checks that `level`, which has leaves by their positions, and exactly `siblings` make `tree`.
-    fn check(
+    pub fn check(
         tree: Tree,
         mut level: Vec<(u32, Hash)>,
         siblings: &[Hash],

@@ -10,6 +10,8 @@ pub const MAX_TRANSFERS: usize = 1024;
 pub const MAX_JSON_PAYMENTS: usize = 4096;
 /// The most references in one look-up in the log.
 pub const MAX_REFERENCES: usize = 1024;
+/// The most holds in one look-up.
+pub const MAX_HOLDS: usize = 256;
 /// The most handovers in one answer.
 pub const MAX_HANDOVERS: usize = 16;
 /// The most entries on one page of a statement.

@@ -34,8 +34,11 @@ pub const STATEMENT: &str = "/v1/accounts/{id}/statement";
 pub const FOLLOW: &str = "/v1/accounts/{id}/statement/follow";
 /// [`SentQuery`](crate::SentQuery) gives a [`SentPage`](crate::SentPage), in either form.
 pub const SENT: &str = "/v1/accounts/{id}/sent";
-/// [`Supply`](crate::Supply).
+/// [`HoldRecord`](crate::HoldRecord).
 pub const HOLD: &str = "/v1/holds/{id}";
+/// `POST` a `Vec<TransferId>` for an optional [`HoldProofs`](crate::HoldProofs), both in binary.
+pub const HOLDS: &str = "/v1/holds";
+/// [`Supply`](crate::Supply).
 pub const SUPPLY: &str = "/v1/supply";
 
 /// [`BlockRecord`](crate::BlockRecord).

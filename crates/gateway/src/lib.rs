@@ -4,6 +4,7 @@
 pub mod cursor;
 mod messaging;
 mod metrics;
+mod open_holds;
 pub mod paths;
 mod readiness;
 mod refusal;
@@ -29,6 +30,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::messaging::Messaging;
 use self::metrics::Metrics;
+use self::open_holds::OpenHolds;
 use self::readiness::Readiness;
 use self::refusal::{Answer, Refusal};
 use self::times::Times;
@@ -71,6 +73,8 @@ struct App {
     reads: Semaphore,
     statements: Semaphore,
     ends: Semaphore,
+    open_holds: OpenHolds,
+    /// For the holds that are not open. Their callers queue, since a whole burst may be repeated.
     hold_reads: Semaphore,
 }
 
@@ -81,6 +85,7 @@ impl Gateway {
         let most = files.saturating_sub(RESERVED_FILES).max(files / 2);
         let (connections, tls) = (Connections::holding(most, MAX_HELD_BYTES), self.tls.clone());
         let app = Arc::new(App {
+            open_holds: OpenHolds::start(self.teller.light().clone()),
             gateway: self,
             connections: connections.clone(),
             readiness: Readiness::default(),

@@ -1,8 +1,13 @@
 //! Assets, and what has become of a hold.
 
+use std::collections::HashSet;
+
 use keyturn_api::paths::{self, fill};
-use keyturn_api::{HoldRecord, StateQuery, Supply};
-use keyturn_chain::{Asset, AssetId, AssetTerms, Entry, Height, Hold, Outcome, Role, TransferId};
+use keyturn_api::{ErrorCode, HoldProofs, HoldRecord, Supply};
+use keyturn_chain::{
+    Asset, AssetId, AssetTerms, Entry, Header, Height, Hold, Outcome, Role, TransferId, encode,
+};
+use parking_lot::Mutex;
 use tokio::time::Duration;
 
 use super::{Light, behind};
@@ -93,18 +98,23 @@ impl Light {
         Ok((hold, HoldState::Open { through }))
     }
 
-    /// As [`Self::hold`], for someone who will end it. If it is open, that takes one request to a near
-    /// node, whose block may not be the newest. The chain rejects a second end.
-    pub async fn hold_to_end(&self, id: TransferId) -> Result<(Hold, HoldState)> {
-        let (floor, path) = (self.floor(), fill(paths::HOLD, id));
+    /// Calls `on_open` once for each of up to 256 holds that a node proves to be open. If all are, that
+    /// takes one request to a near node. Its block may not be the newest, which will do for someone who
+    /// means to end them, since the chain rejects a second end. [`Self::hold`] tells of the others.
+    pub async fn open_holds(&self, ids: HashSet<TransferId>, on_open: impl Fn(Hold, HoldState)) {
+        let (floor, missing) = (self.floor(), Mutex::new(ids));
         let read = async |node: Node| {
-            let record = node.get(&path, &StateQuery { stale: Some(true) }).await?;
-            self.open_hold(&node, record, id, floor).await
+            let ids = encode(&Vec::from_iter(missing.lock().iter()));
+            if let Some(proofs) = node.post_binary::<Option<HoldProofs>>(paths::HOLDS, ids).await? {
+                proofs.check().map_err(|cause| node.bad_answer(cause))?;
+                let state = self.open_at(&node, &proofs.header, floor).await?;
+                let new = proofs.holds.into_iter().filter(|(_, it)| missing.lock().remove(&it.id));
+                new.for_each(|(_, hold)| on_open(hold, state.clone()));
+            }
+            let lacks = || node.lacks(ErrorCode::NotFound, "some of the holds are not open");
+            missing.lock().is_empty().then_some(()).ok_or_else(lacks)
         };
-        match self.pool().ask(read).await {
-            Ok(open) => Ok(open),
-            Err(_) => Box::pin(self.hold(id)).await,
-        }
+        drop(self.pool().ask(read).await);
     }
 
     /// Its sender's entry for the end of the hold that `record` has made. `None` if that is open, or it
@@ -129,10 +139,16 @@ impl Light {
         proof.check(&header).map_err(|cause| node.bad_answer(cause))?;
         if proof.hold.id != id {
             return Err(node.bad_answer("its proof is of another hold"));
-        } else if header.height < floor {
+        }
+        Ok((proof.hold, self.open_at(node, &header, floor).await?))
+    }
+
+    /// The state of the holds that `node` has proved under `header`.
+    async fn open_at(&self, node: &Node, header: &Header, floor: Height) -> Result<HoldState> {
+        if header.height < floor {
             return Err(behind(node, floor));
         }
-        self.confirm(node, &header, Duration::ZERO).await?;
-        Ok((proof.hold, HoldState::Open { through: header.height }))
+        self.confirm(node, header, Duration::ZERO).await?;
+        Ok(HoldState::Open { through: header.height })
     }
 }

@@ -79,10 +79,12 @@ impl App {
         };
         let (light, own) = (self.light(), self.teller().account());
         let _place = self.ends.try_acquire().map_err(|_| Refusal::busy("ends of holds"))?;
-        // Their callers come by the thousand after each block, and so queue.
         let read = async {
+            if let Some(open) = self.open_holds.find(id).await {
+                return Ok(open);
+            }
             let _turn = self.hold_reads.acquire().await;
-            Ok(Box::pin(light.hold_to_end(id)).await?)
+            Ok(Box::pin(light.hold(id)).await?)
         };
         let (hold, mut state) = in_time(read).await?;
         if hold.pledge.receiver != own {

@@ -4,12 +4,14 @@ use std::fs;
 
 use keyturn::localnet::Init;
 use keyturn::operator::Terms;
-use keyturn_api::limits::{MAX_REQUEST_BYTES, MAX_TRANSFERS};
+use keyturn_api::limits::{MAX_HOLDS, MAX_REQUEST_BYTES, MAX_TRANSFERS};
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{
-    BINARY, CommitQuery, CommitRecord, HandoverDiffs, JSON_LINES, NextCommittee, Span,
+    BINARY, CommitQuery, CommitRecord, HandoverDiffs, HoldProofs, JSON_LINES, NextCommittee, Span,
 };
-use keyturn_chain::{Action, Amount, Body, Certificate, HeaderRun, Height, History, Order, encode};
+use keyturn_chain::{
+    Action, Amount, Body, Certificate, HeaderRun, Height, History, Order, decode, encode,
+};
 use keyturn_client::Frames;
 use keyturn_crypto::{ProtocolVersion, Suite};
 use serde_json::json;
@@ -101,6 +103,43 @@ async fn every_described_route_answers_as_described() {
     }
     let supply = net.node(0).supply().await.unwrap();
     assert_eq!((supply.total.0, supply.classical.0), (ACCOUNTS * BALANCE, ACCOUNTS * BALANCE));
+}
+
+#[tokio::test]
+async fn any_open_holds_get_one_proof_of_which_nothing_can_change() {
+    let net = Net::up(&Init { protocol_version: Some(ProtocolVersion::V5), ..settings(1) }).await;
+    let (receiver, amount) = (net.accounts.id(0), Amount(1));
+    let action = || Action::Hold { receiver, amount, blocks: 5_000, terms: None };
+    let hold = |number| net.sign(1, Order { action: action(), ..net.order(1, 0, 1, number) });
+    // They fill five pages of slots, so some nodes of the tree have no sibling.
+    let (holds, unmade) = (Vec::from_iter((0..300).map(hold)), hold(300).order.id());
+    net.settle_many(0, &holds).await;
+    let ids = Vec::from_iter(holds.iter().map(|it| it.order.id()));
+    let request = |ids: &[_]| {
+        net.http.post(net.url(0, paths::HOLDS)).header("content-type", BINARY).body(encode(ids))
+    };
+    let ask = async |ids: &[_]| -> Option<HoldProofs> {
+        decode(&request(ids).send().await.unwrap().bytes().await.unwrap()).unwrap()
+    };
+    for (first, step) in [(0, 1), (44, 1), (1, 2), (5, 7), (63, 64), (299, 1)] {
+        let open = Vec::from_iter(ids[first..].iter().copied().step_by(step).take(MAX_HOLDS - 1));
+        let proofs = ask(&[&open[..], &[unmade]].concat()).await.unwrap();
+        assert_eq!(Vec::from_iter(proofs.holds.iter().map(|(_, hold)| hold.id)), open);
+        assert_eq!(proofs.check(), Ok(()));
+        let forgeries: [fn(&mut HoldProofs); 4] = [
+            |it| it.holds[0].1.pledge.amount = Amount(2),
+            |it| it.holds[0].0 ^= 1,
+            |it| it.siblings[0].0[0] ^= 1,
+            |it| it.header.state.0[0] ^= 1,
+        ];
+        for forge in forgeries {
+            let mut forged = proofs.clone();
+            forge(&mut forged);
+            assert!(forged.check().is_err());
+        }
+    }
+    assert_eq!([ask(&[]).await, ask(&[unmade]).await], [None, None]);
+    net.call(request(&ids[..=MAX_HOLDS])).await.assert_error(413, "too_large");
 }
 
 #[tokio::test]

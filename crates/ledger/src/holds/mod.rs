@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
-use keyturn_chain::{AccountId, Height, Hold, HoldProof, Reference, TransferId};
+use keyturn_chain::{AccountId, Height, Hold, HoldProof, Reference, StateSummary, TransferId};
+use keyturn_crypto::Hash;
 pub(crate) use pending::Pending;
 pub(crate) use slots::{Page, SlotChunks, Slots};
 
@@ -97,13 +98,19 @@ impl Indexes {
 impl State {
     /// The hold that the order `id` has made, while it is open.
     pub fn prove_hold(&self, id: &TransferId) -> Option<HoldProof> {
-        let (slots, slot) = (&self.holds.slots, *self.holds.indexes.by_id.get(id)?);
-        Some(HoldProof {
-            hold: slots.get(slot)?.clone(),
-            slot,
-            path: slots.path(slot),
-            state: self.summary,
-        })
+        let (slot, hold) = self.hold_with_slot(id)?;
+        Some(HoldProof { hold, slot, path: self.holds.slots.path(slot), state: self.summary })
+    }
+
+    pub fn hold_with_slot(&self, id: &TransferId) -> Option<(u32, Hold)> {
+        let slot = *self.holds.indexes.by_id.get(id)?;
+        Some((slot, self.holds.slots.get(slot)?.clone()))
+    }
+
+    /// What a proof of many holds is made from: the state's summary, and the nodes of the tree over the
+    /// slots, by level and place.
+    pub fn hold_tree(&self) -> (StateSummary, impl FnMut(usize, usize) -> Hash + use<>) {
+        (self.summary, self.holds.slots.clone().into_nodes())
     }
 
     pub fn open_holds(&self) -> u32 {

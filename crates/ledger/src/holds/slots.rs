@@ -63,6 +63,18 @@ impl Slots {
         [self.pages[page].tree().path(place), self.top.path(page)].concat()
     }
 
+    /// Gives the tree's node at a level and a place in it. It hashes each page at most once.
+    pub fn into_nodes(self) -> impl FnMut(usize, usize) -> Hash {
+        let mut trees = BTreeMap::new();
+        move |up, index| match up.checked_sub(PAGE_SLOTS.ilog2() as usize) {
+            Some(above_pages) => self.top.level(above_pages)[index],
+            None => {
+                let (page, place) = (index / (PAGE_SLOTS >> up), index % (PAGE_SLOTS >> up));
+                trees.entry(page).or_insert_with(|| self.pages[page].tree()).level(up)[place]
+            }
+        }
+    }
+
     /// These slots with some `written`. Pages are added as those need.
     pub fn with(&self, written: &BTreeMap<u32, Option<Hold>>) -> Self {
         static EMPTY: LazyLock<Arc<Page>> =

@@ -3,11 +3,14 @@
 use std::thread;
 
 use futures_util::future::try_join_all;
-use reqwest::Method;
+use keyturn_api::HoldProofs;
+use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 
 use super::clearing::{member, with_issuer};
 use super::{Gateway, earlier, ok, refused, send, with};
+use crate::operators::api;
+use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, ask, quick, until};
 use crate::wallets::with_bank;
 
@@ -98,4 +101,42 @@ fn acceptances_share_a_bulk_and_one_that_fails_it_costs_the_others_only_a_second
         assert_eq!(shop.read("/v1/account")["balance"], (1000 + accepted).to_string());
         shop.read("/v1/statement?from=0").to_string().contains("bulk_failed")
     });
+}
+
+#[test]
+fn acceptances_share_their_look_ups_and_a_node_that_forges_or_hides_holds_changes_no_answer() {
+    const HOLDS: usize = 100;
+    let (sandbox, net) = with_bank(&quick(1));
+    sandbox.ok("account new shop");
+    sandbox.ok("account open shop --from test:1 --amount 0");
+    let bank = Gateway::start(&sandbox, "--from bank");
+    let at_once = |requests: Vec<RequestBuilder>| {
+        let call = async |it: RequestBuilder| it.send().await?.error_for_status()?.json().await;
+        ask::<Vec<Value>>(async { Ok(try_join_all(requests.into_iter().map(call)).await?) })
+            .unwrap()
+    };
+    // Returns the requests for many holds, and those for one.
+    let accept_through = |name: &str, edit: fn(&mut Option<HoldProofs>)| {
+        let relay = Relay::new(api(&net, 0), "/v1/holds$", Fault::binary(edit));
+        let shop = Gateway::start(&sandbox, &format!("--from shop --node {}", relay.url));
+        let to = shop.read("/v1/account")["id"].take();
+        let order =
+            |at| json!({"reference": format!("{name}{at}"), "to": to, "amount": 1, "hold": 600});
+        let hold = |at| bank.request(Method::POST, "/v1/payments").json(&order(at));
+        let accept = |held: Value| {
+            shop.request(
+                Method::POST,
+                &format!("/v1/holds/{}/accept", held["id"].as_str().unwrap()),
+            )
+        };
+        let held = at_once((0..HOLDS).map(hold).collect());
+        for ended in at_once(held.into_iter().map(accept).collect()) {
+            assert_eq!(json!([ended["state"], ended["amount"]]), json!(["accepted", "1"]));
+        }
+        ["/v1/holds$", "/v1/holds/"].map(|route| relay.requests(route).len())
+    };
+    let [shared, single] = accept_through("honest", |_| ());
+    assert!(shared < HOLDS && single == 0, "{shared}, {single}");
+    accept_through("hiding", |proofs| *proofs = None);
+    accept_through("forging", |proofs| proofs.as_mut().unwrap().holds[0].1.pledge.amount.0 += 1);
 }

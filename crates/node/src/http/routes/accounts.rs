@@ -4,16 +4,18 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use keyturn_api::limits::MAX_HOLDS;
 use keyturn_api::{
-    AccountRecord, ApiError, AssetRecord, Encoded, ErrorCode, HoldRecord, HoldersGroup, Holding,
-    Standings, StandingsQuery, StateQuery, Supply, paths,
+    AccountRecord, ApiError, AssetRecord, BINARY, Encoded, ErrorCode, HoldProofs, HoldRecord,
+    HoldersGroup, Holding, Standings, StandingsQuery, StateQuery, Supply, paths,
 };
 use keyturn_chain::control::{AccountStatus, Statuses};
-use keyturn_chain::{AccountId, AccountProof, Amount, Header, TransferId};
+use keyturn_chain::{AccountId, AccountProof, Amount, Header, TransferId, decode, encode};
 use keyturn_crypto::Owner;
 
+use super::transfers::require_at_most;
 use crate::http::App;
-use crate::http::extract::{Answer, HeldBlocks, Path, Query, malformed};
+use crate::http::extract::{Answer, HeldBlocks, Path, Payload, Query, malformed, typed};
 use crate::reader::Reader;
 
 /// An account's balance, with its proof.
@@ -151,4 +153,23 @@ pub async fn hold(
     let absent = || ErrorCode::NotFound.because(format!("no hold {id} is open at {height}"));
     let (proof, header) = proved.ok_or_else(absent)?;
     Ok(Json(HoldRecord::new(proof, header)))
+}
+
+/// Those of up to 256 holds that are open in the node's last block, under one proof.
+///
+/// That block may not be the newest, so a hold that is left out may be open all the same.
+#[utoipa::path(
+    post, path = paths::HOLDS, tag = "accounts",
+    request_body(content(("application/octet-stream"))),
+    responses((status = OK, content(("application/octet-stream")))),
+)]
+pub async fn holds(blocks: HeldBlocks, payload: Payload) -> Answer {
+    let ids: Vec<TransferId> = decode(&payload.bytes).map_err(malformed)?;
+    require_at_most(MAX_HOLDS, "holds", ids.len())?;
+    let (header, open, (state, nodes)) = blocks.accepting(Some(true)).await?.ledger(|at| {
+        let open = ids.iter().filter_map(|id| at.state.hold_with_slot(id)).collect();
+        (at.header.clone(), open, at.state.hold_tree())
+    })?;
+    let proofs = header.and_then(|header| HoldProofs::new(header, state, open, nodes));
+    Ok(typed(BINARY, encode(&proofs)))
 }

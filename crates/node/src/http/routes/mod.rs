@@ -63,6 +63,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(accounts::standings))
         .routes(routes!(accounts::supply))
         .routes(routes!(accounts::hold))
+        .routes(routes!(accounts::holds))
         .routes(routes!(statement::statement))
         .routes(routes!(follow::follow))
         .routes(routes!(sent::sent))
