@@ -82,15 +82,14 @@ async fn require_ready(net: &Net, node: usize) {
     until("a block", ready).await;
 }
 
+fn other_client() -> reqwest::Client {
+    let address = IpAddr::from([127, 0, 0, 2]);
+    reqwest::Client::builder().no_proxy().timeout(PATIENCE).local_address(address).build().unwrap()
+}
+
 /// Every third of its transfers opens an account, and so needs the room that a flood of openings takes.
 async fn pay_once_a_second(net: &Net) {
-    let address = IpAddr::from([127, 0, 0, 2]);
-    let http = reqwest::Client::builder()
-        .no_proxy()
-        .timeout(PATIENCE)
-        .local_address(address)
-        .build()
-        .unwrap();
+    let http = other_client();
     let pay = async |second: u64| {
         sleep(Duration::from_secs(second)).await;
         for node in 0..VALIDATORS {
@@ -111,7 +110,7 @@ async fn pay_once_a_second(net: &Net) {
     assert!(waits.iter().all(|blocks| *blocks <= MAX_WAIT_BLOCKS), "{waits:?}");
 }
 
-async fn pay_beside(net: Net, request: fn(&Net, u128) -> Vec<Transfer>) {
+async fn pay_beside(net: Net, request: fn(&Net, u128) -> Vec<Transfer>, pay: impl AsyncFn(&Net)) {
     let (first, outcomes) = (Cell::new(0), Cell::new(0));
     let next = || request(&net, first.replace(first.get() + ITEMS));
     // Signing these can take longer than all the payments, so the payer's clock starts only after it.
@@ -120,17 +119,52 @@ async fn pay_beside(net: Net, request: fn(&Net, u128) -> Vec<Transfer>) {
     );
     tokio::select! {
         _ = join_all(floods) => unreachable!("a flood never ends"),
-        () = pay_once_a_second(&net) => {}
+        () = pay(&net) => {}
     }
     assert!(outcomes.get() > 2 * ITEMS as usize, "the flood got only {}", outcomes.get());
 }
 
 #[tokio::test]
 async fn a_flood_of_bulks_into_small_blocks_shuts_out_no_other_client() {
-    pay_beside(network(Some(1 << 20)).await, bulks).await;
+    pay_beside(network(Some(1 << 20)).await, bulks, pay_once_a_second).await;
 }
 
 #[tokio::test]
 async fn a_flood_of_openings_shuts_out_no_other_client() {
-    pay_beside(network(None).await, openings).await;
+    pay_beside(network(None).await, openings, pay_once_a_second).await;
+}
+
+/// The others are a quorum, and do not wait for it (journal/bugs/slow-validator-under-a-flood.md).
+#[tokio::test]
+#[should_panic(expected = "it has sent its client elsewhere")]
+async fn known_limit_a_validator_that_is_slower_than_a_quorum_serves_its_clients_in_a_flood() {
+    const SLOW: usize = 3;
+    let pay_at_a_slow_node = async |net: &Net| {
+        let withhold_its_cores = async {
+            loop {
+                net.localnet.pause(&[SLOW]).unwrap();
+                sleep(Duration::from_millis(190)).await;
+                net.localnet.resume(&[SLOW]).unwrap();
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        };
+        let (http, url) = (other_client(), net.url(SLOW, paths::TRANSFERS));
+        let pay = async {
+            for number in 0..PAYMENTS {
+                let body = json!({ "transfer": hex_of(&net.pay(2, 3, 1, number.into())) });
+                let answer = net.call(http.post(&url).json(&body)).await;
+                let is_behind = matches!(
+                    answer.body["error"]["code"].as_str(),
+                    Some("undecided" | "catching_up" | "stalled")
+                );
+                assert!(!is_behind, "it has sent its client elsewhere: {}", answer.body);
+                answer.ok();
+            }
+        };
+        tokio::select! {
+            () = withhold_its_cores => {}
+            () = pay => {}
+        }
+    };
+    pay_beside(network(None).await, openings, pay_at_a_slow_node).await;
 }
