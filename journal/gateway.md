@@ -83,6 +83,34 @@ Fixing it did not cure the run. In three alternate runs the p99 was 911, 6,969 a
 The cause is the processor. A request over HTTP/1.1 takes 85 µs, so 20,000 a second fill 85% of two cores. After any stall, callers open connections up to the limit, and a request then takes 103 to 143 µs, which two cores cannot keep up with.
 The profile of that state is flat, with 6% in the search for a connection to close. The queue is bounded: in a watched run, at most 17,043 payments waited, 529 requests heard "busy", and memory peaked at 656 MB. The rest of the wait is in the callers' retries.
 
+## After 43 million payments
+
+[The gateway is no slower](../docs/performance.md#after-a-days-payments), even while it builds its index. That adds about 10 µs to the 77 µs of a payment, and 30 MB.
+
+[An earlier run](measuring-0.4.md#a-days-orders) had the command line's cold start 56 to 101 ms slower, and a draft 26 to 35 ms. It timed one account before and after, while the machine's load rose. Timed in turns with a new network, the cold start is no slower.
+A draft is 7 to 16 ms slower, with as many requests and as large a file. The guess was the chain's 200 epochs, but a checkpoint changed nothing, and an unused account on the old chain was as quick as on the new. That rest was not traced.
+
+Making those payments showed a slow stretch of `keyturn pay`. It reads the whole statement while that has at most 32 entries for each row, since only the statement proves rows unpaid. With four files of 500,000 rows at once, a file took about three minutes at 12 to 15 million entries.
+Past 16 million it asks the log, and a file took one minute, which is near the network's limit.
+
+## Payers with no gateway
+
+`bench serving` misses its target with 20,000 payments a second on 14,000 connections. A copy of the benchmark noted each payment's steps at its payer. These are the two runs in which the node got about two cores, in ms.
+
+| Step | 50 payers: median | 14,000 payers: median | Their p99 |
+|---|---|---|---|
+| From due to sent | 1; 1 | 1; 1 | 5; 7 |
+| Until the node has taken the request | 2; 2 | 5; 5 | 275; 255 |
+| Until its block's time | 273; 258 | 230; 218 | 509; 508 |
+| Until that block's first answer | 14; 11 | 86; 92 | 168; 173 |
+| Until its own answer | 0; 0 | 80; 86 | 210; 205 |
+| Until the certificate is fetched and checked | 1; 1 | 0; 0 | 153; 160 |
+
+The answers of a block come all at once, and new requests and the certificate wait about as long as that burst lasts. A payer's clock cannot tell the node's queue from the benchmark's, but the benchmark sent on time.
+In a profile of an overloaded run, the HTTP threads had 72% of the node's time, nearly half of that in the kernel, and no function had 3%. So there was no simple fix. Serving new requests before answers was not tried.
+
+Six other runs had less of the machine. With 1.7 and 1.8 cores the p99 was 1.3 and 1.4 s. With 1.0 to 1.2, the node closed 10,000 to 17,000 connections, and 85 to 99.5% of the payments failed.
+
 ## What failed
 
 - **A block's time seemed free**, since the light client had just verified that header. But it asks a node for a hash path to any header but its newest. A gateway that fell one block behind made one such request for each answer, and fell further behind.
@@ -93,7 +121,6 @@ The profile of that state is flat, with 6% in the search for a connection to clo
 
 ## Not done
 
-- "No slower after many earlier orders" is measured after one million, and for the command line [after 44 million](measuring-0.4.md#a-days-orders). A day has 43 million.
 - Two copies that get one payment at once can sign the same bytes, and both say that it is not `earlier`. Nothing on the chain can tell them apart, short of a nonce in each order. Nor would that let a caller count answers, since the one `false` can be lost on its way. The field is documented as one-sided.
 - A hold is given in seconds and signed in blocks. After a change of the block time, its repeat is a `conflict` that names the hold itself.
 - Two seconds after all nodes of a pruned network had restarted, one gateway answered 13 new dated payments with 503 `pruned`. That is safe, and its cause was not found.
