@@ -73,7 +73,7 @@ A validator of one core then spent about 300 µs on each pair, which is 0.9 of i
 One acceptance that fails rejects its whole bulk. An acceptance has a random reference, so the others go again singly, one block later. A hold that is bound to terms always goes alone.
 
 In three alternate runs the p99 was 3,288, 2,990 and 2,964 ms before, and 1,518, 2,759 and 2,334 ms after. The host withheld no processor time from the first pair of runs, and 16 to 139 s from each of the others.
-So one run met the target, with little to spare, and [two of three later runs](measuring-0.4.md#not-traced) missed it. The holds' own signatures are the largest cost that is left.
+So one run met the target, with little to spare. Later runs missed it until [the look-ups of holds shared requests](measuring-0.4.md#the-look-up-of-each-hold). The holds' own signatures are the largest cost that is left.
 
 ## 20,000 a second over HTTP/1.1
 

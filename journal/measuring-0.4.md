@@ -78,6 +78,45 @@ The two runs of seed 3 printed at once, which mixed their labels.
 - **No process fills its cores.** At 3,000 a second the gateways used about 1.0 and 0.5 of their four, and the benchmark 0.8. It sent 99% of the holds within 3 ms of their time. Single threads were not measured.
 - **It is not the first seconds.** The worst run's fifths had a p99 of 1,415, 1,435, 1,470, 2,207 and 2,226 ms. At half the rate, too, the p99 stepped from about 1,320 to about 1,720 in mid-run, and stayed there.
 
+### The look-up of each hold
+
+A trial build (the branches `holds-trace` and `holds-trace2`) noted the time of each request, look-up, read, submission, check, batch, commit and receipt. It had no link-time optimisation, and ran two at a time on 32 cores, which made the miss larger.
+
+**Acceptances waited in the gateway, before they were signed.** An acceptance repeats what its hold says, so the gateway read each hold from a node, at most 256 at a time.
+
+1. A block answers 1,500 holds. Their acceptances come within about 80 ms, and the lane cuts for the next block about 230 ms after the first.
+2. The reads queue at the near node, whose one core also admits the holds. Soon one takes over 100 ms, and a client then asks that node last for 10 s.
+3. The other nodes are 80 ms away. With 256 reads to a round trip, at most 3,200 finish in a second, so one burst takes a whole block time, and a backlog hardly shrinks.
+
+In all twelve runs the near node was put last within 2 s of the first acceptance, and 47 to 94% of the reads went to far nodes.
+
+| Twelve runs each, ms | A read for each hold | Shared reads |
+|---|---|---|
+| The look-up: median | 233 to 2,363 | 8 to 11 |
+| The look-up: p99 | 903 to 2,917 | 18 to 29; and 133 and 258 |
+| From there to the answer: median | 555 to 637 | 436 to 489 |
+| Both legs: p99 | 2,336 to 6,202 | 1,365 to 1,519 |
+| Reads for 69,000 holds | 69,000 | 568 to 746 |
+
+**Wrong guesses.** No entry node refused an acceptance for want of its hold, and in those first runs no read missed a hold. The admission window was not the cause either: the accepting gateway heard `busy` at most twice in a run.
+
+| Option | Result |
+|---|---|
+| Look up the holds of 5 ms in one request, under one proof (`POST /v1/holds`, af5fda95) | **Chosen.** A far node then costs one round trip for a whole burst. One run still made a third of its reads there, and had a p99 of 1,475 ms |
+| Allow more reads at once, or never put a node last for its queue | Not built. A validator's core would still serve 3,000 requests a second, and hash a page of 64 slots for each |
+| Take holds from the account's pushed statement | Not built. An entry lacks the hold's `terms`, so a bound hold would join a shared bulk and make it fail |
+
+The new route does not wait for the read barrier when a hold is missing, since one repeated acceptance would then delay 255 others. The gateway asks the next node for the missing ones.
+
+Release builds of that commit and its parent then ran alternately, alone on the machine, with the benchmark unchanged. The whole run took a tenth less processor time.
+
+| | p99 of both legs, ms |
+|---|---|
+| Before | **2,000**, **2,038**, **2,027**, **1,717**, **1,903**, 1,490 |
+| After | 1,471, 1,478, 1,452, 1,437, 1,488, 1,615 |
+
+**Tests.** `acceptances_share_their_look_ups_and_a_node_that_forges_or_hides_holds_changes_no_answer` and `any_open_holds_get_one_proof_of_which_nothing_can_change`.
+
 ## Not traced
 
 - With 32 validators and blocks of 250 ms, a block commits 174 to 178 ms after it is due, the chain makes 3.8 to 3.9 a second, and the machine is a fifth used. So cores are not the limit. Most of the miss comes after the first activation.
@@ -86,5 +125,5 @@ The two runs of seed 3 printed at once, which mixed their labels.
   The peak is about 19 cores, so 16 were too few for it. The slow rise would fit a window that opens gradually, but no run varied one.
 - With 14,000 payers, the other clients' p99 rose by only 27 ms, and the payers' by 124 to 280. So the delay is in their node or in the benchmark's clients, and not in the chain.
   In one run alone on a machine the rises were 30 and 111 ms. The busiest node used 3.1 of its four cores, and 3.4 at most, the other nodes 0.9, and the benchmark 3.6 of its 16. That points to the node, but no run gave it more cores.
-- Why some acceptances miss a block is open. Nothing timed them inside the second gateway or its entry node.
+- The gateway that sends 3,000 singly signed holds a second took its near node for late about every 10 s, so about 30 to 80% of its holds entered at far nodes. It took far nodes for silent about 10 and 21 s after the start, which would fit BBR's probe of the round trip.
 - Three earlier runs of the gateway at 10,000 a second, mostly with quick builds, were 46 to 107 ms behind `load`. The release build's three were at most 30 behind.
