@@ -152,7 +152,22 @@ went by weights alone: it missed this run, and would have hidden any other halt 
 
 Seed 12002002 let a payment expire in the calm. All four nodes had lost their indexes of references late in the storm, and then answered lasting payments with `catching_up` for 21 s.
 The first guess was a recent change to the word on who holds a batch, since the seed passed before that. But the cause was the simulator's own. Its index makes up a 64th of the log at each search,
-and the calm has few payments. A real node's upkeep builds the index after every commit. Each step of the calm now advances it too, and the storm is as it was.
+and the calm has few payments. A real node's upkeep builds the index unasked, a segment at a time.
+
+The first mend searched once in each step of the calm. A rebuild then still took up to 32 s, and the calm did not wait for it, while a payment can expire in 10 s. So a seed could fail for the same false reason.
+Nor did anything demand that a node ever gets its log back, as long as its peers took the payments. The calm now builds a segment a step at running nodes, and a node counts as back only once its log is confirmed and wholly indexed.
+The storm keeps the slow index, since only that makes so small a log lag as a large one does.
+
+## A takeover with no standby
+
+Seed 13003269 was a fault of the check. A standby had taken over as the storm's partition healed, and for 200 ms the displaced node still said that it voted. The calm took both as back, and began its own check of a takeover with no standby to watch.
+A displaced node now counts as back only once it stands by. Seed 13001986 of the same search was a fault of the product, in [how voters judge a block's time](proposer-time.md#wrong-guesses).
+
+## Two clocks that were wrong alike
+
+Seed 13015768 drew, by chance, two clocks that were both 3.7 hours fast and within 2 s of each other. They weighed 8 of 23 and were the median, so they gave the common time.
+The chain was at version 1, where [payments wait](../docs/guarantees.md#dates-before-version-5) while the time climbs by two minutes a block. One expired in the calm, which demanded what that version does not promise.
+The calm now lets such a climb end before it makes its demand. It waits only while wrong clocks weigh a third, an honest node holds payments, and the time is ahead of the true one and still rising by whole steps. No payment is excused afterwards.
 
 ## Where a seed's time goes
 
@@ -161,6 +176,19 @@ Those had a long trial of P7 with liars that fill each block, which every node t
 
 The simulator's blocks already have the least size that genesis allows, so no cheaper flood fills them. `--no-full-blocks` leaves out that one tactic, and keeps every draw before the trial.
 A search mixes both kinds of run, and the tests keep the floods.
+
+A later profile was flat, and about three quarters of it was the product's own code. Four changes together saved 10% with full blocks and 5% without, and 420 seeds kept their fingerprints. They were not timed one by one.
+
+| Change | Share of the profile before |
+|---|---|
+| Disks share one log of references while they agree | 8% with full blocks, and now 1% |
+| Lists are hashed with the node's accelerator | Hashing took 18% with full blocks, and now 12% |
+| The pacemaker keeps its median, and does not sort at each call | 4% without full blocks |
+| Events wait in a heap and reused slots | Allocating them took 2% without full blocks |
+
+A build with `-Ctarget-cpu=native` and `-Cprofile-use`, trained on 111 seeds, took 17% less than the release build from before these changes, in both modes. Each figure is one pair of runs, side by side on a busy machine.
+Huge pages and keeping freed memory gained nothing that repeated. The one seed in a hundred with real schemes takes 4 to 25 s, most of it to sign with ML-DSA.
+Executing each block once for all nodes would save the most, but that they agree is what a run has to show.
 
 ## Planted bugs that no longer compile
 

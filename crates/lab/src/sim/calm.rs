@@ -39,6 +39,10 @@ impl Simulation {
         }
         self.settle("every node back", |world| world.all_are_back(world.judge.height().back(1)))?;
         self.check_takeover()?;
+        while self.follows_fast_clocks() {
+            let tip = self.judge.height();
+            self.settle("a later time", |world| world.judge.height() > tip)?;
+        }
         let steady_from = self.judge.height();
         self.settle("a few more blocks", |world| world.judge.height() > steady_from + 2)?;
         self.clients.percent = 0;

@@ -32,7 +32,7 @@ pub struct Args {
     /// What to tell on standard error. Seeds then run one at a time
     #[arg(long, value_enum, default_value = "nothing")]
     trace: Trace,
-    /// No liar fills blocks with payments in the trial of P7. Seeds then take a fifth of the time
+    /// No liar fills blocks with payments in the trial of P7. Seeds then take about half the time
     #[arg(long)]
     no_full_blocks: bool,
     /// How many seeds run at once [default: the number of cores]

@@ -21,6 +21,8 @@ use crate::sim::{Group, Kind, Seed, Tactic};
 const MOST_AHEAD: Duration = Duration::from_secs(20);
 /// How far it may be behind, on top of the blocks that time trails by.
 const MOST_BEHIND: Duration = Duration::from_secs(90);
+/// The most that a block raises the time before protocol version 5.
+const MAX_TIME_STEP_MS: u64 = 120_000;
 
 pub(super) struct Dates {
     /// For all that concerns wall clocks, so that they leave a seed's other draws as they are.
@@ -119,6 +121,17 @@ impl Simulation {
     /// The liars, and the machines whose clocks are off.
     fn wrong_clocks(&self) -> Group {
         self.machines_that(|it| !it.is_honest() || it.clock.wall_offset_ms != 0)
+    }
+
+    /// Whether payments wait while the time climbs to fast clocks, as they may before protocol version 5.
+    pub(in crate::sim) fn follows_fast_clocks(&self) -> bool {
+        let (tip, committee) = (self.judge.height(), self.judge.committee());
+        let time_at = |height| self.judge.block(height).map_or(0, |(header, _)| header.time_ms);
+        let before_ms = time_at(tip.back(RECENT_CLOCKS as u64)).max(self.wall_ms());
+        let mut processes = self.honest().filter_map(|machine| self.process(machine));
+        !is_under_a_third(self.weight_of(self.wrong_clocks(), committee), committee)
+            && time_at(tip) >= before_ms + MAX_TIME_STEP_MS
+            && processes.any(|process| process.status.time_is_behind)
     }
 
     /// A liar that equivocates tells each peer a clock of its own, or none.
