@@ -293,6 +293,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Two runs on one machine both reported `paid_now`](slot-taken-after-the-search.md)
 - [A validator with a slow signer cast no votes, and said that it voted](slow-signer-raised-no-alert.md)
 - [Slow validators delay payments](slow-validators-delay-payments.md)
+- [A flood leaves a slow validator behind](slow-validator-under-a-flood.md)
 - [A snapshot never arrives on a thin link](snapshot-on-a-thin-link.md)
 - [Three amounts that a comma split were paid short](split-amounts-were-paid-short.md)
 - [A split cell changed an amount, or a reference with no trace](split-cell-changed-an-amount.md)
