@@ -130,6 +130,11 @@ impl<'a> Tally<'a> {
         self.results[place].is_none()
     }
 
+    /// Forgets the results that `is_void` picks.
+    pub fn reopen(&mut self, is_void: impl Fn(&Paid) -> bool) {
+        self.results.iter_mut().for_each(|paid| drop(paid.take_if(|it| is_void(it))));
+    }
+
     /// The references of the payments that have no outcome.
     pub fn open_references(&self) -> impl Iterator<Item = Reference> {
         let places = self.payments.list.iter().enumerate();

@@ -17,7 +17,7 @@ use super::pace::Pace;
 use crate::log::Sender;
 use crate::past::Sieve;
 use crate::pay::logged::require_fit;
-use crate::pay::tally::{Grouping, Spellings, Tally, Unused};
+use crate::pay::tally::{Grouping, Proof, Spellings, Tally, Unused};
 use crate::pay::turn::Slot;
 use crate::{Client, Error, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet};
 
@@ -281,6 +281,15 @@ impl Desk {
             tally.results = searched;
             self.sign_and_send(&mut tally, unused, &mut |_, _| ()).await?;
         }
+        // The floor can part a dated list, and the members above it may have had an outcome too.
+        if tally.results.iter().flatten().any(|it| *it == Paid::Refused(Error::TooOld)) {
+            tally.reopen(|paid| matches!(paid, Paid::Refused(error) if !error.is_proved_end()));
+        }
+        if list.iter().any(|it| it.details.created.is_some())
+            && !tally.look_up_logged(Proof::AtAnyCost, &mut |_, _| ()).await?
+        {
+            return Err(Error::NoStatement);
+        }
         for paid in &mut tally.results {
             paid.get_or_insert(Paid::Refused(Error::Repeats));
         }
@@ -303,7 +312,7 @@ impl Desk {
             if !doubts_keys || !self.renew_keys(&payer).await? {
                 return sent;
             }
-            tally.results.iter_mut().for_each(|paid| drop(paid.take_if(|it| is_forged(it))));
+            tally.reopen(is_forged);
         }
     }
 

@@ -89,6 +89,23 @@ fn an_old_dated_list_keeps_its_outcome_and_one_with_an_old_unpaid_member_moves_n
 }
 
 #[test]
+fn a_list_with_a_member_that_is_too_old_does_not_hide_one_that_has_settled() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&short_window(1));
+    let ((bank, _), order) = (member(&sandbox, "bank", "--dated"), orders(&sandbox));
+    let new = |name| with(&order(name, 1), "created", bank.read("/v1/account")["time"].take());
+    let [unsent, a] = ["C", "A"].map(new);
+    ok(bank.pay(&a));
+    wait_blocks(&net, 0, 90);
+    // Unlike the others, it lies above the floor.
+    let b = new("B");
+    let id = ok(bank.pay(&b))["id"].take();
+    let (with_unsent, with_paid) = (pay_all(&bank, &[unsent, b.clone()]), pay_all(&bank, &[a, b]));
+    assert_eq!(refused(409, "conflict", with_unsent)["first"]["id"], id);
+    assert_eq!(each(&ok(with_paid), "id")[1], id);
+}
+
+#[test]
 fn of_two_overlapping_lists_at_two_copies_one_settles_after_a_rekey() {
     let sandbox = Sandbox::new();
     let _net = sandbox.network(&quick(4));
