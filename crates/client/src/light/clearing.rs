@@ -1,15 +1,20 @@
 //! Assets, and what has become of a hold.
 
 use std::collections::HashSet;
+use std::pin::pin;
 
+use futures_util::future::{Either, select};
+use futures_util::{FutureExt, TryFutureExt};
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{ErrorCode, HoldProofs, HoldRecord, Supply};
 use keyturn_chain::{
     Asset, AssetId, AssetTerms, Entry, Header, Height, Hold, Outcome, Role, TransferId, encode,
 };
 use parking_lot::Mutex;
-use tokio::time::Duration;
+use tokio::sync::Notify;
+use tokio::time::{Duration, sleep};
 
+use super::newest::GRACE;
 use super::{Light, behind};
 use crate::{Error, Node, Record, Result};
 
@@ -68,14 +73,23 @@ impl Light {
     /// The hold that the order `id` has made, and what has become of it. One that has ended needs the
     /// blocks of its life.
     pub async fn hold(&self, id: TransferId) -> Result<(Hold, HoldState)> {
-        let tip = self.tip().await?.height;
+        let (tip, denial) = (self.tip().await?.height, Notify::new());
         let read = async |node: Node| {
             let record = self.current(&node, &fill(paths::HOLD, id)).await?;
             self.open_hold(&node, record, id, tip).await
         };
-        if let Ok(open) = self.pool().ask(read).await {
-            return Ok(open);
+        let open = self.pool().ask(|node| read(node).inspect_err(|_| denial.notify_one()));
+        // A silent node must not delay this. But at pruned nodes, only the other read can succeed.
+        let stated = denial.notified().then(|()| self.hold_in_statement(id, tip));
+        match select(pin!(open), pin!(stated)).await {
+            Either::Left((Ok(found), _)) | Either::Right((Ok(found), _)) => Ok(found),
+            Either::Left((Err(_), stated)) => stated.await,
+            Either::Right((Err(error), open)) => open.await.or(Err(error)),
         }
+    }
+
+    /// As [`Self::hold`], from its receipt and its sender's statement through `tip`.
+    async fn hold_in_statement(&self, id: TransferId, tip: Height) -> Result<(Hold, HoldState)> {
         let receipt = self.receipt(id).await?;
         let hold = Hold::of(&receipt.transfer.order, receipt.header.height);
         let hold = hold.filter(|_| receipt.outcome == Outcome::Held);
@@ -102,7 +116,7 @@ impl Light {
     /// takes one request to a near node. Its block may not be the newest, which will do for someone who
     /// means to end them, since the chain rejects a second end. [`Self::hold`] tells of the others.
     pub async fn open_holds(&self, ids: HashSet<TransferId>, on_open: impl Fn(Hold, HoldState)) {
-        let (floor, missing) = (self.floor(), Mutex::new(ids));
+        let (floor, missing, answer) = (self.floor(), Mutex::new(ids), Notify::new());
         let read = async |node: Node| {
             let ids = encode(&Vec::from_iter(missing.lock().iter()));
             if let Some(proofs) = node.post_binary::<Option<HoldProofs>>(paths::HOLDS, ids).await? {
@@ -111,10 +125,14 @@ impl Light {
                 let new = proofs.holds.into_iter().filter(|(_, it)| missing.lock().remove(&it.id));
                 new.for_each(|(_, hold)| on_open(hold, state.clone()));
             }
+            answer.notify_one();
             let lacks = || node.lacks(ErrorCode::NotFound, "some of the holds are not open");
             missing.lock().is_empty().then_some(()).ok_or_else(lacks)
         };
-        drop(self.pool().ask(read).await);
+        tokio::select! {
+            _ = self.pool().ask(read) => {}
+            () = answer.notified().then(|()| sleep(GRACE)) => {}
+        }
     }
 
     /// Its sender's entry for the end of the hold that `record` has made. `None` if that is open, or it

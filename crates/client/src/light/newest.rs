@@ -18,7 +18,7 @@ use crate::failover::Reach;
 use crate::{Error, Node, Result};
 
 /// How long the other nodes get after the first has answered.
-const GRACE: Duration = Duration::from_secs(1);
+pub(super) const GRACE: Duration = Duration::from_secs(1);
 /// How long they get if the newest block so far is old.
 const STALE_GRACE: Duration = Duration::from_secs(5);
 /// How often a node that sees no commits is asked again whether it is ready.

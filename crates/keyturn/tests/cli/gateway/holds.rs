@@ -140,3 +140,21 @@ fn acceptances_share_their_look_ups_and_a_node_that_forges_or_hides_holds_change
     accept_through("hiding", |proofs| *proofs = None);
     accept_through("forging", |proofs| proofs.as_mut().unwrap().holds[0].1.pledge.amount.0 += 1);
 }
+
+#[test]
+fn a_silent_node_keeps_nobody_from_learning_that_a_hold_has_ended() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let silent = Relay::new(api(&net, 0), "/v1/holds", Fault::Hang);
+    let nodes = format!("--node {} --node {}", api(&net, 0), silent.url);
+    let [bank, shop] =
+        ["bank", "test:1"].map(|it| Gateway::start(&sandbox, &format!("--from {it} {nodes}")));
+    let to = shop.read("/v1/account")["id"].take();
+    let order = json!({"reference": "A", "to": to, "amount": 1, "hold": 600});
+    let hold = format!("/v1/holds/{}", ok(bank.pay(&order))["id"].as_str().unwrap());
+    for _ in 0..2 {
+        let ended = ok(send(shop.request(Method::POST, &format!("{hold}/accept"))));
+        assert_eq!(ended["state"], "accepted");
+    }
+    assert_eq!(bank.read(&hold)["state"], "accepted");
+    assert_eq!(ok(bank.pay(&order))["outcome"], "settled");
+}
