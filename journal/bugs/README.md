@@ -29,6 +29,8 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [A gateway at its limit on open files cut the caller who had waited longest](gateway-cut-its-oldest-caller.md)
 - [A gateway refused a memo just after the raise to version 5](memo-refused-after-the-raise.md)
 - [A gateway's look-up showed a dated payment in place of an ISO 20022 transaction](look-up-showed-a-dated-payment.md)
+- [A gateway called a list too old, though one of its payments had settled](too-old-hid-a-settled-member.md)
+- [A frozen node held up every read of an ended hold](ended-hold-waited-for-a-frozen-node.md)
 - [Changed terms were taken for those that had settled](terms-told-by-their-legs.md)
 - [Open terms could not be checked at nodes that prune](terms-checked-at-pruned-nodes.md)
 - [Ordinary platforms kept a validator down](platform-conventions.md)
