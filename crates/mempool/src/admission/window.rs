@@ -35,7 +35,6 @@ pub struct Window {
     over: Places,
     draining: Places,
     load: Load,
-    trial: u8,
     pub is_backlogged: bool,
 }
 
@@ -61,7 +60,6 @@ impl Window {
     fn limit(&self) -> Places {
         let limit = match self.load {
             _ if self.blocks.is_empty() => LEAST,
-            _ if self.trial == 2 => self.calm,
             _ if self.is_backlogged => self.draining,
             Load::Over { .. } => self.over,
             Load::Calm => self.calm,
@@ -99,9 +97,7 @@ impl Window {
     }
 
     fn note_refusal(&mut self) {
-        if let Load::Over { quiet_blocks } = &mut self.load
-            && self.trial != 3
-        {
+        if let Load::Over { quiet_blocks } = &mut self.load {
             *quiet_blocks = 0;
         }
     }
@@ -134,21 +130,6 @@ impl Window {
         self.shares.queue.advance();
 
         let is_late = took >= wait / 2 && self.taken - self.outstanding().transfers < taken_then;
-        // A trial: 1 ignores late transfers, 2 also a backlog, 3 ends an overload despite refusals.
-        let file = std::env::var("KEYTURN_TRIAL").ok().and_then(|it| std::fs::read_to_string(it).ok());
-        self.trial = file.and_then(|it| it.trim().parse().ok()).unwrap_or(0);
-        eprintln!(
-            "window trial={} late={} backlog={} over={} short={} held={} answered={} carried={}",
-            self.trial,
-            u8::from(is_late),
-            u8::from(self.is_backlogged),
-            u8::from(self.load != Load::Calm),
-            taken_then.saturating_sub(self.taken - self.outstanding().transfers),
-            self.outstanding().transfers,
-            block.answered.transfers,
-            block.carried.transfers,
-        );
-        let is_late = is_late && !matches!(self.trial, 1 | 2);
         self.load = match self.load {
             _ if is_late || self.is_backlogged => Load::Over { quiet_blocks: 0 },
             Load::Over { quiet_blocks } if quiet_blocks < count as usize => {
