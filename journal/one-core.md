@@ -67,7 +67,7 @@ One machine was lost and replaced before the runs of two ticks at 3,000 and of 0
 - **That the small window was the cause.** It is as small after the change. It does refuse clients, and its bursts were not measured apart.
 - **That 28 s were enough to give a step to all machines.** Copying files took 50, the load missed its start, and the machines ran idle for seven minutes.
 
-## What is left
+## What that left
 
 - **Four cores were not run with two ticks.** The national run's figures have four. There the change may cost time: `predict power-cut --cores 4 --validators 40 --accounts lattice --rate 8000 --seconds 10 --crowded 10`
   gives a p99 of 2.9 s against 2.3, with one seed, and [full links](idle-cores.md#what-each-change-gains-by-itself) gave 1.41 against 1.31 s.
@@ -85,3 +85,63 @@ No audited run of this release says what 150 validators of one core serve. One m
 4. What breaks first with 500 validators, through the hybrid activation and a loss of 29%?
 
 The first three take 150 machines of one core and two clients of eight. The last takes 500 and one client, for one short run.
+
+## What 150 machines answered
+
+The build was the release build of `ef53c753`. [The performance page](../docs/performance.md#what-150-machines-of-one-core-serve) has the figures. In its seven runs, and in the trial below, every payment settled, nothing was lost, and the audit passed.
+Rates, lengths and clients were changed in some prepared plans, as earlier runs showed what the machines could do. The page gives the options that make the plans as they ran.
+
+**No machine had AVX-512, and every target was missed by far.** We had prepared for the rates of release 0.3's docs, and the first ramp already fell behind at 20,000 a second.
+
+| The median machine, at the rate that held | Lattice, 2,400/s | Ed25519, 12,000/s | Bulks, 40,000/s |
+|---|---|---|---|
+| The verifier, µs a payment | 78 | 24 | 2.2 |
+| The whole node, µs a payment | 145 | 39 | 8.6 |
+| Outside the node; withheld, share of the core | 25; 3% | 20; 4% | 21; 2% |
+| Cores that the node would need at the target, calculated from its lower cost in the overload | 0.62 | 1.05 | 0.80 |
+
+In those overloads, the tunnel and the host took another 0.42, 0.27 and 0.30. So each target needs more than this core has.
+
+**These runs do not compare the releases.** Shortly before 0.3, short and unaudited runs on other machines carried 21,000 Ed25519 payments a second, and 70,000 in bulks. The verifier without IFMA explains most of the first difference.
+It explains little of the second, and [one machine](overload.md#against-release-03) also shows a dated bulk's payment to cost a third more than 0.3's.
+The lattice run's p99 of 6.3 s, against 1.27 s above, had slower machines, five times the accounts and three waves. Its first wave took up to 21 s to vote again, so the second began before it was wholly back.
+Its first seconds were slow too, at 3.4 s, since the load began at its full rate.
+
+### Admission's window is not the bottleneck
+
+At 15,000 Ed25519 payments a second, the chain made 1.95 blocks a second and carried all of them. Yet a third were resent, and the p99 was 1.9 s. Nearly all windows fell together from about 4,000 transfers to 150, and mostly stayed there.
+We guessed that one late transfer starts the overload, and that the refusals then keep it up. The commit "Try admission's window without its overload, behind a switch" tested that, in one audited run with turns of 20 s.
+It had no link-time optimisation, and made 1.7 to 1.8 blocks a second in every turn.
+
+| Rule | Turn | Median wait, s | p99, s |
+|---|---|---|---|
+| As released | 1; 3; 7 | 1.63; 1.37; 1.22 | 2.74; 2.29; 2.10 |
+| Late transfers start no overload | 4 | 1.48 | 2.56 |
+| Refusals do not prolong one | 5 | 1.25 | 2.25 |
+| The window is always the calm one | 2; 6 | 1.24; 1.24 | 2.17; 2.08 |
+
+The guess was wrong for that build. A node's own transfers were late in 17 of 65,000 readings, and it was the lanes' backlog that held the window down. Even the calm window gained no more than the turns vary by, so the switch was removed.
+
+## 499 validators
+
+We could have at most 500 machines, so one was the client. The build was the same, and again no machine had AVX-512. The first block came within 15 s of the start, and empty blocks kept their pace under classical and hybrid votes.
+Four validators lagged even then, and their hosts later withheld 24 to 51% of the core. `start` waits for all to vote, so we went on without it, and named those four to `operate` as absent.
+The second load had a changed plan, and the judge got both records.
+
+| The median validator that stayed up, classical votes | Blocks a second | Has the batches; has stored the block, ms | Messages sent a second | The node; outside it; withheld, % of the core |
+|---|---|---|---|---|
+| No load | 2.0 | 50; 191 | Not sampled | Not sampled |
+| The load's first 12 s | 0.25 | One block took 9,260 | 1,040, and 2,580 at the peak | 21; 32; 9 |
+| 32 to 48 s, all up | 0.88 | 493; 908 | 650 | 28; 31; 6 |
+| 66 to 86 s, a wave down | 1.7 | 155; 435 | 580 | 29; 30; 4 |
+| 92 to 110 s, it returns | 0.61 | 642; 1,252 | 860 | 34; 37; 15 |
+
+- **What broke first was the first full block.** Nine leaders drafted or proposed for it. After 4.9 s every node that logged it gave up relays, and the messages tripled. Under hybrid votes two such blocks came in a row, of 10 and 12 s.
+  They left a backlog of over 20 s, which the second load never worked off.
+- **The cause of those stalls is not isolated.** The median core was 39 to 72% busy during them, and the node itself used 13 to 35%. The makers of the test network say that, above 256 machines, a packet can wait for seconds on a link that was quiet for half a minute.
+  With relays most links are quiet, and their pings are up to 32 s apart. A load's start and a freeze both put such links to use. The simulator has no such delay, and [predicted 2.2 s](national-run.md#500-validators).
+  The next run should ping every link more often than that, and ramp its load.
+- **The chain was quicker with the wave down,** with a p99 of 1.1 to 2.3 s in each two seconds. Its last needed voter signed only 45 ms after the median one.
+  Before the wave, the chain may still have suffered from its first stall and the operators' steps. The batches were what was late then, as [the simulator said of 1,000](relay.md#what-breaks-first-at-1000).
+- No limit of the protocol bound: 495 validators took their steps, and hybrid activated at a committed height. Of the first wave's 145, all but one starved validator voted again, and of the second all but the two that had no lattice key.
+- Nodes refused links for want of room for handshakes, which they logged 751 times. The median node still had 496 of its 498 links within 20 s of a wave's return.
