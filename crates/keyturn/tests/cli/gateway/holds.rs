@@ -158,3 +158,18 @@ fn a_silent_node_keeps_nobody_from_learning_that_a_hold_has_ended() {
     assert_eq!(bank.read(&hold)["state"], "accepted");
     assert_eq!(ok(bank.pay(&order))["outcome"], "settled");
 }
+
+/// A gateway reads a hold as this command does, but its time limit cannot be set.
+#[test]
+#[should_panic(expected = "it waits for the silent node")]
+fn known_limit_a_silent_node_keeps_nobody_from_learning_that_a_hold_is_unknown() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let silent = Relay::new(api(&net, 0), "/v1", Fault::Hang);
+    let show = format!("hold show {} --timeout 9 --node {}", "0".repeat(64), api(&net, 0));
+    let code = |words: &str| sandbox.run(words).1["error"]["code"].take();
+    assert_eq!(code(&show), "not_found");
+    let with_silent = code(&format!("{show},{}", silent.url));
+    assert_ne!(with_silent, "timeout", "it waits for the silent node");
+    assert_eq!(with_silent, "not_found");
+}
