@@ -8,3 +8,11 @@
 The fault run still shows 410 for lists whose members settle through requests sent at the same time. So its check now counts only outcomes that were answered before the request began, and finds none in 176.
 
 **Test.** `a_list_with_a_member_that_is_too_old_does_not_hide_one_that_has_settled`.
+
+## A payment through another gateway
+
+A second tester's fault run still found 2 such answers in 308. With no fault, 620 of 627 lists got 410 just after another gateway had settled one of their members.
+
+**Cause.** The search ends at the height of the account's state that the gateway has at hand, which can be five seconds old. A look-up reads the state anew, and was right in all of 627 tries.
+
+**Open.** The teller should read the state anew before that search. This case has no test.
