@@ -145,3 +145,8 @@ The second load had a changed plan, and the judge got both records.
   Before the wave, the chain may still have suffered from its first stall and the operators' steps. The batches were what was late then, as [the simulator said of 1,000](relay.md#what-breaks-first-at-1000).
 - No limit of the protocol bound: 495 validators took their steps, and hybrid activated at a committed height. Of the first wave's 145, all but one starved validator voted again, and of the second all but the two that had no lattice key.
 - Nodes refused links for want of room for handshakes, which they logged 751 times. The median node still had 496 of its 498 links within 20 s of a wave's return.
+
+## Beside release 0.3
+
+The runs above were far below 0.3's recorded figures, but on slower hosts and with no 0.3 beside them. Is this release slower than 0.3 on the same 150 machines, with lattice payments through a wave, and with bulks?
+And what does the migration run give, now that batching and dates have changed since it was measured? Relays and the slowest needed voter follow the committee's size, so this takes 150 machines of one core, and one client of eight.
