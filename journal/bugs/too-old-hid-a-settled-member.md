@@ -15,4 +15,4 @@ A second tester's fault run still found 2 such answers in 308. With no fault, 62
 
 **Cause.** The search ends at the height of the account's state that the gateway has at hand, which can be five seconds old. A look-up reads the state anew, and was right in all of 627 tries.
 
-**Open.** The teller should read the state anew before that search. This case has no test.
+**Fix.** The teller reads the state anew before that search. The same test has this case.

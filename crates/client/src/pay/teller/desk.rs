@@ -285,10 +285,13 @@ impl Desk {
         if tally.results.iter().flatten().any(|it| *it == Paid::Refused(Error::TooOld)) {
             tally.reopen(|paid| matches!(paid, Paid::Refused(error) if !error.is_proved_end()));
         }
-        if list.iter().any(|it| it.details.created.is_some())
-            && !tally.look_up_logged(Proof::AtAnyCost, &mut |_, _| ()).await?
-        {
-            return Err(Error::NoStatement);
+        if list.iter().any(|it| it.details.created.is_some()) && tally.results.contains(&None) {
+            // The state at hand may be from before another gateway paid one of them.
+            self.light().account(self.account).await?;
+            tally.learn_state().await?;
+            if !tally.look_up_logged(Proof::AtAnyCost, &mut |_, _| ()).await? {
+                return Err(Error::NoStatement);
+            }
         }
         for paid in &mut tally.results {
             paid.get_or_insert(Paid::Refused(Error::Repeats));

@@ -100,9 +100,13 @@ fn a_list_with_a_member_that_is_too_old_does_not_hide_one_that_has_settled() {
     // Unlike the others, it lies above the floor.
     let b = new("B");
     let id = ok(bank.pay(&b))["id"].take();
-    let (with_unsent, with_paid) = (pay_all(&bank, &[unsent, b.clone()]), pay_all(&bank, &[a, b]));
-    assert_eq!(refused(409, "conflict", with_unsent)["first"]["id"], id);
-    assert_eq!(each(&ok(with_paid), "id")[1], id);
+    let with_unsent = |other| refused(409, "conflict", pay_all(&bank, &[unsent.clone(), other]));
+    assert_eq!(with_unsent(b.clone())["first"]["id"], id);
+    assert_eq!(each(&ok(pay_all(&bank, &[a, b])), "id")[1], id);
+    // Another gateway pays just after this one has read the account.
+    let (copy, d) = (Gateway::start(&sandbox, "--from bank"), new("D"));
+    let id = ok(copy.pay(&d))["id"].take();
+    assert_eq!(with_unsent(d)["first"]["id"], id);
 }
 
 #[test]
