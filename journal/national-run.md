@@ -205,3 +205,45 @@ The national rows have run only on a quick build, with four ticks a block, and w
 2. What do 65,000 a second get through 40 gateways that have eight machines, and in which stage does the wait go?
 
 Both depend on the slowest of 106 needed voters, on relays and on a lane's share, so they take 150 machines of four cores. One machine carries a tenth of either load.
+
+## The fourth run
+
+It had release builds of `461fda39`, on AMD EPYC machines with IFMA, and nodes logged their timelines. The median host withheld 0.7 of a validator's four cores, against 0.2 in the first run, and a tenth withheld 1.7 or more.
+[The performance page](../docs/performance.md#the-national-run) has the figures. They replace those of the third run, which had a median of 2.2 s and a p99 of 9.8 s through gateways, and left 2.7% unanswered at 12,000 a second.
+
+### Through gateways
+
+All 8,775,000 payments settled, none was lost, and the audit passed. The seed was 2615169641.
+
+- **The gateways no longer bind.** Their machines kept 2.4 to 3.1 of eight cores busy, and no request left more than 0.7 s late. Outside the halt, a payment spent about 50 ms in its gateway, and about 1% were resent or fewer.
+  A gateway signed 21 to 27 bulks a second. The run cannot say how much is owed to the two fixes, and how much to the five more machines. Each load is skewed only among its machine's five gateways, so the busiest took 2,500 a second.
+- **Catching up binds.** The first wave was started at 55 s. At 75 s, when the second froze, 22 of its 44 validators did not vote yet. Enough of them did at 85 s, and the gap between commits was 11.9 s.
+  The median one restored a peer's snapshot in 5 s, which left it 34 blocks behind. It then executed 3.7 blocks a second while the chain made 1.7, and voted after 20 s.
+  Returning validators executed 139,000 payments a second, with 1.4 cores busy, 0.7 withheld and 290 Mbit/s coming in. So neither their cores nor their links were full. What they waited for was not traced.
+- **The script made that a halt.** The run's definition starts a wave once the last one votes, and the script keeps to the clock. The third run's restarts of 17 to 19 s had shown that a pause of 20 s is too short, and we should have given `--wave-every 100`.
+  Of the 55 stretches of two seconds outside the halt and its backlog, the median had a p99 of 1.29 s and the worst 2.26. So the run would probably have missed 1.1 s anyway.
+- **Gateways resent 6 million payments** in the 34 s that held the halt's end and its backlog, though the median node's window stood at 16,000 afterwards. We did not count them by cause.
+
+### At 12,000 a second, signed singly
+
+The options were `--rate 12000 --seconds 190 --waves 3 --first-wave 15 --migrate-at 30 85`, with four clients and the seed 845569167. Two ticks a block did not cure it.
+All 2,280,000 payments got a receipt, the last about 35 s after the load had ended. The longest gap was 3.0 s, and a wave voted again after 9 s at the median.
+
+| | Calm | First wave down | Second | Third |
+|---|---|---|---|---|
+| Blocks a second | 1.70 | 0.85 | 0.97 | 0.91 |
+| The median validator signs prepare; signs commit, ms | 217; 367 | 274; 728 | 157; 586 | 207; 650 |
+| The last needed voter signs prepare, ms | 232 | 528 | 371 | 415 |
+| Blocks in which that voter pulled batches | 1 of 17 | 8 of 29 | 8 of 33 | 5 of 31 |
+| Cores withheld from the four most frequent last voters | 0 to 1.3 | 1.2 to 2.2 | 1.5 to 2.2 | 1.3 to 2.1 |
+| Admission's window at the end, transfers | 132 | 178 | 221 | 166 |
+
+Even the calm had a p99 of 1.7 s. The network stayed near one block a second while waves returned, so it never made up its backlog under load.
+
+**The p99 of 146 s is far longer than that backlog.** The slowest payments of every stretch from 46 s on ended only after the load had, while the median stayed near 2 s.
+By our reading, the client's [rule that new transfers pass a backlog](failover.md#new-transfers-after-a-halt) starves old ones when an overload lasts. It was not changed.
+
+**The audit failed with `missing` at block 176, so 1,991,807 receipts were not held against the chain.** The witness's host withheld 2.2 cores, and it had caught up without signatures.
+Its peers ran until the judge had ended, but it still lacked those up to block 331. We had queued the next run behind the judge, and that wiped the nodes before we had read the verdict. The judge should wait until the witness has no gap, or choose a node that has none.
+
+**No lower rate was run.** We had allowed the machines 30 minutes. One start was missed because its time was given too late, and they stood idle for over three minutes after the gateways' run.
