@@ -80,7 +80,7 @@ build that it was written on. [The docs](../README.md#documentation) describe th
 | [python-without-state](python-without-state.md) | The Python client sends first, and searches only for what came before version 5 |
 | [python-gathering](python-gathering.md) | The first of several Python threads sends the payments of all as bulks |
 | [heavy-waves](heavy-waves.md) | Whose vote a quorum waits for under a heavy load with 29% down, and remedies that lost |
-| [one-core](one-core.md) | Why lattice payments on one core were slower than on 0.3, and the ticks that went |
+| [one-core](one-core.md) | The ticks that slowed lattice payments, and what 150 and 499 validators of one core serve |
 | [quicker-blocks](quicker-blocks.md) | Where the time goes with a block every 250 ms |
 | [safe-defaults-for-clients](safe-defaults-for-clients.md) | A client reports only what it can know, and finds its checkpoint beside the genesis |
 | [far-nodes](far-nodes.md) | Commands take few round trips |
