@@ -212,3 +212,77 @@ impl Simulation {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keyturn_storage::ReferenceLog;
+
+    use super::*;
+    use crate::sim::{Seed, Setup};
+
+    const FOUR_HOURS_MS: i64 = 4 * 3_600_000;
+
+    fn in_version(version: ProtocolVersion) -> Simulation {
+        let mut network = Simulation::with(Seed(1), Setup { version, ..Setup::new(4) });
+        network.set_load(50);
+        network.run_until(Height(10));
+        network
+    }
+
+    #[test]
+    fn a_node_is_not_back_until_its_lost_index_is_built_which_takes_no_payment() {
+        let mut network = in_version(ProtocolVersion::V5);
+        network.wait_for(|it| it.chain_of(3).log().size() > 100);
+        network.set_load(0);
+        let tip = network.height();
+        network.wait_for(|it| it.clients.are_done() && it.all_are_back(tip));
+
+        network.chain_of(3).log().lose_index();
+        assert!(!network.all_are_back(tip));
+        let lost_at = network.now;
+        network.settle("the index", |it| it.all_are_back(tip)).unwrap();
+        assert!(network.now <= lost_at + 2 * STEP, "it took {:?}", network.now - lost_at);
+    }
+
+    #[test]
+    fn a_displaced_node_is_not_back_until_it_stands_by() {
+        let mut network = Simulation::found(Seed(1), Setup::new(4));
+        let (active, standby) = (3, network.add_standby(3));
+        network.start(network.everyone());
+        network.run_until(Height(5));
+        network.wait_until_voting(0..4);
+        let tip = network.height();
+
+        network.pause(active);
+        network.wait_until_voting(standby);
+        network.wait_for(|it| it.status(standby).caught_up && !it.status(standby).record_lost);
+        network.resume(active);
+        assert_eq!(network.status(active).standing, Standing::Voting);
+        assert!(!network.all_are_back(tip));
+        network.wait_for(|it| it.all_are_back(tip));
+        assert_eq!(network.unserved(), active.into());
+    }
+
+    /// The clocks of `group` have been four hours fast for 20 blocks.
+    fn with_fast_clocks(version: ProtocolVersion, group: impl Into<Group>) -> Simulation {
+        let mut network = in_version(version);
+        network.set_wall_clocks(group, FOUR_HOURS_MS);
+        network.run_until(network.height() + 20);
+        network
+    }
+
+    #[test]
+    fn the_calm_demands_payments_only_once_the_time_has_climbed_to_fast_clocks() {
+        let mut network = with_fast_clocks(ProtocolVersion::FIRST, 0..4);
+        assert!(network.follows_fast_clocks());
+        network.calm().unwrap();
+        assert!(!network.status(0).time_is_behind);
+    }
+
+    #[test]
+    fn the_calm_waits_neither_for_a_few_fast_clocks_nor_in_version_5() {
+        for (version, fast) in [(ProtocolVersion::FIRST, 0..1), (ProtocolVersion::V5, 0..4)] {
+            with_fast_clocks(version, fast).run_while(20 * STEP, |it| !it.follows_fast_clocks());
+        }
+    }
+}
