@@ -36,6 +36,13 @@ trials were 42: a lane that gives its batch to the leader alone can still cost t
 **Relays that invent batches** could make most lanes look full, and a silent leader then cost 3.1 s and not 0.6. Only leaders are told which relayed batches are
 real, so a timeout now goes by the node's own column.
 
+**Nodes that run ahead skipped live leaders.** In seed 15019104 on `f29d885c`, honest validators led 20 of 100 blocks. The clocks of the liar and of one honest node ran 5 and 6% fast,
+and two others 6 and 8% slow. With blocks of a second, the fast two were over 100 ms ahead, so the others' lanes looked silent to them, and they [took the leader for fallen](pace.md).
+They weighed 4 of 11, which loses a round. With that rule off during the trial, honest validators led 67.
+
+The rule saves a timeout in a power cut, so it stays. But a node that sees such a leader vote after all now does without it for 32 blocks. In a story with clocks that are 10% off,
+that took the fewest from under 25 to 47. The price is that a power cut within 32 blocks of such a mistake can cost a whole timeout. No other length was tried.
+
 **A second try at three blocks.** A pass is now taken back after one block if its peer's lane has stayed empty, which mends a pass that was lost on its way. A liar that fills its lane with
 other transfers still costs three blocks. A leader that waits 35 ms longer after a late block let 33 payments of 1,800 miss their block in place of 46, but took the p99 on thin links from 822 ms to 1,068, so it was left out.
 

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use keyturn_chain::control::{Change, Parameter};
 use keyturn_chain::{Outcome, Round, encode};
 use keyturn_crypto::{ProtocolVersion, Scheme};
 use keyturn_lab::sim::{Group, Kind, Rule, Setup, Simulation, Tactic};
@@ -88,6 +89,23 @@ fn honest_validators_that_have_each_failed_once_still_lead() {
     };
     let count = (0..40).filter(led_by_the_liar).count();
     assert!(count <= 30, "the liar led {count} of 40 blocks");
+}
+
+/// The liar and one honest node run ahead of the others, and so miss their lanes when a block is due.
+#[test]
+fn clocks_that_run_at_different_rates_leave_honest_validators_their_turns() {
+    let setup = Setup { version: ProtocolVersion::newest(), outliers: false, ..Setup::new(7) };
+    let mut network = running_with(1, Setup { weights: vec![3, 1, 3, 1, 1, 1, 1], ..setup });
+    network.propose(Change::Parameters(vec![Parameter::BlockMs(1000)]), None);
+    network.wait_for(|it| it.governance().parameters.unwrap().blocks.block_ms == 1000);
+    network.corrupt(0, [Tactic::Censor]);
+    for (machine, rate) in [1_100_000, 1_100_000, 900_000, 900_000].into_iter().enumerate() {
+        network.kill(machine);
+        network.skew_clock(machine, rate, 0);
+        network.start(machine);
+        network.wait_until_voting(0..7);
+    }
+    holds_for(200, network);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use keyturn_chain::Height;
+use keyturn_chain::{Height, ValidatorId};
 
 use super::tuning::{
     COMMIT_SLACK, FIRST_GUESS, LATE_LEADERS, MAX_BACKOFF, MAX_CARRIED_BACKOFF, MAX_MEASURE,
@@ -63,6 +63,8 @@ pub struct Pacemaker {
     lags: VecDeque<Duration>,
     backoff: u32,
     timed_out: bool,
+    /// The last leader that got no timeout because it seemed to have fallen with many lanes.
+    pub presumed_fallen: Option<(ValidatorId, Height)>,
     /// From a round's start to its proposal, and to its prepare certificate.
     pub to_proposal: Recent,
     pub to_prepared: Recent,
@@ -80,6 +82,7 @@ impl Pacemaker {
             lags: VecDeque::new(),
             backoff: 0,
             timed_out: false,
+            presumed_fallen: None,
             to_proposal: Recent::default(),
             to_prepared: Recent::default(),
         }

@@ -194,6 +194,8 @@ pub fn draft_patience(to_proposal: Duration, lead: Duration) -> Duration {
 pub fn cut_patience(to_proposal: Duration, lead: Duration) -> Duration {
     (to_proposal * 3 / 2).saturating_sub(lead).max(LANE_PATIENCE)
 }
+/// For this many blocks after it has wrongly taken a leader for fallen, a node gives each its whole timeout.
+pub const PATIENT_BLOCKS: u64 = 32;
 
 // Taking in votes
 

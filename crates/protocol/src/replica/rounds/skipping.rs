@@ -11,7 +11,9 @@ use super::{Outlook, Rounds};
 use crate::effects::to;
 use crate::replica::Context;
 use crate::replica::peers::Link;
-use crate::replica::tuning::{cut_patience, draft_patience, silence, work_allowance};
+use crate::replica::tuning::{
+    PATIENT_BLOCKS, cut_patience, draft_patience, silence, work_allowance,
+};
 use crate::{Consensus, Event};
 
 impl Rounds {
@@ -87,6 +89,9 @@ impl Rounds {
     /// Whether the leader's cut or draft is overdue just as many lanes have fallen silent, while others have
     /// not. A late draft alone is more likely a hiccup, and a skip that only some send costs a round.
     fn fell_with_many(&self, leader: ValidatorId, cx: &mut Context) -> bool {
+        if self.was_hasty(cx) {
+            return false;
+        }
         let has_not_cut = !cx.batch_store.has_cut(leader, self.vote_set.height)
             && cx.sources.would_have_its_cut(leader);
         let usual = cx.pacemaker.to_proposal.typical();
@@ -99,9 +104,22 @@ impl Rounds {
         }
         let silent = cx.batch_store.silent().filter(|lane| cx.health.is_sound(*lane)).count();
         let heard = cx.batch_store.heard().count();
-        cx.drafts.due(leader, (self.vote_set.height, self.round)).is_none()
+        let fell = cx.drafts.due(leader, (self.vote_set.height, self.round)).is_none()
             && silent > ((silent + heard) / 10).max(1)
-            && 2 * heard >= silent
+            && 2 * heard >= silent;
+        if fell {
+            cx.pacemaker.presumed_fallen = Some((leader, self.vote_set.height));
+        }
+        fell
+    }
+
+    /// Whether a leader that this node lately took for fallen has voted after all. To a node whose pace
+    /// is ahead of its peers', their lanes look silent at every height.
+    fn was_hasty(&self, cx: &Context) -> bool {
+        cx.pacemaker.presumed_fallen.is_some_and(|(leader, height)| {
+            self.vote_set.height <= height + PATIENT_BLOCKS
+                && cx.peers.validator(leader).is_some_and(|link| link.voted >= height)
+        })
     }
 
     /// Whether `time` has passed, and also the time that the waiting batches take. A backlog would
