@@ -178,6 +178,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [`localnet pause` returned before the nodes were frozen](pause-returned-early.md)
 - [`pay` flooded a thin uplink with its own resends](pay-floods-its-uplink.md)
 - [A payer ignored its timeout, and ended under `nohup`](payer-hangs-or-hangs-up.md)
+- [A hang-up stopped a gateway](hang-up-stopped-a-gateway.md)
 - [A command gave up on a catch-up that was about to end](payer-left-a-short-catch-up.md)
 - [A payment was refused just after the chain had restarted](payment-refused-after-a-restart.md)
 - [A node whose passphrase came through a pipe exited when it restarted itself](piped-passphrase-read-twice.md)

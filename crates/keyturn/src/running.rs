@@ -1,5 +1,7 @@
 //! Runs a command's asynchronous part, until it ends or is interrupted.
 
+use std::future::pending;
+
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::failure::{Result, failure};
@@ -14,17 +16,30 @@ pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// Turns a signal to end into an error, so that a command's processes and files are cleaned up.
 pub async fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let hang_up = Some(SignalKind::hangup()).filter(|kind| !is_ignored(*kind));
+    until_signal(hang_up, work).await
+}
+
+/// Waits for a signal that stops a daemon. A hang-up is none.
+pub async fn stop_signal() -> Result<()> {
+    until_signal(None, pending()).await
+}
+
+/// Fails on SIGINT, SIGTERM or the `other` signal.
+async fn until_signal<T>(
+    other: Option<SignalKind>,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    let hang_up = (!is_ignored(SignalKind::hangup())).then(|| signal(SignalKind::hangup()));
-    let mut hang_up = hang_up.transpose()?;
+    let mut other = other.map(signal).transpose()?;
     keyturn_node::signals::note_handled();
     tokio::select! {
         // A signal that has come wins, so the work takes no further step.
         biased;
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
-        Some(()) = async { hang_up.as_mut()?.recv().await } => {}
+        Some(()) = async { other.as_mut()?.recv().await } => {}
         result = work => return result,
     }
     Err(failure("interrupted", "interrupted"))

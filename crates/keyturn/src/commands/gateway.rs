@@ -1,6 +1,5 @@
 //! `keyturn gateway`.
 
-use std::future::pending;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
@@ -12,10 +11,10 @@ use keyturn_node::signals;
 use serde_json::json;
 
 use super::logs::Logs;
-use super::{block_on, interruptible};
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::output::Report;
 use crate::party::{Party, open_wallet};
+use crate::running::{block_on, stop_signal};
 use crate::source::Source;
 
 #[derive(Debug, clap::Args)]
@@ -81,7 +80,7 @@ impl Args {
             // Not sooner, so that a caller is refused at once, and tries another copy.
             let listener = keyturn_node::listen(&addresses);
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
-            let stop = interruptible(pending::<Result<()>>());
+            let stop = stop_signal();
             Gateway { teller, search, messaging, token, tls }.serve(listener, stop).await?;
             Ok(Report::new(&json!({"stopped": true}), "Stopped"))
         })

@@ -60,6 +60,20 @@ fn in_a_halt_it_is_not_ready_and_a_stop_waits_for_the_payment_that_it_has_taken(
 }
 
 #[test]
+fn a_hangup_does_not_stop_a_gateway() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (gateway, order) = (Gateway::start(&sandbox, "--from bank"), orders(&sandbox));
+    ok(gateway.pay(&order("before", 1)));
+    for signal in [Signal::HUP, Signal::USR1, Signal::USR2] {
+        kill_process(Pid::from_child(&gateway.process), signal).unwrap();
+    }
+    // The first may overtake the signals.
+    for reference in ["first", "second"] {
+        assert_eq!(ok(gateway.pay(&order(reference, 1)))["outcome"], "settled");
+    }
+}
+
+#[test]
 fn answers_that_name_an_earlier_block_share_one_request_for_its_time() {
     let (sandbox, net) = with_bank(&quick(1));
     let rent = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference rent");
