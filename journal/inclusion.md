@@ -43,6 +43,11 @@ They weighed 4 of 11, which loses a round. With that rule off during the trial, 
 The rule saves a timeout in a power cut, so it stays. But a node that sees such a leader vote after all now does without it for 32 blocks. In a story with clocks that are 10% off,
 that took the fewest from under 25 to 47. The price is that a power cut within 32 blocks of such a mistake can cost a whole timeout. No other length was tried.
 
+With the fix the seed takes another course and has a short trial, so its passing shows nothing. With the fix turned on only as its trial begins, honest validators led at least 57.
+
+A liar can also hurry one node where all clocks are right, by telling only that one that its blocks were due long ago. One that weighed 3 of 10, and skipped every honest leader's first round,
+left honest validators 40 to 49 of 100 before the fix, and 58 to 66 after it. That is three runs each, with other delays and block times, and no test keeps it.
+
 **A second try at three blocks.** A pass is now taken back after one block if its peer's lane has stayed empty, which mends a pass that was lost on its way. A liar that fills its lane with
 other transfers still costs three blocks. A leader that waits 35 ms longer after a late block let 33 payments of 1,800 miss their block in place of 46, but took the p99 on thin links from 822 ms to 1,068, so it was left out.
 
