@@ -126,3 +126,35 @@ Each pair below ran at once on one core, so that both builds met the same neighb
 - The first profiles showed the executor verifying a sixth of all signatures, and passed transfers got the blame. Most of that was the opening of the benchmark's dated accounts.
 - The links' copy of each piece of a long message stays. All copying on the consensus thread is 1.3% of a lattice transfer.
 - Bulks have no large cost left: beside SHA-256, no function of a node takes over 7%, and the dearest ones wait for memory.
+
+All of these changes together (8506b3ab) ran in turns with 90304150 on a quiet EPYC without IFMA. Each run was audited. The figures are a node's ms of processor time a block.
+
+| Four validators | Before | After | Gain in the median |
+|---|---|---|---|
+| 16,000 lattice a second, two cores | 730; 723; 720 | 639; 664; 684 | 8% |
+| 40,000 Ed25519, two cores | 305; 291; 297 | 273; 286; 282 | 5% |
+| 400,000 in bulks of 16, four cores | 300; 294; 293 | 287; 287; 285 | 2% |
+
+## The rates that hold
+
+Earlier comparisons offered more than a network could hold, and counted the answers. That gave 1.13, 1.2 and 1.25 times release 0.3, and **flattered the bulks**: 0.3 holds more than it answers in an overload.
+So b371d3a7 ran in turns with c39229f, with a climb that also descends and bisects (the branch `rate-search`). `perf` sampled the nodes for 4 s of each step.
+Each cell has thousands offered a second, in the order tried, and the p99 in seconds. A dash means that over 1% got no receipt.
+
+| | Release 0.3 | This release |
+|---|---|---|
+| Lattice | 16.5: 0.89; 19.7: -; 18.0: -; 17.2: 0.68 | 19.0: 1.33; 22.6: -; 20.7: 2.31; 19.8: 0.82 |
+| | 17.2: 1.502; 16.3: 1.499 | 19.8: 0.95; 21.0: - |
+| | 16.3: 3.07; 15.3: 0.76. The host withheld 14 s | 19.8: 3.51; 18.7: 1.09. The host withheld 5 s |
+| Ed25519 | 90: 0.72; 107: 0.91; 128: 2.23 | 103: 0.83; 123: 1.18; 147: 2.28 |
+| | 107: 0.80; 114: 0.88; 120: 1.49 | 123: 1.36; 131: 1.05; 139: 1.40 |
+| | 120: 1.93; 114: 1.06 | Not run, for lack of time |
+| Bulks | 330: 0.77; 393: 0.82; 468: 1.63 | 452: 1.31; 538: -. **Not counted:** the driver's time limit cut off its audit |
+| | 393: 0.84; 417: 0.92; 442: - | 379: 0.97; 452: 1.75; 414: 2.47 |
+| | 417: 0.89; 442: 0.98; 468: - | Not run, for lack of time |
+
+- Twelve seconds can hide a growing queue. The lattice steps that held at 16.3 in release 0.3, and at 18.7 and 19.0 in this one, answered 4 to 5% less than was offered.
+- Each search uses one network, so a later step meets more held references. That may be why 414 did worse than 452.
+- At 400,000 in bulks, blocks committed 61 to 67 ms after they were due, yet the median wait was 650 to 760 ms, against about 400 for singles. The load also resent 110,000 to 610,000 payments a run.
+  So the next place to look is the way into a batch and the way of the receipts, and not the commit.
+- Two overloads took 11 and 13 s to end, where earlier runs took 1 to 4. The lattice search shared their disk, and no run was made without it.
