@@ -82,6 +82,7 @@ Each says who found the bug, how it showed, its cause, the fix and the test. The
 - [Guests cost a node more than their limits say](guests-outgrow-their-limits.md)
 - [A halt just after a correction of the clocks was made up slowly](halt-after-a-clock-step.md)
 - [Seed 62043466: a halt for a block whose last holder has no keys](halt-for-a-keyless-holder.md)
+- [A handover gives a seat back to a dead process](handover-seats-a-dead-process.md)
 - [A handover or a snapshot of lost blocks failed a true history](handover-of-lost-blocks.md)
 - [A backup by hard links passed for an intact signing record](hard-linked-record-passes-for-intact.md)
 - [`pay` refuses some rows that no split can harm](harmless-splits-are-refused.md)

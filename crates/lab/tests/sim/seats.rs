@@ -370,3 +370,21 @@ fn one_resume_takes_a_wiped_validator_through_an_activation() {
         assert_eq!(network.suite_at(network.height()), Suite::HYBRID);
     }
 }
+
+/// The handover gives the seat back to the process that had accepted before the wipe.
+#[test]
+#[should_panic(expected = "m3 stopped for a twin that it lacks")]
+fn known_limit_a_wiped_validator_votes_after_a_rotation_that_its_new_acceptance_has_missed() {
+    let mut network = about_to_go_hybrid(1);
+    network.run_until(ACTIVATION);
+    network.register_keys(3, Scheme::ED25519);
+    network.wait_for(|it| it.governance().candidate.is_some_and(|it| it.accepted.len() == 4));
+    network.wipe(3);
+    network.start(3);
+    network.wait_for(|it| it.holds_seat(3));
+    network.impose(Rule::lose(3, ALL));
+    network.run_until(ACTIVATION + 19);
+    network.heal();
+    network.run_until(ACTIVATION + 25);
+    network.wait_until_voting(3);
+}
