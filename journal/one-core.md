@@ -150,3 +150,20 @@ The second load had a changed plan, and the judge got both records.
 
 The runs above were far below 0.3's recorded figures, but on slower hosts and with no 0.3 beside them. Is this release slower than 0.3 on the same 150 machines, with lattice payments through a wave, and with bulks?
 And what does the migration run give, now that batching and dates have changed since it was measured? Relays and the slowest needed voter follow the committee's size, so this takes 150 machines of one core, and one client of eight.
+
+**Both questions are still open.** Of five prepared runs, only 0.3's lattice run was made. We then failed to give the next step, the machines stood idle for 18 minutes, and our time with them ended. Queue all steps of all runs at once.
+
+Of the 151 machines, 151 had AVX-512 IFMA. Release 0.3 wrote the homes and ran the nodes, and `eefd34d4` sent the load, took the operators' steps and judged. All 279,000 payments settled, nothing was lost, and the audit passed.
+
+```text
+--seed 15577 --suite lattice --rate 1500 3000 3000 3000 3000 --seconds 4 16 40 20 15 --waves 1 --first-wave 20 --migrate-at 40
+```
+
+| Release 0.3, with 100,000 lattice accounts | Measured |
+|---|---|
+| Median wait; p99; p99 of the worst ten seconds | 0.84; 1.95; 2.48 s |
+| p99 before the wave; with it down; in the 20 s of its return; in the 15 s after | 1.03; 1.47; 2.03; 2.28 s |
+| Blocks a second; longest gap between commits | 1.82; 1.07 s |
+| From a restart to voting, of the 44 that reported it: median; slowest | 42.6; 47.3 s |
+
+So 0.3 did not repeat its [1.15 s](#whole-runs) either, which had other machines and a fifth of the accounts. This release's 6.3 s had other machines too, three waves and no ramp, so the two still cannot be compared.
