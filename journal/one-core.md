@@ -162,7 +162,7 @@ Of the 151 machines, 151 had AVX-512 IFMA. Release 0.3 wrote the homes and ran t
 | Release 0.3, with 100,000 lattice accounts | Measured |
 |---|---|
 | Median wait; p99; p99 of the worst ten seconds | 0.84; 1.95; 2.48 s |
-| p99 before the wave; with it down; in the 20 s of its return; in the 15 s after | 1.03; 1.47; 2.03; 2.28 s |
+| p99 before the wave; with it down; in the 20 s after its restart; in the last 15 s | 1.03; 1.47; 2.03; 2.28 s |
 | Blocks a second; longest gap between commits | 1.82; 1.07 s |
 | From a restart to voting, of the 44 that reported it: median; slowest | 42.6; 47.3 s |
 
