@@ -117,3 +117,26 @@ Only rule 28 failed, in 1 of 106 exits and by the same line. The slowest stop to
 | 7 validators from version 1 to 4 | 63 | 1,303 | 13,544 | 3.0 s | 2 |
 | 7 from the real release 0.3 to version 5 | 76 | 2,323 | 27,499 | 5.3 s | 6 |
 | 16 on hosts that lose power | 74 | 3,976 | 40,434 | 3.6 s | 4 |
+
+### Two more runs on later builds
+
+Neither passed as a whole. Both had seed 23794, and shared the 32 cores with the simulator and with builds, at load averages of 30 to 124.
+
+| Build | Run | Verdict | Blocks | Payments | Longest gap |
+|---|---|---|---|---|---|
+| `eefd34d4` | 7 validators from version 1 to 4 | 62 rules held, and rule 77 failed | 1,541 | 13,091 | 6.2 s |
+| | 7 from the real release 0.3 to version 5 | 75 held, and rule 77 failed | 2,877 | 27,994 | 3.8 s |
+| | 16 on hosts that lose power | All 74 held | 5,167 | 43,320 | 3.7 s |
+| `09cd1eb9` | 7 validators from version 1 to 4 | All 63 held | 1,651 | 13,638 | 6.4 s |
+| | 7 from the real release 0.3 to version 5 | All 76 held | 3,077 | 28,663 | 4.6 s |
+| | 16 on hosts that lose power | **Failed: its disks filled** | About 5,100 | | |
+
+Rule 77 failed because [a hang-up stopped a gateway](bugs/hang-up-stopped-a-gateway.md). The second build has the fix, but its run sent no hang-up, so only the fix's own test shows that it works.
+In a node, the builds differ only in when it skips a leader early.
+
+**The full disks.** Each host's disk has 2 GB, and the load goes on while the driver audits the four nodes that have archives. Those audits passed, but took 382 s, in which the chain grew from 3.4 to 4.8 million transfers.
+Seven of the nodes that keep all history then ran out of room, and each exited with that cause. The driver had not planned that fault, so it freed no room, and the chain stayed halted.
+The audit of the store passed through block 5,099, in 829 s. Why it was so slow was not traced.
+
+Every episode but the forger's had been played. But no node gave the closing statements in the halt, so the judge cannot tell from this record whether acknowledged payments were kept. The run was not repeated.
+The check's disks leave too little slack for a slow machine, and that is not yet mended.
