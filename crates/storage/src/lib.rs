@@ -311,6 +311,11 @@ pub trait SnapshotDraft: Send {
     fn finish(self: Box<Self>) -> io::Result<()>;
 }
 
+/// How many parts a full snapshot has, by the first of them.
+pub fn snapshot_parts(first: &[u8]) -> Option<u32> {
+    keyturn_chain::decode(first).ok().map(|it: keyturn_ledger::Manifest| it.chunks() + 1)
+}
+
 /// The error for stored data that contradicts itself.
 pub fn damaged(what: impl std::fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("the stored chain is damaged: {what}"))

@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
 use keyturn_storage::KeyDisk;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::durable;
 use crate::frame::{Preamble, is_damage};
+use crate::key_needs::KeyNeeds;
 use crate::layout::Folder;
 
 const START: u64 = Preamble::BYTES as u64;
@@ -19,19 +21,27 @@ const START: u64 = Preamble::BYTES as u64;
 pub(crate) struct KeyFiles {
     folder: Folder,
     open: RwLock<BTreeMap<u32, Arc<File>>>,
+    pub needs: Mutex<KeyNeeds>,
+    /// The last one that failed to give a snapshot its keys.
+    failed: Mutex<Option<u32>>,
 }
 
 impl KeyFiles {
     /// It takes back those that were set aside for a failed read, and that the disk now reads to the end.
-    pub fn open(folder: Folder) -> io::Result<Self> {
+    pub fn open(folder: Folder, needs: KeyNeeds) -> io::Result<Self> {
         folder.prepare()?;
         folder.take_back_readable()?;
-        Ok(Self { folder, open: RwLock::default() })
+        Ok(Self { folder, open: RwLock::default(), needs: needs.into(), failed: Mutex::default() })
     }
 
-    /// Whether a later start may take this lost file back.
-    pub fn may_return(&self, file: u32) -> bool {
-        durable::unread_name(&self.folder.path(file.into())).exists()
+    pub fn has_all(&self, files: &BTreeSet<u32>) -> bool {
+        let lacking = files.iter().find(|&&file| !self.folder.path(file.into()).exists());
+        lacking.inspect(|&&file| self.note_failed(file)).is_none()
+    }
+
+    /// The file that has cost a snapshot, if one has.
+    pub fn failed(&self) -> Option<PathBuf> {
+        self.failed.lock().map(|file| self.folder.path(file.into()))
     }
 
     fn file(&self, number: u32) -> io::Result<Arc<File>> {
@@ -57,6 +67,7 @@ impl KeyDisk for KeyFiles {
         let number =
             numbers.find(|&it| !self.folder.path(it.into()).exists()).expect("one is free");
         let path = self.folder.path(number.into());
+        self.needs.lock().note_created(number);
         let file = OpenOptions::new().read(true).write(true).create_new(true).open(&path)?;
         file.write_all_at(&self.folder.preamble.to_bytes(), 0)?;
         self.open.write().insert(number, file.into());
@@ -80,7 +91,12 @@ impl KeyDisk for KeyFiles {
         file.sync_data().and_then(|()| durable::sync_name(file.path()))
     }
 
+    fn note_failed(&self, file: u32) {
+        *self.failed.lock() = Some(file);
+    }
+
     fn set_aside(&self, file: u32, cause: &io::Error) {
+        self.note_failed(file);
         tracing::error!(%cause, "setting a file of accounts' keys aside");
         let path = self.folder.path(file.into());
         let name = if is_damage(cause) { durable::damaged_name } else { durable::unread_name };
@@ -91,7 +107,9 @@ impl KeyDisk for KeyFiles {
 
     fn remove(&self, file: u32) -> io::Result<()> {
         let _closed_with_no_lock = self.open.write().remove(&file);
-        durable::if_present(fs_err::remove_file(self.folder.path(file.into()))).map(drop)
+        durable::if_present(fs_err::remove_file(self.folder.path(file.into())))?;
+        self.needs.lock().note_removed(file);
+        Ok(())
     }
 
     fn name(&self, file: u32) -> String {

@@ -12,6 +12,7 @@ mod frame_file;
 mod guides;
 mod index;
 mod key_files;
+mod key_needs;
 mod known_keys;
 mod label;
 mod layout;

@@ -11,7 +11,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, PublicKey, Scheme, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, KeySizes, State, allocation, is_disk_fault};
-use keyturn_protocol::executor::{Executor, Input, Job, Now, Output, Settings};
+use keyturn_protocol::executor::{Executor, Input, Job, Now, Output, Settings, Stop};
 use keyturn_protocol::{Done, Task};
 use keyturn_store::{ChainStore, Retention, write_genesis_accounts};
 use tempfile::TempDir;
@@ -43,27 +43,33 @@ fn first_state() -> (Genesis, State) {
     (genesis, state)
 }
 
-struct Node {
+pub struct Node {
     genesis: Genesis,
     executor: Executor,
-    store: ChainStore,
+    pub store: ChainStore,
     jobs: Vec<Job>,
 }
 
 impl Node {
     fn start(genesis: &Genesis, data: &Path) -> Self {
         let settings = Settings { snapshot_work: 1, ..Settings::default() };
-        let store = ChainStore::open_sized(data, genesis, SIZES).unwrap();
-        let executor = Executor::new(genesis, settings, store.clone()).unwrap();
-        let mut node = Self { genesis: genesis.clone(), executor, store, jobs: Vec::new() };
-        node.perform(Task::PreVerify(
-            Arc::new(Batch::new(ValidatorId(0), Default::default(), Bundle::default())),
-            ValidatorId(0),
-        ));
-        node
+        Self::try_start(genesis, data, settings, SIZES).unwrap()
     }
 
-    fn perform(&mut self, task: Task) -> Vec<Done> {
+    pub fn try_start(
+        genesis: &Genesis,
+        data: &Path,
+        settings: Settings,
+        sizes: KeySizes,
+    ) -> Result<Self, Stop> {
+        let store = ChainStore::open_sized(data, genesis, sizes)?;
+        let executor = Executor::new(genesis, settings, store.clone())?;
+        let mut node = Self { genesis: genesis.clone(), executor, store, jobs: Vec::new() };
+        let batch = Batch::new(ValidatorId(0), Default::default(), Bundle::default());
+        node.perform(Task::PreVerify(batch.into(), ValidatorId(0))).map(|_| node)
+    }
+
+    fn perform(&mut self, task: Task) -> Result<Vec<Done>, Stop> {
         let Self { executor, jobs, .. } = self;
         let (mut inputs, mut done) = (vec![Input::Task(task)], Vec::new());
         while !inputs.is_empty() || executor.is_working() || executor.is_reading_disk() {
@@ -75,9 +81,13 @@ impl Node {
                 Output::Job(job) => jobs.push(job),
                 _ => {}
             };
-            executor.handle(now, given, &mut out).unwrap();
+            executor.handle(now, given, &mut out)?;
         }
-        done
+        Ok(done)
+    }
+
+    pub fn root(&self) -> Option<Hash> {
+        self.executor.ledger().read().as_ref().map(|applied| applied.state.root())
     }
 
     fn with_state<T>(&self, read: impl FnOnce(&State) -> T) -> T {
@@ -114,13 +124,13 @@ impl Node {
             candidates: batches.clone(),
         });
         let built = |done| if let Done::Built(block) = done { Some(block) } else { None };
-        let block = done.into_iter().find_map(built).unwrap();
+        let block = done.unwrap().into_iter().find_map(built).unwrap();
         let statement = Statement { height, round, ballot: Ballot::Commit(block.header.hash()) };
         let committee = self.genesis.committee().hash();
         let vote = Vote::sign(&network, committee, statement, ValidatorId(0), &signer);
         let certificate = Certificate { statement, signers: vec![(vote.signer, vote.signatures)] };
         let certificate = Schedule::new(&self.genesis).unwrap().verify(certificate).unwrap();
-        self.perform(Task::Commit { block, batches, certificate: Arc::new(certificate) });
+        self.perform(Task::Commit { block, batches, certificate: Arc::new(certificate) }).unwrap();
         self.run_jobs();
     }
 }

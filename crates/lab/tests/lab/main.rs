@@ -6,6 +6,7 @@ mod guarantees;
 mod history;
 mod key_files;
 mod largest;
+mod lone_damage;
 mod migration;
 mod serving;
 

@@ -31,6 +31,9 @@ pub trait KeyDisk: Debug + Send + Sync {
 
     fn sync(&self, file: u32) -> io::Result<()>;
 
+    /// Tells of a file that lacks keys which a snapshot names.
+    fn note_failed(&self, _file: u32) {}
+
     /// Keeps later starts from a file in which a read has failed. This process can still read it.
     fn set_aside(&self, file: u32, cause: &io::Error);
 
@@ -156,6 +159,10 @@ impl KeyStore {
             return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
         }
         Ok(Place::new(file, offset, len))
+    }
+
+    pub(crate) fn note_failed(&self, file: u32) {
+        self.shelf.disk.note_failed(file);
     }
 
     /// Whether a new snapshot is to name `place`, or else to append its keys again.

@@ -90,8 +90,10 @@ impl LongKeys {
         KeyName { file, offset, len, width, is_mixed }: KeyName,
         fingerprint: Hash,
     ) -> io::Result<Self> {
-        let place = store.place(file, offset, len)?;
-        let keys = (reads || is_mixed).then(|| read(&place, &fingerprint)).transpose()?;
+        let blame = |_: &io::Error| store.note_failed(file);
+        let place = store.place(file, offset, len).inspect_err(blame)?;
+        let keys = (reads || is_mixed).then(|| read(&place, &fingerprint));
+        let keys = keys.transpose().inspect_err(blame)?;
         let mix = keys.as_ref().and_then(mix_of);
         Ok(Self { fingerprint, width, mix, stored: Stored::filed(place, keys.as_ref()) })
     }

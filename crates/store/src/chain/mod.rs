@@ -57,10 +57,11 @@ use crate::durable::{self, MAX_UNSYNCED_BYTES};
 use crate::guides::Guides;
 use crate::index::Index;
 use crate::key_files::KeyFiles;
+use crate::key_needs::KeyNeeds;
 use crate::layout::{ACCOUNT_KEYS, DOWNLOAD, Folder, INCREMENTS, SNAPSHOTS};
 use crate::references::{References, TableSizes};
 use crate::room::{DiskRoom, RoomWatch};
-use crate::snapshots::{Download, Snapshots};
+use crate::snapshots::{Download, Keys, Snapshots};
 
 /// A handle on a node's stored chain. Clones share it: one writes, and any may read.
 #[derive(Debug, Clone)]
@@ -162,10 +163,12 @@ impl ChainStore {
         mark.infer_if_absent(&headers, epochs)?;
         fence.raise_for(&genesis.committee())?;
         let bodies = Bodies::open(data, network, epochs, headers.tip(), mark.at_start().headers)?;
-        let key_files = Arc::new(KeyFiles::open(Folder::new(data, network, ACCOUNT_KEYS))?);
+        let needs = KeyNeeds::open(data, network);
+        let key_files = Arc::new(KeyFiles::open(Folder::new(data, network, ACCOUNT_KEYS), needs)?);
         let keys = KeyStore::new(key_files.clone(), key_sizes);
         let snapshots = |kind| {
-            Snapshots::open(Folder::new(data, network, kind), headers.tip(), Some(keys.clone()))
+            let keys = Keys { store: keys.clone(), files: key_files.clone() };
+            Snapshots::open(Folder::new(data, network, kind), headers.tip(), Some(keys))
         };
         let mut store = Self(Arc::new(Parts {
             epochs,
@@ -195,8 +198,19 @@ impl ChainStore {
             headers,
             _lock,
         }));
+        store.take_snapshots_back()?;
         store.sync()?;
         Ok(store)
+    }
+
+    /// Only those that a start would load, and the genesis accounts, are worth reading through.
+    fn take_snapshots_back(&self) -> io::Result<()> {
+        let Parts { snapshots, increments, headers, .. } = &*self.0;
+        let newer_than = |newest: Option<Height>| newest.unwrap_or_default().next()..=headers.tip();
+        let newer = newer_than(snapshots.heights().pop());
+        snapshots.take_back(|height| height == Height::GENESIS || newer.contains(&height))?;
+        let newer = newer_than(snapshots.heights().pop().max(increments.heights().pop()));
+        increments.take_back(|height| newer.contains(&height))
     }
 
     /// How many entries of the log of references its index has yet to take.

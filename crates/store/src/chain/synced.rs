@@ -80,14 +80,20 @@ impl ChainStore {
 
     /// The file whose damage keeps a state of this height, or no state, from where it once was.
     pub fn file_that_holds_back(&self, state: Option<Height>) -> Option<PathBuf> {
-        let Parts { headers, bodies, snapshots, mark, .. } = &*self.0;
+        let Parts { headers, bodies, snapshots, key_files, mark, .. } = &*self.0;
+        let set_aside = |from| Some(key_files.failed().unwrap_or(snapshots.set_aside_from(from)?));
+        // A node prunes only below a snapshot, so one that has neither has lost its snapshots.
+        let has_lost_snapshots =
+            self.applied_retention().is_some_and(|it| it.body_blocks.is_some())
+                && snapshots.oldest_kept() == Height::GENESIS
+                && !bodies.path(Height::GENESIS).exists();
+        let lacking = |at| if has_lost_snapshots { snapshots.folder() } else { bodies.path(at) };
         self.file_that_lost_headers().or_else(|| match state.map(Height::next) {
             None if !snapshots.heights().is_empty() => None,
-            None => snapshots.set_aside_from(Height::GENESIS),
+            None => set_aside(Height::GENESIS),
             Some(next) if next > headers.tip() || bodies.holds(next) => None,
-            Some(next) => snapshots
-                .set_aside_from(next)
-                .or_else(|| (next < mark.at_start().bodies_end).then(|| bodies.path(next))),
+            Some(next) => set_aside(next)
+                .or_else(|| (next < mark.at_start().bodies_end).then(|| lacking(next))),
         })
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use keyturn_chain::Height;
-use keyturn_storage::{ChainWriter, Missing, NamedFiles, Proofs, Stock, within, without};
+use keyturn_storage::{ChainWriter, KeyDisk, Missing, NamedFiles, Proofs, Stock, within, without};
 use rangemap::RangeSet;
 
 use super::bodies::only;
@@ -145,18 +145,23 @@ impl ChainStore {
     /// Removes the files of keys that nothing needs. A snapshot whose keys are lost is set aside, so that
     /// no body is pruned on its word.
     pub(super) fn tidy_keys(&self) -> io::Result<()> {
-        let Parts { snapshots, increments, keys, key_files, .. } = &*self.0;
+        let Parts { headers, mark, snapshots, increments, keys, key_files, .. } = &*self.0;
         let lost = keys.tidy(|| {
+            let (present, tip) = (key_files.files()?, headers.tip().max(mark.at_start().headers));
+            key_files.needs.lock().note_present(present, tip);
             let mut named =
                 NamedFiles { may_be_more: self.download().is_some(), ..Default::default() };
             snapshots.add_key_files(&mut named)?;
-            increments.add_key_files(&mut named).map(|()| named)
+            increments.add_key_files(&mut named)?;
+            let (from, mut needs) = (snapshots.superseded_below(), key_files.needs.lock());
+            named.files.extend(needs.needed_from(from));
+            needs.save().map(|()| named)
         });
         // Listing takes a file descriptor, and a shortage of those must not stop the node.
         let lost = lost.inspect_err(|error| tracing::warn!(%error, "cannot tidy accounts' keys"));
         for file in lost.unwrap_or_default() {
-            snapshots.set_aside_naming(file, key_files.may_return(file))?;
-            increments.set_aside_naming(file, key_files.may_return(file))?;
+            snapshots.set_aside_naming(file)?;
+            increments.set_aside_naming(file)?;
         }
         Ok(())
     }

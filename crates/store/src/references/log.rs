@@ -39,6 +39,8 @@ pub(super) struct Log {
     pages: Pages,
     end: RwLock<End>,
     end_file: ValueFile<End>,
+    /// An end that damage has left beyond the pages, with its size, until the log is as long again.
+    longer_end: Mutex<Option<(u64, ValueFile<End>)>>,
     /// How many entries are durable. Its lock is held for all of a sync.
     synced: Mutex<u64>,
 }
@@ -48,16 +50,32 @@ impl Log {
         let dir = data.join("references");
         durable::create_dir(&dir)?;
         let pages = Pages::open(&dir.join("entries"), Preamble::new(*b"rlog", network))?;
-        let end_file = ValueFile::<End>::new(dir.join("end"), Preamble::new(*b"rend", network));
+        let [end_file, aside] = ["end", "end.longer"]
+            .map(|name| ValueFile::<End>::new(dir.join(name), Preamble::new(*b"rend", network)));
         let (room, noted) = match end_file.read() {
             Err(error) if is_damage(&error) => (pages.room()?, None),
             noted => (pages.room()?, noted?),
         };
+        // An end beyond the pages has the only copy of the last entries. It counts again once they are back.
+        let mut longer = aside.read_or_default()?;
+        if let Some(end) = noted.as_ref().filter(|it| it.tree.size() > room)
+            && end.size() > longer.size()
+        {
+            aside.write(end)?;
+            longer = end.clone();
+        }
         let intact = noted.filter(|end| end.tree.size() <= room);
         let synced = Mutex::new(intact.as_ref().map_or(0, End::size));
-        let end =
+        let mut end =
             intact.unwrap_or_else(|| End { tree: pages.longest_tree(room), rest: Vec::new() });
-        let log = Self { pages, end: end.into(), end_file, synced };
+        let longer_end = Mutex::new((longer.size() > 0).then_some((longer.size(), aside)));
+        if longer.size() > end.size()
+            && longer.tree.size() <= room
+            && pages.longest_tree(longer.tree.size()) == longer.tree
+        {
+            end = longer;
+        }
+        let log = Self { pages, end: end.into(), end_file, longer_end, synced };
         log.sync().map(|()| log)
     }
 
@@ -122,7 +140,8 @@ impl Log {
             self.end_file.write(&end)?;
             *synced = end.size();
         }
-        Ok(())
+        let reached = self.longer_end.lock().take_if(|(size, _)| *size <= *synced);
+        reached.map_or(Ok(()), |(_, file)| file.remove())
     }
 
     /// Syncs if so much has been added that a vote's sync might wait behind it.

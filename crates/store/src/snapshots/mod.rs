@@ -2,6 +2,7 @@
 //! accounts' keys ends with the list of their files.
 
 mod download;
+mod returning;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -13,13 +14,14 @@ use std::time::{Duration, Instant};
 use fs_err::File;
 use keyturn_chain::{Genesis, Height};
 use keyturn_crypto::Hash;
-use keyturn_storage::{KeyStore, NamedFiles, SnapshotDraft, named_files};
+use keyturn_storage::{KeyDisk, KeyStore, NamedFiles, SnapshotDraft, named_files, snapshot_parts};
 use parking_lot::Mutex;
 
 pub(crate) use self::download::Download;
 use crate::file_set::FileSet;
 use crate::frame::{damaged, is_damage};
 use crate::frame_file::{FrameFile, Frames, Place};
+use crate::key_files::KeyFiles;
 use crate::layout::{Folder, SNAPSHOTS};
 use crate::{cache, durable};
 
@@ -42,6 +44,20 @@ fn frame_key(index: u32, key_files: &BTreeSet<u32>) -> u64 {
     u64::from(index) + if key_files.is_empty() { 0 } else { NAMING }
 }
 
+/// Whether a file with these `keys` has a `first` part, and all that this lists.
+fn has_every_part(keys: &[u64], first: Option<Place>) -> io::Result<bool> {
+    let Some(first) = first else { return Ok(false) };
+    let has = |index| [index, NAMING + index].iter().any(|key| keys.binary_search(key).is_ok());
+    Ok((0..snapshot_parts(&first.value::<Vec<u8>>()?).unwrap_or(0).into()).all(has))
+}
+
+/// The accounts' keys that parts may name.
+#[derive(Debug, Clone)]
+pub(crate) struct Keys {
+    pub store: Arc<KeyStore>,
+    pub files: Arc<KeyFiles>,
+}
+
 #[derive(Debug)]
 pub(crate) struct Snapshots {
     files: FileSet,
@@ -50,7 +66,7 @@ pub(crate) struct Snapshots {
     /// The heights of those that were set aside, also by an earlier process.
     damaged: Mutex<BTreeSet<u64>>,
     /// `None` where only whole parts are written.
-    keys: Option<Arc<KeyStore>>,
+    keys: Option<Keys>,
     /// The files of keys that each names, as far as that has been read.
     key_files: Mutex<BTreeMap<u64, BTreeSet<u32>>>,
     /// Every unfinished one holds a clone.
@@ -59,9 +75,8 @@ pub(crate) struct Snapshots {
 
 impl Snapshots {
     /// One above `tip` is ignored, since nothing proves it.
-    pub fn open(folder: Folder, tip: Height, keys: Option<Arc<KeyStore>>) -> io::Result<Self> {
+    pub fn open(folder: Folder, tip: Height, keys: Option<Keys>) -> io::Result<Self> {
         let files = FileSet::open(folder, Frames::Dependent)?;
-        files.folder.take_back_readable()?;
         let damaged = Mutex::new(files.folder.damaged_numbers()?.into_iter().collect());
         let heights = files.folder.numbers()?.into_iter().map(Height);
         let finished = heights.filter(|&height| height <= tip).map(|height| (height, None));
@@ -75,6 +90,10 @@ impl Snapshots {
         })
     }
 
+    pub fn folder(&self) -> PathBuf {
+        self.files.folder.dir.clone()
+    }
+
     pub fn heights(&self) -> Vec<Height> {
         self.finished.lock().keys().copied().collect()
     }
@@ -82,6 +101,11 @@ impl Snapshots {
     /// The height after which bodies are needed to bring any kept snapshot up to date.
     pub fn oldest_kept(&self) -> Height {
         self.heights().into_iter().find(|&height| height > Height::GENESIS).unwrap_or_default()
+    }
+
+    /// The height below which every snapshot would be pruned, whether or not it is in its place.
+    pub fn superseded_below(&self) -> Height {
+        self.heights().into_iter().nth_back(KEPT - 1).unwrap_or_default()
     }
 
     fn place(&self, height: Height, index: u32) -> io::Result<Option<Place>> {
@@ -92,7 +116,7 @@ impl Snapshots {
     /// A part with all of its keys.
     pub fn part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
         self.read(height, index, |part| match &self.keys {
-            Some(keys) => keys.expand(part),
+            Some(keys) => keys.store.expand(part),
             None => Ok(part),
         })
     }
@@ -109,7 +133,7 @@ impl Snapshots {
         }
         let read = self.place(height, index).and_then(|place| match place {
             // It was whole before it got its name, so no crash explains that.
-            None if self.files.is_torn(height.0)? => {
+            None if self.is_cut(height)? => {
                 Err(damaged(&self.files.folder.path(height.0), "its end is damaged"))
             }
             place => place.map(|place| finish(place.value()?)).transpose(),
@@ -118,6 +142,13 @@ impl Snapshots {
             self.set_aside(height)?;
         }
         read
+    }
+
+    /// One that was pruned meanwhile is not.
+    fn is_cut(&self, Height(number): Height) -> io::Result<bool> {
+        let is_whole = !self.files.is_torn(number)?
+            && has_every_part(&self.files.keys(number)?, self.files.place(number, 0)?)?;
+        Ok(!is_whole && self.finished.lock().contains_key(&Height(number)))
     }
 
     /// A part as it was stored, for a load that reads them all in order.
@@ -147,7 +178,12 @@ impl Snapshots {
                 Err(error) if is_damage(&error) => self.set_aside(Height(number))?,
                 // It may be readable later, or by a later release.
                 Err(_) => named.may_be_more = true,
-                Ok(files) => named.files.extend(&*known.entry(number).or_insert(files)),
+                Ok(files) => {
+                    if let Some(keys) = &self.keys {
+                        keys.files.needs.lock().note_named(&files, Height(number));
+                    }
+                    named.files.extend(&*known.entry(number).or_insert(files));
+                }
             }
         }
         Ok(())
@@ -160,12 +196,14 @@ impl Snapshots {
         }
     }
 
-    /// Sets those aside that name a lost file of keys. If that `may_return`, so may they.
-    pub fn set_aside_naming(&self, file: u32, may_return: bool) -> io::Result<()> {
-        let name = if may_return { durable::unread_name } else { durable::damaged_name };
-        let mut naming =
-            self.key_files.lock().clone().into_iter().filter(|it| it.1.contains(&file));
-        naming.try_for_each(|(height, _)| self.set_aside_as(Height(height), name))
+    /// Sets those aside that name a lost file of keys.
+    pub fn set_aside_naming(&self, file: u32) -> io::Result<()> {
+        let known = self.key_files.lock().clone();
+        for (height, _) in known.into_iter().filter(|it| it.1.contains(&file)) {
+            self.keys.iter().for_each(|keys| keys.files.note_failed(file));
+            self.set_aside(Height(height))?;
+        }
+        Ok(())
     }
 
     /// Makes the `file` at `path`, which has every part, a finished one.
@@ -176,7 +214,11 @@ impl Snapshots {
         key_files: &BTreeSet<u32>,
     ) -> io::Result<()> {
         if !key_files.is_empty() {
-            self.keys.as_ref().expect("parts name only their store's keys").sync(key_files)?;
+            let keys = self.keys.as_ref().expect("parts name only their store's keys");
+            keys.store.sync(key_files)?;
+            let mut needs = keys.files.needs.lock();
+            needs.note_named(key_files, height);
+            needs.save()?;
             file.append(KEY_FILES, key_files)?;
         }
         file.sync()?;
@@ -216,22 +258,20 @@ impl Snapshots {
 
     /// Stops using one that is unusable. Its file stays, since no peer may have the same.
     pub fn set_aside(&self, height: Height) -> io::Result<()> {
-        self.set_aside_as(height, durable::damaged_name)
-    }
-
-    fn set_aside_as(&self, height: Height, name: fn(&Path) -> PathBuf) -> io::Result<()> {
         if self.finished.lock().remove(&height).is_none() {
             return Ok(());
         }
         let path = self.files.folder.path(height.0);
         tracing::warn!(path = %path.display(), "setting an unusable snapshot aside");
         self.damaged.lock().insert(height.0);
-        self.files.set_aside(height.0, &name(&path))
+        self.files.set_aside(height.0, &durable::damaged_name(&path))
     }
 
-    /// The former name of the newest one that was set aside, if it is of `height` or later.
+    /// The former name of the newest one that is still set aside, if it is of `height` or later.
     pub fn set_aside_from(&self, height: Height) -> Option<PathBuf> {
-        self.damaged.lock().range(height.0..).next_back().map(|&it| self.files.folder.path(it))
+        let (held, damaged) = (self.heights(), self.damaged.lock());
+        let newest = damaged.range(height.0..).rfind(|&&it| !held.contains(&Height(it)));
+        newest.map(|&it| self.files.folder.path(it))
     }
 
     fn remove(&self, height: Height) -> io::Result<()> {
