@@ -2,8 +2,10 @@
 
 use itertools::Itertools;
 use keyturn_api::{ApiError, ErrorCode};
-use keyturn_chain::{AccountId, Checkpoint, Distrust, Height, Reference, Rejection};
+use keyturn_chain::{AccountId, Checkpoint, Distrust, Height, Reference, Rejection, format_time};
 use keyturn_files::FileError;
+
+use crate::{Dating, Record};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -35,11 +37,14 @@ pub enum Error {
     LoneDenial { account: AccountId, cause: Box<Self> },
     #[error("two certified histories disagree: {node} has {block}, which contradicts {rival}")]
     Disagreement { node: String, block: Checkpoint, rival: String },
+    /// The order `first` holds the reference for a while. `created` is `Some` if it differs from this
+    /// payment in its creation time, and then has that of `first`.
     #[error(
         "another payment used the reference at height {used}; this attempt may still take effect \
-         once that hold lapses, up to height {last_valid}"
+         once that hold lapses, up to height {last_valid}{}",
+        created.map(advice_on_created).unwrap_or_default()
     )]
-    Reused { used: Height, last_valid: Height },
+    Reused { used: Height, last_valid: Height, first: Record, created: Option<Dating> },
     #[error(
         "the search for earlier attempts cannot start at height {since}, since the newest block is \
          {tip}. Give a block's height, not a date"
@@ -111,6 +116,17 @@ pub enum Error {
     Distrust(#[from] Distrust),
 }
 
+fn advice_on_created(other: Dating) -> String {
+    let other = match other {
+        Dating::At(time) => format!("the creation time {}", format_time(time)),
+        Dating::Lasting | Dating::Any => "no creation time".to_owned(),
+    };
+    format!(
+        ". That payment has {other}, so a retry of it must have the same. A repeat of this one would \
+         be a second payment"
+    )
+}
+
 impl From<Rejection> for Error {
     fn from(rejection: Rejection) -> Self {
         Self::Distrust(rejection.into())
@@ -152,7 +168,7 @@ impl Error {
     }
 
     /// Whether nodes lack what is wanted. Callers go on after that, so it wins a tie.
-    fn is_absent(&self) -> bool {
+    pub(crate) fn is_absent(&self) -> bool {
         matches!(self.api_code(), Some(ErrorCode::Pruned | ErrorCode::NotFound))
     }
 
@@ -244,6 +260,7 @@ impl Error {
 
     /// A `snake_case` name of the cause, for scripts.
     pub fn code(&self) -> String {
+        use ErrorCode::{Conflict, Expired, TooOld};
         match self {
             Self::BadUrl(_) | Self::NoNodes | Self::SinceAboveTip { .. } => "bad_input",
             Self::BadAnchor(_) | Self::File(_) | Self::OtherCursor | Self::Unfit(_) => "bad_input",
@@ -266,6 +283,11 @@ impl Error {
             | Self::AnchorConflict(_)
             | Self::Distrust(Distrust::Conflict { .. }) => "nodes_disagree",
             Self::Distrust(_) => "invalid",
+            Self::Reused { created: Some(_), .. } => "reused",
+            // Scripts take these codes for final, and a node's word is no proof.
+            Self::Api { error: ApiError { code: Conflict | TooOld | Expired, .. }, .. } => {
+                "undecided"
+            }
             Self::Reused { .. } | Self::NotYet { .. } | Self::SignedBefore { .. } => "undecided",
             Self::Api { error, .. } => {
                 return serde_json::json!(error.code).as_str().unwrap_or_default().to_owned();
@@ -317,6 +339,17 @@ mod tests {
             assert!(!lone.is_absent() && lone.is_transient(), "{lone}");
             assert!(!Error::of_all([lone.clone(), lone.if_absent_behind()]).is_absent());
             assert_eq!(said_by(2).api_code(), Some(*code));
+        }
+    }
+
+    #[test]
+    fn a_nodes_word_never_gets_a_code_that_is_final() {
+        let node = Node::new("http://127.0.0.1:1").unwrap();
+        for code in [ErrorCode::Conflict, ErrorCode::TooOld, ErrorCode::Expired] {
+            let said = node.lacks(code, "no");
+            for error in [said.clone(), Error::of_all([said, node.unreachable("down")])] {
+                assert!(error.code() == "undecided" && !error.is_proved_end(), "{error}");
+            }
         }
     }
 

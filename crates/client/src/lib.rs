@@ -18,6 +18,7 @@ mod connections;
 mod downloads;
 mod error;
 pub mod failover;
+mod fate;
 mod http;
 mod light;
 mod log;
@@ -33,6 +34,7 @@ mod submit;
 mod wallet;
 
 pub use error::{Error, Result};
+pub use fate::{Absence, Dating, Fate};
 pub use http::{Frames, Node};
 pub use light::{
     Commits, Cursor, Following, HoldState, Incoming, Light, Notice, Options, Standing, Statement,

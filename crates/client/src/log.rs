@@ -1,5 +1,6 @@
 //! What the chain itself remembers of an account's orders, from protocol version 5.
 
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
@@ -9,19 +10,21 @@ use keyturn_api::LogProofs;
 use keyturn_api::limits::MAX_REFERENCES;
 use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{
-    Account, AccountId, Entry, EpochCount, Floor, Header, Height, LogProof, LogReceipt, Reference,
-    Role,
+    Account, AccountId, EpochCount, Floor, Header, Height, LogProof, LogReceipt, Reference,
 };
 use keyturn_crypto::{Hash, Rule};
-use tokio::time::{sleep, timeout};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::record::Sent;
+use crate::failover::Reach;
 use crate::{Error, Light, Node, Notice, Result};
 
 /// How many look-ups in the log are under way at once.
 const REQUESTS_AT_ONCE: usize = 4;
-/// How long a node's answer waits for another's.
-const SECOND_ANSWER: Duration = Duration::from_secs(5);
+/// How long the other nodes get after the first has answered from its log, and after the second.
+const AFTER_ONE_ANSWER: Duration = Duration::from_secs(5);
+const AFTER_TWO_ANSWERS: Duration = Duration::from_secs(1);
+const AFTER_BUSY: Duration = Duration::from_millis(100);
 
 /// An account as a block of protocol version 5 left it.
 #[derive(Debug, Clone)]
@@ -42,9 +45,18 @@ impl Sender {
         self.account.standing.floor().map(|floor| floor.at(self.height.next()))
     }
 
+    pub fn is_below_floor(&self, created: u64) -> bool {
+        Some(created) <= self.floor()
+    }
+
+    /// Whether the log has any of its references.
+    pub fn has_logged(&self) -> bool {
+        self.account.profile().logged != EpochCount::default()
+    }
+
     /// Whether it is lasting, and has sent nothing under protocol version 5.
     pub fn has_been_silent(&self) -> bool {
-        self.floor().is_none() && self.account.profile().logged == EpochCount::default()
+        self.floor().is_none() && !self.has_logged()
     }
 }
 
@@ -62,9 +74,15 @@ impl Light {
         Ok(self.has_log())
     }
 
-    /// Whether a committee that it knows shows the block at `height` to be of protocol version 5.
-    pub fn has_log_at(&self, height: Height) -> bool {
-        self.version_at(height).is_some_and(|version| version.has(Rule::LastingReferences))
+    /// The hash of the orders that the account `id` sent before protocol version 5, which no longer
+    /// changes. `None` before that version.
+    pub async fn frozen_record(&self, id: AccountId) -> Result<Option<Hash>> {
+        Ok(self.sender(id).await?.map(|sender| sender.account.sent().hash))
+    }
+
+    /// Whether the account `id` is proved to be dated.
+    pub async fn is_dated(&self, id: AccountId) -> Result<bool> {
+        Ok(self.sender(id).await?.is_some_and(|sender| sender.floor().is_some()))
     }
 
     /// The present state of the account `id`. `None` unless it [has the log](Self::has_log).
@@ -88,55 +106,77 @@ impl Light {
         }
     }
 
-    /// The verified entries of those of `references` that a node shows, in their order. Nothing proves
-    /// that the log lacks the others. Each 1,024 take one request, and at most one certificate.
+    /// The verified entries of those of `references` that any node shows, in their order. Nothing proves
+    /// that the log lacks the others. Each 1,024 take one request to every node.
     pub async fn log_entries(
         &self,
         sender: AccountId,
         references: &[Reference],
         mut on_entry: impl FnMut(LogProof),
     ) -> Result<()> {
+        let is_up = |node: &usize| self.pool().health(*node).reach != Reach::Down;
+        let up = Mutex::new((0..self.pool().nodes.len()).filter(is_up).collect());
         let read = async |first: usize| {
             let some = &references[first..references.len().min(first + MAX_REFERENCES)];
-            let read = async |node: Node| self.entries_from(&node, sender, some).await;
-            self.read_known(read).await.map(|proofs| (proofs, first + some.len()))
+            let proofs = self.persist(|| self.entries_from_all(sender, some, &up)).await;
+            proofs.map(|proofs| (proofs, first + some.len()))
         };
         let firsts = (0..references.len()).step_by(MAX_REFERENCES);
         let mut answers = stream::iter(firsts).map(read).buffered(REQUESTS_AT_ONCE);
         while let Some((proofs, done)) = answers.try_next().await? {
-            proofs.into_iter().flat_map(|(_, proofs)| proofs).for_each(&mut on_entry);
+            proofs.into_iter().for_each(&mut on_entry);
             self.notify(Notice::References { done, all: references.len() });
         }
         Ok(())
     }
 
-    /// As [`Self::log_entries`], where a hidden entry would cost money. It takes the answers of two
-    /// nodes if two answer in time, so an entry may come twice.
-    pub async fn log_entries_from_two(
+    /// Joins the nodes' answers, so that none can hide an entry. It waits only for those that are `up`,
+    /// and takes out of that set any that it has waited for in vain.
+    async fn entries_from_all(
         &self,
         sender: AccountId,
         references: &[Reference],
-        mut on_entry: impl FnMut(LogProof),
-    ) -> Result<()> {
-        let pool = self.pool();
-        for (some, count) in references.chunks(MAX_REFERENCES).zip(1..) {
-            let ask = |node: usize| self.entries_from(&pool.nodes[node], sender, some);
-            let mut asked =
-                FuturesUnordered::from_iter(pool.by_nearness().into_iter().take(3).map(ask));
-            let mut answers = 0;
-            while answers < 2
-                && let Ok(Some(answer)) = timeout(SECOND_ANSWER, asked.next()).await
-            {
-                answers += usize::from(answer.is_ok());
-                answer.into_iter().flatten().flat_map(|(_, proofs)| proofs).for_each(&mut on_entry);
+        up: &Mutex<HashSet<usize>>,
+    ) -> Result<Vec<LogProof>> {
+        let nodes = &self.pool().nodes;
+        let ask = |node: usize, pause: Duration| async move {
+            sleep(pause).await;
+            (node, self.entries_from(&nodes[node], sender, references).await)
+        };
+        let mut asked =
+            FuturesUnordered::from_iter((0..nodes.len()).map(|it| ask(it, Duration::ZERO)));
+        let (mut awaited, mut deadline) = (up.lock().clone(), None::<Instant>);
+        let (mut found, mut failures) = (HashMap::new(), BTreeMap::new());
+        while found.len() < references.len() && (deadline.is_none() || !awaited.is_empty()) {
+            let next = match deadline {
+                Some(deadline) => timeout_at(deadline, asked.next()).await.ok().flatten(),
+                None => asked.next().await,
+            };
+            let Some((node, answer)) = next else {
+                up.lock().retain(|node| !awaited.contains(node));
+                break;
+            };
+            match answer.as_ref().err().and_then(Error::api_code) {
+                Some(ErrorCode::Busy) => asked.push(ask(node, AFTER_BUSY)),
+                _ => _ = awaited.remove(&node),
             }
-            if answers == 0 {
-                self.log_entries(sender, some, &mut on_entry).await?;
+            match answer {
+                Ok(entries) => {
+                    let proofs = entries.into_iter().flat_map(|(_, proofs)| proofs);
+                    found.extend(proofs.map(|proof| (proof.entry.key.reference, proof)));
+                    let now = Instant::now();
+                    let sooner = deadline.map(|it| it.min(now + AFTER_TWO_ANSWERS));
+                    deadline = sooner.or(Some(now + AFTER_ONE_ANSWER));
+                    failures.remove(&node);
+                }
+                Err(error) if error.is_final() => return Err(error),
+                Err(error) => _ = failures.insert(node, error.if_absent_behind()),
             }
-            let all = references.len();
-            self.notify(Notice::References { done: all.min(count * MAX_REFERENCES), all });
+            if failures.len() == nodes.len() {
+                return Err(Error::of_all(failures.into_values()));
+            }
         }
-        Ok(())
+        Ok(references.iter().filter_map(|reference| found.remove(reference)).collect())
     }
 
     /// The entry of `sender`'s `reference`, which outlasts the transfer's block. "Not found" is only
@@ -164,38 +204,6 @@ impl Light {
         let proofs = checked(answer, sender, references).map_err(|it| node.bad_answer(it))?;
         self.confirm(node, &header, Duration::ZERO).await?;
         Ok(Some((header, proofs)))
-    }
-
-    /// The wanted orders in `sender`'s statement under protocol version 5, from the height `from` on.
-    /// It must go on from any `known` running hash.
-    /// If `dated` has their creation times, it reads only as far as one of them can be.
-    pub(crate) async fn stated_orders(
-        &self,
-        sender: &Sender,
-        (from, mut known): (Height, Option<Hash>),
-        dated: &[u64],
-        is_wanted: &(dyn Fn(&Entry) -> bool + Sync),
-    ) -> Result<Vec<Sent>> {
-        let latest = dated.iter().copied().max();
-        let (mut found, mut from) = (Vec::new(), from.max(sender.log_since));
-        let mut to = sender.height;
-        while from <= to && !sender.has_been_silent() {
-            let page = self.statement_page_after(known, sender.id(), from, to).await?;
-            if known.is_some_and(|hash| hash != page.opening_hash) {
-                return Err(Error::OtherCursor);
-            }
-            found.extend(page.entries.iter().filter(|it| is_wanted(it)).filter_map(Sent::of));
-            if latest.is_some() && found.len() == dated.len() {
-                break;
-            }
-            // A window after an outcome, the floor has reached its creation time.
-            let is_later = |it: &&Entry| it.role != Role::Receiver && it.details.created >= latest;
-            if let Some(later) = latest.and_then(|_| page.entries.iter().find(is_later)) {
-                to = to.min(later.height + self.genesis().window_blocks);
-            }
-            (from, known) = (page.through.next(), Some(page.closing_hash));
-        }
-        Ok(found)
     }
 
     /// No block below this height, which is at most one above `tip`, holds a payment of `created`.

@@ -1,12 +1,12 @@
 //! Looking up what became of a sender's reference.
 
-use itertools::Itertools;
-use keyturn_chain::{AccountId, Entry, Height, LogProof, LogReceipt, Receipt, Reference};
+use keyturn_chain::{AccountId, Height, LogReceipt, Receipt, Reference};
 
-use crate::log::Sender;
-use crate::past::{Bookmark, Extent, Search, Wanted};
+use crate::fate::{Inquiry, Proof, Sought};
+use crate::past::{Extent, Search, Wanted};
+use crate::pay::ONLY_DATED;
 use crate::record::{Record, Sent};
-use crate::{Error, Light, ReferenceText, Result};
+use crate::{Dating, Error, Light, ReferenceText, Result};
 
 /// With no statement, nodes are asked about only the first few spellings of a reference.
 const MAX_HOLDER_REQUESTS: usize = 16;
@@ -17,7 +17,7 @@ pub enum Lookup {
     Found(Box<Receipt>),
     /// No node has the block of the transfer, and the log proves its outcome.
     Logged(Box<LogReceipt>),
-    /// The statement proves that no transfer had it, up to this height.
+    /// It is proved that no transfer had it, up to this height.
     Absent {
         through: Height,
     },
@@ -43,7 +43,7 @@ impl Light {
         references: &[Reference],
         search: &Search,
     ) -> Result<(Lookup, Option<Vec<Record>>)> {
-        self.outcomes_under(sender, references, references, search).await
+        self.outcomes_under(sender, [references; 2], Dating::Any, search).await
     }
 
     /// As [`Self::lookup`], with only the former spellings that [`Teller::pay_as`](crate::Teller::pay_as)
@@ -54,96 +54,99 @@ impl Light {
         text: &ReferenceText,
         search: &Search,
     ) -> Result<Lookup> {
-        let references = [vec![text.reference()], self.former(text)].concat();
-        Ok(self.outcomes_under(sender, &references, &references[..1], search).await?.0)
+        Ok(self.look_up(sender, &self.spellings(text), Dating::Any, search).await?.0)
     }
 
-    /// Under protocol version 5 only the `logged` ones count, and only the first if the log has that.
-    async fn outcomes_under(
+    /// As [`Self::outcomes`], for only the orders of `dating`, and with the spellings of [`Self::lookup_as`].
+    pub async fn look_up(
         &self,
         sender: AccountId,
         references: &[Reference],
-        logged: &[Reference],
+        dating: Dating,
+        search: &Search,
+    ) -> Result<(Lookup, Option<Vec<Record>>)> {
+        let own = references.get(..1).unwrap_or_default();
+        self.outcomes_under(sender, [references, own], dating, search).await
+    }
+
+    /// Under protocol version 5, only the `logged` ones of the references count.
+    async fn outcomes_under(
+        &self,
+        sender: AccountId,
+        [references, logged]: [&[Reference]; 2],
+        dating: Dating,
         search: &Search,
     ) -> Result<(Lookup, Option<Vec<Record>>)> {
         // First, so that the mark is not above the heights that follow.
         let unused = self.unused_up_to(sender, logged).await;
         self.tip().await?;
-        let through = self.end_of_search(search.since).await?;
-        let wanted = Wanted::new(references.iter().map(|&reference| (reference, 0)));
-        let part = Extent::Since(search.since, search.after);
-        let first = search.wallet.as_deref().map_or(part, |it| Extent::Whole(Some(it)));
-        let mut found = self.search(sender, None, &wanted, first, through).await;
-        let may_skip = search.wallet.is_some() && search.since > Height::GENESIS;
-        if may_skip && found.as_ref().is_err_and(Error::is_pruned) {
-            found = self.search(sender, None, &wanted, part, through).await;
-        }
-        let (mut later, mut entries) = (Ok(Vec::new()), Vec::new());
-        if let Some(state) = self.sender(sender).await? {
-            self.log_entries(sender, logged, |proof| entries.push(proof)).await?;
-            if entries.first().map(|it| &it.entry.key.reference) == logged.first() {
-                entries.truncate(1);
-            }
-            let wanted = Wanted::new(logged.iter().map(|&reference| (reference, 0)));
-            later = self.later_outcomes(&state, &wanted, &entries, search.since, unused).await;
-        }
-        let (mut records, mut gap) = (Vec::new(), None);
-        for part in [found, later] {
-            match part {
-                Ok(found) => records.extend(found.into_iter().map(|sent| sent.record)),
+        let mut through = self.end_of_search(search.since).await?;
+        let [wanted, logged] =
+            [references, logged].map(|some| Wanted::new(some.iter().map(|&it| (it, 0))));
+        let (mut found, mut gap) = (Vec::new(), None);
+        if dating.takes(None) {
+            match self.look_up_before_log(sender, &wanted, search, through).await {
                 Err(error) if error.is_pruned() => gap = Some(error),
-                Err(error) => return Err(error),
+                earlier => found = earlier?,
             }
         }
-        let settled = records.iter().rfind(|record| !record.outcome.is_rejected());
-        let lookup = match (settled.or(records.last()), &gap) {
-            (Some(record), _) => {
-                let entry = entries.into_iter().find(|it| it.entry.transfer == record.id);
-                match (self.receipt_of(record).await, entry) {
-                    (Err(error), Some(proof)) if error.is_pruned() => Lookup::Logged(
-                        self.log_receipt(sender, proof.entry.key.reference).await?.into(),
-                    ),
-                    (receipt, _) => Lookup::Found(receipt?.into()),
-                }
-            }
+        if matches!(dating, Dating::At(_)) && !self.is_dated(sender).await? {
+            return Err(Error::Unfit(ONLY_DATED));
+        }
+        if let (Some(state), Some(&reference)) = (self.sender(sender).await?, references.first()) {
+            let sought = vec![Sought { place: 0, reference, dating }];
+            let inquiry =
+                Inquiry::new(self, &state, &logged, sought).starting(search.since, unused);
+            let later = inquiry.run(Proof::AtAnyCost).await?;
+            let has_own = later.found.iter().any(|sent| sent.reference == reference);
+            found
+                .extend(later.found.into_iter().filter(|it| !has_own || it.reference == reference));
+            (gap, through) = (later.gap.or(gap), state.height);
+        }
+        let settled = found.iter().rfind(|sent| !sent.record.outcome.is_rejected());
+        let lookup = match (settled.or(found.last()), &gap) {
+            (Some(sent), _) => self.evidence_of(sender, sent).await?,
             (None, None) => Lookup::Absent { through },
             (None, Some(error)) => {
                 for &reference in references.iter().take(MAX_HOLDER_REQUESTS) {
-                    if let Ok(receipt) = self.holder(sender, reference).await {
+                    if let Ok(Some(receipt)) = self.holder(sender, reference).await
+                        && dating.takes(receipt.transfer.order.details.created)
+                    {
                         return Ok((Lookup::Found(receipt.into()), None));
                     }
                 }
                 return Err(error.clone());
             }
         };
-        Ok((lookup, gap.is_none().then_some(records)))
+        Ok((lookup, gap.is_none().then(|| found.iter().map(|sent| sent.record).collect())))
     }
 
-    /// The outcomes under protocol version 5. A reference with an entry in the log has no other.
-    async fn later_outcomes(
+    async fn look_up_before_log(
         &self,
-        sender: &Sender,
+        sender: AccountId,
         wanted: &Wanted,
-        entries: &[LogProof],
-        mut since: Height,
-        unused: Option<Bookmark>,
+        search: &Search,
+        through: Height,
     ) -> Result<Vec<Sent>> {
-        let is_wanted = |entry: &Entry| wanted.places(entry.reference).next().is_some();
-        if entries.is_empty() {
-            let mut known = None;
-            match unused {
-                Some(mark) if mark.hash == sender.account.posting.entries_hash => {
-                    return Ok(Vec::new());
-                }
-                Some(mark)
-                    if (since.max(sender.log_since)..sender.height).contains(&mark.through) =>
-                {
-                    (since, known) = (mark.through.next(), Some(mark.hash));
-                }
-                _ => {}
-            }
-            return self.stated_orders(sender, (since, known), &[], &is_wanted).await;
+        let part = Extent::Since(search.since, search.after);
+        let first = search.wallet.as_deref().map_or(part, |it| Extent::Whole(Some(it)));
+        let found = self.search(sender, None, wanted, first, through).await;
+        let may_skip = search.wallet.is_some() && search.since > Height::GENESIS;
+        if may_skip && found.as_ref().is_err_and(Error::is_pruned) {
+            return self.search(sender, None, wanted, part, through).await;
         }
-        Ok(entries.iter().sorted_by_key(|it| it.index).map(|it| Sent::logged(&it.entry)).collect())
+        found
+    }
+
+    /// The receipt of `sent`, or else its entry in the log.
+    async fn evidence_of(&self, sender: AccountId, sent: &Sent) -> Result<Lookup> {
+        match self.receipt_of(&sent.record).await {
+            Err(error) if error.is_pruned() && self.has_log() => {
+                let logged = self.log_receipt(sender, sent.reference).await.ok();
+                let own = logged.filter(|it| it.proof.entry.transfer == sent.record.id);
+                Ok(Lookup::Logged(own.ok_or(error)?.into()))
+            }
+            receipt => Ok(Lookup::Found(receipt?.into())),
+        }
     }
 }

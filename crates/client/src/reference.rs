@@ -158,6 +158,11 @@ impl Light {
         too_new.map_or(Height(u64::MAX), |it| it.first_height + self.genesis().window_blocks)
     }
 
+    /// The reference of `text`, and then its [former](Self::former) ones.
+    pub fn spellings(&self, text: &ReferenceText) -> Vec<Reference> {
+        [vec![text.reference()], self.former(text)].concat()
+    }
+
     /// All other references under which the payment `text` may have been made on this network.
     pub fn former(&self, text: &ReferenceText) -> Vec<Reference> {
         let columns = self.may_have_columns().then(|| text.in_columns());

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use itertools::Itertools;
 use keyturn_chain::{AccountId, Height, Outcome, Reference};
-use keyturn_client::{Light, Paid};
+use keyturn_client::{Fate, Light};
 
 use crate::{Notice, Notify, Payroll, Result};
 
@@ -18,20 +18,20 @@ pub(crate) async fn find(
     light: &Light,
     sender: AccountId,
     payroll: &Payroll,
-    (outcomes, tip): (&[Option<Paid>], Height),
+    (outcomes, tip): (&[Fate], Height),
     notify: Notify<'_>,
 ) -> Result<BTreeMap<usize, Reference>> {
     let (mut heights, mut runs, mut found) = (Vec::new(), HashSet::new(), BTreeMap::new());
     for paid in outcomes {
-        if let Some(Paid::Before(record)) = paid {
+        if let Fate::Made(record) = paid {
             heights.extend(record.proved_height());
             runs.insert(record.id.last_valid());
         }
     }
-    if heights.is_empty() || !outcomes.contains(&None) {
+    if heights.is_empty() || !outcomes.iter().any(Fate::is_open) {
         return Ok(found);
     }
-    let open = outcomes.iter().positions(Option::is_none);
+    let open = outcomes.iter().positions(Fate::is_open);
     let open = open.into_group_map_by(|&at| (payroll.rows[at].to, payroll.rows[at].amount.0));
     let mut open =
         open.into_iter().map(|(terms, at)| (terms, at.into_iter())).collect::<BTreeMap<_, _>>();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use itertools::Itertools;
 use keyturn_chain::{Account, AccountId, Action, Height, Reason, Reference, Role};
-use keyturn_client::{Attempts, Light, Paid, Search, Standing};
+use keyturn_client::{Attempts, Fate, Light, Paid, Search, Standing};
 
 use crate::{Error, Notice, Notify, Payroll, Result, duplicates, judge};
 
@@ -13,11 +13,9 @@ use crate::{Error, Notice, Notify, Payroll, Result, duplicates, judge};
 const MAX_WARNINGS: usize = 20;
 
 pub struct Forecast {
-    /// Each row's outcome up to the height `through`, if it has one.
-    pub earlier: Vec<Option<Paid>>,
+    pub fates: Vec<Fate>,
+    /// As [`Attempts::through`].
     pub through: Height,
-    /// False if nothing proves that the other rows have had no outcome.
-    pub is_whole: bool,
     /// The sender as of `height`, which is `through` or before.
     pub account: Account,
     pub height: Height,
@@ -62,17 +60,13 @@ impl Forecast {
             }
             Purpose::SignNew => {
                 light.require_fit(&account, &payroll.payments)?;
-                Ok(Attempts {
-                    paid: vec![None; payroll.rows.len()],
-                    through: height,
-                    is_whole: true,
-                })
+                Ok(Attempts { fates: vec![Fate::Unshown; payroll.rows.len()], through: height })
             }
             Purpose::Submit => payroll.known_attempts(light, sender, search).await,
         };
-        let Attempts { paid: earlier, through, is_whole } = earlier.map_err(Error::of_search)?;
+        let Attempts { fates, through } = earlier.map_err(Error::of_search)?;
         assert!(height <= through, "a long order must follow only orders that were searched");
-        let open = || payroll.rows.iter().zip(&earlier).filter(|(_, paid)| paid.is_none());
+        let open = || payroll.rows.iter().zip(&fates).filter(|(_, fate)| fate.is_open());
         let receivers: HashSet<_> = open().map(|(row, _)| row.to).collect();
         let mut standings =
             light.said_standings(&Vec::from_iter(receivers), || notify(Notice::Progress)).await?;
@@ -86,7 +80,7 @@ impl Forecast {
         to_frozen.take(MAX_WARNINGS).for_each(|(row, _)| notify(Notice::FrozenReceiver(row.to)));
         // The most that the balance falls short of its start. A hold that the sender takes raises it.
         let (mut spent, mut due) = (0, 0);
-        for place in earlier.iter().positions(Option::is_none) {
+        for place in fates.iter().positions(Fate::is_open) {
             let (row, payment) = (&payroll.rows[place], &payroll.payments[place]);
             if matches!(payment.action, Action::Accept(_)) && row.to == sender {
                 spent -= i128::from(row.amount.0);
@@ -99,11 +93,11 @@ impl Forecast {
         }
         let duplicates = match purpose {
             Purpose::SignFile => {
-                duplicates::find(light, sender, payroll, (&earlier, through), notify).await?
+                duplicates::find(light, sender, payroll, (&fates, through), notify).await?
             }
             _ => BTreeMap::new(),
         };
-        let problem = |place: usize| match &earlier[place] {
+        let problem = |place: usize| match &fates[place].paid() {
             Some(paid @ (Paid::Conflict(_) | Paid::Refused(_))) => judge(paid).1,
             Some(paid) => judge(paid).1.map(|reason| format!("it was rejected before: {reason}")),
             None if duplicates.contains_key(&place) => Some(format!(
@@ -114,19 +108,9 @@ impl Forecast {
             None => (standings[&payroll.rows[place].to] == Standing::Unknown)
                 .then(|| Reason::UnknownReceiver.to_string()),
         };
-        let problems = (0..earlier.len()).filter_map(|at| Some((at, problem(at)?))).collect();
+        let problems = (0..fates.len()).filter_map(|at| Some((at, problem(at)?))).collect();
         let is_frozen = open().next().is_some() && is_frozen(light, &account).await?;
-        Ok(Self {
-            earlier,
-            through,
-            is_whole,
-            account,
-            height,
-            problems,
-            due,
-            is_frozen,
-            duplicates,
-        })
+        Ok(Self { fates, through, account, height, problems, due, is_frozen, duplicates })
     }
 
     pub fn shortfall(&self) -> u128 {
@@ -140,7 +124,12 @@ impl Forecast {
 
     /// How many rows have had their outcome.
     pub fn ended(&self) -> usize {
-        self.earlier.iter().filter(|paid| matches!(paid, Some(Paid::Before(_)))).count()
+        self.fates.iter().filter(|fate| matches!(fate, Fate::Made(_))).count()
+    }
+
+    /// Whether any row is still to be sent.
+    pub fn has_open(&self) -> bool {
+        self.fates.iter().any(Fate::is_open)
     }
 
     /// Why the file must not be sent, with the remedy.
@@ -149,7 +138,7 @@ impl Forecast {
             let remedy = "`account replace` starts its recovery";
             return Some(Error::Frozen(format!("the sender's account is frozen; {remedy}")));
         }
-        if payroll.is_atomic() && self.earlier.contains(&None) && self.ended() > 0 {
+        if payroll.is_atomic() && self.has_open() && self.ended() > 0 {
             let cause = "rows have had their outcome, so the others cannot settle with them";
             return Some(Error::Conflict(format!("{} {cause}", self.ended())));
         }
@@ -158,14 +147,14 @@ impl Forecast {
                 true => "a new attempt needs new references for all rows",
                 false => "correct those rows, or leave them out",
             };
-            let (kind, remedy): (fn(String) -> Error, _) = match self.earlier[*place] {
-                Some(Paid::Conflict(_)) => (
+            let (kind, remedy): (fn(String) -> Error, _) = match self.fates[*place] {
+                Fate::Taken(_) => (
                     Error::Conflict,
                     "leave those rows out, since a new reference makes a new payment",
                 ),
-                Some(Paid::Refused(keyturn_client::Error::TooOld)) => (Error::TooOld, correct),
-                Some(Paid::Refused(_)) => (Error::Pruned, "name a node that keeps all bodies"),
-                None if self.duplicates.contains_key(place) => (
+                Fate::TooOld(_) => (Error::TooOld, correct),
+                Fate::Hidden(_) => (Error::Pruned, "name a node that keeps all bodies"),
+                _ if self.duplicates.contains_key(place) => (
                     Error::Duplicate,
                     "put back the earlier references, or give --allow-duplicates for new payments",
                 ),

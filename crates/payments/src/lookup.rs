@@ -1,9 +1,7 @@
 //! What became of one payment, for someone who knows only its name.
 
-use keyturn_chain::{AccountId, Action, Details, Height, Receipt, Subject};
-use keyturn_client::{
-    Error, Light, Lookup, Paid, Payment, Payments, Record, ReferenceText, Result, Search,
-};
+use keyturn_chain::{AccountId, Height, Receipt, Subject};
+use keyturn_client::{Dating, Error, Light, Lookup, Record, ReferenceText, Result, Search};
 
 #[derive(Debug, Clone)]
 pub enum Found {
@@ -23,34 +21,29 @@ pub async fn find(
     (text, created): (&ReferenceText, Option<u64>),
     search: &Search,
 ) -> Result<Found> {
-    if created.is_some() {
-        let details = Details { created, ..Details::NONE };
-        let probe = Payment { details, ..Payment::new(text.reference(), Action::Cancel) };
-        return find_dated(light, sender, probe).await;
+    let spellings = light.spellings(text);
+    let look_up = async |dating| Ok(light.look_up(sender, &spellings, dating, search).await?.0);
+    let found = look_up(Dating::of(created)).await;
+    let is_missing =
+        found.as_ref().map_or_else(Error::is_pruned, |it| matches!(it, Lookup::Absent { .. }));
+    // The caller may have left the time out by mistake.
+    if is_missing && created.is_none() && light.is_dated(sender).await? {
+        return Ok(match look_up(Dating::Any).await? {
+            Lookup::Found(it) if it.transfer.order.details.created.is_some() => Found::Dated(it),
+            other => other.into(),
+        });
     }
-    Ok(match light.lookup_as(sender, text, search).await? {
-        Lookup::Found(it) if it.transfer.order.details.created.is_some() => Found::Dated(it),
-        Lookup::Found(it) => Found::Outcome(Record::of(&it), Some(Subject::Transfer(it))),
-        Lookup::Logged(it) => {
-            Found::Outcome(Record::logged(&it.proof.entry), Some(Subject::Logged(it)))
-        }
-        Lookup::Absent { through } => Found::Unpaid { through },
-    })
+    found.map(Found::from)
 }
 
-/// Whatever has the name of `probe` is an attempt at it or its rival. Nothing is sent.
-async fn find_dated(light: &Light, sender: AccountId, probe: Payment) -> Result<Found> {
-    let probes = Payments { list: &[probe], former: &[], search: None };
-    light.account(sender).await?;
-    let (mut paid, through) = light.earlier_attempts(sender, probes).await?;
-    match paid.remove(0) {
-        None | Some(Paid::Refused(Error::TooOld)) => Ok(Found::Unpaid { through }),
-        Some(Paid::Refused(error)) => Err(error),
-        Some(Paid::Now(record) | Paid::Before(record) | Paid::Conflict(record)) => {
-            match light.receipt_of(&record).await {
-                Err(error) if error.is_pruned() => Ok(Found::Outcome(record, None)),
-                receipt => Ok(Found::Outcome(record, Some(Subject::Transfer(receipt?.into())))),
+impl From<Lookup> for Found {
+    fn from(lookup: Lookup) -> Self {
+        match lookup {
+            Lookup::Found(it) => Self::Outcome(Record::of(&it), Some(Subject::Transfer(it))),
+            Lookup::Logged(it) => {
+                Self::Outcome(Record::logged(&it.proof.entry), Some(Subject::Logged(it)))
             }
+            Lookup::Absent { through } => Self::Unpaid { through },
         }
     }
 }

@@ -106,23 +106,23 @@ impl Payroll {
     /// Adds an order of any kind, whose account and amount are those of `row`.
     pub fn push_action(&mut self, row: Row, action: Action, details: Details) {
         self.total += u128::from(row.amount.0);
-        self.push_order(row, action, details);
-    }
-
-    /// Adds the order that withdraws the payment `row`.
-    pub(crate) fn push_cancel(&mut self, row: Row, created: Option<u64>) {
-        self.push_order(row, Action::Cancel, Details { created, ..Details::NONE });
-    }
-
-    fn push_order(&mut self, row: Row, action: Action, details: Details) {
-        let place = self.rows.len() as u32;
-        let mut former = row.reference.former();
+        let (mut former, place) = (row.reference.former(), self.rows.len() as u32);
         for &padded in &row.padded {
             if !former.contains(&padded) && padded != row.reference.reference() {
                 former.push(padded);
             }
         }
         self.former.extend(former.into_iter().map(|former| (former, place)));
+        self.push_order(row, action, details);
+    }
+
+    /// Adds the order that withdraws the payment `row`. It has no former spellings, since cancelling
+    /// one of those leaves the payment live.
+    pub(crate) fn push_cancel(&mut self, row: Row, created: Option<u64>) {
+        self.push_order(row, Action::Cancel, Details { created, ..Details::NONE });
+    }
+
+    fn push_order(&mut self, row: Row, action: Action, details: Details) {
         self.payments.push(Payment { reference: row.reference.reference(), action, details });
         self.rows.push(row);
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, stream};
 use keyturn_chain::{AccountId, Details, Height, Outcome, Transfer};
-use keyturn_client::{Client, Light, Paid, Payer, Record, Search};
+use keyturn_client::{Client, Fate, Light, Paid, Payer, Record, Search};
 use serde_json::{Value, json};
 
 use crate::{Error, Forecast, Notice, Notify, Payroll, Purpose, Result, judge};
@@ -19,8 +19,8 @@ pub struct Run {
     search: Search,
     purpose: Purpose,
     paid: Vec<Option<Paid>>,
-    /// The rows that [`Self::look_up`] found no outcome of are proved to be unpaid up to this height.
-    unpaid_through: Option<Height>,
+    /// For each row, any height up to which [`Self::look_up`] has proved it to be unpaid.
+    unpaid_through: Vec<Option<Height>>,
     /// The times of the blocks that hold outcomes.
     times: BTreeMap<Height, u64>,
     has_begun_sending: bool,
@@ -36,14 +36,17 @@ pub enum Sending {
 }
 
 impl Run {
+    /// The reason of a row that is unsent only since its run was stopped.
+    pub const NOT_SENT: &str = "this run has not sent it, but another may have";
+
     pub fn new(payroll: Payroll, sender: AccountId, search: Search) -> Self {
         Self {
             paid: vec![None; payroll.rows.len()],
+            unpaid_through: vec![None; payroll.rows.len()],
             payroll,
             sender,
             search,
             purpose: Purpose::Sign,
-            unpaid_through: None,
             times: BTreeMap::new(),
             has_begun_sending: false,
             stop: None,
@@ -58,12 +61,12 @@ impl Run {
     pub async fn look_up(&mut self, light: &Light, notify: Notify<'_>) -> Result<bool> {
         let (payroll, search, purpose) = (&self.payroll, &self.search, self.purpose);
         let forecast = Forecast::ask(light, payroll, self.sender, search, purpose, notify).await?;
-        self.paid.clone_from(&forecast.earlier);
-        self.unpaid_through = forecast.is_whole.then_some(forecast.through);
+        self.paid = forecast.fates.iter().map(Fate::paid).collect();
+        self.unpaid_through = forecast.fates.iter().map(Fate::unpaid_through).collect();
         let Some(cause) = forecast.obstacle(payroll) else { return Ok(self.paid.contains(&None)) };
         // A signer has all the orders that the log lacks, and nodes have shown what the log has.
         let has_asked_for_all = light.has_log() && self.purpose != Purpose::Submit;
-        if !forecast.is_whole && !has_asked_for_all && self.paid.contains(&None) {
+        if !has_asked_for_all && forecast.fates.contains(&Fate::Unshown) {
             let doubt = "these payments may have been made in blocks that the nodes have pruned; \
                          name a node that keeps all bodies, or has an archive";
             return Err(Error::Pruned(format!("{doubt}. Only if they were not: {cause}")));
@@ -164,9 +167,10 @@ impl Run {
         self.paid.iter().any(|paid| matches!(paid, Some(Paid::Now(it)) if is_settled(it)))
     }
 
-    /// The height up to which the rows with no outcome are proved to be unpaid.
+    /// The height up to which every row that has had no answer is proved to be unpaid.
     pub fn unpaid_through(&self) -> Option<Height> {
-        self.unpaid_through
+        let rows = self.paid.iter().zip(&self.unpaid_through);
+        rows.filter(|(paid, _)| paid.is_none()).map(|(_, height)| *height).min().flatten()
     }
 
     /// All that is known of the row at `place`.
@@ -175,19 +179,19 @@ impl Run {
         let (row, paid) = (&payroll.rows[place], &self.paid[place]);
         let (outcome, reason) = match (paid, &self.stop) {
             (Some(paid), _) => judge(paid),
-            (None, Some((forecast, _))) if self.purpose == Purpose::Submit => {
-                let doubt = "it is signed, so it may still commit";
+            // Nothing on the chain shows an order that is still on its way.
+            (None, Some((forecast, _))) => {
+                let doubt = match self.purpose {
+                    Purpose::Submit => "it is signed, so it may still commit",
+                    _ => Self::NOT_SENT,
+                };
                 ("unknown", Some(forecast.problem(place).unwrap_or(doubt).to_owned()))
             }
-            (None, Some((forecast, _))) if !forecast.is_whole => {
-                let doubt = "this run has not sent it, but nothing proves that it is unpaid";
-                ("unknown", Some(forecast.problem(place).unwrap_or(doubt).to_owned()))
-            }
-            (None, Some((forecast, _))) => ("not_sent", forecast.problem(place).map(str::to_owned)),
             (None, None) => ("unknown", Some("run the same command again".to_owned())),
         };
         let (height, id) =
             (record(paid).and_then(Record::proved_height), record(paid).map(|it| it.id));
+        let has_order = !matches!(paid, None | Some(Paid::Refused(_)));
         let Details { created, memo } = &payroll.payments[place].details;
         json!({
             "line": row.line, "reference": row.reference.as_str(),
@@ -195,7 +199,7 @@ impl Run {
             "outcome": outcome, "reason": reason, "height": height, "id": id,
             "earlier": matches!(paid, Some(Paid::Before(_))), "from": self.sender, "former_hex": row.former_hex(),
             "time": height.and_then(|height| self.times.get(&height)),
-            "unpaid_through": self.unpaid_through.filter(|_| id.is_none()),
+            "unpaid_through": self.unpaid_through[place].filter(|_| !has_order),
             "memo": (!memo.is_empty()).then(|| String::from_utf8_lossy(memo.as_bytes())), "created": created,
         })
     }

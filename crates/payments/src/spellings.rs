@@ -5,7 +5,7 @@
 use std::collections::HashSet;
 
 use keyturn_chain::{AccountId, Reference};
-use keyturn_client::{Attempts, Error, Light, Result, Search};
+use keyturn_client::{Attempts, Error, Fate, Light, Result, Search};
 use rayon::prelude::*;
 
 use crate::{Payroll, Row};
@@ -38,7 +38,7 @@ impl Payroll {
         };
         let earlier = light.attempts_before_signing(sender, self.payments(search)).await?;
         // Pruned orders matter only if something is left to sign.
-        if earlier.paid.contains(&None) {
+        if earlier.fates.iter().any(Fate::is_open) {
             learnt?;
         }
         Ok(earlier)

@@ -51,7 +51,7 @@ impl Light {
         if self.height() == Height::GENESIS {
             self.tip().await?;
         }
-        if !self.has_log_at(self.height()) {
+        if !self.has_log() {
             return Ok(vec![Asset { terms: None, supply: self.genesis().accounts.supply }]);
         }
         let floor = self.floor();

@@ -213,13 +213,6 @@ impl Light {
         self.0.trust.read().schedule().newest().retired().clone()
     }
 
-    /// The version of the block at `height`, unless that is before the committees that it knows.
-    pub(crate) fn version_at(&self, height: Height) -> Option<ProtocolVersion> {
-        let trust = self.0.trust.read();
-        let mut committees = trust.schedule().committees().iter();
-        committees.rfind(|it| it.first_height <= height).map(|it| it.version)
-    }
-
     /// Where this machine keeps one `kind` of state for this network.
     pub fn state_dir(&self, kind: &str) -> Option<PathBuf> {
         Some(self.0.options.anchors.as_ref()?.join(format!("{}.{kind}", self.network())))
@@ -251,7 +244,10 @@ impl Light {
 
     /// Tries again for a while if the nodes will soon be able to answer, and once if they lack what
     /// is wanted: the caller may have learnt of it from a node that is a moment ahead.
-    async fn persist<T, F: Future<Output = Result<T>>>(&self, read: impl Fn() -> F) -> Result<T> {
+    pub(crate) async fn persist<T, F: Future<Output = Result<T>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
         let (mut give_up, mut was_absent) = (Instant::now() + READ_PATIENCE, false);
         let (mut was_lone, mut catch_up) = (false, CatchUp::default());
         loop {

@@ -24,14 +24,21 @@ impl Light {
         self.read_known(async |node| self.receipt_from(&node, record.id).await).await
     }
 
-    /// The transfer that a node says is the newest under `reference`.
-    pub(crate) async fn holder(&self, sender: AccountId, reference: Reference) -> Result<Receipt> {
+    /// The transfer that a node says is the newest under `reference`. `None` is only the nodes' word.
+    pub(crate) async fn holder(
+        &self,
+        sender: AccountId,
+        reference: Reference,
+    ) -> Result<Option<Receipt>> {
         let is_wanted = |order: &Order| (order.sender, order.reference) == (sender, reference);
         let read = async |node: Node| {
             let path = fill(&fill(paths::REFERENCE, sender), reference);
             self.verify_record(&node, self.current(&node, &path).await?, is_wanted).await
         };
-        self.pool().ask(read).await
+        match self.pool().ask(read).await {
+            Err(error) if error.is_absent() => Ok(None),
+            receipt => receipt.map(Some),
+        }
     }
 
     async fn receipt_from(&self, node: &Node, id: TransferId) -> Result<Receipt> {

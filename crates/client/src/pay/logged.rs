@@ -1,20 +1,17 @@
 //! What a run learns from protocol version 5 on. The chain then refuses a repeat, so these look-ups
 //! only say what has happened, and no signature waits for them (journal/paying-without-state.md).
 
-use keyturn_chain::{Account, AccountId, AccountKind, Action, Entry, Height, LogProof, Reference};
+use keyturn_chain::{Account, AccountId, AccountKind, Action, Height, Reference};
 use keyturn_crypto::Rule;
 
-use super::tally::{Proof, Spellings, Tally};
-use super::{Paid, Payment, Payments};
-use crate::log::Sender;
+use super::tally::Tally;
+use super::{Paid, Payment};
+use crate::fate::{Inquiry, Proof, Sought};
 use crate::record::Sent;
 use crate::reference::{KEPT_FOR_TERMS, is_of_terms};
-use crate::{Error, Light, Result};
+use crate::{Dating, Error, Light, Result};
 
-/// A statement of this many entries, and so many more for each payment, costs no more to read than a
-/// request for each payment does.
-const FEW_ENTRIES: u64 = 4096;
-const ENTRIES_PER_PAYMENT: u64 = 32;
+pub(crate) const ONLY_DATED: &str = "only a dated account's payment takes `created`";
 
 impl Light {
     /// Fails if the network's version or the kind of `sender` does not take one of `payments`.
@@ -53,7 +50,7 @@ pub(super) fn require_fit(kind: Option<AccountKind>, payments: &[Payment]) -> Re
             // The log must keep what became of them.
             (None, true) if settles_terms => None,
             (None, true) => Some("a dated account's payment needs its creation time, `created`"),
-            (Some(_), false) => Some("only a dated account's payment takes `created`"),
+            (Some(_), false) => Some(ONLY_DATED),
             _ => None,
         }
     };
@@ -81,55 +78,32 @@ impl Tally<'_> {
         require_fit(self.state.as_ref().map(|it| it.account.standing.kind()), self.payments.list)
     }
 
-    /// Finds the outcomes that the open payments have had under protocol version 5, and says whether
-    /// the others are proved to have had none.
+    /// Finds the outcomes that the open payments have had under protocol version 5.
     pub async fn look_up_logged(
         &mut self,
         proof: Proof,
         on_result: &mut impl FnMut(usize, &Paid),
-    ) -> Result<bool> {
-        let open = Vec::from_iter((0..self.results.len()).filter(|&place| self.is_open(place)));
-        let Some(state) = self.state.clone().filter(|_| !open.is_empty()) else { return Ok(true) };
-        let is_cheap =
-            state.account.posting.entries <= FEW_ENTRIES + ENTRIES_PER_PAYMENT * open.len() as u64;
-        if is_cheap || proof == Proof::AtAnyCost || self.is_dated() || state.has_been_silent() {
-            match self.read_statement(&state, &open, on_result).await {
-                Err(error) if error.is_pruned() => {}
-                read => return read.map(|()| true),
-            }
-        }
-        self.ask_the_log(Spellings::All, on_result).await?;
-        Ok(!self.results.contains(&None))
+    ) -> Result<()> {
+        self.inquire(self.open_places().collect(), proof, on_result).await
     }
 
-    /// Notes the outcomes that a node proves from the log.
-    pub async fn ask_the_log(
-        &mut self,
-        spellings: Spellings,
-        on_result: &mut impl FnMut(usize, &Paid),
-    ) -> Result<()> {
-        if self.state.as_ref().is_none_or(Sender::has_been_silent) {
+    /// Finds the open payments that were made under a former spelling. Sending one finds only its own
+    /// reference, since to the chain the others are other payments'.
+    pub async fn look_up_former(&mut self, on_result: &mut impl FnMut(usize, &Paid)) -> Result<()> {
+        if !self.state.as_ref().is_some_and(|state| state.has_logged()) {
             return Ok(());
         }
-        let Payments { list, former, .. } = self.payments;
-        // No release that spelt references otherwise can pay on a network that began with the log.
-        let former = if self.light.has_log_at(Height::GENESIS.next()) { &[] } else { former };
-        let own = list.iter().map(|it| it.reference).zip(0..);
-        let may_be_logged = |&(_, place): &(Reference, u32)| {
-            self.is_open(place as usize) && list[place as usize].details.created.is_none()
+        let may_be_logged = |&&(_, place): &&(Reference, u32)| {
+            self.is_open(place as usize) && self.created(place as usize).is_none()
         };
-        let own = Vec::from_iter(own.filter(may_be_logged).map(|it| it.0));
-        let former = Vec::from_iter(former.iter().copied().filter(may_be_logged).map(|it| it.0));
-        let mut found = Vec::new();
-        let (light, sent) = (self.light, |proof: LogProof| Sent::logged(&proof.entry));
-        if spellings == Spellings::All {
-            light.log_entries(self.sender, &own, |it| found.push(sent(it))).await?;
-        }
-        light.log_entries_from_two(self.sender, &former, |it| found.push(sent(it))).await?;
+        let former =
+            Vec::from_iter(self.payments.former.iter().filter(may_be_logged).map(|it| it.0));
+        let (light, mut found) = (self.light, Vec::new());
+        light.log_entries(self.sender, &former, |it| found.push(Sent::logged(&it.entry))).await?;
         // Another payment under a former spelling must not hide this one's own outcome.
-        if spellings == Spellings::Former && !found.is_empty() {
-            light.log_entries(self.sender, &own, |it| found.push(sent(it))).await?;
-        }
+        let places = found.iter().flat_map(|sent| self.wanted.places(sent.reference));
+        let own = Vec::from_iter(places.map(|place| self.payments.list[place].reference));
+        light.log_entries(self.sender, &own, |it| found.push(Sent::logged(&it.entry))).await?;
         self.judge_all(found, on_result).await
     }
 
@@ -138,53 +112,48 @@ impl Tally<'_> {
         &mut self,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
-        let is_due = |&place: &usize| self.is_open(place) && self.is_below_floor(place);
-        let old = Vec::from_iter((0..self.results.len()).filter(is_due));
-        let Some(state) = self.state.clone().filter(|_| !old.is_empty()) else { return Ok(()) };
-        match self.read_statement(&state, &old, on_result).await {
-            Err(error) if error.is_pruned() => {
-                old.iter().for_each(|&at| self.note(at, Paid::Refused(error.clone()), on_result));
-                Ok(())
-            }
-            read => read,
-        }
+        let old = self.open_places().filter(|&place| self.is_below_floor(place)).collect();
+        self.inquire(old, Proof::AtAnyCost, on_result).await
     }
 
     fn is_below_floor(&self, place: usize) -> bool {
-        let floor = self.state.as_ref().and_then(Sender::floor);
-        self.payments.list[place].details.created.is_some_and(|created| Some(created) <= floor)
+        let dated = self.state.as_ref().zip(self.created(place));
+        dated.is_some_and(|(state, created)| state.is_below_floor(created))
     }
 
-    /// Reads as much of the statement as can hold the payments at the sorted `places`. Those that it lacks are
-    /// too old if they are at or below the floor.
-    async fn read_statement(
+    /// Searches for the payments at the sorted `places`, and ends those that are at or below the floor.
+    async fn inquire(
         &mut self,
-        state: &Sender,
-        places: &[usize],
+        places: Vec<usize>,
+        proof: Proof,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
-        let (light, list, wanted) = (self.light, self.payments.list, &self.wanted);
-        let oldest = places.iter().map(|&at| list[at].details.created).min().flatten();
-        let from = match oldest {
-            Some(created) => light.first_height_for(created, state.height).await?,
-            None => Height::GENESIS,
-        };
-        let is_wanted = |entry: &Entry| {
-            wanted.places(entry.reference).any(|at| {
-                places.binary_search(&at).is_ok()
-                    && list[at].details.created == entry.details.created
-            })
-        };
-        let dated: Option<Vec<_>> = places.iter().map(|&at| list[at].details.created).collect();
-        let found = light
-            .stated_orders(state, (from, None), &dated.unwrap_or_default(), &is_wanted)
-            .await?;
-        self.judge_all(found, on_result).await?;
-        for &place in places {
-            if self.is_below_floor(place) {
-                self.note(place, Paid::Refused(Error::TooOld), on_result);
+        let Some(state) = self.state.as_ref().filter(|_| !places.is_empty()) else { return Ok(()) };
+        let sought = places.iter().map(|&place| Sought {
+            place,
+            reference: self.payments.list[place].reference,
+            dating: Dating::of(self.created(place)),
+        });
+        let inquiry = Inquiry::new(self.light, state, &self.wanted, sought.collect());
+        let findings = Box::pin(inquiry.run(proof)).await?;
+        self.judge_all(findings.found, on_result).await?;
+        self.unlogged.extend(findings.absent);
+        for place in places {
+            if self.is_open(place) && self.is_below_floor(place) {
+                let cause = match (self.is_too_old(place), &findings.gap) {
+                    (true, _) => Error::TooOld,
+                    (false, Some(gap)) => gap.clone(),
+                    (false, None) => continue,
+                };
+                self.note(place, Paid::Refused(cause), on_result);
             }
         }
         Ok(())
+    }
+
+    /// The proof must reach the state whose floor it is, or the payment could lie between the two.
+    fn is_too_old(&self, place: usize) -> bool {
+        let height = self.state.as_ref().map(|state| state.height);
+        self.is_below_floor(place) && self.unlogged.get(&place).map(|it| it.through()) >= height
     }
 }

@@ -20,13 +20,15 @@ use keyturn_crypto::Rule;
 
 pub use self::drawn::Drawn;
 use self::flow::Flow;
+pub(crate) use self::logged::ONLY_DATED;
 pub use self::next::NextPayment;
-use self::tally::{Grouping, Proof, Spellings, Tally, Unused};
+use self::tally::{Grouping, Tally, Unused};
 pub(crate) use self::teller::Tellers;
 pub use self::teller::{Counts, Teller};
 use self::turn::Slot;
+use crate::fate::Proof;
 use crate::record::Sent;
-use crate::{Answer, Client, Error, Light, Payer, Pending, Record, Result, Search};
+use crate::{Answer, Client, Dating, Error, Fate, Light, Payer, Pending, Record, Result, Search};
 
 /// The most payments that wait for receipts at one time.
 const IN_FLIGHT: usize = 16_384;
@@ -67,11 +69,9 @@ pub enum Paid {
 /// What earlier attempts have made of some payments.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Attempts {
-    /// Each payment's result up to the height `through`, if it has one.
-    pub paid: Vec<Option<Paid>>,
+    pub fates: Vec<Fate>,
+    /// The height for [`Light::last_valid`]. It is no proof that any payment is unpaid.
     pub through: Height,
-    /// Whether the payments with no result are proved to have had none.
-    pub is_whole: bool,
 }
 
 impl Light {
@@ -82,9 +82,12 @@ impl Light {
         sender: AccountId,
         payments: Payments<'_>,
     ) -> Result<(Vec<Option<Paid>>, Height)> {
-        let Attempts { paid, through, is_whole } =
-            self.attempts(sender, payments, Proof::AtAnyCost).await?;
-        if is_whole { Ok((paid, through)) } else { Err(Error::NoStatement) }
+        let Attempts { fates, through } = self.attempts(sender, payments, Proof::AtAnyCost).await?;
+        if fates.contains(&Fate::Unshown) {
+            return Err(Error::NoStatement);
+        }
+        let through = fates.iter().filter_map(Fate::unpaid_through).fold(through, Height::min);
+        Ok((fates.iter().map(Fate::paid).collect(), through))
     }
 
     /// As [`Self::earlier_attempts`], with only as much proof as makes the other payments safe to sign.
@@ -105,8 +108,8 @@ impl Light {
     ) -> Result<Attempts> {
         let mut tally = Tally::new(self, sender, payments);
         let through = tally.search_all(None, &mut |_, _| ()).await?.through();
-        let is_whole = tally.look_up_logged(proof, &mut |_, _| ()).await?;
-        Ok(Attempts { paid: std::mem::take(&mut tally.results), through, is_whole })
+        tally.look_up_logged(proof, &mut |_, _| ()).await?;
+        Ok(Attempts { fates: tally.fates(), through })
     }
 
     /// The most payments that one signature can cover under the newest committee that it knows.
@@ -162,7 +165,7 @@ impl Client {
     /// As [`Self::pay_all`], for payments whose [columns](crate::ReferenceText::in_columns) are too
     /// many for [`Payments::former`]. Before a search, `columns` gets [`Light::early_references`], and
     /// gives those that are spellings of a payment, each with that payment's place. The payments that
-    /// have a result in `known`, which is from [`Attempts::paid`], keep it and are not sent.
+    /// have a result in `known`, which is from [`Fate::paid`], keep it and are not sent.
     pub async fn pay_rest(
         &self,
         payer: &Payer,
@@ -194,7 +197,7 @@ impl Client {
 
         let unused = tally.search_all(height, &mut on_result).await?;
         if !tally.is_looked_up {
-            tally.ask_the_log(Spellings::Former, &mut on_result).await?;
+            tally.look_up_former(&mut on_result).await?;
         }
         self.sign_and_send(payer, &mut tally, unused, &slot, &mut on_result).await?;
         Ok(tally.finish())
@@ -306,12 +309,12 @@ impl Tally<'_> {
                 let (used, created) =
                     (receipt.header.height, receipt.transfer.order.details.created);
                 let own = self.payments.list[place].details.created;
-                let is_for_good = self.is_logged(used) && created == own;
-                // A lasting payment's conflict is taken for final, and the log lacks a dated rival.
-                let outlasts = valid.contains(&used) && (own.is_some() || created.is_none());
-                Some(match is_for_good || outlasts {
-                    true => Paid::Conflict(Record::of(&receipt)),
-                    false => Paid::Refused(Error::Reused { used, last_valid: *valid.end() }),
+                let (first, last_valid) = (Record::of(&receipt), *valid.end());
+                // The chain takes a payment with another creation time once the rival's hold has lapsed.
+                let created = (created != own).then(|| Dating::of(created));
+                Some(match created.is_none() && (self.is_logged(used) || valid.contains(&used)) {
+                    true => Paid::Conflict(first),
+                    false => Paid::Refused(Error::Reused { used, last_valid, first, created }),
                 })
             }
             Ending::Logged(sent) => Some(self.judge(place, &sent, None)),

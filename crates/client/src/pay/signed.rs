@@ -7,15 +7,15 @@ use std::ops::Range;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use keyturn_chain::{AccountId, Action, Height, Order, Outcome, SentOrder, Transfer};
+use keyturn_chain::{AccountId, Action, Header, Height, Order, Outcome, SentOrder, Transfer};
 use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
 use super::flow::Flow;
-use super::tally::Proof;
 use super::tally::Tally;
 use super::turn::Turn;
 use super::{Attempts, Ending, Paid, Payment, Payments, conclude};
+use crate::fate::Proof;
 use crate::{Client, Error, Light, Point, Record, Result, Search};
 
 /// A node may call a long order out of turn since it has not seen the block before. It is sent
@@ -33,8 +33,8 @@ impl Light {
     ) -> Result<Attempts> {
         let (mut tally, to) =
             (Tally::new(self, sender, payments), self.end_of_search(Height::GENESIS).await?);
-        let is_whole = tally.search_signed(to, Proof::IfCheap, &mut |_, _| ()).await?;
-        Ok(Attempts { paid: std::mem::take(&mut tally.results), through: to, is_whole })
+        tally.search_signed(to, Proof::IfCheap, &mut |_, _| ()).await?;
+        Ok(Attempts { fates: tally.fates(), through: to })
     }
 }
 
@@ -76,8 +76,11 @@ impl Client {
         // A change of keys cannot be repeated, since it ends the keys that signed it.
         let is_rekey =
             |it: &Payment| matches!(it.action, Action::Rekey { .. } | Action::Claim { .. });
-        let is_searched = (payments.search.is_none() && payments.list.iter().all(is_rekey))
-            || run.tally.search_signed(start, Proof::IfCheap, &mut run.on_result).await?;
+        let mut is_searched = payments.search.is_none() && payments.list.iter().all(is_rekey);
+        if !is_searched {
+            run.tally.search_signed(start, Proof::IfCheap, &mut run.on_result).await?;
+            is_searched = run.tally.open_places().all(|place| run.tally.is_unspent(place, start));
+        }
         run.tally.unsearched_through = (!is_searched).then_some(start);
         if let Some(after) = first.after().filter(|_| !is_searched) {
             run.note_settled_row(*after, &transfers).await?;
@@ -87,9 +90,8 @@ impl Client {
             row.extend(transfer.order.after());
             places = places.end..places.end + transfer.order.member_count();
             let last_valid = transfer.order.last_valid;
-            if is_searched && last_valid <= start {
-                run.refuse(places.clone(), &Error::Expired { last_valid });
-            } else if run.would_repeat(&transfer.order, places.clone()) {
+            run.end_unspent(places.clone(), last_valid, &Error::Expired { last_valid });
+            if run.would_repeat(&transfer.order, places.clone()) {
                 run.refuse(places.clone(), &Error::Repeats);
             }
             if places.clone().all(|place| !run.tally.is_open(place)) {
@@ -120,6 +122,13 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
         for place in places {
             self.tally.note(place, Paid::Refused(cause.clone()), &mut self.on_result);
         }
+    }
+
+    /// Gives the final `cause` to those of `places` that are proved to have had no outcome up to the
+    /// height `end`, after which their signatures are of no use.
+    fn end_unspent(&mut self, places: impl IntoIterator<Item = usize>, end: Height, cause: &Error) {
+        let proved = places.into_iter().filter(|&place| self.tally.is_unspent(place, end));
+        self.refuse(Vec::from_iter(proved), cause);
     }
 
     /// With no block at hand, the sender's hash still proves a row of long orders that starts at `hash`
@@ -217,13 +226,10 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             return Ok(());
         }
         let tip = self.client.light().tip().await?.height;
-        let is_searched =
-            self.tally.search_signed(tip, Proof::AtAnyCost, &mut self.on_result).await?;
+        self.tally.search_signed(tip, Proof::AtAnyCost, &mut self.on_result).await?;
         for (place, last_valid) in outdated {
-            match is_searched && last_valid <= tip {
-                true => self.refuse([place], &Error::Expired { last_valid }),
-                false => self.refuse([place], &Error::NotYet { last_valid }),
-            }
+            self.end_unspent([place], last_valid, &Error::Expired { last_valid });
+            self.refuse([place], &Error::NotYet { last_valid });
         }
         Ok(())
     }
@@ -249,16 +255,16 @@ impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
             if !is_out_of_turn {
                 break open;
             }
-            let (account, height) = light.account(*sender).await?;
+            let (proof, Header { height, .. }) = light.account_proof(*sender).await?;
+            let account = proof.account;
             let (sent, start) = (account.sent().hash, Point { height: drafted, hash: row[0] });
-            if light.has_log_at(height)
+            if proof.state.log.is_some()
                 || (!row.contains(&sent) && light.has_sent_after(&account, start).await?)
             {
                 // Someone else may have sent this very order.
-                if self.tally.search_signed(height, Proof::AtAnyCost, &mut self.on_result).await? {
-                    self.refuse(places, &Error::Voided);
-                    return Ok(());
-                }
+                self.tally.search_signed(height, Proof::AtAnyCost, &mut self.on_result).await?;
+                self.end_unspent(places, height, &Error::Voided);
+                open.retain(|&(place, _)| self.tally.is_open(place));
                 break open;
             }
             let waits_for_earlier = row[..row.len() - 1].contains(&sent);

@@ -15,10 +15,11 @@ use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
 use super::{Drawn, Paid, Payments};
+use crate::fate::Proof;
 use crate::log::Sender;
 use crate::past::{Extent, Sieve, Wanted, old_record};
 use crate::record::Sent;
-use crate::{Error, Light, Record, Result, Search};
+use crate::{Absence, Error, Fate, Light, Record, Result, Search};
 
 /// As in [`Client::pay_rest`](crate::Client::pay_rest).
 pub(super) type Columns<'a> = &'a (dyn Fn(HashSet<Reference>) -> Vec<(Reference, u32)> + Sync);
@@ -34,6 +35,9 @@ pub(super) struct Tally<'a> {
     /// `None` once release 0.1 can make no further order.
     columns: Option<Columns<'a>>,
     pub results: Vec<Option<Paid>>,
+    past: Past,
+    /// By place, the proofs that a payment has had no outcome under protocol version 5.
+    pub unlogged: HashMap<usize, Absence>,
     /// Whether the caller has just looked the payments up, under their former spellings too.
     pub is_looked_up: bool,
     /// Whether the caller has checked the payments against the sender's kind.
@@ -71,19 +75,13 @@ impl Unused {
     }
 }
 
-/// How far a look-up goes to prove that a payment has had no outcome. Only the statement can.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Proof {
-    IfCheap,
-    AtAnyCost,
-}
-
-/// The references of each payment that the log is asked for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Spellings {
-    All,
-    /// Sending a payment finds its own reference, but to the chain these are other payments'.
-    Former,
+/// How much of the orders from before protocol version 5 a search has covered, up to some height.
+#[derive(Clone, Copy)]
+enum Past {
+    Unread,
+    /// Only the heights at which the signatures at hand were valid.
+    Lives(Height),
+    Whole(Height),
 }
 
 impl<'a> Tally<'a> {
@@ -98,6 +96,8 @@ impl<'a> Tally<'a> {
             wanted: Wanted::new(own.chain(payments.former.iter().copied())),
             columns: None,
             results: vec![None; count],
+            past: Past::Unread,
+            unlogged: HashMap::new(),
             is_looked_up: false,
             is_fit: false,
             grouping: Grouping::Bulks,
@@ -130,6 +130,47 @@ impl<'a> Tally<'a> {
         self.results[place].is_none()
     }
 
+    pub fn open_places(&self) -> impl Iterator<Item = usize> {
+        (0..self.results.len()).filter(|&place| self.is_open(place))
+    }
+
+    pub fn created(&self, place: usize) -> Option<u64> {
+        self.payments.list[place].details.created
+    }
+
+    /// The proof that the payment at `place` is in nothing that was searched.
+    fn absence(&self, place: usize, before_log: Option<Height>) -> Option<Absence> {
+        match (&self.state, self.created(place)) {
+            (None, _) => before_log.map(Absence::before_log),
+            (Some(_), None) => before_log.and(self.unlogged.get(&place).copied()),
+            (Some(_), Some(_)) => self.unlogged.get(&place).copied(),
+        }
+    }
+
+    /// Whether it is proved that the signature at hand has given the payment no outcome up to `height`.
+    pub fn is_unspent(&self, place: usize, height: Height) -> bool {
+        let before_log = match self.past {
+            Past::Unread => None,
+            Past::Lives(through) | Past::Whole(through) => Some(through),
+        };
+        self.absence(place, before_log).is_some_and(|absence| absence.through() >= height)
+    }
+
+    /// What the searches have shown of each payment. Nothing must have been sent.
+    pub fn fates(&self) -> Vec<Fate> {
+        let before_log = if let Past::Whole(through) = self.past { Some(through) } else { None };
+        let fate =
+            |(place, paid): (usize, &Option<Paid>)| match (paid, self.absence(place, before_log)) {
+                (Some(Paid::Now(record) | Paid::Before(record)), _) => Fate::Made(*record),
+                (Some(Paid::Conflict(record)), _) => Fate::Taken(*record),
+                (Some(Paid::Refused(Error::TooOld)), Some(absence)) => Fate::TooOld(absence),
+                (Some(Paid::Refused(cause)), _) => Fate::Hidden(cause.clone()),
+                (None, Some(absence)) => Fate::Unpaid(absence),
+                (None, None) => Fate::Unshown,
+            };
+        self.results.iter().enumerate().map(fate).collect()
+    }
+
     /// Forgets the results that `is_void` picks.
     pub fn reopen(&mut self, is_void: impl Fn(&Paid) -> bool) {
         self.results.iter_mut().for_each(|paid| drop(paid.take_if(|it| is_void(it))));
@@ -137,8 +178,7 @@ impl<'a> Tally<'a> {
 
     /// The references of the payments that have no outcome.
     pub fn open_references(&self) -> impl Iterator<Item = Reference> {
-        let places = self.payments.list.iter().enumerate();
-        places.filter(|&(place, _)| self.is_open(place)).map(|(_, payment)| payment.reference)
+        self.open_places().map(|place| self.payments.list[place].reference)
     }
 
     pub fn note_sending(&mut self, place: usize, last_valid: Height) {
@@ -200,6 +240,7 @@ impl<'a> Tally<'a> {
             }
             searched => searched?,
         }
+        self.past = Past::Whole(through);
         self.end_below_floor(on_result).await?;
         // A first reading of a long statement can outlast the window, and is then continued.
         let longest = light.block_time().mul_f64(light.genesis().window_blocks as f64 / 4.0);
@@ -232,43 +273,47 @@ impl<'a> Tally<'a> {
             self.learn_state().await?;
             self.end_below_floor(on_result).await?;
         }
-        Ok(Unused { through: to.max(unused.through) })
+        let through = to.max(unused.through);
+        if let Past::Whole(searched) = &mut self.past {
+            *searched = through;
+        }
+        Ok(Unused { through })
     }
 
     /// Searches for payments that are signed already, through the verified height `to`. It does with
     /// less than [`Self::search_all`] if nodes have pruned and the caller says where their lives
-    /// start. It says whether it has found every outcome that they have had in those.
+    /// start. [`Self::is_unspent`] then says what it has proved.
     pub async fn search_signed(
         &mut self,
         to: Height,
         proof: Proof,
         on_result: &mut impl FnMut(usize, &Paid),
-    ) -> Result<bool> {
+    ) -> Result<()> {
         self.learn_state().await?;
-        let has_earlier = self.search_signed_before_log(to, on_result).await?;
-        Ok(self.look_up_logged(proof, on_result).await? && has_earlier)
+        self.past = self.search_signed_before_log(to, on_result).await?;
+        self.look_up_logged(proof, on_result).await
     }
 
     async fn search_signed_before_log(
         &mut self,
         to: Height,
         on_result: &mut impl FnMut(usize, &Paid),
-    ) -> Result<bool> {
+    ) -> Result<Past> {
         let Search { since, after, .. } = self.payments.search.cloned().unwrap_or_default();
-        let mut searched = self.search(Extent::Whole(self.wallet()), to, on_result).await;
-        let is_pruned = |searched: &Result<()>| searched.as_ref().is_err_and(|it| it.is_pruned());
-        if is_pruned(&searched) && (since > Height::GENESIS || after.is_some()) {
-            searched = self.search(Extent::Since(since, after), to, on_result).await;
-            if is_pruned(&searched) {
-                return Ok(false);
-            }
+        match self.search(Extent::Whole(self.wallet()), to, on_result).await {
+            Err(error) if error.is_pruned() && (since > Height::GENESIS || after.is_some()) => {}
+            searched => return searched.map(|()| Past::Whole(to)),
         }
-        searched.map(|()| true)
+        match self.search(Extent::Since(since, after), to, on_result).await {
+            Err(error) if error.is_pruned() => Ok(Past::Unread),
+            searched => searched.map(|()| Past::Lives(to)),
+        }
     }
 
     /// Whether each payment has its outcome in the log.
     async fn are_all_logged(&mut self, on_result: &mut impl FnMut(usize, &Paid)) -> bool {
-        self.ask_the_log(Spellings::All, on_result).await.is_ok() && !self.results.contains(&None)
+        self.look_up_logged(Proof::Unneeded, on_result).await.is_ok()
+            && !self.results.contains(&None)
     }
 
     async fn search(
@@ -326,13 +371,16 @@ impl<'a> Tally<'a> {
                     paid = self.judge(place, sent, after.clone());
                     afters.insert(record.height, after);
                 }
-                if sent.reference != self.payments.list[place].reference {
+                let is_former = sent.reference != self.payments.list[place].reference;
+                if is_former {
                     self.under_former.insert(place);
                 }
-                judged.push(paid);
+                judged.push((paid, !is_former && self.is_logged(record.height)));
             }
-            let paid = judged.into_iter().rev().max_by_key(Paid::weight);
-            self.note(place, paid.expect("it has one"), on_result);
+            // A tie goes to the outcome with which the chain itself answers a repeat.
+            let best =
+                judged.into_iter().rev().max_by_key(|(paid, is_kept)| (paid.weight(), *is_kept));
+            self.note(place, best.expect("it has one").0, on_result);
         }
         Ok(())
     }

@@ -25,6 +25,8 @@ pub(super) struct Request {
     /// The place of each transfer's first payment. A node's results count payments.
     starts: Vec<usize>,
     left: Instant,
+    /// The newest verified height at that time.
+    height: Height,
 }
 
 impl Request {
@@ -36,7 +38,8 @@ impl Request {
     ) -> Self {
         let counts = tickets.iter().map(|(_, submitted)| submitted.transfer.order.member_count());
         let starts = counts.scan(0, |next, count| Some(std::mem::replace(next, *next + count)));
-        Self { driver, id, node, starts: starts.collect(), tickets, left: Instant::now() }
+        let (left, height) = (Instant::now(), driver.light.height());
+        Self { driver, id, node, starts: starts.collect(), tickets, left, height }
     }
 
     pub async fn run(self) {
@@ -147,6 +150,10 @@ impl Request {
             let held = &receipt.transfer.order;
             if (own.sender, own.reference) != (held.sender, held.reference) {
                 return Err(self.node().bad_answer("a receipt is of another reference"));
+            }
+            let has_lapsed = height + self.driver.light.genesis().window_blocks < self.height;
+            if has_lapsed && own.details.created != held.details.created {
+                return Err(self.node().bad_answer("its receipt no longer holds the reference"));
             }
             let answer =
                 if own.is_same_payment(held) { Answer::Committed } else { Answer::Conflict };

@@ -41,7 +41,7 @@ impl Results {
         let work = async |light: Light| {
             if self.run.look_up(&light, notify).await? {
                 let sending = sending(&light).await?;
-                // A kill must not leave an earlier run's `not_sent`.
+                // A kill must not leave an earlier run's word that a row was not sent.
                 if let Some(to) = self.file.as_ref().filter(|to| to.is_existing_file()) {
                     self.write(to)?;
                 }
@@ -69,6 +69,9 @@ impl Results {
         let bulk_failed = Reason::BulkFailed.to_string();
         for row in self.items() {
             let Some(reason) = row["reason"].as_str() else { continue };
+            if reason == Run::NOT_SENT && !row["unpaid_through"].is_null() {
+                continue;
+            }
             if reason == bulk_failed {
                 with_others += 1;
                 continue;
@@ -121,7 +124,7 @@ impl Results {
         let stopped = run.stopped().map(ToString::to_string);
         text.extend(stopped.iter().map(|cause| format!("\nnothing was sent: {cause}")));
         text += &self.reasons();
-        if let Some(height) = run.unpaid_through().filter(|_| run.unanswered() > 0) {
+        if let Some(height) = run.unpaid_through() {
             text += &format!(
                 "\nthe rows with no outcome are unpaid up to height {height}. Another run may have \
                  sent them, so keep their references"

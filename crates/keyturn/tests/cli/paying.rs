@@ -112,7 +112,7 @@ fn each_row_gets_its_outcome_and_text_stays_text() {
     let unpaid: Vec<_> = unpaid.map(|row| format!("{} {}", row["line"], row["outcome"])).collect();
     assert_eq!(
         (status, unpaid),
-        (1, [r#"2 "not_sent""#, r#"3 "not_sent""#, r#"4 "conflict""#].map(String::from).into())
+        (1, [r#"2 "unknown""#, r#"3 "unknown""#, r#"4 "conflict""#].map(String::from).into())
     );
     assert!(fs::read_to_string(sandbox.path("out.csv")).unwrap().contains("\n2,'=A1+1,"));
 

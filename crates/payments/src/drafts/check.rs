@@ -6,7 +6,7 @@ use std::fmt::Display;
 
 use keyturn_chain::{Account, Genesis, Height, Order, Reference, Trust};
 use keyturn_client::{
-    History, Light, Paid, ProvedState, Search, Signed, Wallet, require_unreplaced,
+    Attempts, Fate, History, Light, Paid, ProvedState, Search, Signed, Wallet, require_unreplaced,
 };
 use keyturn_crypto::{ProtocolVersion, Rule};
 
@@ -51,8 +51,8 @@ impl Check<'_> {
         let search = &own.map_or_else(Search::default, |it| it.search(Height::GENESIS));
         let (document, payroll) = (self.document, self.payroll);
         document.require_safe_life(self.genesis.window_blocks)?;
-        let (account, height) = self.require_live(light).await?;
-        let (frozen, mut is_unpaid) = (light.has_log_at(height).then(|| account.sent().hash), true);
+        let height = self.require_live(light).await?;
+        let (frozen, mut is_unpaid) = (light.frozen_record(document.sender).await?, true);
         if let Some(keys) = document.new_keys() {
             require_unreplaced(light, keys).await?;
         }
@@ -61,12 +61,13 @@ impl Check<'_> {
             is_unpaid = frozen.is_none();
         } else if self.pays() {
             match payroll.earlier_attempts(light, document.sender, search).await {
-                Ok(earlier) => {
-                    if let Some(Paid::Refused(cause)) = earlier.paid.iter().flatten().next() {
-                        return Err(cause.clone().into());
+                Ok(Attempts { fates, .. }) => {
+                    let ended = fates.iter().position(|fate| !fate.is_open());
+                    if let Some(Paid::Refused(cause)) = ended.and_then(|at| fates[at].paid()) {
+                        return Err(cause.into());
                     }
-                    self.refuse_used(earlier.paid.iter().position(Option::is_some))?;
-                    is_unpaid = earlier.is_whole;
+                    self.refuse_used(ended)?;
+                    is_unpaid = !fates.contains(&Fate::Unshown);
                 }
                 Err(error) if error.is_pruned() && document.has_own_history() => {
                     self.search_history()?;
@@ -180,8 +181,8 @@ impl Check<'_> {
         Ok(height)
     }
 
-    /// Returns the sender, proved at a height at which the draft can take effect.
-    async fn require_live(&self, light: &Light) -> Result<(Account, Height)> {
+    /// Returns a proved height at which the draft can take effect.
+    async fn require_live(&self, light: &Light) -> Result<Height> {
         let document @ &Document { after, last_valid, .. } = self.document;
         let (mut account, mut height) = light.account(document.sender).await?;
         if height < document.unpaid_through {
@@ -223,7 +224,7 @@ impl Check<'_> {
             let cause = "it is dated so far ahead that it would lie dormant, and wake later";
             return Err(Error::bad_input(cause));
         }
-        Ok((account, height))
+        Ok(height)
     }
 
     /// The history must be known to be whole. [`Document::read`] sees to that for a long draft.

@@ -47,7 +47,7 @@ impl Request<'_> {
             return Err(obstacle);
         }
         let (earlier, account) = (forecast.ended(), &forecast.account);
-        let open = (0..payroll.rows.len()).filter(|&place| forecast.earlier[place].is_none());
+        let open = (0..payroll.rows.len()).filter(|&place| forecast.fates[place].is_open());
         let line = |place: usize| Line::of(&payroll.rows[place], &payroll.payments[place]);
         let mut payments = open.map(line).collect::<Result<Vec<_>>>()?;
         let (mut keys, mut rekey, mut claim) = (account.keys.clone(), None, None);
@@ -59,7 +59,8 @@ impl Request<'_> {
             }
         }
         let long_blocks = self.long_blocks(light, &keys, is_named)?;
-        let (sent, is_logged) = (account.sent().hash, light.has_log_at(forecast.height.next()));
+        let frozen = light.frozen_record(sender).await?;
+        let (sent, is_logged) = (frozen.unwrap_or(account.sent().hash), frozen.is_some());
         let after = (long_blocks.is_some() && !is_logged).then_some(sent);
         let (unpaid_through, last_valid) = match long_blocks {
             Some(blocks) => (forecast.height, forecast.height + blocks),

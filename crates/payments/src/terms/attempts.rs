@@ -101,7 +101,7 @@ impl Terms {
     ) -> Result<HashMap<Reference, LogEntry>> {
         let mut entries = HashMap::new();
         light
-            .log_entries_from_two(self.settler, references, |it| {
+            .log_entries(self.settler, references, |it| {
                 entries.insert(it.entry.key.reference, it.entry);
             })
             .await?;

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keyturn_chain::{AccountId, EpochCount, Height, Outcome, Reference, TransferId};
-use keyturn_client::{Light, Lookup};
+use keyturn_chain::{AccountId, Outcome, Reference, TransferId};
+use keyturn_client::{Dating, Light, Lookup, Search};
 
 use super::{LEGS_AT_ONCE, Part, Terms};
 use crate::Result;
@@ -96,21 +96,13 @@ impl Finding {
 }
 
 async fn use_of(light: &Light, sender: AccountId, reference: Reference) -> Result<Use> {
-    let mut logged = None;
-    match light.lookup(sender, reference, Height::GENESIS).await {
-        // An order with a `created` leaves the reference free for one with none.
-        Ok(Lookup::Found(it)) if it.transfer.order.details.created.is_some() => {
-            light.log_entries(sender, &[reference], |it| logged = Some(it.entry)).await?;
+    match light.look_up(sender, &[reference], Dating::Lasting, &Search::default()).await {
+        Ok((Lookup::Found(it), _)) => Ok(Use::Order(it.transfer.order.id(), it.outcome)),
+        Ok((Lookup::Logged(it), _)) => {
+            Ok(Use::Order(it.proof.entry.transfer, it.proof.entry.outcome))
         }
-        Ok(Lookup::Found(it)) => return Ok(Use::Order(it.transfer.order.id(), it.outcome)),
-        Ok(Lookup::Logged(it)) => logged = Some(it.proof.entry),
-        Ok(Lookup::Absent { .. }) => return Ok(Use::Unused),
-        Err(error) if error.is_pruned() => {}
-        Err(error) => return Err(error.into()),
+        Ok((Lookup::Absent { .. }, _)) => Ok(Use::Unused),
+        Err(error) if error.is_pruned() => Ok(Use::NotShown),
+        Err(error) => Err(error.into()),
     }
-    if let Some(entry) = logged {
-        return Ok(Use::Order(entry.transfer, entry.outcome));
-    }
-    let has_logged = light.account(sender).await?.0.profile().logged != EpochCount::default();
-    Ok(if has_logged { Use::NotShown } else { Use::Unused })
 }

@@ -14,12 +14,13 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::calls::{Calls, Counts, Job};
 use super::pace::Pace;
+use crate::fate::Proof;
 use crate::log::Sender;
 use crate::past::Sieve;
 use crate::pay::logged::require_fit;
-use crate::pay::tally::{Grouping, Proof, Spellings, Tally, Unused};
+use crate::pay::tally::{Grouping, Tally, Unused};
 use crate::pay::turn::Slot;
-use crate::{Client, Error, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet};
+use crate::{Client, Error, Fate, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet};
 
 /// How often a bulk with no answer checks that someone still waits for it.
 const WANTED_PERIOD: Duration = Duration::from_secs(1);
@@ -275,7 +276,7 @@ impl Desk {
         tally.grouping = Grouping::Whole;
         let unused = tally.search_all(None, &mut |_, _| ()).await?;
         let searched = tally.results.clone();
-        tally.ask_the_log(Spellings::All, &mut |_, _| ()).await?;
+        tally.look_up_logged(Proof::Unneeded, &mut |_, _| ()).await?;
         if tally.results.contains(&None) {
             // That node may have left some out. The chain drops a bulk with a logged member.
             tally.results = searched;
@@ -289,7 +290,8 @@ impl Desk {
             // The state at hand may be from before another gateway paid one of them.
             self.light().account(self.account).await?;
             tally.learn_state().await?;
-            if !tally.look_up_logged(Proof::AtAnyCost, &mut |_, _| ()).await? {
+            tally.look_up_logged(Proof::AtAnyCost, &mut |_, _| ()).await?;
+            if tally.fates().iter().any(|it| matches!(it, Fate::Unshown | Fate::Hidden(_))) {
                 return Err(Error::NoStatement);
             }
         }

@@ -45,7 +45,7 @@ impl Args {
                     Forecast::ask(&light, &payroll, sender, &search, purpose, &notices(source))
                         .await?;
                 // An id or an account file asks only about the file.
-                if forecast.earlier.contains(&None) && self.from.is_wallet() {
+                if forecast.has_open() && self.from.is_wallet() {
                     self.from.payer(&source.roots, &light).await?;
                 }
                 Ok(forecast)

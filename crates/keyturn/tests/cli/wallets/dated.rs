@@ -7,7 +7,7 @@ use super::files_of_payments::write;
 use super::{balance, shell};
 use crate::operators::api;
 use crate::paying::short_window;
-use crate::relay::{Fault, HISTORY, Relay};
+use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, at_version, quick, wait_blocks};
 
 #[test]
@@ -38,7 +38,8 @@ fn a_repeat_below_the_floor_gets_its_first_outcome_and_only_a_statement_shows_to
     sandbox.fails("too_old", &pay("late", 1));
     let (status, submitted) = sandbox.run("payment submit draft");
     assert_eq!((status, &submitted["unpaid"][0]["outcome"]), (1, &"refused".into()), "{submitted}");
-    let pruned = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
+    let pruned =
+        Relay::new(api(&net, 0), "statement|/references/", Fault::Refuse(ErrorCode::Pruned));
     let doubt = sandbox.fails("pruned", &format!("{} --node {}", pay("rent", 1), pruned.url));
     assert!(doubt.starts_with("its outcome is unknown"), "{doubt}");
 

@@ -68,7 +68,7 @@ fn what_a_dry_run_foresees_stops_every_real_run_before_its_first_payment() {
         write(&sandbox, &format!("to,amount,reference\nTO,600,A\n{row}\n"));
         let (status, report) = sandbox.run(PAY);
         assert!(status == 1 && report["stopped"].to_string().contains(cause), "{report}");
-        assert_eq!(report["unpaid"][0]["outcome"], "not_sent");
+        assert_eq!(report["unpaid"][0]["outcome"], "unknown");
         assert_eq!(sandbox.run("payment draft day.csv --from bank --out draft").0, 1);
     }
     write(&sandbox, "to,amount,reference\nTO,600,A\nTO,300,B\n");

@@ -109,14 +109,14 @@ fn notes_that_cannot_be_read_are_not_taken_for_none() {
 }
 
 #[test]
-fn a_stopped_run_calls_what_an_earlier_one_has_sent_unpaid_only_up_to_a_height() {
+fn a_stopped_run_leaves_in_doubt_what_an_earlier_one_has_sent() {
     let (sandbox, net) = with_bank(&quick(1));
     let lossy = Relay::new(api(&net, 0), paths::TRANSFERS, Fault::Refuse(ErrorCode::Forged));
     crate::paying::write_payments(&sandbox, 1);
     sandbox.run(&format!("pay day.csv --from bank --node {}", lossy.url));
     crate::paying::write_payments(&sandbox, 1001);
     let row = &sandbox.run("pay day.csv --from bank").1["unpaid"][0];
-    assert!(row["unpaid_through"].as_u64() > Some(0), "{row}");
+    assert!(row["outcome"] == "unknown" && row["unpaid_through"].as_u64() > Some(0), "{row}");
 }
 
 #[test]

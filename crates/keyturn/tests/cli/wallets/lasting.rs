@@ -190,12 +190,8 @@ fn one_node_cannot_hide_a_former_spelling_though_it_answers_first() {
 }
 
 #[test]
-fn a_network_that_began_at_version_5_asks_for_no_former_spelling() {
-    let (sandbox, net) = with_bank(&quick(1));
-    let quoted = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"rent\"");
-    let relay = Relay::new(api(&net, 0), "no route", Fault::Hang);
-    let bare = sandbox.ok(&format!("{RENT} 1 --node {}", relay.url));
-    assert_eq!(bare["earlier"], false);
-    assert_ne!(bare["id"], quoted["id"]);
-    assert_eq!(relay.requests(crate::relay::LOG), Vec::<String>::new());
+fn a_network_that_began_at_version_5_is_asked_for_former_spellings_too() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let first = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference \"rent\"");
+    assert_eq!(sandbox.ok(&format!("{RENT} 1"))["id"], first["id"]);
 }

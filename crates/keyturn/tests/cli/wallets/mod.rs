@@ -4,6 +4,8 @@ mod damage;
 #[cfg(feature = "protocol-2")]
 mod dated;
 mod duplicates;
+#[cfg(feature = "protocol-2")]
+mod fates;
 mod files_of_payments;
 #[cfg(feature = "protocol-2")]
 mod frozen;

@@ -59,7 +59,7 @@ fn a_kill_leaves_no_results_that_call_a_sent_row_not_sent() {
     write(&sandbox, "to,amount,reference\nTO,1001,A\n");
     let pay = "pay day.csv --from bank --results out.csv";
     sandbox.run(pay);
-    assert!(shell(&sandbox, "cat out.csv").contains(",not_sent,"));
+    assert!(shell(&sandbox, "cat out.csv").contains("this run has not sent it"));
     sandbox.ok("transfer --from test:2 --to bank --amount 1");
     let deaf = Relay::new(api(&net, 0), "/v1/transfers", Fault::Swallow);
     let mut run = sandbox.keyturn(&format!("{pay} --node {}", deaf.url));
@@ -67,5 +67,5 @@ fn a_kill_leaves_no_results_that_call_a_sent_row_not_sent() {
     until("it is sent", || !deaf.requests("/v1/transfers").is_empty());
     run.kill().unwrap();
     run.wait().unwrap();
-    assert!(shell(&sandbox, "cat out.csv").contains(",unknown,"));
+    assert!(shell(&sandbox, "cat out.csv").contains(",unknown,run the same command again,"));
 }
