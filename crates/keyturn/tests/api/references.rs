@@ -283,11 +283,33 @@ async fn a_dated_repeat_below_the_floor_gets_its_receipt_until_that_is_pruned() 
 
     assert_eq!(account().await["floor"], opened["time"]);
     assert_eq!(send(&net, 0, &dated(1, 1)).await.ok(), paid);
+    assert_eq!(send(&net, 0, &net.sign(5, dated(1, 0).order)).await.ok(), paid);
     send(&net, 0, &dated(2, 0)).await.assert_error(410, "too_old");
+    // A later use of its reference does not hide the receipt.
+    let mut reuse = dated(1, 3).order;
+    reuse.details.created = account().await["time"].as_u64();
+    send(&net, 0, &net.sign(6, reuse)).await.ok();
+    assert_eq!(
+        send(
+            &net,
+            0,
+            &net.sign(
+                6,
+                Order {
+                    last_valid: height_of(&account().await) + WINDOW / 2,
+                    life: Life::Window,
+                    ..dated(1, 0).order
+                }
+            )
+        )
+        .await
+        .ok(),
+        paid
+    );
     entry(&net, 0, &undated).await.assert_error(404, "not_found");
     bury(&net, height_of(&paid)).await;
     send(&net, 0, &dated(1, 2)).await.assert_error(410, "too_old");
-    assert_eq!(account().await["balance"], "45");
+    assert_eq!(account().await["balance"], "40");
 
     // A client that was cut off for a window signs a new payment at an old height.
     let details = Details { created: account().await["time"].as_u64(), ..Details::NONE };

@@ -120,6 +120,12 @@ impl<T: Clone> AdmissionShell<T> {
         let tip = wiring::look_at(&self.ledger, |applied| applied.height)?;
         let (id, mut settled, mut missing, mut rejected) = (order.id(), None, None, None);
         let is_dated = order.details.created.is_some();
+        let floor = wiring::look_at(&self.ledger, |at| {
+            Some(at.state.account(&order.sender)?.standing.floor()?.at(at.height.next()))
+        })?;
+        if floor < order.details.created {
+            return Err(ErrorCode::NotFound.because("the ledger would know of its outcome"));
+        }
         let first = if is_dated { Height::GENESIS } else { id.first_valid(self.window_blocks) };
         for height in (first.0.max(1)..=tip.0).map(Height) {
             let Ok(block) = self.block(height).map_err(|it| missing = Some(Err(it))) else {

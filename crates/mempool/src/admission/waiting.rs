@@ -239,6 +239,8 @@ impl Waiting {
         use ErrorCode::{AfterRetired, Expired, OutOfTurn, TooOld};
         match denial {
             _ if self.is_logged(order) => false,
+            // Whatever denies it now, it may have had its one outcome at any earlier height.
+            _ if order.details.created.is_some() => true,
             Denial::Refused(it) => matches!(it.code, Expired | OutOfTurn | AfterRetired | TooOld),
             Denial::Held(holder) => {
                 self.first_valid(order) < holder.height.back(self.window_blocks)
@@ -409,12 +411,14 @@ impl Waiting {
             && own.member(member.place as usize).is_same_payment(rejected)
     }
 
-    /// Whether that is this very order, or has paid it. No other block can then have a better answer.
+    /// Whether that is this very order, has paid it, or has its creation time. No other block can then have
+    /// a better answer.
     fn is_decided_by(&self, member: Member, (listed, outcome): &(Transfer, Outcome)) -> bool {
         let Some(attempt) = self.attempts.get(&member.ticket.attempt) else { return false };
         let (own, listed) = (attempt.transfer.order.member(member.place as usize), &listed.order);
         let is_same_attempt = (own.last_valid, &own.life) == (listed.last_valid, &listed.life);
-        own.is_same_payment(listed) && (is_same_attempt || !outcome.is_rejected())
+        (own.details.created.is_some() && own.details.created == listed.details.created)
+            || (own.is_same_payment(listed) && (is_same_attempt || !outcome.is_rejected()))
     }
 
     /// Answers from the next committed block. With `new_rules`, any verdict may have changed.
