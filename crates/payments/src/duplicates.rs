@@ -1,63 +1,81 @@
 //! Finds the rows of a begun file whose references have been edited since they were paid. To the
 //! chain those are new payments (journal/payment-files.md).
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use itertools::Itertools;
-use keyturn_chain::{AccountId, Height, Outcome, Reference};
-use keyturn_client::{Fate, Light};
+use keyturn_chain::{AccountId, Entry, Height, Outcome, Reference, Role};
+use keyturn_client::{Error, Fate, Light, Result};
 
-use crate::{Notice, Notify, Payroll, Result};
+use crate::{Notice, Notify, Payroll};
 
-/// The rows that one run has signed together are looked for this many blocks apart.
+/// The run that paid a file's first outcome may have paid other rows this many blocks before.
 const NEAR_BLOCKS: u64 = 20;
 
-/// By their places, the rows with no outcome whose receiver and amount were paid together with other
-/// rows, under a reference that the file lacks. `outcomes` are those of the rows up to `tip`.
+/// By their places, the open rows whose receiver and amount were paid under a name that the file lacks,
+/// by the run that began the file or since. `fates` are those of the rows up to `tip`.
 pub(crate) async fn find(
     light: &Light,
     sender: AccountId,
     payroll: &Payroll,
-    (outcomes, tip): (&[Fate], Height),
+    (fates, tip): (&[Fate], Height),
     notify: Notify<'_>,
 ) -> Result<BTreeMap<usize, Reference>> {
-    let (mut heights, mut runs, mut found) = (Vec::new(), HashSet::new(), BTreeMap::new());
-    for paid in outcomes {
-        if let Fate::Made(record) = paid {
-            heights.extend(record.proved_height());
-            runs.insert(record.id.last_valid());
-        }
-    }
-    if heights.is_empty() || !outcomes.iter().any(Fate::is_open) {
-        return Ok(found);
-    }
-    let open = outcomes.iter().positions(Fate::is_open);
+    let made =
+        || fates.iter().filter_map(|it| if let Fate::Made(it) = it { Some(it) } else { None });
+    let (first, mut found) = (made().map(|it| it.proved_height()).min(), BTreeMap::new());
+    let Some(first) = first.filter(|_| fates.iter().any(Fate::is_open)) else { return Ok(found) };
+    let first = first.ok_or(Error::NoStatement)?;
+    let runs: HashSet<_> = made().map(|it| it.id.last_valid()).collect();
+    let open = fates.iter().positions(Fate::is_open);
     let open = open.into_group_map_by(|&at| (payroll.rows[at].to, payroll.rows[at].amount.0));
-    let mut open =
-        open.into_iter().map(|(terms, at)| (terms, at.into_iter())).collect::<BTreeMap<_, _>>();
-    let own = payroll.payments.iter().map(|it| it.reference);
-    let own: HashSet<_> = own.chain(payroll.all_former().iter().map(|it| it.0)).collect();
-    heights.sort_unstable();
-    for near in heights.chunk_by(|one, next| next.since(*one) <= 2 * NEAR_BLOCKS).collect_vec() {
-        let mut from = near[0].back(NEAR_BLOCKS);
-        let to = tip.min(near[near.len() - 1] + NEAR_BLOCKS);
-        while from <= to {
-            let page = match light.statement_page(sender, from, to).await {
-                Err(error) if error.is_pruned() => break,
-                page => page?,
-            };
-            let lost = page.entries.iter().filter(|it| {
-                it.role.is_senders()
-                    && it.outcome == Outcome::Settled
-                    && runs.contains(&it.transfer.last_valid())
-                    && !own.contains(&it.reference)
-            });
-            found.extend(lost.filter_map(|it| {
-                Some((open.get_mut(&(it.counterparty, it.amount.0))?.next()?, it.reference))
-            }));
-            from = page.through.next();
-            notify(Notice::Progress);
+    let mut open: HashMap<_, _> =
+        open.into_iter().map(|(terms, at)| (terms, at.into_iter())).collect();
+    let own = payroll.payments.iter().map(|it| it.reference).zip(0..);
+    let name =
+        |(reference, at): (_, u32)| (reference, payroll.payments[at as usize].details.created);
+    let own: HashSet<_> = own.chain(payroll.all_former().iter().copied()).map(name).collect();
+    let on_entries = |entries: &[Entry]| {
+        let lost = entries.iter().filter(|it| {
+            (it.role, it.outcome) == (Role::Payer, Outcome::Settled)
+                && (it.height >= first || runs.contains(&it.transfer.last_valid()))
+                && !own.contains(&(it.reference, it.details.created))
+        });
+        found.extend(lost.filter_map(|it| {
+            Some((open.get_mut(&(it.counterparty, it.amount.0))?.next()?, it.reference))
+        }));
+        notify(Notice::Progress);
+    };
+    read_entries(light, sender, [first, tip.max(first)], on_entries).await?;
+    Ok(found)
+}
+
+/// Passes on the entries of `sender` from shortly before the one at `first` through `tip`.
+async fn read_entries(
+    light: &Light,
+    sender: AccountId,
+    [first, tip]: [Height; 2],
+    mut on_entries: impl FnMut(&[Entry]),
+) -> Result<()> {
+    let mut from = first.back(NEAR_BLOCKS);
+    while from <= tip {
+        match light.statement_page(sender, from, tip).await {
+            // A page needs the entry before it, which may be far older. Whole blocks do not.
+            Err(error) if error.is_pruned() && from <= first => {
+                let mut blocks = light.commits(from, true);
+                while from <= first {
+                    let (header, body) = blocks.next().await?;
+                    let body = body.expect("bodies were asked for");
+                    on_entries(&Entry::of_account(&sender, header.height, &body));
+                    from = header.height.next();
+                }
+            }
+            Err(error) => return Err(error),
+            Ok(page) => {
+                on_entries(&page.entries);
+                from = page.through.next();
+            }
         }
     }
-    Ok(found)
+    Ok(())
 }

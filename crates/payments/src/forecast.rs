@@ -26,6 +26,8 @@ pub struct Forecast {
     pub is_frozen: bool,
     /// Those of the problems that are possible duplicates, each with its earlier reference.
     duplicates: BTreeMap<usize, Reference>,
+    /// Whether nodes have pruned what the search for those needs.
+    is_unchecked: bool,
 }
 
 /// What the rows are looked up for.
@@ -91,18 +93,19 @@ impl Forecast {
             }
             due = spent.max(0).unsigned_abs().max(due);
         }
-        let duplicates = match purpose {
-            Purpose::SignFile => {
-                duplicates::find(light, sender, payroll, (&fates, through), notify).await?
+        let (mut duplicates, mut is_unchecked) = (BTreeMap::new(), false);
+        if purpose == Purpose::SignFile {
+            match duplicates::find(light, sender, payroll, (&fates, through), notify).await {
+                Err(error) if error.is_pruned() => is_unchecked = true,
+                found => duplicates = found?,
             }
-            _ => BTreeMap::new(),
-        };
+        }
         let problem = |place: usize| match &fates[place].paid() {
             Some(paid @ (Paid::Conflict(_) | Paid::Refused(_))) => judge(paid).1,
             Some(paid) => judge(paid).1.map(|reason| format!("it was rejected before: {reason}")),
             None if duplicates.contains_key(&place) => Some(format!(
-                "it may be a duplicate, since a run of this file paid its receiver and amount under \
-                 the reference {}, which it now lacks",
+                "it may be a duplicate, as its receiver has had its amount since this file was \
+                 begun, under the reference {}, and no row names that payment",
                 duplicates[&place]
             )),
             None => (standings[&payroll.rows[place].to] == Standing::Unknown)
@@ -110,7 +113,17 @@ impl Forecast {
         };
         let problems = (0..fates.len()).filter_map(|at| Some((at, problem(at)?))).collect();
         let is_frozen = open().next().is_some() && is_frozen(light, &account).await?;
-        Ok(Self { fates, through, account, height, problems, due, is_frozen, duplicates })
+        Ok(Self {
+            fates,
+            through,
+            account,
+            height,
+            problems,
+            due,
+            is_frozen,
+            duplicates,
+            is_unchecked,
+        })
     }
 
     pub fn shortfall(&self) -> u128 {
@@ -163,6 +176,12 @@ impl Forecast {
             let (count, line) = (self.problems.len(), payroll.rows[*place].line);
             let cause = format!("{count} would not be paid, first line {line}: {problem}");
             return Some(kind(format!("{cause}; {remedy}")));
+        }
+        if self.is_unchecked {
+            let cause = "the file is partly paid, and nodes have pruned what would show a row whose \
+                         reference was edited since; name a node that keeps all bodies, or give \
+                         --allow-duplicates if none was";
+            return Some(Error::Pruned(cause.into()));
         }
         let (shortfall, due) = (self.shortfall(), self.due);
         let cause = format!("the balance is {shortfall} short of the {due} that is due");

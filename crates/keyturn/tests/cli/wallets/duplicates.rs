@@ -2,7 +2,10 @@
 
 use super::files_of_payments::write;
 use super::{balance, shell, with_bank};
-use crate::support::{Sandbox, quick};
+use crate::paying::short_window;
+#[cfg(feature = "protocol-2")]
+use crate::relay::{Fault, Relay};
+use crate::support::{Sandbox, quick, wait_blocks};
 
 const PAY: &str = "pay day.csv --from bank";
 
@@ -47,4 +50,67 @@ fn the_same_receivers_and_amounts_are_paid_again_under_new_references() {
         sandbox.ok(PAY);
     }
     assert_eq!(balance(&sandbox), 990);
+}
+
+#[track_caller]
+fn assert_stopped(sandbox: &Sandbox, nodes: &str, cause: &str) {
+    let (status, report) = sandbox.run(&format!("{PAY} --node {nodes}"));
+    assert!(status == 1 && report["stopped"].to_string().contains(cause), "{report}");
+}
+
+#[test]
+fn an_edited_row_that_a_later_run_paid_alone_stops_the_file() {
+    let (sandbox, net) = with_bank(&short_window(1));
+    write_rows(&sandbox, &["PAY-A,1"]);
+    sandbox.ok(PAY);
+    wait_blocks(&net, 0, 25);
+    write_rows(&sandbox, &["PAY-A,1", "PAY-B,2"]);
+    sandbox.ok(PAY);
+    write_rows(&sandbox, &["PAY-A,1", "Pay B,2"]);
+    assert_stopped(&sandbox, &net.network.apis()[0], "may be a duplicate");
+}
+
+#[cfg(feature = "protocol-2")]
+#[test]
+fn with_no_statement_a_begun_file_is_checked_in_its_blocks_or_else_stopped() {
+    let (sandbox, net) = with_bank(&quick(1));
+    write_rows(&sandbox, &["PAY-A,1", "PAY-B,2"]);
+    sandbox.ok(PAY);
+    let paid = sandbox.ok("receipt get --from bank --reference PAY-A")["height"].as_u64().unwrap();
+    let no_page = Relay::new(&net.network.apis()[0], "statement", Fault::PrunedBelow(paid + 1));
+    let no_blocks = Relay::new(&no_page.url, "/commits", Fault::PrunedBelow(paid + 1));
+    write_rows(&sandbox, &["PAY-A,1", "Pay B,2"]);
+    assert_stopped(&sandbox, &no_page.url, "may be a duplicate");
+    assert_stopped(&sandbox, &no_blocks.url, "nodes have pruned");
+    write_rows(&sandbox, &["PAY-A,1", "PAY-B,2", "PAY-C,2"]);
+    sandbox.ok(&format!("{PAY} --node {}", no_page.url));
+    assert_eq!(balance(&sandbox), 995);
+}
+
+#[cfg(feature = "protocol-2")]
+#[test]
+fn a_node_that_hides_the_paid_rows_does_not_turn_the_check_off() {
+    let (sandbox, net) = with_bank(&quick(1));
+    // With so many entries, the log is asked in place of the statement.
+    sandbox.ok("transfer --from test:0 --to bank --amount 4300");
+    crate::paying::write_payments(&sandbox, 4300);
+    sandbox.ok(PAY);
+    write_rows(&sandbox, &["PAY-A,2", "PAY-B,3"]);
+    sandbox.ok(PAY);
+    let liar = Relay::new(&net.network.apis()[0], crate::relay::LOG, Fault::empty_log());
+    let far = Relay::new(&net.network.apis()[0], "/v1/accounts", Fault::Thin);
+    write_rows(&sandbox, &["PAY-A,2", "Pay B,3"]);
+    assert_stopped(&sandbox, &format!("{},{}", liar.url, far.url), "may be a duplicate");
+}
+
+#[cfg(feature = "protocol-2")]
+#[test]
+fn an_edited_creation_time_stops_a_begun_file() {
+    let (sandbox, _net) = super::fates::with_dated_bank(40);
+    let first = super::fates::now(&sandbox);
+    let rows = format!("to,amount,reference,created\nTO,1,A,{first}\nTO,2,B");
+    write(&sandbox, &format!("{rows},{first}\n"));
+    sandbox.ok(PAY);
+    write(&sandbox, &format!("{rows},{}\n", super::fates::now(&sandbox)));
+    sandbox.fails("duplicate", "payment draft day.csv --from bank --out draft");
 }
